@@ -1,0 +1,43 @@
+package cluster
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Machine RangeStats
+//msgp:limit arrays:65536
+
+// Machine is what a node says of itself, for placement and for status.
+type Machine struct {
+	Node Node
+	// Bytes is the size of the points it keeps; Capacity is what its disk could hold.
+	Bytes, Capacity int64
+	// Load is the recent share of its cores in use, from 0 to 1.
+	Load                          float64
+	Seats, Keeps, Leads, Partners int
+	// Leaving and Full machines take no new seats.
+	Leaving, Full bool
+}
+
+// RangeStats is a range's size, load and health, as one of its seats sees them.
+type RangeStats struct {
+	// Bytes is the size of one copy.
+	Bytes int64
+	// Points a second, recently. Reads are summed over the keepers.
+	ReadRate, WriteRate float64
+	// Load estimates the cores that the range keeps busy, over all its seats.
+	Load float64
+	// UnderReplicated means fewer than five live voters or three live, whole keepers.
+	UnderReplicated bool
+	// Unavailable means no majority, no leader for a while, or no whole keeper.
+	Unavailable bool
+	// Silent names the nodes of its seats that do not answer.
+	Silent []string
+	// Problem says what is wrong and what to do about it. It is empty when all is well.
+	Problem string
+}
+
+// Settings are fixed when a cluster is founded.
+type Settings struct {
+	// ID is random, and tells clusters apart. It is empty on a node that belongs to none.
+	ID string
+	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
+	FeederTag, MeterTag string
+}

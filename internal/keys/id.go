@@ -1,0 +1,121 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+// An encoded id is a tag byte and a body. It ends by itself, and encoded ids
+// compare as bytes in the order users expect: the empty id, ids of digits
+// alone (shorter first), then all other text.
+const (
+	tagEmpty = 0x00 // tags 1 to MaxIDLength count the digits of a numeric id
+	tagText  = 0xf0 // followed by the text and a zero byte
+
+	// MaxIDLength bounds a feeder or meter id, in bytes.
+	MaxIDLength = 128
+	// MaxChannelLength bounds a channel name, in bytes.
+	MaxChannelLength = 512
+)
+
+// packedWidth[n] is the number of bytes that hold any n-digit number. Longer
+// numbers than it lists keep their digits as text.
+var packedWidth = [...]int{0, 1, 1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 7, 7, 8, 8, 8}
+
+// ErrMalformed reports bytes that are not a series key.
+var ErrMalformed = errors.New("malformed series key")
+
+// Text is a name held either way, so that parsers need not allocate.
+type Text interface{ ~string | ~[]byte }
+
+// CheckName reports why name cannot be stored as an id or channel.
+func CheckName[T Text](what string, name T, maxLength int) error {
+	if len(name) > maxLength {
+		return fmt.Errorf("%s is %d bytes long; the limit is %d", what, len(name), maxLength)
+	}
+	var seen byte
+	for i := range len(name) {
+		if name[i] == 0 {
+			return fmt.Errorf("%s %q contains a zero byte", what, string(name))
+		}
+		seen |= name[i]
+	}
+	if seen >= utf8.RuneSelf && !utf8.ValidString(string(name)) {
+		return fmt.Errorf("%s %q is not valid UTF-8", what, string(name))
+	}
+	return nil
+}
+
+// AppendID appends the encoding of an id that has passed CheckName.
+func AppendID[T Text](dst []byte, id T) []byte {
+	var number uint64
+	for i := range len(id) {
+		digit := id[i] - '0'
+		if digit > 9 {
+			return append(append(append(dst, tagText), id...), 0)
+		}
+		number = number*10 + uint64(digit)
+	}
+	dst = append(dst, byte(len(id)))
+	if len(id) >= len(packedWidth) {
+		return append(dst, id...)
+	}
+	for i := packedWidth[len(id)] - 1; i >= 0; i-- {
+		dst = append(dst, byte(number>>(8*i)))
+	}
+	return dst
+}
+
+// CompareIDs orders two ids as the key space does.
+func CompareIDs(a, b string) int {
+	var x, y [MaxIDLength + 2]byte
+	return strings.Compare(string(AppendID(x[:0], a)), string(AppendID(y[:0], b)))
+}
+
+// idSize returns the length of the encoded id at the front of b, or 0 if there is none.
+func idSize[T Text](b T) int {
+	if len(b) == 0 {
+		return 0
+	}
+	size := 0
+	switch tag := int(b[0]); {
+	case tag < len(packedWidth):
+		size = 1 + packedWidth[tag]
+	case tag <= MaxIDLength:
+		size = 1 + tag
+	case tag == tagText:
+		for size = 2; size <= len(b) && b[size-1] != 0; {
+			size++
+		}
+	}
+	if size > len(b) {
+		return 0
+	}
+	return size
+}
+
+// AppendIDText appends the text of an encoded id, as returned by Cut.
+func AppendIDText[T Text](dst []byte, encoded T) []byte {
+	switch tag := int(encoded[0]); {
+	case tag == tagEmpty:
+		return dst
+	case tag == tagText:
+		return append(dst, encoded[1:len(encoded)-1]...)
+	case tag >= len(packedWidth):
+		return append(dst, encoded[1:]...)
+	default:
+		var number uint64
+		for i := 1; i < len(encoded); i++ {
+			number = number<<8 | uint64(encoded[i])
+		}
+		var buf [20]byte
+		digits := strconv.AppendUint(buf[:0], number, 10)
+		for range tag - len(digits) {
+			dst = append(dst, '0')
+		}
+		return append(dst, digits...)
+	}
+}

@@ -1,0 +1,93 @@
+package keys
+
+// The first byte of a series key names its part of the key space. Other values
+// are free for later use.
+const (
+	// SpaceDirectory holds (meter, feeder) entries. Each is an ordinary series
+	// of one point, at time 0 with value 0.
+	SpaceDirectory = 0x10
+	// SpacePoints holds (feeder, meter, channel) series.
+	SpacePoints = 0x20
+
+	// MaxSeriesLength bounds an encoded series key, in bytes.
+	MaxSeriesLength = 1 + 2*(MaxIDLength+2) + MaxChannelLength
+)
+
+// Series names one channel of one meter on one feeder.
+type Series struct {
+	Feeder, Meter, Channel string
+}
+
+// AppendSeries appends the key of a series whose names have passed CheckName.
+func AppendSeries[T Text](dst []byte, feeder, meter, channel T) []byte {
+	return append(AppendID(AppendID(append(dst, SpacePoints), feeder), meter), channel...)
+}
+
+// Key returns the encoded key of s.
+func (s Series) Key() string {
+	return string(AppendSeries(nil, s.Feeder, s.Meter, s.Channel))
+}
+
+// Cut takes a series key apart without decoding it. For points the ids are
+// feeder and meter; for a directory entry they are meter and feeder.
+func Cut[T Text](series T) (first, second, channel T, ok bool) {
+	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory {
+		return first, second, channel, false
+	}
+	a := 1 + idSize(series[1:])
+	b := a + idSize(series[a:])
+	if a == 1 || b == a {
+		return first, second, channel, false
+	}
+	return series[1:a], series[a:b], series[b:], true
+}
+
+// ParseSeries decodes the key of a series or of a directory entry, whose channel is empty.
+func ParseSeries[T Text](series T) (Series, error) {
+	feeder, meter, channel, ok := Cut(series)
+	if !ok {
+		return Series{}, ErrMalformed
+	}
+	if series[0] == SpaceDirectory {
+		feeder, meter = meter, feeder
+	}
+	var buf [MaxIDLength]byte
+	return Series{
+		Feeder:  string(AppendIDText(buf[:0], feeder)),
+		Meter:   string(AppendIDText(buf[:0], meter)),
+		Channel: string(channel),
+	}, nil
+}
+
+// AppendDirectoryEntry appends the key of the directory entry that must exist
+// before a point of the given well-formed series is saved.
+func AppendDirectoryEntry[T Text](dst []byte, series T) []byte {
+	feeder, meter, _, _ := Cut(series)
+	return append(append(append(dst, SpaceDirectory), meter...), feeder...)
+}
+
+// Feeders returns the span of all points on the feeders first to last, inclusive.
+func Feeders(first, last string) Span {
+	return Span{
+		Start: prefixSpan(AppendID([]byte{SpacePoints}, first)).Start,
+		End:   prefixSpan(AppendID([]byte{SpacePoints}, last)).End,
+	}
+}
+
+// Meter returns the span of all that a meter reported under one feeder.
+func Meter(feeder, meter string) Span {
+	return prefixSpan(AppendSeries(nil, feeder, meter, ""))
+}
+
+// Directory returns the span of a meter's directory entries.
+func Directory(meter string) Span {
+	return prefixSpan(AppendID([]byte{SpaceDirectory}, meter))
+}
+
+// Space returns the span of SpaceDirectory or SpacePoints.
+func Space(space byte) Span { return prefixSpan([]byte{space}) }
+
+// prefixSpan relies on 0xff being neither an id's tag nor a byte of UTF-8.
+func prefixSpan(prefix []byte) Span {
+	return Span{Start: First(string(prefix)), End: First(string(prefix) + "\xff")}
+}

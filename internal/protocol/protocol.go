@@ -1,0 +1,84 @@
+// Package protocol defines the calls that clients make to nodes. Each is one
+// request and a stream of reply frames, encoded as MessagePack.
+package protocol
+
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Fault LocateRequest LocateReply
+//msgp:limit arrays:65536
+
+// Method names a call. Every call but MethodScan and MethodCopy has one reply frame.
+type Method = uint8
+
+// The calls, with their requests and replies.
+const (
+	MethodHello  Method = iota + 1 // nothing: HelloReply
+	MethodLocate                   // LocateRequest: LocateReply
+	MethodWrite                    // WriteRequest: WriteReply
+	MethodScan                     // ScanRequest: ScanFrame, ...
+	MethodCopy                     // CopyRequest: ScanFrame, ...
+	MethodStatus                   // nothing: StatusReply
+	MethodInit                     // InitRequest: Fault
+	MethodLeave                    // nothing: LeaveReply
+	MethodForget                   // ForgetRequest: Fault
+)
+
+// Code says how a request ended. For a write, every code but OK and Unknown
+// means that this attempt saved nothing and never will.
+type Code uint8
+
+// The codes.
+const (
+	OK Code = iota
+	// Moved: the node has no such seat, or the keys are outside the range. Follow Routes.
+	Moved
+	// NotLeader: send the write to the leader in Routes[0], or wait for an election.
+	NotLeader
+	// Unavailable: this node cannot serve the range now. Another may.
+	Unavailable
+	// Overloaded: refused for lack of memory, disk or time. Try again later.
+	Overloaded
+	// Invalid: the request is wrong, and sending it again will not help.
+	Invalid
+	// Unregistered: write the directory entries first. See WritePiece.Registered.
+	Unregistered
+	// Forgotten: the range cannot tell a first attempt from a repeat. See WritePiece.Since.
+	Forgotten
+	// Unknown: the write was proposed, and may or may not take effect.
+	Unknown
+)
+
+// Fault is the outcome of a request. The zero value is success.
+type Fault struct {
+	Code Code
+	// Message is for people. It names the range and the nodes involved.
+	Message string
+	// Routes holds what the node knows of the ranges near the keys.
+	Routes []cluster.Route
+}
+
+// HelloReply introduces a node.
+type HelloReply struct {
+	Node     cluster.Node
+	Settings cluster.Settings
+	Version  string
+}
+
+// LocateRequest is one hop of a search for the range that holds Key.
+type LocateRequest struct {
+	Key keys.Key
+}
+
+// LocateReply brings a search closer.
+type LocateReply struct {
+	// Owner says that this node has a seat in Routes[0], which holds the key.
+	Owner bool
+	// Routes are the ranges to ask next, best first, then others worth caching.
+	Routes []cluster.Route
+	// Peers are addresses to ask when the node knows no range yet.
+	Peers []string
+}

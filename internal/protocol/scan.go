@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple ScanRequest CopyRequest ScanFrame
+//msgp:limit arrays:65536
+
+// ScanRequest asks a keeper for the selected points of one range. The range
+// must hold Selection.Span.Start; the reply stops where the range ends.
+type ScanRequest struct {
+	Range     cluster.RangeID
+	Selection keys.Selection
+}
+
+// CopyRequest asks a present or former keeper for history, without a read
+// check: every point in Span written after log index Since, at a value no
+// older than index Through.
+type CopyRequest struct {
+	Span           keys.Span
+	Since, Through uint64
+}
+
+// ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest
+// of the frame. Blocks are sent as stored, so they may hold points outside
+// Covered or the selection, which the reader must drop.
+type ScanFrame struct {
+	// Covered is the keys that this frame answers for in full. It begins where
+	// the frame before ended, or at the start of the request.
+	Covered keys.Span
+	// Last ends the reply. If Fault is set, the frame covers nothing.
+	Last  bool
+	Fault Fault
+	// Route is set on the last frame if the range ended before the request did.
+	Route *cluster.Route
+}

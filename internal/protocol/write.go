@@ -1,0 +1,54 @@
+package protocol
+
+import "meterline/internal/cluster"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple WriteRequest WritePiece WriteReply WriteResult
+//msgp:limit arrays:4194304
+
+// Limits on one write call, in bytes of encoded batches.
+const (
+	MaxPieceBytes   = 1 << 20
+	MaxRequestBytes = 8 << 20
+)
+
+// WriteRequest carries the pieces of one write that one node is thought to lead.
+//
+// A writer is a random id with one write outstanding. Each range remembers the
+// writer's last Sequence and applies it at most once, so all pieces of a write
+// share the Sequence, at most one piece goes to a range, and a piece that meets
+// a split is cut at the new boundary and keeps its Sequence.
+type WriteRequest struct {
+	Writer, Sequence uint64
+	Pieces           []WritePiece
+}
+
+// WritePiece is the part of a write that falls in one range. It is saved whole or not at all.
+type WritePiece struct {
+	Range cluster.RangeID
+	// Since is a WriteResult.Index learnt for these keys before the piece was
+	// first sent, or zero. If the range has evicted writers since then it
+	// answers Forgotten. The piece may then go again with a newer Since, unless
+	// an earlier attempt may have been saved: that outcome stays unknown.
+	Since uint64
+	// Registered vouches that the directory entries which the leader asked for
+	// have been acknowledged. Without it, the leader answers Unregistered if
+	// the piece has a (feeder, meter) pair that it does not already store.
+	Registered bool
+	Batch      []byte
+}
+
+// WriteReply has one result for each piece, in order.
+type WriteReply struct {
+	Results []WriteResult
+}
+
+// WriteResult is the outcome of one piece.
+type WriteResult struct {
+	Fault Fault
+	// Index is the range's applied log index, with OK and Forgotten.
+	Index uint64
+	// Unregistered lists the series that need a directory entry, by their
+	// position among the batch's series.
+	Unregistered []uint32
+}
