@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"meterline/internal/transport"
+)
+
+var (
+	errNoToken      = errors.New("a token is needed: send it as \"Authorization: Token ...\", or as the password")
+	errUnknownToken = errors.New("the token is not one of this cluster's")
+	errOtherOrigin  = errors.New("a web page from another origin may not use this node")
+)
+
+// Guard decides who may use a node. A nil or zero Guard is that of a plain
+// node: it gives every right to programs on the same machine.
+type Guard struct {
+	secured bool
+	tokens  map[digest]Right
+}
+
+// Require passes on only those requests that hold the right.
+func (g *Guard) Require(right Right, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Another origin's page may neither embed an answer nor frame the console.
+		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("X-Frame-Options", "DENY")
+		held, err := g.identify(r)
+		if err == nil {
+			err = held.check(right)
+		}
+		// A browser asks for a password again only after a 401.
+		wrongLogin := held != 0 && r.Header.Get("Sec-Fetch-Mode") == "navigate"
+		switch {
+		case err == nil:
+			next.ServeHTTP(w, r)
+		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
+			w.Header().Set("WWW-Authenticate", `Basic realm="Meterline: any user name, and a token as the password", charset="UTF-8"`)
+			transport.Refuse(w, http.StatusUnauthorized, err.Error())
+		default:
+			transport.Refuse(w, http.StatusForbidden, err.Error())
+		}
+	})
+}
+
+func (g *Guard) admit(r *http.Request) (transport.Access, error) { return g.identify(r) }
+
+func (g *Guard) identify(r *http.Request) (Right, error) {
+	// With credentials too, since a browser adds its saved password to any page's requests.
+	if fromOtherOrigin(r) {
+		return 0, errOtherOrigin
+	}
+	if g == nil || !g.secured {
+		// A page whose own name has been pointed at 127.0.0.1 passes for the same origin.
+		if host := (&url.URL{Host: r.Host}).Hostname(); !isLoopback(host) {
+			return 0, fmt.Errorf("a node without credentials answers only to localhost or a loopback address, not to %q", host)
+		}
+		return Peer, nil
+	}
+	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 && r.TLS.VerifiedChains[0][0].VerifyHostname(NodeName) == nil {
+		return Peer, nil
+	}
+	token := tokenOf(r)
+	if token == "" {
+		return 0, errNoToken
+	}
+	if right, ok := g.tokens[digestOf(token)]; ok {
+		return right, nil
+	}
+	return 0, errUnknownToken
+}
+
+// tokenOf finds a token in any of the places where InfluxDB's clients put one.
+func tokenOf(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Token") || strings.EqualFold(scheme, "Bearer") {
+		// Version 2 clients that expect a version 1 server send "user:password".
+		return strings.TrimSpace(token[strings.LastIndexByte(token, ':')+1:])
+	}
+	return r.URL.Query().Get("p")
+}
+
+// fromOtherOrigin reports whether a browser says that another origin's page
+// made the request. Unlike http.CrossOriginProtection it covers GET too, which
+// can start a huge query, or leak data by its timing. Only a link to the
+// console itself may be followed from anywhere.
+func fromOtherOrigin(r *http.Request) bool {
+	switch r.Header.Get("Sec-Fetch-Site") {
+	case "same-origin", "none":
+		return false
+	case "":
+		origin := r.Header.Get("Origin")
+		if origin == "" {
+			return false
+		}
+		parsed, err := url.Parse(origin)
+		return err != nil || parsed.Host == "" || parsed.Host != r.Host
+	}
+	followedLink := r.Header.Get("Sec-Fetch-Mode") == "navigate" && r.Header.Get("Sec-Fetch-Dest") == "document"
+	return !followedLink || r.Method != http.MethodGet || r.URL.Path != "/"
+}

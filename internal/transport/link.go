@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+)
+
+const (
+	// peerSilence is how long a peer's machine may acknowledge nothing before it is dialled afresh.
+	peerSilence = 2 * time.Second
+	// A peer is dialled at most once in redialPause, or in deniedPause if the credentials do not match.
+	redialPause = 100 * time.Millisecond
+	deniedPause = time.Second
+	// messageBufferBytes is the read buffer of each incoming connection.
+	messageBufferBytes = 16 << 10
+	// maxWriteMessages bounds one write, and so the scratch space that a link keeps.
+	maxWriteMessages = 256
+)
+
+// link is one lane to one peer. Its goroutine dials when there is something to
+// send, and writes together whatever queued up during the write before.
+type link struct {
+	mesh *Mesh
+	linkKey
+	wake chan struct{} // signalled when queue stops being empty
+
+	// Guarded by mesh.mu.
+	queue [][]byte
+	bytes int // cost of queue and of the batch being written
+
+	// Owned by the goroutine.
+	idle   *time.Ticker
+	active bool // since the last tick
+	spare  [][]byte
+	parts  [][]byte
+}
+
+var errIdle = errors.New("idle")
+
+func (l *link) run() {
+	l.idle = time.NewTicker(idleTimeout)
+	defer l.idle.Stop()
+	for l.await(nil) == nil {
+		started := time.Now()
+		err := l.connect()
+		if errors.Is(err, errIdle) || l.mesh.ctx.Err() != nil {
+			return
+		}
+		if processGone(err) {
+			l.mesh.onDown(l.addr)
+		}
+		pause := redialPause
+		if errors.Is(err, ErrDenied) {
+			pause = deniedPause
+		}
+		select {
+		case <-time.After(pause - time.Since(started)):
+		case <-l.mesh.ctx.Done():
+		}
+	}
+}
+
+// processGone tells an answer from a live machine apart from silence.
+func processGone(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) ||
+		errors.Is(err, syscall.EPIPE) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// await returns nil when there may be messages. After errIdle the link has left the mesh.
+func (l *link) await(broken <-chan error) error {
+	for {
+		select {
+		case <-l.wake:
+			l.active = true
+			return nil
+		case err := <-broken:
+			return err
+		case <-l.mesh.ctx.Done():
+			return ErrClosed
+		case <-l.idle.C:
+			if !l.active && l.retire() {
+				return errIdle
+			}
+			l.active = false
+		}
+	}
+}
+
+func (l *link) retire() bool {
+	l.mesh.mu.Lock()
+	defer l.mesh.mu.Unlock()
+	if len(l.queue) > 0 {
+		return false
+	}
+	delete(l.mesh.links, l.linkKey)
+	return true
+}
+
+// connect dials, and sends until the connection ends.
+func (l *link) connect() error {
+	conn, _, err := l.mesh.security.dial(l.mesh.ctx, l.addr, messagesPath)
+	if err != nil {
+		_ = l.flush(func([][]byte) error { return err }) // stale by the next dial
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(l.mesh.ctx, func() { _ = conn.Close() })()
+
+	// The peer never writes. Reading shows at once when its process ends.
+	broken := make(chan error, 1)
+	l.mesh.workers.Go(func() {
+		_, err := conn.Read(make([]byte, 1))
+		if err == nil {
+			err = errors.New("the peer wrote to a message connection")
+		}
+		broken <- unexpectedEOF(err)
+	})
+	write := func(batch [][]byte) error { return l.write(conn, batch) }
+	for err == nil {
+		if err = l.flush(write); err == nil {
+			err = l.await(broken)
+		}
+	}
+	return err
+}
+
+// flush empties the queue into write.
+func (l *link) flush(write func(batch [][]byte) error) error {
+	m := l.mesh
+	m.mu.Lock()
+	batch, cost := l.queue, l.bytes
+	l.queue, l.spare = l.spare, nil
+	select {
+	case <-l.wake:
+	default:
+	}
+	m.mu.Unlock()
+
+	err := write(batch)
+	if err != nil {
+		m.dropped.Add(uint64(len(batch)))
+	}
+	if cap(batch) <= maxWriteMessages {
+		clear(batch)
+		l.spare = batch[:0]
+	}
+	m.mu.Lock()
+	l.bytes -= cost
+	m.laneBytes[l.lane] -= cost
+	m.mu.Unlock()
+	return err
+}
+
+func (l *link) write(conn *wire, batch [][]byte) error {
+	loan := borrow(maxWriteMessages * messageHeaderBytes)
+	defer loan.release()
+	for len(batch) > 0 {
+		n := min(len(batch), maxWriteMessages)
+		l.parts = l.parts[:0]
+		for i, message := range batch[:n] {
+			length := loan.bytes[i*messageHeaderBytes:][:messageHeaderBytes]
+			binary.LittleEndian.PutUint32(length, uint32(len(message)))
+			l.parts = append(l.parts, length, message)
+		}
+		err := conn.write(nil, l.parts)
+		clear(l.parts)
+		if err != nil {
+			return err
+		}
+		batch = batch[n:]
+	}
+	return nil
+}
+
+// receiveMessages delivers messages until the connection fails or breaks the format.
+func receiveMessages(conn io.Reader, deliver func([]byte)) {
+	in := bufio.NewReaderSize(conn, messageBufferBytes)
+	var head [messageHeaderBytes]byte
+	for {
+		if _, err := io.ReadFull(in, head[:]); err != nil {
+			return
+		}
+		length, err := parseLength(head[:])
+		if err != nil {
+			return
+		}
+		message := make([]byte, length)
+		if _, err := io.ReadFull(in, message); err != nil {
+			return
+		}
+		deliver(message)
+	}
+}

@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Lane is a class of peer messages, with its own queue and connection to each peer.
+type Lane uint8
+
+// The lanes.
+const (
+	// LaneControl is for what is small or urgent.
+	LaneControl Lane = iota
+	// LaneBulk is for what is large and can wait.
+	LaneBulk
+)
+
+// Bounds on messages that are queued or being written. Beyond them, new messages are dropped.
+const (
+	maxLinkBytes = 32 << 20  // for one peer and lane
+	maxLaneBytes = 128 << 20 // for one lane over all peers
+	// reservedLinkBytes can always be queued, so that paused peers cannot use up a lane for the others.
+	reservedLinkBytes = 256 << 10
+	// queueOverhead is charged for each message, so that empty ones are bounded too.
+	queueOverhead = 32
+)
+
+// Mesh sends one-way messages to peers. They may be lost, but those of one lane
+// arrive in order for as long as a connection lasts. It is safe for concurrent use.
+type Mesh struct {
+	security Security
+	onDown   func(addr string)
+	ctx      context.Context // ends when the mesh closes
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	dropped  atomic.Uint64
+
+	mu        sync.Mutex
+	links     map[linkKey]*link
+	laneBytes [LaneBulk + 1]int
+}
+
+type linkKey struct {
+	addr string
+	lane Lane
+}
+
+// NewMesh returns a mesh with no connections. onDown, which may be nil, is told
+// when a peer refuses or closes a connection: a hint that its process is gone.
+// It is called from the mesh's goroutines, and Close waits for it.
+func NewMesh(security Security, onDown func(addr string)) *Mesh {
+	if onDown == nil {
+		onDown = func(string) {}
+	}
+	m := &Mesh{security: security, onDown: onDown, links: map[linkKey]*link{}}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Send queues a message of up to MaxFrameBytes, and never blocks. The message
+// must not be changed afterwards; the mesh only reads it.
+func (m *Mesh) Send(addr string, lane Lane, message []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	key := linkKey{addr, lane}
+	l := m.links[key]
+	if l == nil {
+		l = &link{mesh: m, linkKey: key, wake: make(chan struct{}, 1)}
+		m.links[key] = l
+		m.workers.Go(l.run)
+	}
+	cost := len(message) + queueOverhead
+	laneFull := m.laneBytes[lane]+cost > maxLaneBytes && l.bytes+cost > reservedLinkBytes
+	if len(message) > MaxFrameBytes || l.bytes+cost > maxLinkBytes || laneFull {
+		m.dropped.Add(1)
+		return
+	}
+	l.bytes += cost
+	m.laneBytes[lane] += cost
+	if l.queue = append(l.queue, message); len(l.queue) == 1 {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Dropped counts the messages known to be lost, to full queues or failed connections.
+func (m *Mesh) Dropped() uint64 { return m.dropped.Load() }
+
+// Close drops what is queued and closes every connection.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.workers.Wait()
+}

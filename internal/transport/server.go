@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Defaults for ServerConfig.
+const (
+	DefaultMaxConnections   = 4096
+	DefaultMaxRequestMemory = 256 << 20
+)
+
+const (
+	maxHTTPHeaderBytes = 256 << 10
+	httpIdleTimeout    = 2 * time.Minute
+)
+
+// ServerConfig says what a port serves. Whatever is nil is not offered.
+type ServerConfig struct {
+	Security Security
+	Calls    Handler
+	// Messages owns each peer message. While it blocks, that connection is not read.
+	Messages func(message []byte)
+	HTTP     http.Handler
+
+	// MaxConnections is the number of open connections above which calls and
+	// HTTP get a 503. Peer messages are admitted up to twice as many; beyond
+	// that, new connections are closed unread.
+	MaxConnections int
+	// MaxRequestMemory bounds the bytes of all large requests being read or handled.
+	MaxRequestMemory int64
+	// Logger hears of failed handshakes and panics in HTTP. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Server serves calls, peer messages and HTTP on one port.
+type Server struct {
+	config ServerConfig
+	http   *http.Server
+	// ctx ends when the server closes. Upgraded connections watch it.
+	ctx  context.Context
+	stop context.CancelFunc
+
+	connections   atomic.Int64
+	requestMemory atomic.Int64
+
+	mu       sync.Mutex // orders upgraded.Go before upgraded.Wait
+	upgraded sync.WaitGroup
+}
+
+// NewServer returns a server that is ready to Serve.
+func NewServer(config ServerConfig) *Server {
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.MaxRequestMemory = cmp.Or(config.MaxRequestMemory, DefaultMaxRequestMemory)
+	s := &Server{config: config}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.route),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		ErrorLog:          newHTTPLog(cmp.Or(config.Logger, slog.Default())),
+	}
+	return s
+}
+
+// Serve accepts connections until the server is closed, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = countingListener{listener, s}
+	if config := s.config.Security.ListenTLS; config != nil {
+		config = config.Clone()
+		config.NextProtos = []string{"http/1.1"}
+		listener = tls.NewListener(listener, config)
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown stops listening, lets HTTP requests finish until ctx ends, and closes the server.
+func (s *Server) Shutdown(ctx context.Context) error {
+	return errors.Join(s.http.Shutdown(ctx), s.Close())
+}
+
+// Close breaks every connection, cancels running calls, and waits for Calls and Messages to return.
+func (s *Server) Close() error {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	err := s.http.Close()
+	s.upgraded.Wait()
+	return err
+}
+
+func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	path := r.URL.Path
+	switch {
+	case path == messagesPath && s.config.Messages != nil:
+		s.upgrade(w, r)
+	case s.connections.Load() > int64(s.config.MaxConnections):
+		w.Header().Set("Connection", "close")
+		Refuse(w, http.StatusServiceUnavailable, fmt.Sprintf("the node is at its limit of %d connections", s.config.MaxConnections))
+	case path == callsPath && s.config.Calls != nil:
+		s.upgrade(w, r)
+	case s.config.HTTP != nil:
+		s.config.HTTP.ServeHTTP(w, r)
+	default:
+		Refuse(w, http.StatusNotFound, "nothing is served at "+path)
+	}
+}
+
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close") // if refused
+	if asked := r.Header.Get("Upgrade"); asked != upgradeProtocol {
+		w.Header().Set("Upgrade", upgradeProtocol)
+		Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks %s, not %q", upgradeProtocol, asked))
+		return
+	}
+	access, err := s.admit(r)
+	if err != nil {
+		Refuse(w, http.StatusForbidden, err.Error())
+		return
+	}
+	conn, err := acceptUpgrade(w)
+	if err != nil {
+		return
+	}
+	if r.URL.Path == messagesPath {
+		s.adopt(conn, func(context.Context) { receiveMessages(conn, s.config.Messages) })
+	} else {
+		s.adopt(conn, func(ctx context.Context) { serveCalls(ctx, s, conn, access) })
+	}
+}
+
+func (s *Server) admit(r *http.Request) (Access, error) {
+	if s.config.Security.Admit == nil {
+		return fullAccess{}, nil
+	}
+	access, err := s.config.Security.Admit(r)
+	if err == nil && r.URL.Path == messagesPath {
+		err = access.MaySendMessages()
+	}
+	return access, err
+}
+
+// adopt serves conn on a goroutine of its own, where net/http neither swallows
+// a handler's panic nor keeps its buffers.
+func (s *Server) adopt(conn *wire, serve func(context.Context)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	s.upgraded.Go(func() {
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		defer conn.Close()
+		serve(ctx)
+	})
+}
+
+// reserve claims request memory, or reports that there is too little left.
+func (s *Server) reserve(bytes int64) bool {
+	if s.requestMemory.Add(bytes) > s.config.MaxRequestMemory {
+		s.requestMemory.Add(-bytes)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a connection underneath TLS. It can hold back what TLS writes,
+// which would otherwise cost a system call for each 16 KB record.
+type socket struct {
+	net.Conn
+	onClose func() // may be nil
+
+	mu   sync.Mutex
+	held *buffer // nil unless holding
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held == nil {
+		return s.Conn.Write(b)
+	}
+	s.held.bytes = append(s.held.bytes, b...)
+	return len(b), nil
+}
+
+// hold collects about n bytes of writes until flush.
+func (s *socket) hold(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = borrow(n)
+	s.held.bytes = s.held.bytes[:0]
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.Conn.Write(s.held.bytes)
+	s.held.release()
+	s.held = nil
+	return err
+}
+
+func (s *socket) Close() error {
+	if s.onClose != nil {
+		s.onClose()
+	}
+	return s.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (s *socket) CloseWrite() error {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// quiet reports, without waiting, that nothing has arrived: no data, no close and no reset.
+func (s *socket) quiet() bool {
+	quiet := false
+	s.control(func(fd int) {
+		var b [1]byte
+		_, _, err := unix.Recvfrom(fd, b[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		quiet = errors.Is(err, unix.EAGAIN)
+	})
+	return quiet
+}
+
+// giveUpAfter has the kernel break the connection once the other machine has
+// acknowledged nothing for this long. Left alone, TCP backs off for minutes,
+// and stays silent long after a network has healed. With probe it also checks
+// each second while there is nothing to send.
+func (s *socket) giveUpAfter(silence time.Duration, probe bool) {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok && probe {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{
+			Enable: true, Idle: time.Second, Interval: time.Second, Count: int(silence/time.Second) - 1,
+		})
+	}
+	// Without the option the connection still works, and only recovers more slowly.
+	s.control(func(fd int) { _ = setSilenceLimit(fd, silence) })
+}
+
+func (s *socket) control(f func(fd int)) {
+	if conn, ok := s.Conn.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) }) // fails only if closed
+		}
+	}
+}
+
+// socketUnder returns the socket of a connection that this package dialled or accepted.
+func socketUnder(conn net.Conn) *socket {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*socket)
+}

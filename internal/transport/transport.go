@@ -1,0 +1,55 @@
+// Package transport carries calls, peer messages and HTTP on one port.
+//
+// Calls and messages use connections that begin as an HTTP Upgrade and go on
+// as frames; docs/formats/wire.md has the bytes. Nothing is multiplexed: a call
+// has a pooled connection to itself while it runs, and each lane to a peer has
+// its own. So TCP does the flow control, a large reply never stands in front of
+// a small one, and one goroutine reads a request, handles it and replies.
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/http"
+)
+
+// MaxFrameBytes bounds a request, one frame of a reply, and a peer message.
+const MaxFrameBytes = 16 << 20
+
+var (
+	// ErrNotSent marks a call that surely reached no handler.
+	ErrNotSent = errors.New("request not sent")
+	// ErrDenied marks credentials that one side did not accept. It implies ErrNotSent.
+	ErrDenied = errors.New("access denied")
+	// ErrOverloaded marks a refusal at a bound on connections or memory. It implies ErrNotSent.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrClosed marks the use of something that was closed.
+	ErrClosed = errors.New("transport closed")
+)
+
+// Security says how to dial and whom to admit. The zero value is plain TCP
+// that admits everyone, and is only fit for loopback. Package auth makes others.
+type Security struct {
+	// DialTLS and ListenTLS turn on TLS for each direction.
+	DialTLS, ListenTLS *tls.Config
+	// Token is presented when dialling.
+	Token string
+	// Admit judges a request to upgrade a connection. The other side is shown its error.
+	Admit func(*http.Request) (Access, error)
+}
+
+// Access is what an admitted connection may do. The other side is shown the errors.
+type Access interface {
+	MayCall(method uint8) error
+	MaySendMessages() error
+}
+
+type fullAccess struct{}
+
+func (fullAccess) MayCall(uint8) error    { return nil }
+func (fullAccess) MaySendMessages() error { return nil }
+
+// notSent adds ErrNotSent to an error without lengthening its text.
+type notSent struct{ error }
+
+func (e notSent) Unwrap() []error { return []error{e.error, ErrNotSent} }

@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	upgradeProtocol = "meterline/1"
+	callsPath       = "/wire/calls"
+	messagesPath    = "/wire/messages"
+	clockHeader     = "Meterline-Clock"
+
+	// connectTimeout covers two SYNs, a second apart. Dialling afresh then beats TCP's doubling waits.
+	connectTimeout    = 2 * time.Second
+	handshakeTimeout  = 5 * time.Second
+	maxHandshakeBytes = 16 << 10
+)
+
+// refusal is an HTTP error in the shapes that clients of InfluxDB 1 and 2 read.
+type refusal struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Error   string `json:"error"`
+}
+
+// Refuse answers an HTTP request with an error that InfluxDB clients of either version understand.
+func Refuse(w http.ResponseWriter, status int, message string) {
+	code := strings.ToLower(http.StatusText(status))
+	if status == http.StatusServiceUnavailable {
+		code = "unavailable"
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(refusal{code, message, message}) // the client may be gone
+}
+
+// acceptUpgrade takes the connection over from net/http.
+func acceptUpgrade(w http.ResponseWriter) (*wire, error) {
+	// A client sends nothing more until it has the answer, so the buffers are empty.
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
+		upgradeProtocol, clockHeader, now())
+	if err != nil {
+		_ = socketUnder(conn).Close()
+		return nil, err
+	}
+	return newWire(conn), nil
+}
+
+// dial connects to addr and upgrades the connection for the given path.
+func (s Security) dial(ctx context.Context, addr, path string) (*wire, remoteClock, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, remoteClock{}, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
+
+	sock := &socket{Conn: tcp}
+	if path == messagesPath {
+		sock.giveUpAfter(peerSilence, false)
+	} else {
+		sock.giveUpAfter(callSilence, true)
+	}
+	w := newWire(s.secure(sock, addr))
+	_ = w.SetDeadline(time.Now().Add(handshakeTimeout))
+	clock, err := s.requestUpgrade(w, addr, path)
+	if err != nil {
+		_ = w.Close()
+		return nil, remoteClock{}, explainTLS(err)
+	}
+	_ = w.SetDeadline(time.Time{})
+	return w, clock, nil
+}
+
+func (s Security) secure(conn net.Conn, addr string) net.Conn {
+	if s.DialTLS == nil {
+		return conn
+	}
+	config := s.DialTLS.Clone()
+	config.NextProtos = nil // HTTP/2 has no Upgrade
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(conn, config)
+}
+
+func (s Security) requestUpgrade(conn net.Conn, addr, path string) (remoteClock, error) {
+	request := &http.Request{
+		Method: http.MethodGet,
+		URL:    &url.URL{Host: addr, Path: path},
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}},
+	}
+	if s.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+s.Token)
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
+		// Request.Write would hide the type of the error.
+		if err := secure.Handshake(); err != nil {
+			return remoteClock{}, unexpectedEOF(err)
+		}
+	}
+	if err := request.Write(conn); err != nil {
+		return remoteClock{}, err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHandshakeBytes)), request)
+	if err != nil {
+		return remoteClock{}, unexpectedEOF(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		return remoteClock{}, readRefusal(response)
+	}
+	stamp, err := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64)
+	if err != nil || response.Header.Get("Upgrade") != upgradeProtocol {
+		return remoteClock{}, fmt.Errorf("the server does not speak %s", upgradeProtocol)
+	}
+	return newRemoteClock(time.Duration(stamp), now()), nil
+}
+
+func readRefusal(response *http.Response) error {
+	body, _ := io.ReadAll(response.Body) // whatever arrived helps
+	var refused refusal
+	if json.Unmarshal(body, &refused) != nil || refused.Message == "" {
+		// crypto/tls and net/http answer plain text with this.
+		if strings.Contains(string(body), "HTTPS server") {
+			return fmt.Errorf("%w: the node uses TLS, so credentials are needed", ErrDenied)
+		}
+		return fmt.Errorf("not a Meterline node: it answered %q", response.Status)
+	}
+	switch response.StatusCode {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return fmt.Errorf("%w: %s", ErrDenied, refused.Message)
+	case http.StatusServiceUnavailable:
+		return fmt.Errorf("%w: %s", ErrOverloaded, refused.Message)
+	}
+	return errors.New(refused.Message)
+}
+
+// explainTLS marks the failures that trying again will not cure.
+func explainTLS(err error) error {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return fmt.Errorf("%w: the node's certificate is not trusted: %w", ErrDenied, err)
+	}
+	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		return fmt.Errorf("%w: credentials were given, but the node does not use TLS", ErrDenied)
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
+		return fmt.Errorf("%w: the node refused the TLS handshake: %w", ErrDenied, err)
+	}
+	return err
+}
