@@ -1,0 +1,84 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strconv"
+	"strings"
+
+	"meterline/internal/vfs"
+)
+
+// segment is one file: the log from position start to the next file's start.
+type segment struct {
+	start int64
+	size  int64 // of the file, padding included
+	file  vfs.File
+}
+
+// folder is where the segments are.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func segmentName(start int64) string { return fmt.Sprintf("%016x.log", start) }
+
+func (f folder) path(start int64) string { return path.Join(f.dir, segmentName(start)) }
+
+// openAll returns the segments in order, even with an error, for the caller to
+// close. Other files are left alone.
+func (f folder) openAll() ([]*segment, error) {
+	if err := f.fs.Mkdir(f.dir); err != nil {
+		return nil, err
+	}
+	names, err := f.fs.List(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	var segments []*segment
+	for _, name := range names {
+		start, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 16, 62)
+		if err != nil || name != segmentName(int64(start)) {
+			continue
+		}
+		s := &segment{start: int64(start)}
+		if s.file, err = f.fs.Open(f.path(s.start)); err != nil {
+			return segments, err
+		}
+		segments = append(segments, s)
+		if s.size, err = s.file.Size(); err != nil {
+			return segments, err
+		}
+	}
+	return segments, nil
+}
+
+// create makes an empty segment with a durable name.
+func (f folder) create(start int64) (*segment, error) {
+	file, err := f.fs.Create(f.path(start))
+	if err != nil {
+		return nil, err
+	}
+	if err := f.fs.SyncDir(f.dir); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &segment{start: start, file: file}, nil
+}
+
+func (f folder) remove(s *segment) error {
+	if err := f.fs.Remove(f.path(s.start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = s.file.Close() // Nothing in it matters now.
+	return nil
+}
+
+func closeAll(segments []*segment) (err error) {
+	for _, s := range segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+const (
+	// A file is closed at this share of the whole log, within limits. That keeps
+	// an idle log small, and a large one's files few.
+	segmentShare     = 8
+	maxSegmentGrowth = 64
+
+	// Padding doubles the bytes written, so it is used only where it saves
+	// recording the file's size at least this many times.
+	minWritesPerPad = 8
+)
+
+var zeros [256 << 10]byte
+
+func (s *stream) sync() (uint64, error) {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.mu.Lock()
+	waiting := s.queue
+	s.mu.Unlock()
+	err := s.failure
+	for err == nil && len(waiting) > 0 {
+		var n int
+		if n, err = s.syncSome(waiting); err != nil {
+			err = fmt.Errorf("write log: %w", err)
+			// A retry writes all unsynced bytes again, so it is sound even when
+			// it was the fsync that found no room and dropped them.
+			if !errors.Is(err, syscall.ENOSPC) {
+				s.failure = err
+			}
+		}
+		waiting = waiting[n:]
+	}
+	return s.ticket, err
+}
+
+// syncSome makes the first units of the queue durable, with one write and one
+// fsync of one file, and returns how many.
+func (s *stream) syncSome(waiting []*unit) (int, error) {
+	s.marked = true // Until this succeeds, nobody knows what follows the synced end.
+	seg, limit, err := s.writableSegment()
+	if err != nil {
+		return 0, err
+	}
+	n := 1
+	for n < len(waiting) && waiting[n].position-seg.start < limit {
+		n++
+	}
+	batch := waiting[:n]
+	if err := s.write(seg, batch, limit); err != nil {
+		return 0, err
+	}
+	if err := seg.file.Sync(); err != nil {
+		return 0, err
+	}
+	s.marked = false
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := batch[n-1]
+	s.synced, s.ticket, s.keep = last.end(), last.ticket, last.keep
+	for _, u := range batch {
+		units.Put(u)
+	}
+	clear(s.queue[:n])
+	s.queue = s.queue[n:]
+	return n, nil
+}
+
+// writableSegment returns the file for the next unit and the size that fills it.
+// A file is created only when all before it is durable.
+func (s *stream) writableSegment() (seg *segment, limit int64, err error) {
+	least := s.options.SegmentBytes
+	limit = min(max((s.synced-s.keep)/segmentShare, least), maxSegmentGrowth*least)
+	s.mu.Lock()
+	if n := len(s.segments); n > 0 {
+		seg = s.segments[n-1]
+	}
+	s.mu.Unlock()
+	if seg != nil && s.synced-seg.start < limit && !s.rolling {
+		return seg, limit, nil
+	}
+	s.rolling = true
+	if seg, err = s.folder.create(s.synced); err != nil {
+		return nil, 0, err
+	}
+	s.rolling = false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments = append(s.segments, seg)
+	return seg, limit, nil
+}
+
+func (s *stream) write(seg *segment, batch []*unit, limit int64) error {
+	first := batch[0]
+	fillHeader(first.frame, first.position, flagAfterSync)
+	frames := first.frame
+	if len(batch) > 1 {
+		joined := newUnit(first.position)
+		defer units.Put(joined)
+		frames = append(joined.frame[:0], first.frame...)
+		for _, u := range batch[1:] {
+			fillHeader(u.frame, u.position, 0)
+			frames = append(frames, u.frame...)
+		}
+		joined.frame = frames
+	}
+	offset, size := first.position-seg.start, int64(len(frames))
+	grows := offset+size > seg.size
+	if err := s.writeAt(seg, frames, offset); err != nil {
+		return err
+	}
+	if !grows || size*minWritesPerPad > s.options.PadBytes {
+		return nil
+	}
+	pad := min(s.options.PadBytes, limit-seg.size, int64(len(zeros)))
+	if pad <= 0 {
+		return nil
+	}
+	if err := s.writeAt(seg, zeros[:pad], seg.size); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil // A nearly full disk just goes without.
+}
+
+func (s *stream) writeAt(seg *segment, b []byte, offset int64) error {
+	n, err := seg.file.WriteAt(b, offset)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.size = max(seg.size, offset+int64(n))
+	return err
+}
+
+// writeClosingMark adds an empty frame, so that damage to the last units is not
+// taken for a torn tail. It is only evidence, so errors do not matter.
+func (s *stream) writeClosingMark() {
+	if s.marked {
+		return
+	}
+	seg := s.segments[len(s.segments)-1]
+	mark := make([]byte, headerSize)
+	fillHeader(mark, s.synced, flagAfterSync)
+	if s.writeAt(seg, mark, s.synced-seg.start) == nil {
+		_ = seg.file.Sync()
+	}
+}
