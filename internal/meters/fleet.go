@@ -107,13 +107,13 @@ type Meter struct {
 }
 
 // Meter returns meter i, for 0 <= i < Len.
-func (f *Fleet) Meter(i int) Meter {
+func (f *Fleet) Meter(i int) (m Meter) {
 	home := int(f.pages[i>>pageBits])
 	for int(f.starts[home+1]) <= i {
 		home++
 	}
 	seed := hash(f.seed+streamMeter, int64(i))
-	m := Meter{Number: f.number(i), Home: home, Former: home, Moved: math.MinInt64, seed: seed}
+	m.Number, m.Home, m.Former, m.Moved, m.seed = f.number(i), home, home, math.MinInt64, seed
 
 	d := dice(seed)
 	m.Clock = f.config.Clock.resolve(d.roll(100))

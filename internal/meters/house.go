@@ -19,7 +19,7 @@ type appliance struct {
 	seed  uint64
 	watts int64
 	// A cycle is 2^cycleBits slots, and the mean run is below half of it.
-	cycleBits uint8
+	cycleBits int64
 	meanRun   int64
 }
 
@@ -40,18 +40,19 @@ func (m *Meter) house(h *house) {
 	}
 	seed := m.seed + streamAppliance
 	h.appliances[restless] = appliance{seed, 200 + 3*d.roll(64), 10, 110 + d.roll(64)}
-	h.appliances[1] = appliance{seed + 1<<56, 60 + d.roll(64), 8, 100}                       // fridge
-	h.appliances[2] = appliance{seed + 2<<56, 15 + d.roll(64), 6, 24}                        // lights
-	h.appliances[3] = appliance{seed + 3<<56, 900 + 31*d.roll(64), 7 + uint8(d.roll(2)), 10} // kettle, oven
+	h.appliances[1] = appliance{seed + 1<<56, 60 + d.roll(64), 8, 100}                // fridge
+	h.appliances[2] = appliance{seed + 2<<56, 15 + d.roll(64), 6, 24}                 // lights
+	h.appliances[3] = appliance{seed + 3<<56, 900 + 31*d.roll(64), 7 + d.roll(2), 10} // kettle, oven
 }
 
 // run returns when the appliance is on in the slot's cycle, and for how many slots it ran before.
 func (a *appliance) run(slot Slot) (start, end Slot, before int64) {
-	cycle := int64(slot >> a.cycleBits)
+	bits := a.cycleBits & 63
+	cycle := int64(slot >> bits)
 	this, next := dice(hash(a.seed, cycle)), dice(hash(a.seed, cycle+1))
 	before = cycle*a.meanRun + this.roll(a.meanRun)
 	length := (cycle+1)*a.meanRun + next.roll(a.meanRun) - before
-	start = Slot(cycle<<a.cycleBits + this.roll(1<<a.cycleBits-length))
+	start = Slot(cycle<<bits + this.roll(1<<bits-length))
 	return start, start + Slot(length), before
 }
 
@@ -71,7 +72,7 @@ func (h *house) steadyFrom(slot Slot) steady {
 		ran := min(max(slot, start), end) - start
 		s.used += a.watts * (before + int64(ran))
 		// Plain assignments, which compile without branches: these go either way at random.
-		change, on := (slot>>a.cycleBits+1)<<a.cycleBits, int64(0)
+		change, on := slot|(1<<(a.cycleBits&63)-1)+1, int64(0)
 		if slot < end {
 			change = end
 		}

@@ -20,9 +20,8 @@ const (
 // hash returns the i-th random number of a stream.
 func hash(seed uint64, i int64) uint64 {
 	x := seed + uint64(i)*0x9e3779b97f4a7c15
-	x = (x ^ x>>32) * 0xd6e8feb86659fd93
-	x = (x ^ x>>32) * 0xd6e8feb86659fd93
-	return x ^ x>>32
+	hi, lo := bits.Mul64(x, x^0xd6e8feb86659fd93)
+	return hi ^ lo
 }
 
 // fraction maps a random number into [0, 1).
@@ -40,4 +39,4 @@ func (d *dice) roll(sides int64) int64 {
 }
 
 // spread returns a number in (-n, n), more often near zero.
-func (d *dice) spread(n int64) int64 { return d.roll(n) - d.roll(n) }
+func (d *dice) spread(n int64) int64 { return d.roll(n) + d.roll(n) - (n - 1) }
