@@ -1,0 +1,179 @@
+package csvimport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// headBytes is how much of a file its layout is worked out from.
+	headBytes = 512 << 10
+	// maxRowBytes keeps an unclosed quote from pulling a whole file into memory.
+	maxRowBytes = 4 << 20
+)
+
+var errQuoting = errors.New("a quotation mark is misplaced or never closed")
+
+// file is the input as UTF-8, with its head at hand.
+type file struct {
+	raw      io.Reader
+	encoding encoding.Encoding
+	text     *bufio.Reader
+	// head ends at a line end. It is valid until rows is called.
+	head     []byte
+	complete bool
+}
+
+func openFile(in io.Reader, encodingName string) (*file, error) {
+	f := &file{raw: in, encoding: encoding.Nop}
+	var err error
+	if encodingName != "" {
+		if f.encoding, err = htmlindex.Get(encodingName); err != nil {
+			return nil, fmt.Errorf("--encoding: %q is unknown; try windows-1252 or utf-16le", encodingName)
+		}
+	}
+	f.text = bufio.NewReaderSize(f.decode(in), headBytes)
+	f.head, err = f.text.Peek(headBytes)
+	if f.complete = errors.Is(err, io.EOF); err != nil && !f.complete {
+		return nil, err
+	}
+	switch {
+	case bytes.HasPrefix(f.head, []byte("PK\x03\x04")):
+		return nil, errors.New("this is a zip archive or a spreadsheet; save it as CSV")
+	case bytes.HasPrefix(f.head, []byte("\x1f\x8b")):
+		return nil, errors.New("this is a gzip file; unpack it, or pipe it to `meterline import -`")
+	case bytes.IndexByte(f.head, 0) >= 0:
+		return nil, errors.New("the file holds zero bytes, so it is not UTF-8 text; if it is UTF-16, pass --encoding utf-16le")
+	case len(bytes.TrimSpace(f.head)) == 0:
+		return nil, errors.New("the file is empty")
+	}
+	if !f.complete {
+		f.head = f.head[:bytes.LastIndexByte(f.head, '\n')+1]
+	}
+	return f, nil
+}
+
+func (f *file) decode(in io.Reader) io.Reader {
+	return transform.NewReader(transform.NewReader(in, unicode.BOMOverride(f.encoding.NewDecoder())), lineEnds{})
+}
+
+// lineEnds turns a lone carriage return, which encoding/csv does not take for a line end, into a newline.
+type lineEnds struct{ transform.NopResetter }
+
+func (lineEnds) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	n := copy(dst, src)
+	if n < len(src) {
+		err = transform.ErrShortDst
+	} else if !atEOF && n > 0 && src[n-1] == '\r' {
+		n, err = n-1, transform.ErrShortSrc
+	}
+	for i := 0; ; i++ {
+		skip := bytes.IndexByte(dst[i:n], '\r')
+		if skip < 0 {
+			return n, n, err
+		}
+		if i += skip; i+1 == len(src) || src[i+1] != '\n' {
+			dst[i] = '\n'
+		}
+	}
+}
+
+func (f *file) rows(separator rune) *rows { return newRows(f.text, separator) }
+
+// sample returns the head's rows, but for blank and badly quoted ones.
+func (f *file) sample(separator rune) []row {
+	var sample []row
+	newRows(bytes.NewReader(f.head), separator).visit(func(r row) bool {
+		sample = append(sample, row{r.line, append([]string(nil), r.cells...)})
+		return true
+	})
+	return sample
+}
+
+// lookAhead visits the whole file if it can be read twice, and else its head.
+func (f *file) lookAhead(separator rune, visit func(row) (more bool)) {
+	stopped := newRows(bytes.NewReader(f.head), separator).visit(visit)
+	if again, ok := f.raw.(io.ReaderAt); ok && !stopped && !f.complete {
+		newRows(f.decode(io.NewSectionReader(again, 0, math.MaxInt64)), separator).visit(visit)
+	}
+}
+
+// row is one record, with its cells trimmed.
+type row struct {
+	line  int
+	cells []string
+}
+
+func (r row) blank() bool { return r.width() == 0 }
+
+// width leaves out empty cells at the end.
+func (r row) width() int {
+	n := len(r.cells)
+	for n > 0 && r.cells[n-1] == "" {
+		n--
+	}
+	return n
+}
+
+type rows struct {
+	csv   *csv.Reader
+	limit io.LimitedReader
+	line  int
+}
+
+func newRows(text io.Reader, separator rune) *rows {
+	r := &rows{limit: io.LimitedReader{R: text}}
+	r.csv = csv.NewReader(bufio.NewReaderSize(&r.limit, 64<<10))
+	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separator, -1, true
+	// Trimming joins runs of spaces, as wanted, but would swallow empty cells between tabs.
+	r.csv.TrimLeadingSpace = separator != '\t'
+	return r
+}
+
+// next returns a row that is valid until the next call.
+func (r *rows) next() (row, error) {
+	r.limit.N = maxRowBytes
+	cells, err := r.csv.Read()
+	if r.limit.N == 0 {
+		return row{}, fmt.Errorf("the row after line %d is over %d MiB long; is a quotation mark not closed?", r.line, maxRowBytes>>20)
+	}
+	if err != nil {
+		syntax, ok := errors.AsType[*csv.ParseError](err)
+		if !ok {
+			return row{}, err
+		}
+		if syntax.Line > syntax.StartLine {
+			return row{line: syntax.StartLine}, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, syntax.Line)}
+		}
+		return row{line: syntax.StartLine}, errQuoting
+	}
+	for i, cell := range cells {
+		cells[i] = strings.TrimSpace(cell)
+	}
+	r.line, _ = r.csv.FieldPos(0)
+	return row{r.line, cells}, nil
+}
+
+// visit passes over errors, which the real reading will meet and report.
+func (r *rows) visit(visit func(row) (more bool)) (stopped bool) {
+	for {
+		row, err := r.next()
+		if err != nil && !errors.Is(err, errQuoting) {
+			return false
+		}
+		if !row.blank() && !visit(row) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// table is where the readings are in a file: below any titles and the header.
+type table struct {
+	separator rune
+	// header is nil if there is none.
+	header    []string
+	firstLine int
+	// sample is the data rows in the file's head.
+	sample []row
+}
+
+func findTable(f *file, o *Options) (table, error) {
+	t, rows := chooseSeparator(f, o)
+	start := firstDataRow(rows, o)
+	if start == len(rows) {
+		return t, errors.New("no row holds a time and a number; is it a table of readings, and are --separator and --time-format right?")
+	}
+	t.sample, t.firstLine = rows[start:], rows[start].line
+	above := rows[:start]
+	header, err := t.chooseHeader(above, o)
+	if err != nil {
+		return t, err
+	}
+	for i, r := range above {
+		switch {
+		case i == header:
+			t.header = r.cells
+		case header != none && i > header && slices.ContainsFunc(r.cells, isNumber):
+			// A first row with a bad time is an error to report, not a title to drop.
+			t.firstLine = min(t.firstLine, r.line)
+		case !strings.HasPrefix(r.cells[0], "sep="):
+			o.notef("line %d is above the table, and was left out", r.line)
+		}
+	}
+	return t, nil
+}
+
+// chooseSeparator takes the one that gives the most rows of readings. Commas
+// and spaces come last, as they also occur inside numbers and times.
+func chooseSeparator(f *file, o *Options) (t table, rows []row) {
+	candidates := []rune{'\t', ';', '|', ',', ' '}
+	if o.Separator != 0 {
+		candidates = []rune{o.Separator}
+	}
+	best := -1
+	for _, separator := range candidates {
+		sample, score := f.sample(separator), 0
+		for _, r := range sample {
+			switch {
+			case len(r.cells) < 2:
+			case slices.ContainsFunc(r.cells, looksLikeTime):
+				score += 2
+			case slices.ContainsFunc(r.cells, isNumber):
+				score++
+			}
+		}
+		// A few titles or totals that split better must not outvote the order above.
+		if score > best+best/2 || score > best && !holdReadings(rows) && holdReadings(sample) {
+			t.separator, rows, best = separator, sample, score
+		}
+	}
+	return t, rows
+}
+
+func holdReadings(rows []row) bool { return slices.ContainsFunc(rows, holdsReading) }
+
+// holdsReading reports whether a row has a time and, besides, a number.
+func holdsReading(r row) bool {
+	at := slices.IndexFunc(r.cells, looksLikeTime)
+	return at >= 0 && (slices.ContainsFunc(r.cells[:at], isNumber) || slices.ContainsFunc(r.cells[at+1:], isNumber))
+}
+
+// firstDataRow returns len(rows) if there is none.
+func firstDataRow(rows []row, o *Options) int {
+	if o.HeaderLine > 0 {
+		if start := slices.IndexFunc(rows, func(r row) bool { return r.line > o.HeaderLine && slices.ContainsFunc(r.cells, hasDigit) }); start >= 0 {
+			return start
+		}
+		return len(rows)
+	}
+	// The anchor is the column that most often holds a time or, failing that, a number.
+	for _, fits := range []func(string) bool{looksLikeTime, isNumber} {
+		var votes []int
+		for _, r := range rows {
+			for i, cell := range r.cells {
+				if i == len(votes) {
+					votes = append(votes, 0)
+				}
+				if len(r.cells) > 1 && fits(cell) {
+					votes[i]++
+				}
+			}
+		}
+		if len(votes) == 0 || slices.Max(votes) == 0 || slices.Max(votes) < len(rows)/8 {
+			continue
+		}
+		anchor := slices.Index(votes, slices.Max(votes))
+		anchored := func(r row) bool { return anchor < len(r.cells) && fits(r.cells[anchor]) && !namesTime(r) }
+		start := slices.IndexFunc(rows, func(r row) bool { return anchored(r) && holdsReading(r) })
+		if start < 0 {
+			start = slices.IndexFunc(rows, anchored)
+		}
+		for start > 0 && anchored(rows[start-1]) {
+			start--
+		}
+		if start >= 0 {
+			return start
+		}
+	}
+	return len(rows)
+}
+
+// chooseHeader returns a position in above, or none.
+func (t *table) chooseHeader(above []row, o *Options) (int, error) {
+	if o.HeaderLine > 0 {
+		i := slices.IndexFunc(above, func(r row) bool { return r.line == o.HeaderLine })
+		if i < 0 {
+			return none, fmt.Errorf("--header-line: line %d is empty", o.HeaderLine)
+		}
+		return i, nil
+	}
+	var candidates, sure []int
+	for i, r := range above {
+		if named := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }); r.width() < 2 && len(r.cells) != len(t.sample[0].cells) ||
+			len(named) < t.sample[0].width()-1 || strings.HasPrefix(r.cells[0], "sep=") || isUnitsRow(named) {
+			continue
+		}
+		if namesTime(r) {
+			sure = append(sure, i)
+		}
+		if r.width() >= 2 {
+			candidates = append(candidates, i)
+		}
+	}
+	if len(sure) > 0 {
+		candidates = sure
+	}
+	switch n := len(candidates); {
+	case n == 0 && len(above) > 0 && namesTime(above[len(above)-1]) && above[len(above)-1].width() > 1:
+		return len(above) - 1, nil // too short for the rows, which will be reported
+	case n == 0:
+		return none, nil
+	case n == 1 || o.ColumnNames != nil:
+		return candidates[n-1], nil
+	default:
+		return none, fmt.Errorf("lines %d and %d could each be the header; choose with --header-line",
+			above[candidates[n-2]].line, above[candidates[n-1]].line)
+	}
+}
+
+func namesTime(r row) bool { return slices.ContainsFunc(r.cells, isTimeName) }
+
+func isUnitsRow(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return cell[0] != '(' && cell[0] != '[' })
+}
+
+func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }

@@ -1,0 +1,150 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// TimeFormat is the unit of times that are numbers, or the order of written dates.
+type TimeFormat string
+
+// The formats that are not Unix units.
+const (
+	yearFirst  TimeFormat = "ymd"
+	dayFirst   TimeFormat = "dmy"
+	monthFirst TimeFormat = "mdy"
+	excelDays  TimeFormat = "excel"
+)
+
+// TimeFormats lists the valid formats.
+var TimeFormats = []TimeFormat{"s", "ms", "us", "ns", yearFirst, dayFirst, monthFirst, excelDays}
+
+// unit is zero unless f is a Unix unit.
+func (f TimeFormat) unit() time.Duration {
+	switch f {
+	case "s":
+		return time.Second
+	case "ms":
+		return time.Millisecond
+	case "us":
+		return time.Microsecond
+	case "ns":
+		return time.Nanosecond
+	}
+	return 0
+}
+
+// stamp is a time as a file gives it. If local, nanos is what a clock on the wall showed, read as UTC.
+type stamp struct {
+	nanos int64
+	local bool
+}
+
+// timeParser reads the times of one column.
+type timeParser struct {
+	format TimeFormat
+	// given means that the user chose the format, so unlikely years are believed.
+	given bool
+}
+
+func (p timeParser) parse(text string) (stamp, error) {
+	if unit := p.format.unit(); unit != 0 {
+		nanos, ok := parseUnix(text, unit)
+		if !ok {
+			return stamp{}, fmt.Errorf("%.40q is not a Unix time in %s", text, p.format)
+		}
+		if !p.given && !isLikely(nanos) {
+			return stamp{}, fmt.Errorf("%s is not between 1990 and 2100 as a Unix time in %s; if it is right, pass --time-format %[2]s", text, p.format)
+		}
+		return stamp{nanos: nanos}, nil
+	}
+	if p.format == excelDays {
+		return parseExcel(text)
+	}
+	w, ok := scanWritten(text)
+	switch {
+	case ok:
+		return w.stamp(text, p.format)
+	case text == "":
+		return stamp{}, errors.New("the time is empty")
+	case p.format == "" && isNumber(text):
+		return stamp{}, fmt.Errorf("%.40q is not plainly a time; --time-format says what it counts: s, ms, us, ns, or excel for spreadsheet days", text)
+	}
+	return stamp{}, fmt.Errorf("%.40q is not a date and time", text)
+}
+
+func isLikely(nanos int64) bool {
+	const year1990, year2100 = 631152000e9, 4102444800e9
+	return nanos >= year1990 && nanos < year2100
+}
+
+// parseUnix keeps a fraction exact, which a float64 would not.
+func parseUnix(text string, unit time.Duration) (int64, bool) {
+	s := scanner{text: strings.TrimPrefix(text, "-")}
+	whole, digits := s.number()
+	if digits == 0 || whole >= math.MaxInt64/int64(unit) {
+		return 0, false
+	}
+	nanos := whole*int64(unit) + s.fraction()/int64(time.Second/unit)
+	if text[0] == '-' {
+		nanos = -nanos
+	}
+	return nanos, s.done()
+}
+
+// parseExcel rounds to the second, as a count of days cannot hold most times exactly.
+func parseExcel(text string) (stamp, error) {
+	const firstSoundDay, unixEpoch, lastDay = 61, 25569, 130000
+	days, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil || !(days >= firstSoundDay && days < lastDay) {
+		return stamp{}, fmt.Errorf("%.40q is not a spreadsheet's day number", text)
+	}
+	return stamp{int64(math.Round((days-unixEpoch)*86400)) * 1e9, true}, nil
+}
+
+// numericFormat returns the format in which a number is a likely date, if there is one.
+func numericFormat(cell string) TimeFormat {
+	if len(cell) != len("YYYYMMDDHH") && isCompactDate(cell) {
+		return yearFirst
+	}
+	for _, format := range TimeFormats[:4] {
+		if nanos, ok := parseUnix(cell, format.unit()); ok && isLikely(nanos) {
+			return format
+		}
+	}
+	return ""
+}
+
+func isDigits(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+
+// isCompactDate matches YYYYMMDD, with or without hours, minutes and seconds.
+func isCompactDate(cell string) bool {
+	if !slices.Contains([]int{8, 10, 12, 14}, len(cell)) || !isDigits(cell) {
+		return false
+	}
+	at, err := timeParser{format: yearFirst}.parse(cell)
+	return err == nil && isLikely(at.nanos)
+}
+
+func looksLikeTime(cell string) bool { return isWrittenTime(cell) || numericFormat(cell) != "" }
+
+// isWrittenTime goes by shape alone, so that a wrong date is reported as one.
+func isWrittenTime(cell string) bool {
+	_, ok := scanWritten(cell)
+	return ok && !isNumber(cell)
+}
+
+func isBareDate(cell string) bool {
+	w, ok := scanWritten(cell)
+	return ok && w.clock == 0 && !w.zoned
+}
+
+func isClock(cell string) bool {
+	s := scanner{text: cell}
+	return s.clock(new(written)) && s.done()
+}

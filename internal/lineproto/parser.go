@@ -1,0 +1,168 @@
+// Package lineproto turns InfluxDB line protocol into points.
+//
+// A line is taken whole or refused whole, and a refused line never costs the
+// lines around it.
+package lineproto
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+)
+
+// Sink takes the points of good lines. It must not keep the slices.
+type Sink interface {
+	AddBytes(feeder, meter, channel []byte, time int64, value float64) error
+}
+
+// Parser reads one stream of lines, which may arrive in several pieces.
+type Parser struct {
+	// FeederTag and MeterTag name the tags that hold the two ids.
+	FeederTag, MeterTag string
+	Precision           Precision
+	// Now is the time of lines that have none.
+	Now time.Time
+
+	// Points counts the points given to sinks so far.
+	Points int
+	// Refused lists the lines that gave none.
+	Refused Refusals
+
+	linesRead int
+	line      line
+	channel   []byte
+}
+
+// line is one parsed line. Its slices are reused.
+type line struct {
+	measurement []byte
+	tags        []tag
+	fields      []field
+	timestamp   int64
+	hasTime     bool
+}
+
+type tag struct{ key, value []byte }
+
+type field struct {
+	key   []byte
+	value float64
+}
+
+// pointOverhead is roughly what a sink spends on a point besides its names.
+const pointOverhead = 40
+
+// Parse gives sink the points of the lines at the front of text, and returns
+// the rest. It stops at the first line end after about maxBytes of points.
+// Unless text is the final piece, it leaves a last line that may be unfinished.
+func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest []byte) {
+	for len(text) > 0 && maxBytes > 0 {
+		size, lines := p.line.readPlain(text), 1
+		var err error
+		if size == 0 {
+			if size = lineSize(text, final); size == 0 {
+				break
+			}
+			lines = max(1, bytes.Count(text[:size], []byte{'\n'}))
+			err = p.line.readAny(text[:size])
+		}
+		if err == nil && len(p.line.fields) > 0 {
+			var added int
+			added, err = p.emit(sink)
+			maxBytes -= added
+		}
+		if err != nil {
+			p.Refused.add(p.linesRead+1, err)
+		}
+		p.linesRead += lines
+		text = text[size:]
+	}
+	return text
+}
+
+// LinesRead counts the lines that Parse has consumed.
+func (p *Parser) LinesRead() int { return p.linesRead }
+
+// emit checks the whole line before it adds any of its points.
+func (p *Parser) emit(sink Sink) (addedBytes int, err error) {
+	l := &p.line
+	feeder, meter, err := p.takeIDs()
+	if err != nil {
+		return 0, err
+	}
+	var at int64
+	if !l.hasTime {
+		at = p.Now.Truncate(p.Precision.unit()).UnixNano()
+	} else if at, err = p.Precision.nanoseconds(l.timestamp); err != nil {
+		return 0, err
+	}
+	// The sink checks the first field's names itself, before anything is added.
+	for _, f := range l.fields[1:] {
+		p.channel = l.appendChannel(p.channel[:0], f.key)
+		if err := keys.CheckName("channel", p.channel, keys.MaxChannelLength); err != nil {
+			return 0, err
+		}
+	}
+	for _, f := range l.fields {
+		p.channel = l.appendChannel(p.channel[:0], f.key)
+		if err := sink.AddBytes(feeder, meter, p.channel, at, f.value); err != nil {
+			return addedBytes, err
+		}
+		addedBytes += len(feeder) + len(meter) + len(p.channel) + pointOverhead
+		p.Points++
+	}
+	return addedBytes, nil
+}
+
+// takeIDs removes the two id tags from the line, and sorts the others.
+func (p *Parser) takeIDs() (feeder, meter []byte, err error) {
+	others := p.line.tags[:0]
+	for _, t := range p.line.tags {
+		switch {
+		case string(t.key) == p.FeederTag && feeder == nil:
+			feeder = t.value
+		case string(t.key) == p.MeterTag && meter == nil:
+			meter = t.value
+		default:
+			others = append(others, t)
+		}
+	}
+	p.line.tags = others
+	slices.SortFunc(others, func(a, b tag) int { return bytes.Compare(a.key, b.key) })
+	for i, t := range others {
+		if string(t.key) == p.FeederTag || string(t.key) == p.MeterTag || i > 0 && bytes.Equal(t.key, others[i-1].key) {
+			return nil, nil, fmt.Errorf("tag %.64q is given twice", t.key)
+		}
+	}
+	if meter == nil {
+		return nil, nil, errors.New("no " + p.MeterTag + " tag, which names the meter")
+	}
+	return feeder, meter, nil
+}
+
+// appendChannel appends measurement.field,key=value,... In each part, a
+// backslash goes before any byte that could end that part, so that different
+// lines never share a channel.
+func (l *line) appendChannel(dst, fieldKey []byte) []byte {
+	dst = append(appendEscaped(dst, l.measurement, '.'), '.')
+	dst = appendEscaped(dst, fieldKey, ',')
+	for _, t := range l.tags {
+		dst = appendEscaped(append(dst, ','), t.key, '=')
+		dst = appendEscaped(append(dst, '='), t.value, ',')
+	}
+	return dst
+}
+
+func appendEscaped(dst, part []byte, end byte) []byte {
+	for _, c := range part {
+		if c == end || c == '\\' {
+			dst = append(dst, '\\')
+		}
+		dst = append(dst, c)
+	}
+	return dst
+}

@@ -1,0 +1,70 @@
+package lineproto
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"meterline/internal/keys"
+)
+
+// Precision is the unit of timestamps. The zero value is nanoseconds.
+type Precision uint8
+
+var precisions = [...]struct {
+	name, alias string
+	unit        time.Duration
+}{
+	{"ns", "n", time.Nanosecond},
+	{"us", "u", time.Microsecond},
+	{"ms", "ms", time.Millisecond},
+	{"s", "s", time.Second},
+	{"m", "m", time.Minute},
+	{"h", "h", time.Hour},
+}
+
+// ParsePrecision reads a unit as either version of the InfluxDB API spells it.
+func ParsePrecision(name string) (Precision, error) {
+	for i, p := range precisions {
+		if name == p.name || name == p.alias || name == "" {
+			return Precision(i), nil
+		}
+	}
+	return 0, fmt.Errorf("precision: %.32q is not one of ns, us, ms and s", name)
+}
+
+func (p Precision) String() string      { return precisions[p].name }
+func (p Precision) unit() time.Duration { return precisions[p].unit }
+
+// Unix seconds of the years that a wrong unit is recognised by.
+const (
+	year1971 = 31536000
+	year1990 = 631152000
+	year2100 = 4102444800
+)
+
+// nanoseconds refuses a timestamp that overflows, or that falls in 1970 and
+// would be a likely date in another unit.
+func (p Precision) nanoseconds(timestamp int64) (int64, error) {
+	high, size := bits.Mul64(uint64(max(timestamp, -timestamp)), uint64(p.unit()))
+	at, fits := timestamp*int64(p.unit()), high == 0 && size < keys.MaxTime
+	if fits && (at < 0 || at >= year1971*int64(time.Second)) {
+		return at, nil
+	}
+	problem := "is outside the years 1678 to 2261"
+	if fits {
+		problem = "falls in 1970"
+	}
+	for likely := Precision(0); likely.unit() <= time.Second; likely++ {
+		if seconds := timestamp / int64(time.Second/likely.unit()); seconds >= year1990 && seconds < year2100 {
+			return 0, fmt.Errorf("timestamp %d %s with precision %s; it looks like %s, so set precision=%s",
+				timestamp, problem, p, unitNames[likely], likely)
+		}
+	}
+	if !fits {
+		return 0, fmt.Errorf("timestamp %d %s with precision %s", timestamp, problem, p)
+	}
+	return at, nil
+}
+
+var unitNames = [...]string{"nanoseconds", "microseconds", "milliseconds", "seconds"}

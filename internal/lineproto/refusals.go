@@ -1,0 +1,42 @@
+package lineproto
+
+import (
+	"fmt"
+	"strings"
+)
+
+// maxListed bounds how many refused lines are described.
+const maxListed = 100
+
+// Refusal says why one line gave no points.
+type Refusal struct {
+	Line   int    `json:"line"`
+	Reason string `json:"reason"`
+}
+
+func (r Refusal) String() string { return fmt.Sprintf("line %d: %s", r.Line, r.Reason) }
+
+// Refusals counts the refused lines, and describes the first hundred.
+type Refusals struct {
+	Count int
+	First []Refusal
+}
+
+func (r *Refusals) add(line int, reason error) {
+	r.Count++
+	if len(r.First) < maxListed {
+		r.First = append(r.First, Refusal{line, fmt.Sprintf("%.300s", reason)})
+	}
+}
+
+// Describe lists up to limit refusals, and counts the rest.
+func (r *Refusals) Describe(limit int, separator string) string {
+	var parts []string
+	for _, refusal := range r.First[:min(limit, len(r.First))] {
+		parts = append(parts, refusal.String())
+	}
+	if more := r.Count - len(parts); more > 0 {
+		parts = append(parts, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(parts, separator)
+}
