@@ -1,93 +1,128 @@
-// Package block compresses a run of one series' points without loss.
+// Package block compresses a run of one series' points without loss. The same
+// bytes are stored and sent, and only the client decodes them, so the format is
+// shaped for vector decoding. docs/formats/block.md gives every byte.
+//
+// Times and values each become a column of integers (times.go, values.go). A
+// column is its first integer and the steps from there (column.go). Steps are
+// folded into small codes, which are bit-packed in tiers (list.go, plan.go).
+//
+// Every function is safe for concurrent use.
 package block
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
-// MaxPoints bounds the points in one block.
-const MaxPoints = 8192
+// MaxPoints bounds the points in one block. It keeps decoding within the first-level cache.
+const MaxPoints = 4096
 
-// ErrCorrupt reports bytes that are not a sound block.
-var ErrCorrupt = errors.New("corrupt block")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	// ErrCorrupt reports bytes that are not a sound block.
+	ErrCorrupt = errors.New("corrupt block")
+	// ErrVersion reports a format that this program does not know. One damaged
+	// bit can look the same, so it comes wrapped together with ErrCorrupt.
+	ErrVersion = errors.New("unknown format version: damaged, or written by a newer Meterline")
+)
 
 // Block is an encoded run of points. It ends by itself and has its own checksum.
 type Block []byte
 
-// Summary describes a run of values.
-type Summary struct {
-	Count                      int
-	Min, Max, Sum, First, Last float64
-}
+const checksumSize = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// origin is the block of one point at time 0 with value 0: every directory entry.
+var origin = seal([]byte{tagOrigin}, 0)
 
 // Append appends one block of 1 to MaxPoints points whose times strictly ascend.
+// Values come back bit for bit.
 func Append(dst []byte, times []int64, values []float64) []byte {
-	if len(times) == 0 || len(times) > MaxPoints || len(times) != len(values) {
-		panic("block: bad point count")
+	n := len(times)
+	if n == 0 || n > MaxPoints || n != len(values) {
+		panic(fmt.Sprintf("block: %d times and %d values", n, len(values)))
 	}
+	if n == 1 && times[0] == 0 && math.Float64bits(values[0]) == 0 {
+		return append(dst, origin...)
+	}
+	e := encoders.Get().(*encoder)
+	e.out = e.out[:0]
+	h := header{count: n, first: times[0], last: times[n-1]}
+	e.values(values)
+	e.times(&h, times)
 	start := len(dst)
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(len(times)))
-	for i, t := range times {
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(t))
-		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(values[i]))
-	}
+	dst = seal(h.append(dst, e.out), start)
+	encoders.Put(e)
+	return dst
+}
+
+func seal(dst []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
 
 // Cut splits off the block at the front of b. It checks framing, not the checksum.
 func Cut(b []byte) (blk Block, rest []byte, err error) {
-	if len(b) < 2 {
-		return nil, nil, ErrCorrupt
+	if len(b) < len(origin) {
+		return nil, nil, fmt.Errorf("%w: only %d bytes", ErrCorrupt, len(b))
 	}
-	n := Block(b).Count()
-	if n == 0 || n > MaxPoints || len(b) < 6+16*n {
-		return nil, nil, ErrCorrupt
+	if found := b[0] >> versionShift; found != version {
+		return nil, nil, fmt.Errorf("%w: %w (%d)", ErrCorrupt, ErrVersion, found)
 	}
-	return b[:6+16*n], b[6+16*n:], nil
+	size := len(origin)
+	if b[0] != tagOrigin {
+		length, width := binary.Uvarint(b[1:])
+		if width <= 0 || length <= checksumSize || length > uint64(len(b)-1-width) {
+			return nil, nil, fmt.Errorf("%w: bad length", ErrCorrupt)
+		}
+		size = 1 + width + int(length)
+	}
+	return b[:size], b[size:], nil
 }
 
 // Verify checks the checksum.
 func (b Block) Verify() error {
-	if len(b) < 4 || crc32.Checksum(b[:len(b)-4], castagnoli) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
-		return ErrCorrupt
+	end := len(b) - checksumSize
+	if end < 1 || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
+		return fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
 	return nil
 }
 
-// Count returns the number of points.
-func (b Block) Count() int { return int(binary.LittleEndian.Uint16(b)) }
+// Count returns the number of points, or 0 if the header is unreadable.
+func (b Block) Count() int {
+	var h header
+	var c cursor
+	return h.readCount(&c, b)
+}
 
 // Times returns the first and last time.
 func (b Block) Times() (first, last int64) {
-	return int64(binary.LittleEndian.Uint64(b[2:])), int64(binary.LittleEndian.Uint64(b[len(b)-20:]))
+	var h header
+	var c cursor
+	h.read(&c, b)
+	return h.first, h.last
 }
 
-// Summary describes all values of a verified block.
-func (b Block) Summary() Summary {
-	_, values, err := b.Decode(nil, nil)
-	if err != nil {
-		return Summary{}
-	}
-	s := Summary{Count: len(values), Min: values[0], Max: values[0], First: values[0], Last: values[len(values)-1]}
-	for _, v := range values {
-		s.Min, s.Max, s.Sum = min(s.Min, v), max(s.Max, v), s.Sum+v
-	}
-	return s
-}
+var errUnreadable = fmt.Errorf("%w: its parts do not fit together", ErrCorrupt)
 
-// Decode appends the points of a verified block.
+// Decode appends the points of a verified block. Bad bytes never make it panic,
+// but only Verify is sure to notice them. On an error nothing is appended.
 func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, error) {
-	if _, _, err := Cut(b); err != nil {
-		return times, values, err
+	d := openDecoder(b)
+	defer d.close()
+	if d.bad {
+		return times, values, errUnreadable
 	}
-	for i := range b.Count() {
-		times = append(times, int64(binary.LittleEndian.Uint64(b[2+16*i:])))
-		values = append(values, math.Float64frombits(binary.LittleEndian.Uint64(b[10+16*i:])))
+	t, v, n := len(times), len(values), d.header.count
+	times, values = slices.Grow(times, n), slices.Grow(values, n)
+	d.floats(d.values(), values[v:v+n])
+	d.times().widen(times[t : t+n])
+	if !d.finished() {
+		return times, values, errUnreadable
 	}
-	return times, values, nil
+	return times[:t+n], values[:v+n], nil
 }

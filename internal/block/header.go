@@ -1,0 +1,147 @@
+package block
+
+import "encoding/binary"
+
+// A block starts with a tag: its version, how its times are stored, and their scale.
+const (
+	version      = 1
+	versionShift = 4
+	clockShift   = 2
+	tagOrigin    = version<<versionShift | byte(originClock)<<clockShift
+)
+
+// clock says how a block's times are stored.
+type clock byte
+
+const (
+	evenClock   clock = iota // evenly spaced, so the header says it all
+	columnClock              // a column after the values
+	originClock              // one point, (0, 0), and no other field
+)
+
+// scales are the units of the header's times, in nanoseconds.
+var scales = [4]int64{1, 1e3, 1e6, 1e9}
+
+type header struct {
+	clock       clock
+	scale       byte // index into scales
+	count       int
+	first, last int64
+}
+
+// coarsestScale returns the scale of the largest unit that divides both.
+func coarsestScale(first int64, unit uint64) byte {
+	switch {
+	case first%1e9 == 0 && unit%1e9 == 0:
+		return 3
+	case first%1e6 == 0 && unit%1e6 == 0:
+		return 2
+	case first%1e3 == 0 && unit%1e3 == 0:
+		return 1
+	}
+	return 0
+}
+
+// span is unsigned because times may lie at both ends of int64.
+func (h *header) span() uint64 { return uint64(h.last - h.first) }
+
+// append appends all of a block but its checksum.
+func (h *header) append(dst, body []byte) []byte {
+	var room [3 * binary.MaxVarintLen64]byte
+	fields := binary.AppendUvarint(room[:0], uint64(h.count))
+	fields = binary.AppendVarint(fields, h.first/scales[h.scale])
+	if h.count > 1 {
+		fields = binary.AppendUvarint(fields, h.span()/uint64(scales[h.scale]))
+	}
+	dst = append(dst, version<<versionShift|byte(h.clock)<<clockShift|h.scale)
+	dst = binary.AppendUvarint(dst, uint64(len(fields)+len(body)+checksumSize))
+	return append(append(dst, fields...), body...)
+}
+
+// readCount points c at b and reads as far as the count.
+func (h *header) readCount(c *cursor, b Block) int {
+	*c = cursor{data: b[:max(0, len(b)-checksumSize)]}
+	tag := c.byte()
+	*h = header{clock: clock(tag >> clockShift & 3), scale: tag & 3, count: 1}
+	if tag != tagOrigin {
+		c.uvarint()
+		h.count = c.count(MaxPoints)
+		c.require(tag>>versionShift == version && h.clock < originClock && h.count > 0)
+	}
+	if c.bad {
+		h.count = 0
+	}
+	return h.count
+}
+
+// read leaves c at the values.
+func (h *header) read(c *cursor, b Block) {
+	if h.readCount(c, b) == 0 || h.clock == originClock {
+		return
+	}
+	h.first = c.varint() * scales[h.scale]
+	h.last = h.first
+	if h.count > 1 {
+		h.last += int64(c.uvarint()) * scales[h.scale]
+		c.require(h.last > h.first)
+	}
+}
+
+// A cursor reads fields in turn. After the first fault it is bad and yields
+// zeros, so that callers need check only once, at the end.
+type cursor struct {
+	data []byte
+	at   int
+	bad  bool
+}
+
+func (c *cursor) require(ok bool) {
+	if !ok {
+		c.at, c.bad = len(c.data), true
+	}
+}
+
+func (c *cursor) finished() bool { return !c.bad && c.at == len(c.data) }
+
+func (c *cursor) byte() byte {
+	if c.at >= len(c.data) {
+		c.bad = true
+		return 0
+	}
+	c.at++
+	return c.data[c.at-1]
+}
+
+// bytes keeps the spare capacity after what it returns.
+func (c *cursor) bytes(n int) []byte {
+	if c.require(n <= len(c.data)-c.at); c.bad {
+		return nil
+	}
+	c.at += n
+	return c.data[c.at-n : c.at]
+}
+
+func (c *cursor) uvarint() (number uint64) {
+	for at, shift := c.at, uint(0); at < len(c.data) && shift < 64; at, shift = at+1, shift+7 {
+		number |= uint64(c.data[at]&0x7f) << shift
+		if c.data[at] < 0x80 {
+			c.at = at + 1
+			return number
+		}
+	}
+	c.require(false)
+	return 0
+}
+
+func (c *cursor) varint() int64 { return unzigzag(c.uvarint()) }
+
+func (c *cursor) count(limit int) int {
+	n := c.uvarint()
+	if c.require(n <= uint64(limit)); c.bad {
+		return 0
+	}
+	return int(n)
+}
+
+func zigzag(number int64) uint64 { return uint64(number<<1 ^ number>>63) }
+func unzigzag(code uint64) int64 { return int64(code>>1) ^ -int64(code&1) }

@@ -1,0 +1,139 @@
+package block
+
+import (
+	"encoding/binary"
+	"math"
+
+	"meterline/internal/block/kernel"
+)
+
+// Values are a column of decimal digits where they can be, and else a column of
+// their bit patterns. A value that its digits do not give back exactly, from
+// float noise to a NaN, gets a patch: an amount to add to its bit pattern.
+//
+// They start with a form byte: the exponent in its low four bits, then these.
+const (
+	roundingShift = 4 // two bits: a kernel.Rounding, or rawBits
+	rawBits       = 3
+	formPatched   = 0x40
+	formSummary   = 0x80
+
+	// minSummarized is the least count at which a stored summary is worth its bytes.
+	minSummarized = 512
+)
+
+// valueColumn is a block's values, short of turning them into floats.
+type valueColumn struct {
+	column
+	decimal      kernel.Decimal
+	raw, patched bool
+}
+
+func (e *encoder) values(values []float64) {
+	decimal, misses, ok := e.quantize(values)
+	if !ok {
+		e.byte(rawBits << roundingShift)
+		e.out = binary.LittleEndian.AppendUint64(e.out, math.Float64bits(values[0]))
+		if len(values) > 1 {
+			e.valueColumn(e.narrow(bitsOf(values)))
+		}
+		return
+	}
+	digits, patches := e.digits[:len(values)], e.patches[:len(misses)]
+	for i, place := range misses {
+		if !isNear(decimal, values[place]) && place > 0 {
+			digits[place] = digits[place-1] // an outlier must not disturb the differences
+		}
+		patches[i] = int64(zigzag(int64(math.Float64bits(values[place]) - math.Float64bits(decimal.Float(digits[place])))))
+	}
+	form := decimal.Exponent | byte(decimal.Rounding)<<roundingShift
+	if len(misses) > 0 {
+		form |= formPatched
+	}
+	var c column
+	if len(values) > 1 {
+		c = e.narrow(digits)
+	}
+	if v := (valueColumn{column: c, decimal: decimal, patched: len(misses) > 0}); v.exact() && len(values) >= minSummarized {
+		form |= formSummary
+	}
+	e.byte(form)
+	e.varint(digits[0])
+	if form&formSummary != 0 {
+		e.summary(c)
+	}
+	if len(values) > 1 {
+		e.valueColumn(c)
+	}
+	if len(misses) > 0 {
+		e.placeList(misses)
+		e.wideList(patches)
+	}
+}
+
+// exact reports whether sums and extremes can be taken over the steps alone.
+func (v *valueColumn) exact() bool {
+	return v.steps != nil && !v.raw && !v.patched && v.decimal.Rounding != kernel.Single
+}
+
+// values reads the values up to their patches, which floats reads.
+func (d *decoder) values() valueColumn {
+	v, form := d.valuesHead()
+	if form&formSummary != 0 {
+		d.summary(v)
+	}
+	v.column = d.column(v.first, 1, &d.valueSteps, &d.valueWide)
+	return v
+}
+
+func (d *decoder) valuesHead() (v valueColumn, form byte) {
+	if d.header.clock == originClock {
+		return v, 0
+	}
+	form = d.byte()
+	v.decimal = kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift & 3)}
+	v.raw, v.patched = v.decimal.Rounding == rawBits, form&formPatched != 0
+	if !v.raw {
+		v.first = d.varint()
+	} else if pattern := d.bytes(8); !d.bad {
+		v.first = int64(binary.LittleEndian.Uint64(pattern))
+	}
+	return v, form
+}
+
+// floats writes out the values that d.values began to read. It uses d.timeWide.
+func (d *decoder) floats(v valueColumn, dst []float64) {
+	patterns := bitsOf(dst)
+	switch {
+	case v.raw:
+		v.widen(patterns)
+	case v.steps != nil:
+		kernel.Floats(dst, v.steps, v.first, v.unit, v.decimal)
+	default:
+		for i, digits := range v.wide {
+			dst[i] = v.decimal.Float(digits)
+		}
+	}
+	if !v.patched {
+		return
+	}
+	runs, skip := d.placeList(len(dst))
+	if d.bad {
+		return
+	}
+	// The patches may be sparse lists, which would overwrite runs.
+	places, place := d.timeSteps[:len(runs)], int32(-1)
+	for i, run := range runs {
+		place += int32(run + skip)
+		places[i] = place
+	}
+	patches := d.timeWide[:len(places)]
+	d.wideList(patches)
+	for i, place := range places {
+		if uint(place) >= uint(len(patterns)) {
+			d.require(false)
+			return
+		}
+		patterns[place] += unzigzag(uint64(patches[i]))
+	}
+}
