@@ -69,8 +69,9 @@ type Log struct {
 	sealed int64  // the position at which open starts
 	ticket uint64 // of the last Seal
 
-	keep       int64 // no live record lies below this position
-	maintained int64 // the end of the log after the last Maintain
+	keep        int64  // no live record lies below this position
+	maintained  int64  // the end of the log after the last Maintain
+	relogTicket uint64 // of the last unit to which Maintain added copies
 
 	damaged, readFailed bool
 }

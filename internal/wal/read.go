@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 )
 
@@ -12,7 +14,8 @@ const (
 )
 
 // Entries returns the entries in [lo, hi), as many as have maxBytes of Data but
-// at least one. The slice is the caller's. Any error wraps ErrCorrupt.
+// at least one. The slice is the caller's. Wrong or missing bytes give
+// ErrCorrupt; any other error is the disk's own.
 func (g *Group) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
 	x := &g.index
 	if lo <= x.base.Index || lo > hi {
@@ -53,7 +56,10 @@ func (g *Group) load(entries []Entry) error {
 			start, window = at.position, slices.Grow(window[:0], span)[:span]
 			n, err := g.log.readAt(window, start)
 			if window = window[:n]; int64(n) < at.size() {
-				return g.unreadable(e, fmt.Errorf("%w: %w", ErrCorrupt, err))
+				if errors.Is(err, io.EOF) {
+					err = fmt.Errorf("%w: file is cut short", ErrCorrupt)
+				}
+				return g.unreadable(e, err)
 			}
 		}
 		payload := window[at.position-start : at.end()-start]

@@ -20,9 +20,10 @@ const (
 func (l *Log) Maintain() (pinning []cluster.RangeID) {
 	l.cache.age()
 	budget := min(max(l.end()-l.maintained, l.options.RelogBytes), maxRelogGrowth*l.options.RelogBytes)
-	if l.Unsynced() > budget {
-		budget = 0 // The disk is behind, or full.
+	if l.stream.syncedTicket() < l.relogTicket {
+		budget = 0 // The last step's copies still wait in memory: the disk is slow, or full.
 	}
+	granted := budget
 	groups := l.Groups()
 	var live int64
 	for _, g := range groups {
@@ -48,6 +49,9 @@ func (l *Log) Maintain() (pinning []cluster.RangeID) {
 			break
 		}
 		keep = boundary
+	}
+	if budget < granted {
+		l.relogTicket = l.ticket + 1
 	}
 	l.raiseKeep(keep)
 	l.maintained = l.end()
@@ -111,7 +115,7 @@ func (g *Group) relogFacts(boundary int64, budget *int64) bool {
 
 func (g *Group) relogEntries(boundary int64, budget *int64) bool {
 	x := &g.index
-	left := x.costBelow(boundary)
+	left, unspent := x.costBelow(boundary), *budget
 	var entries []Entry
 	for i := 0; left > 0 && *budget > 0; i++ {
 		if at := x.locations[i]; at.position < boundary {
@@ -121,6 +125,7 @@ func (g *Group) relogEntries(boundary int64, budget *int64) bool {
 		}
 	}
 	if g.load(entries) != nil {
+		*budget = unspent
 		return false // ReadFailed tells the caller.
 	}
 	for _, e := range entries {

@@ -41,6 +41,12 @@ func (s *stream) syncedEnd() int64 {
 	return s.synced
 }
 
+func (s *stream) syncedTicket() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ticket
+}
+
 func (s *stream) diskBytes() (total int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
