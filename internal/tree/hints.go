@@ -1,0 +1,69 @@
+package tree
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+)
+
+// The layout is in docs/formats/hints.md.
+const (
+	hintsMagic   = "MLHT"
+	hintsVersion = 1
+	hintsHeader  = len(hintsMagic) + 1
+
+	maxStoredRoutes = 16384
+	maxStoredPeers  = 32
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Hints returns what to store, and to pass in Config.Hints at the next start.
+func (t *Tree) Hints() []byte {
+	peers := t.knownPeers(maxStoredPeers)
+	for _, addr := range t.contacts {
+		if len(peers) < maxStoredPeers && !slices.Contains(peers, addr) {
+			peers = append(peers, addr)
+		}
+	}
+	slices.Sort(peers)
+	stored := storedHints{Routes: firstN(t.table.routes, maxStoredRoutes), Top: t.top.entries, Peers: peers, Census: t.audit.census}
+	b, err := stored.MarshalMsg(append([]byte(hintsMagic), hintsVersion))
+	if err != nil {
+		panic(fmt.Sprintf("tree: encoding hints: %v", err))
+	}
+	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+// HintsError says why Config.Hints was left out, if it was. The tree then
+// starts from its seeds and seats alone.
+func (t *Tree) HintsError() error { return t.hintsErr }
+
+func (t *Tree) restore(b []byte) error {
+	end := len(b) - crc32.Size
+	if end < hintsHeader || string(b[:len(hintsMagic)]) != hintsMagic {
+		return errors.New("stored hints are not in the hints format")
+	}
+	if version := b[hintsHeader-1]; version != hintsVersion {
+		return fmt.Errorf("stored hints have version %d; this program reads version %d", version, hintsVersion)
+	}
+	if crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
+		return errors.New("stored hints fail their checksum")
+	}
+	var stored storedHints
+	if _, err := stored.UnmarshalMsg(b[hintsHeader:end]); err != nil {
+		return fmt.Errorf("stored hints: %w", err)
+	}
+	t.learnAll(stored.Routes)
+	t.table.swept = len(t.table.routes)
+	t.setTop(stored.Top)
+	t.audit.census = stored.Census
+	for _, addr := range firstN(stored.Peers, maxStoredPeers) {
+		if !slices.Contains(t.contacts, addr) {
+			t.contacts = append(t.contacts, addr)
+		}
+	}
+	return nil
+}

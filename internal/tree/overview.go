@@ -1,0 +1,174 @@
+package tree
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+// A range with no live seat cannot report itself, and pinging every range from
+// its neighbours would cost each machine dozens of connections. Instead every
+// range adds a hash of its end to a bucket of Seams and subtracts one of its
+// start. If the ranges reported tile the key space, all of that cancels. A
+// bucket that stays open is torn; only ranges with a bound in a torn bucket
+// check on their neighbours, and name those that are lost.
+
+// probeAgain is how often the neighbours of a lasting tear are checked again.
+const probeAgain = 30 * time.Second
+
+func seam(k keys.Key) (bucket int, value uint32) {
+	h := hashKey(k)
+	return int(h % uint64(len(Seams{}))), uint32(h>>32) | 1
+}
+
+func (s *Seams) add(span keys.Span) {
+	bucket, value := seam(span.End)
+	s[bucket] += value
+	bucket, value = seam(span.Start)
+	s[bucket] -= value
+}
+
+// audit is the overview as last heard or made, and what a summit needs to make it.
+type audit struct {
+	overview *Overview // nil until there is one
+	// census is the most ranges that have been seen to exist. Ranges never merge.
+	census    int
+	nextProbe time.Duration
+
+	seams   Seams
+	since   [len(Seams{})]time.Duration // when each bucket took its value
+	torn    uint32
+	missing int
+}
+
+func (a *audit) restart(now time.Duration) {
+	a.seams, a.torn, a.missing = Seams{}, 0, 0
+	for i := range a.since {
+		a.since[i] = now
+	}
+}
+
+// watch tracks the seams of the whole cluster, and returns how many ranges are
+// missing. A move or an election opens seams too, but only until the reports
+// of both machines have arrived, which takes less than settle.
+func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
+	seams := sum.Seams
+	seams.add(keys.Span{Start: keys.Everything.End, End: keys.Everything.Start})
+	for i, value := range seams {
+		if value != a.seams[i] {
+			a.since[i], a.missing = now, 0
+		}
+		if value == 0 {
+			a.torn &^= 1 << i
+		} else if now-a.since[i] >= settle {
+			a.torn |= 1 << i
+		}
+	}
+	a.seams = seams
+	if seams == (Seams{}) {
+		a.census = sum.Totals.Ranges
+	}
+	if a.torn == 0 {
+		return 0
+	}
+	// A split elsewhere raises the count and leaves the seams as they were.
+	a.missing = max(a.missing, a.census-sum.Totals.Ranges)
+	return max(a.missing, len(sum.Lost))
+}
+
+// conclude is a summit's beat. Until it is sure that it is one, it only watches.
+func (t *Tree) conclude(sum *Summary, sure bool) {
+	settle := time.Duration(sum.Totals.Relays+1) * t.beat()
+	missing := t.audit.watch(sum, t.now, settle)
+	if !sure {
+		return
+	}
+	t.electTop(sum.Nominees)
+	o := &Overview{
+		Totals: sum.Totals, Census: t.audit.census, Torn: t.audit.torn,
+		Silent: sum.Silent, Problems: sum.Problems, Heavy: sum.Heavy,
+	}
+	o.Totals.Ranges = max(o.Totals.Ranges+missing, o.Census)
+	if missing > 0 {
+		o.Totals.Unavailable += missing
+		o.Totals.UnderReplicated += missing
+		o.Problems = sampleProblems(slices.Concat(sum.Lost, sum.Problems))
+		if unnamed := missing - len(sum.Lost); unnamed > 0 {
+			o.Problems = append(o.Problems, Problem{Grave: true, Text: fmt.Sprintf(
+				"no seat reports for %d of the ranges; bring back the nodes that are down or cut off", missing)})
+		}
+	}
+	t.adopt(o)
+}
+
+// adopt takes an overview as the current one, and looks into its tears.
+func (t *Tree) adopt(o *Overview) {
+	a := &t.audit
+	fresh := o.Torn
+	if a.overview != nil && t.now < a.nextProbe {
+		fresh &^= a.overview.Torn
+	} else {
+		a.nextProbe = t.now + probeAgain
+	}
+	a.overview = o
+	if o.Census > 0 {
+		a.census = o.Census
+	}
+	if fresh == 0 {
+		return
+	}
+	inTear := func(k keys.Key) bool {
+		bucket, _ := seam(k)
+		return fresh&(1<<bucket) != 0
+	}
+	for _, s := range t.seats {
+		if s.speaking {
+			sides := when(inTear(s.route.Span.Start), isLeft) | when(inTear(s.route.Span.End), isRight)
+			t.probe(s, func(l *link) bool { return l.relation&sides != 0 })
+		}
+	}
+}
+
+func (t *Tree) totals() Totals {
+	if t.audit.overview == nil {
+		return Totals{}
+	}
+	return t.audit.overview.Totals
+}
+
+// Status returns the cluster's health as last heard, without its id. It is
+// false until the machine has heard or made an overview that counts a range.
+func (t *Tree) Status() (protocol.Status, bool) {
+	o := t.audit.overview
+	if o == nil || o.Totals.Ranges == 0 {
+		return protocol.Status{}, false
+	}
+	status := protocol.Status{
+		Nodes: o.Totals.Nodes, Ranges: o.Totals.Ranges, TreeHeight: max(int(o.Totals.Height), min(o.Totals.Ranges, 2)),
+		RangesUnderReplicated: o.Totals.UnderReplicated, RangesUnavailable: o.Totals.Unavailable,
+		Bytes: o.Totals.Bytes, PointsWrittenRate: o.Totals.WriteRate, PointsReadRate: o.Totals.ReadRate,
+		SilentNodes: append([]string{}, o.Silent...), Problems: []string{},
+	}
+	for _, p := range o.Problems {
+		status.Problems = append(status.Problems, p.Text)
+	}
+	return status, true
+}
+
+// Mean returns the means over all live machines, or this one's own figures
+// before any are known. Fill is Bytes over Capacity.
+func (t *Tree) Mean() (fill, load, seats float64) {
+	sum := t.totals()
+	if sum.Nodes <= 0 {
+		sum = t.ownTotals()
+	}
+	n := float64(sum.Nodes)
+	return sum.Fill / n, sum.Load / n, float64(sum.Seats) / n
+}
+
+func (t *Tree) ownTotals() Totals {
+	return Totals{Nodes: 1, Seats: t.machine.Seats, Fill: fill(&t.machine), Load: t.machine.Load}
+}

@@ -1,0 +1,138 @@
+package tree
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+const (
+	maxSilent   = 16
+	maxProblems = 16
+	// leaderlessLimit is how long a range may lack a leader before it counts as
+	// unavailable, whatever its seat says.
+	leaderlessLimit = 2 * time.Second
+)
+
+// summarize describes this machine, the ranges it speaks for, and its downlinks.
+func (t *Tree) summarize() *Summary {
+	sum := &Summary{Totals: t.ownTotals()}
+	for _, s := range t.seats {
+		if s.speaking {
+			t.addRange(sum, s)
+		}
+	}
+	sum.Heavy = t.heaviest()
+	for _, d := range t.relay.down {
+		sum.add(d.summary)
+	}
+	sum.Totals.Relays++
+
+	slices.Sort(sum.Silent)
+	sum.Silent = firstN(slices.Compact(sum.Silent), maxSilent)
+	sum.Problems, sum.Lost = sampleProblems(sum.Problems), sampleProblems(sum.Lost)
+	slices.SortStableFunc(sum.Heavy, func(a, b Heavy) int { return cmp.Compare(b.Burden, a.Burden) })
+	sum.Heavy = firstN(sum.Heavy, maxHeavy)
+	sum.Nominees = slices.DeleteFunc(sum.Nominees, func(e TopEntry) bool { return !usable(e.Route) || !t.top.wants(e) })
+	slices.SortStableFunc(sum.Nominees, heavierFirst)
+	sum.Nominees = firstN(sum.Nominees, maxNominees)
+	return sum
+}
+
+func (t *Tree) addRange(sum *Summary, s *seat) {
+	stats := s.stats
+	if s.leaderless {
+		stats = t.completeStats(s)
+	}
+	sum.Totals.add(Totals{
+		Ranges: 1, UnderReplicated: count(stats.UnderReplicated), Unavailable: count(stats.Unavailable),
+		Bytes: stats.Bytes, ReadRate: stats.ReadRate, WriteRate: stats.WriteRate, Height: s.depth,
+	})
+	sum.Seams.add(s.route.Span)
+	sum.Silent = append(sum.Silent, stats.Silent...)
+	if stats.Problem != "" {
+		sum.Problems = append(sum.Problems, Problem{Range: s.route.ID, Grave: stats.Unavailable, Text: stats.Problem})
+	}
+	for _, l := range s.links {
+		if l.silent {
+			sum.Lost = append(sum.Lost, Problem{Range: l.route.ID, Grave: true, Text: fmt.Sprintf(
+				"range %s %s is unavailable: none of its seats answers; bring back %s",
+				l.route.ID, l.route.Span, strings.Join(nodeNames(l.route), ", "))})
+		}
+	}
+	if s.route.Level > 0 {
+		if entry, settled := s.subtree(); settled {
+			sum.Nominees = append(sum.Nominees, entry)
+		}
+	}
+}
+
+// completeStats adds what a seat with no leader can see for itself.
+func (t *Tree) completeStats(s *seat) cluster.RangeStats {
+	stats := s.stats
+	stats.Silent = slices.DeleteFunc(nodeNames(s.route), t.live)
+	stats.UnderReplicated = stats.UnderReplicated || len(stats.Silent) > 0
+	stats.Unavailable = stats.Unavailable || t.now-s.leaderlessSince >= leaderlessLimit ||
+		!s.route.Majority(func(seat cluster.Seat) bool { return t.live(seat.Node.Name) })
+	if stats.Unavailable && stats.Problem == "" {
+		stats.Problem = fmt.Sprintf("range %s %s has no leader", s.route.ID, s.route.Span)
+		if len(stats.Silent) > 0 {
+			stats.Problem += "; bring back " + strings.Join(stats.Silent, ", ")
+		}
+	}
+	return stats
+}
+
+func nodeNames(r *cluster.Route) []string {
+	names := make([]string, len(r.Seats))
+	for i, s := range r.Seats {
+		names[i] = s.Node.Name
+	}
+	return names
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (a *Totals) add(b Totals) {
+	a.Nodes += b.Nodes
+	a.Seats += b.Seats
+	a.Fill += b.Fill
+	a.Load += b.Load
+	a.Ranges += b.Ranges
+	a.UnderReplicated += b.UnderReplicated
+	a.Unavailable += b.Unavailable
+	a.Bytes += b.Bytes
+	a.ReadRate += b.ReadRate
+	a.WriteRate += b.WriteRate
+	a.Height = max(a.Height, b.Height)
+	a.Relays = max(a.Relays, min(b.Relays, maxPath))
+}
+
+func (a *Summary) add(b *Summary) {
+	a.Totals.add(b.Totals)
+	for i := range a.Seams {
+		a.Seams[i] += b.Seams[i]
+	}
+	a.Silent = append(a.Silent, b.Silent...)
+	a.Problems = append(a.Problems, b.Problems...)
+	a.Lost = append(a.Lost, b.Lost...)
+	a.Heavy = append(a.Heavy, b.Heavy...)
+	a.Nominees = append(a.Nominees, b.Nominees...)
+}
+
+// sampleProblems keeps one problem a range, grave ones first, in a steady order.
+func sampleProblems(problems []Problem) []Problem {
+	slices.SortStableFunc(problems, func(a, b Problem) int {
+		return cmp.Or(cmp.Compare(count(b.Grave), count(a.Grave)), cmp.Compare(a.Range, b.Range))
+	})
+	return firstN(slices.CompactFunc(problems, func(a, b Problem) bool { return a.Range == b.Range }), maxProblems)
+}
