@@ -1,0 +1,150 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// InitOptions are fixed for the life of a cluster.
+type InitOptions struct {
+	// FeederTag and MeterTag name the line-protocol tags that hold the two ids. The defaults are "feeder" and "meter".
+	FeederTag, MeterTag string
+	// Waiting, if set, is told whenever the reason for waiting changes.
+	Waiting func(reason string)
+}
+
+// Init founds a cluster on the nodes that the first reachable node has met. It
+// waits until there are five or the context ends, and returns ErrInvalid if one
+// of them already belongs to a cluster.
+func (c *Client) Init(ctx context.Context, options InitOptions) error {
+	request := &protocol.InitRequest{FeederTag: cmp.Or(options.FeederTag, "feeder"), MeterTag: cmp.Or(options.MeterTag, "meter")}
+	if request.FeederTag == request.MeterTag {
+		return fmt.Errorf("%w: the feeder and meter tags are both %q", ErrInvalid, request.MeterTag)
+	}
+	// One node gets every request, so that two never set about founding at once.
+	var founder string
+	attempt := func() error {
+		if founder == "" {
+			err := c.askAny(func(addr string) error {
+				_, err := c.hello(ctx, addr)
+				if err == nil {
+					founder = addr
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		var fault protocol.Fault
+		if err := c.ask(ctx, founder, slowAnswer, protocol.MethodInit, request, &fault); err != nil {
+			return err
+		}
+		return faultError(founder, fault)
+	}
+	var last error
+	for {
+		err := attempt()
+		if err != nil && ctx.Err() != nil {
+			return interrupted(ctx, last)
+		}
+		if !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		if options.Waiting != nil && (last == nil || last.Error() != err.Error()) {
+			options.Waiting(err.Error())
+		}
+		last = err
+		if err := pause(ctx, last); err != nil {
+			return err
+		}
+	}
+}
+
+// LeaveProgress is what a leaving node still holds.
+type LeaveProgress struct {
+	// Seats it has yet to hand over, and Stores of points, of Bytes in all, that are still needed.
+	Seats, Stores int
+	Bytes         int64
+	// Done means that the machine can be switched off.
+	Done bool
+}
+
+// Leave makes the node with the given name or address hand everything over, and
+// returns nil once it can be switched off. progress, if not nil, hears of each
+// change. The node goes on leaving if the context ends first.
+func (c *Client) Leave(ctx context.Context, name string, progress func(LeaveProgress)) error {
+	addr, err := c.findNode(ctx, name)
+	if err != nil {
+		return err
+	}
+	var last LeaveProgress
+	for heard := time.Now(); ; {
+		var reply protocol.LeaveReply
+		if err = c.ask(ctx, addr, slowAnswer, protocol.MethodLeave, nil, &reply); err == nil {
+			err = faultError(addr, reply.Fault)
+		}
+		if err == nil {
+			now := LeaveProgress{Seats: reply.Seats, Stores: reply.Stores, Bytes: reply.Bytes, Done: reply.Done}
+			if progress != nil && now != last {
+				progress(now)
+			}
+			if now.Done {
+				return nil
+			}
+			last, heard = now, time.Now()
+		} else if !errors.Is(err, ErrUnavailable) || time.Since(heard) > c.timeout {
+			return err
+		}
+		if err := pause(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// findNode returns the address of a live node. A name wins over an address that is spelt the same.
+func (c *Client) findNode(ctx context.Context, name string) (string, error) {
+	var failure error
+	answersAs := func(addr string) (string, bool) {
+		hello, err := c.hello(ctx, addr)
+		failure = cmp.Or(failure, err)
+		return hello.Node.Name, err == nil
+	}
+	var found string
+	if isAddress(name) {
+		if actual, ok := answersAs(name); actual == name {
+			return name, nil
+		} else if ok {
+			found = name
+		}
+	}
+	var seated string
+	err := c.walk(ctx, func(each route.Found) bool {
+		seat, ok := each.Route.SeatOn(name)
+		seated = seat.Node.Addr
+		return !ok
+	})
+	if seated != "" {
+		if actual, ok := answersAs(seated); ok && actual == name {
+			return seated, nil
+		}
+		return "", cmp.Or(failure, fmt.Errorf("%w: node %q is no longer at %s", ErrUnavailable, name, seated))
+	}
+	if found != "" {
+		return found, nil
+	}
+	err = cmp.Or(failure, err)
+	// A node with no seat is in no range, but may be among the addresses given.
+	for _, addr := range c.router.Contacts(maxContacts) {
+		if actual, ok := answersAs(addr); ok && actual == name {
+			return addr, nil
+		}
+	}
+	return "", cmp.Or(err, fmt.Errorf("%w: no range has a seat on a node named %q; if it is running, give its address", ErrInvalid, name))
+}

@@ -1,0 +1,154 @@
+// Package client reads and writes a Meterline cluster.
+//
+// A Client talks straight to the nodes that hold the data. It retries writes so
+// that each takes effect at most once, and streams answers as columns in bounded
+// memory. Make one for a program and share it.
+package client
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"meterline/internal/auth"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/transport"
+)
+
+// Defaults for Config.
+const (
+	DefaultAddr    = "127.0.0.1:8420"
+	DefaultTimeout = 30 * time.Second
+)
+
+// Errors to test for with errors.Is. A failed write is always exactly one of
+// ErrRefused and ErrUnknown, and also matches its cause.
+var (
+	// ErrRefused means that no point of a write was saved, or ever will be.
+	ErrRefused = route.ErrRefused
+	// ErrUnknown means that some or all points of a write may be saved. It is safe to send them all again.
+	ErrUnknown = route.ErrUnknown
+	// ErrInvalid means that the request is wrong, and repeating it will not help.
+	ErrInvalid = route.ErrInvalid
+	// ErrUnavailable means that a range or the whole cluster could not be reached in time.
+	ErrUnavailable = route.ErrUnavailable
+	// ErrDenied means that the credentials were not accepted, or lack the right.
+	ErrDenied = route.ErrDenied
+	// ErrClosed means that the Client was closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// Config says how to reach a cluster. The zero value reaches one started by `meterline up`.
+type Config struct {
+	// Addrs are HOST:PORT addresses of any nodes. One that works is enough, and
+	// only at first, since the client remembers the nodes that it hears of.
+	Addrs []string
+	// Credentials is a folder made by the cluster's operator. Token and TLS take precedence over what it holds.
+	Credentials string
+	Token       string
+	TLS         *tls.Config
+	// Timeout bounds a write, or a question about the cluster, whose context has no deadline.
+	Timeout time.Duration
+	// Patience is how long a query waits for a range that makes no progress. The default is 3 s.
+	Patience time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	router  *route.Router
+	pool    *transport.Pool
+	timeout time.Duration
+	epoch   time.Time
+
+	// closed is done once Close is called.
+	closed context.Context
+	close  context.CancelFunc
+	mu     sync.RWMutex // orders workers.Go before workers.Wait
+	// workers has a goroutine for each open call.
+	workers sync.WaitGroup
+}
+
+// New checks the configuration. It does not dial.
+func New(config Config) (*Client, error) {
+	if len(config.Addrs) == 0 {
+		config.Addrs = []string{DefaultAddr}
+	}
+	for _, addr := range config.Addrs {
+		if !isAddress(addr) {
+			return nil, fmt.Errorf("%w: address %q is not HOST:PORT", ErrInvalid, addr)
+		}
+	}
+	if config.Timeout < 0 || config.Patience < 0 {
+		return nil, fmt.Errorf("%w: Timeout and Patience cannot be negative", ErrInvalid)
+	}
+	security, err := auth.ForClient(config.Credentials, config.Token, config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	c := &Client{
+		router:  route.New(route.Config{Seeds: config.Addrs, Rand: rand.New(rand.NewChaCha8(seed)), Patience: config.Patience}),
+		pool:    transport.NewPool(security),
+		timeout: cmp.Or(config.Timeout, DefaultTimeout),
+		epoch:   time.Now(),
+	}
+	c.closed, c.close = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func isAddress(addr string) bool {
+	_, port, err := net.SplitHostPort(addr)
+	return err == nil && port != ""
+}
+
+// Close drops all connections. Writes and queries still running fail with ErrClosed.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.close()
+	c.mu.Unlock()
+	c.pool.Close()
+	c.workers.Wait()
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.epoch) }
+
+// spawn runs work on a goroutine that Close waits for, and reports false if it is too late for that.
+func (c *Client) spawn(work func()) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Err() != nil {
+		return false
+	}
+	c.workers.Go(work)
+	return true
+}
+
+// bounded gives ctx the default time-out if it has no deadline.
+func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+// probe finds out in the background whether nodes that are being avoided are back.
+func (c *Client) probe() {
+	for _, addr := range c.router.Probes() {
+		c.spawn(func() { _, _ = c.hello(c.closed, addr) })
+	}
+}
+
+func (c *Client) hello(ctx context.Context, addr string) (protocol.HelloReply, error) {
+	var reply protocol.HelloReply
+	err := c.ask(ctx, addr, quickAnswer, protocol.MethodHello, nil, &reply)
+	return reply, err
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+// PartialError ends an answer that lacks some keys.
+type PartialError struct {
+	// Missing has at least one gap.
+	Missing []Gap
+}
+
+// Gap is an interval of keys that could not be read.
+type Gap struct {
+	// From and To bound the interval, From <= key < To, in words such as `feeder "14" meter "8812"`.
+	From string `json:"from"`
+	To   string `json:"to"`
+	// Directory means that the list of a meter's feeders could not be read, so any of its points may be missing.
+	Directory bool `json:"directory"`
+	// Reason names the range, the nodes that were asked, and what they said.
+	Reason string `json:"reason"`
+}
+
+func newPartialError(gaps []route.Gap) *PartialError {
+	e := &PartialError{Missing: make([]Gap, len(gaps))}
+	for i, gap := range gaps {
+		e.Missing[i] = Gap{
+			From:      gap.Span.Start.String(),
+			To:        gap.Span.End.String(),
+			Directory: keys.Space(keys.SpaceDirectory).Contains(gap.Span.Start),
+			Reason:    gap.Reason,
+		}
+	}
+	return e
+}
+
+func (g Gap) String() string { return fmt.Sprintf("[%s, %s): %s", g.From, g.To, g.Reason) }
+
+func (e *PartialError) Error() string {
+	const shown = 3
+	var text strings.Builder
+	text.WriteString("partial answer")
+	for _, gap := range e.Missing[:min(len(e.Missing), shown)] {
+		fmt.Fprintf(&text, "; missing %s", gap)
+	}
+	if more := len(e.Missing) - shown; more > 0 {
+		fmt.Fprintf(&text, "; and %d more", more)
+	}
+	return text.String()
+}

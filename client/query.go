@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+// Query selects points. It needs at least one meter or feeder.
+//
+// With Feeders alone, the answer is sorted by feeder, meter, channel and time.
+// With Meters it is sorted by meter, channel and time, across every feeder that
+// a meter has been on, or across those in Feeders if that is given too. A
+// reading stored under two feeders comes once, unless the two values differ.
+type Query struct {
+	Meters  []string
+	Feeders []FeederSpan
+	// Channels narrows the answer. Empty means all channels.
+	Channels []string
+	// From <= time < To. A zero bound is open.
+	From, To time.Time
+	// Partial asks for what is available when some range is not. The answer
+	// then ends with a *PartialError.
+	Partial bool
+}
+
+// FeederSpan is the feeders from First to Last, inclusive. Ids of digits alone
+// sort first, shorter before longer, so 9 comes before 10.
+type FeederSpan struct {
+	First, Last string
+}
+
+// Feeder returns the span of a single feeder.
+func Feeder(id string) FeederSpan { return FeederSpan{First: id, Last: id} }
+
+// Validate returns the ErrInvalid that running the query would, if any.
+func (q Query) Validate() error {
+	if err := q.check(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
+}
+
+func (q *Query) check() error {
+	if len(q.Meters) == 0 && len(q.Feeders) == 0 {
+		return errors.New("a query needs a meter or a feeder")
+	}
+	if !q.From.IsZero() && !q.To.IsZero() && q.To.Before(q.From) {
+		return fmt.Errorf("the window ends (%s) before it begins (%s)", q.To.Format(time.RFC3339Nano), q.From.Format(time.RFC3339Nano))
+	}
+	if len(q.Channels) > maxChannels {
+		return fmt.Errorf("%d channels are listed; the limit is %d", len(q.Channels), maxChannels)
+	}
+	var err error
+	for _, meter := range q.Meters {
+		err = cmp.Or(err, checkMeter(meter))
+	}
+	for _, channel := range q.Channels {
+		err = cmp.Or(err, keys.CheckName("channel", channel, keys.MaxChannelLength))
+	}
+	for _, span := range q.Feeders {
+		err = cmp.Or(err, keys.CheckName("feeder", span.First, keys.MaxIDLength), keys.CheckName("feeder", span.Last, keys.MaxIDLength))
+		if err == nil && span.First != span.Last && keys.CompareIDs(span.First, span.Last) > 0 {
+			return fmt.Errorf("feeder %q sorts after %q, so the span is empty", span.First, span.Last)
+		}
+	}
+	return err
+}
+
+const maxChannels = 1024
+
+func (q *Query) request() route.Request {
+	request := route.Request{
+		Meters:   q.Meters,
+		Channels: q.Channels,
+		From:     nanoseconds(q.From, keys.MinTime),
+		To:       nanoseconds(q.To, keys.MaxTime),
+		Partial:  q.Partial,
+	}
+	for _, span := range q.Feeders {
+		request.Spans = append(request.Spans, keys.Feeders(span.First, span.Last))
+	}
+	return request
+}
+
+var earliest, latest = time.Unix(0, keys.MinTime), time.Unix(0, keys.MaxTime)
+
+// nanoseconds clamps t, since UnixNano wraps round outside the years 1678 to 2262.
+func nanoseconds(t time.Time, open int64) int64 {
+	switch {
+	case t.IsZero():
+		return open
+	case t.Before(earliest):
+		return keys.MinTime
+	case t.After(latest):
+		return keys.MaxTime
+	}
+	return t.UnixNano()
+}
+
+// Columns is a run of consecutive points of one series. A long series comes as many runs.
+type Columns struct {
+	Feeder, Meter, Channel string
+	// Times are nanoseconds since 1970, ascending. There is at least one, and as many Values.
+	Times  []int64
+	Values []float64
+}
+
+// Rows streams an answer, and is for one goroutine at a time.
+type Rows struct {
+	// driver is nil once the query has ended.
+	driver       *driver
+	query        *route.Query
+	began, ended time.Duration
+	err          error
+}
+
+// Query starts a query. The answer has every point that was acknowledged
+// before the call. Errors come from Rows.Err. Close the rows, or read them to the end.
+func (c *Client) Query(ctx context.Context, q Query) *Rows {
+	if err := q.Validate(); err != nil {
+		return &Rows{err: err}
+	}
+	r := &Rows{driver: c.newDriver(ctx), began: c.now()}
+	r.query = c.router.Query(r.driver, q.request())
+	r.driver.advance(r.query)
+	return r
+}
+
+// Next moves to the next run of points. After it returns false, check Err.
+func (r *Rows) Next() bool {
+	if r.driver == nil {
+		return false
+	}
+	for !r.query.Next() {
+		if r.query.Done() {
+			r.finish()
+			return false
+		}
+		r.driver.advance(r.query)
+	}
+	return true
+}
+
+func (r *Rows) finish() {
+	r.ended, r.err = r.driver.client.now(), r.query.Err()
+	if gaps := r.query.Gaps(); r.err == nil && len(gaps) > 0 {
+		r.err = newPartialError(gaps)
+	}
+	r.driver.end()
+	r.driver = nil
+}
+
+// Columns returns the current run. Its slices are valid until Next or Close; its strings may be kept.
+func (r *Rows) Columns() *Columns {
+	if r.query == nil {
+		return &Columns{}
+	}
+	return (*Columns)(r.query.Columns())
+}
+
+// Err is nil if Next has returned false because the answer was complete. If
+// Partial was asked for, a *PartialError means that all available points were
+// returned. Any other error means that the answer was cut short.
+func (r *Rows) Err() error { return r.err }
+
+// Close ends the query early. It may be repeated, and is not an error.
+func (r *Rows) Close() {
+	if r.driver != nil {
+		r.query.Close(nil)
+		r.finish()
+	}
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+
+	"meterline/internal/protocol"
+)
+
+// Status is the cluster's health. It lags by a few seconds.
+type Status struct {
+	Cluster               string `json:"cluster"`
+	Nodes                 int    `json:"nodes"`
+	Ranges                int    `json:"ranges"`
+	TreeHeight            int    `json:"tree_height"`
+	RangesUnderReplicated int    `json:"ranges_under_replicated"`
+	RangesUnavailable     int    `json:"ranges_unavailable"`
+	// Bytes is the size of one copy.
+	Bytes             int64   `json:"bytes"`
+	PointsWrittenRate float64 `json:"points_written_per_second"`
+	PointsReadRate    float64 `json:"points_read_per_second"`
+	// SilentNodes and Problems are bounded samples. Each problem says what to do.
+	SilentNodes []string `json:"silent_nodes"`
+	Problems    []string `json:"problems"`
+}
+
+// Status returns the cluster's health, from the first node that knows it.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	var reply protocol.StatusReply
+	err := c.askAny(func(addr string) error {
+		reply = protocol.StatusReply{}
+		if err := c.ask(ctx, addr, quickAnswer, protocol.MethodStatus, nil, &reply); err != nil {
+			return err
+		}
+		return faultError(addr, reply.Fault)
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status(reply.Status)
+	// Scripts that read the JSON should find lists, and never null.
+	status.SilentNodes = append([]string{}, status.SilentNodes...)
+	status.Problems = append([]string{}, status.Problems...)
+	return status, nil
+}
+
+// Node is one machine of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	Zone string `json:"zone"`
+}
+
+// Info introduces a node and its cluster.
+type Info struct {
+	Node    Node   `json:"node"`
+	Version string `json:"version"`
+	// Cluster is the cluster's id. It is empty until the node belongs to one.
+	Cluster string `json:"cluster"`
+	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
+	FeederTag string `json:"feeder_tag"`
+	MeterTag  string `json:"meter_tag"`
+}
+
+// Info asks the first node that answers.
+func (c *Client) Info(ctx context.Context) (Info, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	var hello protocol.HelloReply
+	err := c.askAny(func(addr string) (err error) {
+		hello, err = c.hello(ctx, addr)
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	settings := hello.Settings
+	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
+}

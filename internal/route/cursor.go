@@ -1,0 +1,111 @@
+package route
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"meterline/internal/keys"
+)
+
+// Columns is a run of consecutive points of one series.
+type Columns struct {
+	Feeder, Meter, Channel string
+	// Times are nanoseconds since 1970, ascending. There is at least one, and as many Values.
+	Times  []int64
+	Values []float64
+}
+
+// decoded holds one block, so that it is still in the processor's cache when it is read.
+type decoded struct {
+	times  []int64
+	values []float64
+}
+
+var decodedPool = sync.Pool{New: func() any { return new(decoded) }}
+
+// cursor decodes a scan a block at a time.
+type cursor struct {
+	scan *scan
+	// Columns holds the points of the current block that have not been taken.
+	Columns
+	buffer *decoded
+	series []byte
+	// names is an arena for the strings in Columns, which would otherwise cost
+	// an allocation each. A Builder never changes what it has handed out.
+	names strings.Builder
+}
+
+// fill makes sure that the cursor holds a point.
+func (c *cursor) fill() progress {
+	for len(c.Times) == 0 {
+		if state := c.scan.next(); state != ready {
+			return state
+		}
+		if err := c.decode(&c.scan.blocks.clipped); err != nil {
+			c.scan.query.fail(err)
+			return waiting
+		}
+	}
+	return ready
+}
+
+func (c *cursor) decode(b *clipped) error {
+	if c.buffer == nil {
+		c.buffer = decodedPool.Get().(*decoded)
+	}
+	times, values, err := b.block.Decode(c.buffer.times[:0], c.buffer.values[:0])
+	if err != nil {
+		return fmt.Errorf("cannot decode a block of %s: %w", keys.First(string(b.series)), err)
+	}
+	c.buffer.times, c.buffer.values = times, values
+	first, end := 0, len(times)
+	if times[0] < b.from {
+		first, _ = slices.BinarySearch(times, b.from)
+	}
+	if times[end-1] >= b.to {
+		end, _ = slices.BinarySearch(times, b.to)
+	}
+	c.Times, c.Values = times[first:end], values[first:end]
+	if !bytes.Equal(b.series, c.series) {
+		c.series = append(c.series[:0], b.series...)
+		feeder, meter, channel, _ := keys.Cut(b.series)
+		var text [keys.MaxIDLength]byte
+		c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
+		c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
+		c.rename(&c.Channel, channel)
+	}
+	return nil
+}
+
+func (c *cursor) rename(name *string, text []byte) {
+	if *name == string(text) {
+		return
+	}
+	if size := c.names.Cap(); size-c.names.Len() < len(text) {
+		c.names.Reset()
+		c.names.Grow(max(min(4*size, 2048), len(text), 32))
+	}
+	start := c.names.Len()
+	c.names.Write(text)
+	*name = c.names.String()[start:]
+}
+
+// take moves the next n points into out.
+func (c *cursor) take(n int, out *Columns) {
+	*out = c.Columns
+	out.Times, out.Values = c.Times[:n:n], c.Values[:n:n]
+	c.drop(n)
+}
+
+func (c *cursor) drop(n int) { c.Times, c.Values = c.Times[n:], c.Values[n:] }
+
+func (c *cursor) close() {
+	c.scan.close()
+	if c.buffer != nil {
+		decodedPool.Put(c.buffer)
+	}
+	c.buffer, c.Columns = nil, Columns{}
+}

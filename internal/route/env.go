@@ -1,0 +1,183 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+// maxSleep bounds the time between steps, so that a longer one must be a pause
+// of this process and is not held against the cluster.
+const maxSleep = 250 * time.Millisecond
+
+// env is what all parts of one operation share.
+type env struct {
+	router *Router
+	net    Network
+	now    time.Duration
+	wake   time.Duration
+	// waited is a clock that runs only while the caller is kept waiting, so
+	// that a slow reader never makes a range look stuck.
+	waited  time.Duration
+	waiting bool
+	trace   Trace
+}
+
+// Trace says what an operation did.
+type Trace struct {
+	// Hops counts Locate calls, and Scans the calls for points or directory
+	// entries. Of those, Hedges raced a silent call and Retries followed a failed one.
+	Hops, Scans, Hedges, Retries int
+	Points, Bytes                int64
+	// Visits lists the first maxVisits replies that were used.
+	Visits []Visit
+}
+
+const maxVisits = 256
+
+// Visit is one keeper's reply to a scan.
+type Visit struct {
+	Range cluster.RangeID
+	Node  string
+	Asked keys.Span
+	// Wait runs from the call to its first frame.
+	Wait time.Duration
+}
+
+// Wake returns the time of the next step that no call will prompt.
+func (e *env) Wake() time.Duration { return e.wake }
+
+// Trace returns what the operation has done so far.
+func (e *env) Trace() Trace { return e.trace }
+
+func (e *env) begin(now time.Duration) {
+	if e.waiting {
+		e.waited += min(now-e.now, 2*maxSleep)
+	}
+	e.now, e.wake, e.waiting = now, now+maxSleep, true
+}
+
+// due reports whether t has come, and if not asks to be stepped then.
+func (e *env) due(t time.Duration) bool {
+	if t > e.now {
+		e.wake = min(e.wake, t)
+	}
+	return t <= e.now
+}
+
+// stepAgain asks for a step at once.
+func (e *env) stepAgain() { e.wake = e.now }
+
+// impatient reports whether the caller has waited too long since waited read since.
+func (e *env) impatient(since time.Duration) bool {
+	return e.due(e.now + since + e.router.patience - e.waited)
+}
+
+func (e *env) start(addr string, method protocol.Method, request msgp.Marshaler) *Call {
+	body, err := request.MarshalMsg(nil)
+	if err != nil {
+		panic(fmt.Sprintf("route: encoding %T: %v", request, err))
+	}
+	call := &Call{Addr: addr, Method: method, Request: body, started: e.now}
+	e.router.callStarted(call)
+	call.stream = e.net.Start(call)
+	return call
+}
+
+// end closes a call, and tells the router how its node did.
+func (e *env) end(call *Call) {
+	for _, frame := range call.frames {
+		call.err = nil // perhaps only the end of a reply that was not needed
+		call.stream.Release(frame)
+	}
+	call.frames, call.closed = nil, true
+	call.stream.Close()
+	e.router.callEnded(e.now, call)
+}
+
+// backoff returns a jittered pause that doubles with each failure, from base up to limit.
+func (e *env) backoff(base, limit time.Duration, failures int) time.Duration {
+	pause := min(base<<min(failures, 16), limit)
+	return pause/2 + e.router.jitter(pause/2)
+}
+
+// complaints keeps the last thing that went wrong with each of a few nodes.
+type complaints []complaint
+
+type complaint struct{ addr, text string }
+
+const maxComplaints = 8
+
+func (c *complaints) note(addr, text string) {
+	*c = slices.DeleteFunc(*c, func(old complaint) bool { return old.addr == addr })
+	if len(*c) == maxComplaints {
+		*c = (*c)[1:]
+	}
+	*c = append(*c, complaint{addr, strings.TrimPrefix(text, "node "+addr+": ")})
+}
+
+// silent notes a node that owes an answer, unless it has said something more telling.
+func (c *complaints) silent(addr string) {
+	if !slices.ContainsFunc(*c, func(old complaint) bool { return old.addr == addr }) {
+		c.note(addr, "no answer")
+	}
+}
+
+// describe names each node as the route does, if there is one.
+func (c complaints) describe(route *cluster.Route) string {
+	if len(c) == 0 {
+		return "no node was asked"
+	}
+	parts := make([]string, len(c))
+	for i, each := range c {
+		who := each.addr
+		if seat, ok := seatAt(route, who); ok && seat.Node.Name != who {
+			who = fmt.Sprintf("%s (%s)", seat.Node.Name, who)
+		}
+		parts[i] = who + ": " + each.text
+	}
+	return strings.Join(parts, "; ")
+}
+
+func seatAt(route *cluster.Route, addr string) (cluster.Seat, bool) {
+	if route != nil {
+		for _, seat := range route.Seats {
+			if seat.Node.Addr == addr {
+				return seat, true
+			}
+		}
+	}
+	return cluster.Seat{}, false
+}
+
+var codeText = map[protocol.Code]string{
+	protocol.Moved:       "the range is not here",
+	protocol.NotLeader:   "not the leader",
+	protocol.Unavailable: "cannot serve the range now",
+	protocol.Overloaded:  "overloaded",
+	protocol.Invalid:     "the request is invalid",
+	protocol.Forgotten:   "the range no longer remembers this writer",
+	protocol.Unknown:     "proposed, but not known to be committed",
+}
+
+// FaultText returns the node's own words for a fault, or the meaning of its code.
+func FaultText(fault protocol.Fault) string {
+	if fault.Message != "" {
+		return fault.Message
+	}
+	if text, ok := codeText[fault.Code]; ok {
+		return text
+	}
+	return fmt.Sprintf("unexpected answer, code %d", fault.Code)
+}
+
+func denied(call *Call) error {
+	return fmt.Errorf("%w: %s: %w", ErrDenied, call.Addr, call.err)
+}

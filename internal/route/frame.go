@@ -1,0 +1,97 @@
+package route
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meterline/internal/block"
+	"meterline/internal/chunk"
+	"meterline/internal/keys"
+)
+
+// frame is a reply frame that is waiting to be read.
+type frame struct {
+	stream Stream
+	raw    []byte
+	body   []byte
+	// selection is the query's, narrowed to the keys that this frame answers for.
+	selection keys.Selection
+}
+
+// clipped is a stored block and the times from <= t < to that count in it.
+type clipped struct {
+	// series is valid as long as the block is.
+	series   []byte
+	block    block.Block
+	from, to int64
+}
+
+// blocks steps through those blocks of a frame that may hold selected points.
+type blocks struct {
+	reader    chunk.Reader
+	selection keys.Selection
+	clipped
+}
+
+func (f *frame) blocks() blocks {
+	return blocks{reader: chunk.NewReader(f.body), selection: f.selection}
+}
+
+// advance moves to the next block, selected or not.
+func (b *blocks) advance() bool {
+	if !b.reader.Next() {
+		return false
+	}
+	if series := b.reader.Series(); !bytes.Equal(series, b.series) {
+		b.series = series
+		b.from, b.to = b.selection.Window(series)
+	}
+	b.block = b.reader.Block()
+	return true
+}
+
+// times returns the block's first and last time, narrowed to the window.
+func (c *clipped) times() (first, last int64, selected bool) {
+	first, last = c.block.Times()
+	return max(first, c.from), min(last, c.to-1), c.from < c.to && first < c.to && last >= c.from
+}
+
+func (b *blocks) next() bool {
+	for b.advance() {
+		if _, _, selected := b.times(); selected {
+			return true
+		}
+	}
+	return false
+}
+
+// check reads the whole frame before any of it is used, while its keys can
+// still be asked of another keeper.
+func (f *frame) check() error {
+	var series []byte
+	// Selected times below next have been seen in this series.
+	var next int64
+	b := f.blocks()
+	for b.advance() {
+		if err := b.block.Verify(); err != nil {
+			return err
+		}
+		switch order := bytes.Compare(b.series, series); {
+		case order < 0:
+			return errors.New("series are out of order")
+		case order > 0:
+			if _, _, _, ok := keys.Cut(b.series); !ok {
+				return keys.ErrMalformed
+			}
+			series, next = b.series, keys.MinTime
+		}
+		if first, last, selected := b.times(); selected {
+			if first < next {
+				return fmt.Errorf("blocks overlap at %s", keys.Key{Series: string(series), Time: first})
+			}
+			next = last + 1
+		}
+	}
+	return b.reader.Err()
+}

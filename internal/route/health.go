@@ -1,0 +1,185 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/protocol"
+)
+
+const (
+	maxNodes = 8192
+	// suspectStrikes is how many races in a row a node may lose before it is avoided.
+	suspectStrikes = 2
+	// A suspect is probed after firstProbe, then half as often each time down to lastProbe.
+	firstProbe = 250 * time.Millisecond
+	lastProbe  = 4 * time.Second
+	// latencyLife is how long a latency is believed, so that a slow node gets another chance.
+	latencyLife = 2 * time.Second
+	// latencyNoise is the difference in latency that is not worth unbalancing the load for.
+	latencyNoise = time.Millisecond
+)
+
+// health remembers nodes and how they have been answering.
+type health struct {
+	byAddr map[string]*node
+	nodes  []*node
+	// oldest is the slot to reuse when nodes is full.
+	oldest int
+	probes []string
+}
+
+type node struct {
+	addr string
+	// scans counts this client's open scans on the node.
+	scans int
+	// latency is a moving average of the wait for a scan's first frame.
+	latency  time.Duration
+	measured time.Duration
+	strikes  int
+	probeAt  time.Duration
+	probeGap time.Duration
+}
+
+func (h *health) node(addr string) *node {
+	if n := h.byAddr[addr]; n != nil {
+		return n
+	}
+	n := &node{addr: addr}
+	h.byAddr[addr] = n
+	if len(h.nodes) < maxNodes {
+		h.nodes = append(h.nodes, n)
+		return n
+	}
+	delete(h.byAddr, h.nodes[h.oldest].addr)
+	h.nodes[h.oldest] = n
+	h.oldest = (h.oldest + 1) % maxNodes
+	return n
+}
+
+func (n *node) suspect() bool { return n.strikes >= suspectStrikes }
+
+func (n *node) strike(now time.Duration, strikes int) {
+	if n.suspect() {
+		return
+	}
+	if n.strikes += strikes; n.suspect() {
+		n.postponeProbe(now)
+	}
+}
+
+func (n *node) postponeProbe(now time.Duration) {
+	n.probeGap = min(max(2*n.probeGap, firstProbe), lastProbe)
+	n.probeAt = now + n.probeGap
+}
+
+func (n *node) measure(now, latency time.Duration) {
+	if now-n.measured > latencyLife {
+		n.latency = latency
+	}
+	n.latency += (latency - n.latency) / 4
+	n.measured = now
+}
+
+func (n *node) cost(now time.Duration) time.Duration {
+	wait := latencyNoise
+	if now-n.measured <= latencyLife {
+		wait += n.latency
+	}
+	return wait * time.Duration(n.scans+1)
+}
+
+// pick chooses among one or more addresses, which it reorders. It takes one at
+// random unless a second looks twice as good, and a suspect only if all are.
+func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := &r.health
+	sound := 0
+	for i, addr := range addrs {
+		if n := h.node(addr); !n.suspect() {
+			addrs[sound], addrs[i] = addrs[i], addrs[sound]
+			sound++
+		} else if now >= n.probeAt && !slices.Contains(h.probes, addr) {
+			n.postponeProbe(now)
+			h.probes = append(h.probes, addr)
+		}
+	}
+	if sound == 0 {
+		return addrs[r.rand.IntN(len(addrs))], true
+	}
+	i := r.rand.IntN(sound)
+	if sound > 1 {
+		j := (i + 1 + r.rand.IntN(sound-1)) % sound
+		if 2*h.node(addrs[j]).cost(now) <= h.node(addrs[i]).cost(now) {
+			i = j
+		}
+	}
+	return addrs[i], false
+}
+
+// Probes returns the avoided nodes that are due a Hello. The driver sends it
+// apart from any operation, so that no query waits on a node that is likely down.
+func (r *Router) Probes() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	probes := r.health.probes
+	r.health.probes = nil
+	return probes
+}
+
+// Reached says whether a node answered a call made apart from any operation.
+// One that did is on probation: a single lost race makes it a suspect again.
+func (r *Router) Reached(now time.Duration, addr string, answered bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := r.health.node(addr); answered {
+		n.strikes = min(n.strikes, suspectStrikes-1)
+	} else {
+		n.strike(now, suspectStrikes)
+	}
+}
+
+func (r *Router) callStarted(call *Call) {
+	if call.Method == protocol.MethodScan {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.health.node(call.Addr).scans++
+		r.hedging.earn()
+	}
+}
+
+func (r *Router) callEnded(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.health.node(call.Addr)
+	if call.Method == protocol.MethodScan {
+		n.scans = max(0, n.scans-1)
+	}
+	if call.blamesNode() {
+		n.strike(now, suspectStrikes)
+	} else if call.answered {
+		n.strikes = min(n.strikes, suspectStrikes-1)
+	}
+}
+
+// served notes the first good frame of a scan.
+func (r *Router) served(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.health.node(call.Addr)
+	n.strikes, n.probeGap = 0, 0
+	n.measure(now, call.latency)
+	r.hedging.observe(call.latency)
+}
+
+// overtaken notes a call that was still silent when a later one answered.
+func (r *Router) overtaken(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.health.node(call.Addr)
+	n.strike(now, 1)
+	if call.Method == protocol.MethodScan && !call.answered {
+		n.measure(now, now-call.started)
+	}
+}

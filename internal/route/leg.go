@@ -1,0 +1,328 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+const (
+	// maxHeldFrames stops a leg from making new calls while this many frames are unread.
+	maxHeldFrames = 4
+	// shunTime is how long a keeper that refused a range is asked last for it.
+	shunTime = time.Second
+)
+
+// leg fetches one stretch of a scan, as far as the cache knows from one range.
+//
+// All of its open calls are due to send a frame that starts at span.Start. The
+// first to do so wins and the others are closed, so accepted frames tile the
+// leg exactly, whichever keepers they came from.
+type leg struct {
+	env *env
+	// selection.Span is the keys not yet accepted.
+	selection keys.Selection
+	// start is where the leg began.
+	start  keys.Key
+	frames []frame
+	calls  []scanCall
+	// gap is set if the rest of the leg could not be fetched.
+	gap *Gap
+	trouble
+}
+
+// trouble is what a leg has been through since it last made progress.
+type trouble struct {
+	begun bool
+	// since is the reading of env.waited then.
+	since time.Duration
+	// quiet is when the newest call began to owe a frame.
+	quiet time.Duration
+	// held means that the reader was behind at the last step, which excuses silence.
+	held       bool
+	route      *cluster.Route
+	tried      []string
+	rounds     int
+	retryAt    time.Duration
+	search     *search
+	complaints complaints
+}
+
+type scanCall struct {
+	*Call
+	route *cluster.Route
+	asked keys.Span
+	used  bool
+}
+
+// Gap is keys that a query could not read.
+type Gap struct {
+	Span keys.Span
+	// Reason names the range, the nodes that were asked and what they said.
+	Reason string
+}
+
+func (l *leg) fetched() bool { return l.gap != nil || l.selection.Span.Empty() }
+
+// step returns the keys that turned out to lie in later ranges, which the leg has given up.
+func (l *leg) step() (rest keys.Span, err error) {
+	if l.fetched() {
+		return rest, nil
+	}
+	if !l.begun {
+		l.begun, l.since = true, l.env.waited
+	}
+	if err := errors.Join(l.receive(), l.search.collect()); err != nil || l.fetched() {
+		return rest, err
+	}
+	if l.held || len(l.frames) > 0 {
+		l.held, l.quiet, l.since = len(l.frames) > 0, l.env.now, l.env.waited
+		if l.held && len(l.calls) > 0 || len(l.frames) >= maxHeldFrames {
+			return rest, nil
+		}
+	}
+	span := &l.selection.Span
+	at := l.env.router.lookup(span.Start)
+	if at.span.End.Less(span.End) {
+		rest = keys.Span{Start: at.span.End, End: span.End}
+		span.End = at.span.End
+	}
+	if !sameVersion(at.route, l.route) {
+		l.tried, l.retryAt = nil, 0
+	}
+	l.route = at.route
+	if l.env.impatient(l.since) {
+		l.giveUp()
+	} else {
+		l.call(at)
+	}
+	return rest, nil
+}
+
+func sameVersion(a, b *cluster.Route) bool {
+	return a == b || a != nil && b != nil && a.ID == b.ID && a.Generation() == b.Generation()
+}
+
+// call asks a keeper, or one more keeper, if that is due.
+func (l *leg) call(at place) {
+	if at.route == nil {
+		l.locate()
+		return
+	}
+	if l.retryAt > 0 && l.env.due(l.retryAt) {
+		l.tried, l.retryAt = nil, 0
+	}
+	var buffer [cluster.Voters + 1]string
+	keepers := l.untried(at, buffer[:0])
+	if len(keepers) == 0 {
+		// The route may be stale, so look for a better one while waiting.
+		if len(l.calls) == 0 || l.env.due(l.quiet+maxHedgeDelay/2) {
+			l.locate()
+		}
+		if l.retryAt == 0 {
+			l.retryAt = l.env.now + l.env.backoff(10*time.Millisecond, maxSleep, l.rounds)
+			l.rounds++
+			l.env.due(l.retryAt)
+		}
+		return
+	}
+	if len(l.calls) > 0 {
+		if !l.hedgeDue() {
+			return
+		}
+		l.env.trace.Hedges++
+	} else if len(l.complaints) > 0 {
+		l.env.trace.Retries++
+	}
+	addr, _ := l.env.router.pick(l.env.now, keepers)
+	l.env.trace.Scans++
+	l.tried, l.quiet = append(l.tried, addr), l.env.now
+	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Selection: l.selection})
+	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
+	l.env.due(l.quiet + l.hedgeDelay())
+}
+
+func (l *leg) untried(at place, keepers []string) []string {
+	for _, seat := range at.route.Seats {
+		addr := seat.Node.Addr
+		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.Addr == addr })
+		if seat.Keeper && !open && !slices.Contains(l.tried, addr) {
+			keepers = append(keepers, addr)
+		}
+	}
+	if len(keepers) > 1 && l.env.now < at.shunnedUntil {
+		return slices.DeleteFunc(keepers, func(addr string) bool { return addr == at.shunned })
+	}
+	return keepers
+}
+
+func (l *leg) hedgeDelay() time.Duration {
+	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), maxHedgeDelay)
+}
+
+func (l *leg) hedgeDue() bool {
+	return l.env.due(l.quiet+l.hedgeDelay()) && (l.env.due(l.quiet+maxHedgeDelay) || l.env.router.affordHedge())
+}
+
+func (l *leg) locate() {
+	if l.search == nil {
+		l.search = newSearch(l.env, l.selection.Span.Start)
+	}
+	l.search.ask()
+}
+
+// receive takes in what the calls have delivered. It fails only if no other keeper could do better.
+func (l *leg) receive() error {
+	for i := 0; i < len(l.calls); {
+		call := &l.calls[i]
+		raw, ok := call.take()
+		if !ok {
+			switch {
+			case call.err == nil:
+				i++
+			case call.failure == Denied:
+				return denied(call.Call)
+			default:
+				l.dismiss(i, call.err.Error())
+			}
+			continue
+		}
+		var head protocol.ScanFrame
+		body, err := head.UnmarshalMsg(raw)
+		if err == nil && head.Fault.Code == protocol.OK {
+			if err = l.accept(i, &head, frame{stream: call.stream, raw: raw, body: body}); err == nil {
+				i = 0
+				continue
+			}
+		}
+		call.stream.Release(raw)
+		if err != nil {
+			call.failure, call.err = Broken, err
+			l.dismiss(i, "bad reply: "+err.Error())
+		} else if err := l.refused(i, head.Fault); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// accept keeps a frame of calls[i] if it is sound, and makes that call the only one.
+func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
+	call, span, covered := &l.calls[i], l.selection.Span, head.Covered
+	if covered.Start != span.Start || covered.End.Less(covered.Start) || call.asked.End.Less(covered.End) {
+		return fmt.Errorf("it covers %s when %s was due", covered, span)
+	}
+	if covered.Empty() {
+		if head.Last && !call.used {
+			return errors.New("it covers nothing")
+		}
+		f.stream.Release(f.raw)
+	} else {
+		f.selection = l.selection
+		f.selection.Span = covered.Intersect(span)
+		if err := f.check(); err != nil {
+			return err
+		}
+		l.frames = append(l.frames, f)
+		l.selection.Span.Start = f.selection.Span.End
+		l.env.trace.Bytes += int64(len(f.raw))
+		l.win(i)
+		i = 0
+	}
+	if head.Route != nil {
+		l.env.router.learn(l.calls[i].Addr, *head.Route)
+	}
+	if head.Last || l.fetched() {
+		l.calls[i].err = nil
+		l.drop(i)
+	}
+	return nil
+}
+
+func (l *leg) win(winner int) {
+	for i, call := range l.calls {
+		if i < winner {
+			l.env.router.overtaken(l.env.now, call.Call)
+		}
+		if i != winner {
+			l.env.end(call.Call)
+		}
+	}
+	call := l.calls[winner]
+	if !call.used {
+		call.used = true
+		l.env.router.served(l.env.now, call.Call)
+		if trace := &l.env.trace; len(trace.Visits) < maxVisits {
+			seat, _ := seatAt(call.route, call.Addr)
+			trace.Visits = append(trace.Visits, Visit{Range: call.route.ID, Node: seat.Node.Name, Asked: call.asked, Wait: call.latency})
+		}
+	}
+	l.calls = append(l.calls[:0], call)
+	l.search.close()
+	l.trouble = trouble{begun: true, since: l.env.waited, quiet: l.env.now}
+}
+
+func (l *leg) refused(i int, fault protocol.Fault) error {
+	call := l.calls[i]
+	if fault.Code == protocol.Invalid {
+		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault))
+	}
+	l.env.router.learn(call.Addr, fault.Routes...)
+	l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
+	call.err = nil
+	l.dismiss(i, FaultText(fault))
+	return nil
+}
+
+func (l *leg) dismiss(i int, why string) {
+	l.complaints.note(l.calls[i].Addr, why)
+	l.drop(i)
+}
+
+func (l *leg) drop(i int) {
+	l.env.end(l.calls[i].Call)
+	l.calls = slices.Delete(l.calls, i, i+1)
+}
+
+func (l *leg) giveUp() {
+	for _, call := range l.calls {
+		l.complaints.silent(call.Addr)
+	}
+	l.gap = &Gap{Span: l.selection.Span}
+	if l.route == nil && l.search != nil {
+		l.gap.Reason = l.search.describe()
+	} else {
+		l.gap.Reason = describeRange(l.route, l.complaints)
+	}
+	l.search.giveUp()
+	l.hangUp()
+}
+
+func describeRange(route *cluster.Route, c complaints) string {
+	if route == nil {
+		return c.describe(nil)
+	}
+	return fmt.Sprintf("range %s: %s", route.ID, c.describe(route))
+}
+
+func (l *leg) hangUp() {
+	for len(l.calls) > 0 {
+		l.drop(0)
+	}
+	l.search.close()
+}
+
+// reset gives up all that the leg holds. If none of it was read, the leg can start again.
+func (l *leg) reset() {
+	l.hangUp()
+	for _, f := range l.frames {
+		f.stream.Release(f.raw)
+	}
+	l.selection.Span.Start = l.start
+	l.frames, l.gap, l.trouble = nil, nil, trouble{}
+}

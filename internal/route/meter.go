@@ -1,0 +1,134 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+
+	"meterline/internal/keys"
+)
+
+const (
+	// MaxFeedersOfMeter bounds the feeders merged for one meter, since each needs a stream and buffers.
+	MaxFeedersOfMeter = 1024
+	// A guess of more feeders than maxGuess is not kept.
+	maxGuess   = 8
+	maxGuesses = 1 << 17
+)
+
+// meterRead answers for one meter. It always reads the directory, and fetches
+// from the feeders that it listed last time alongside, so that a right guess
+// saves a round trip and a wrong one cannot hide a feeder.
+type meterRead struct {
+	query *Query
+	meter string
+	// directory is nil once it has been read, and then cursors is complete.
+	directory *scan
+	listed    []string
+	// cursors is in feeder order. It has one for each of feeders until reading begins.
+	cursors []*cursor
+	feeders []string
+}
+
+func newMeterRead(query *Query, meter string) *meterRead {
+	m := &meterRead{query: query, meter: meter}
+	m.directory = newScan(query, keys.All(keys.Span{}), keys.Directory(meter))
+	for _, feeder := range query.router.guess(meter) {
+		m.fetch(feeder)
+	}
+	return m
+}
+
+func (m *meterRead) fetch(feeder string) {
+	span := keys.Meter(feeder, m.meter)
+	i, found := slices.BinarySearchFunc(m.feeders, feeder, keys.CompareIDs)
+	if found || !m.query.admits(span) {
+		return
+	}
+	if len(m.feeders) == MaxFeedersOfMeter {
+		m.query.fail(fmt.Errorf("%w: meter %q is on more than %d feeders; name the feeders to read", ErrInvalid, m.meter, MaxFeedersOfMeter))
+		return
+	}
+	m.feeders = slices.Insert(m.feeders, i, feeder)
+	m.cursors = slices.Insert(m.cursors, i, &cursor{scan: newScan(m.query, m.query.selection, span)})
+}
+
+func (m *meterRead) step() {
+	if m.directory != nil {
+		m.directory.step()
+		m.readDirectory()
+	}
+	for _, c := range m.cursors {
+		c.scan.step()
+	}
+}
+
+func (m *meterRead) readDirectory() {
+	state := m.directory.next()
+	for ; state == ready; state = m.directory.next() {
+		entry, _ := keys.ParseSeries(m.directory.blocks.series) // checked with its frame
+		m.fetch(entry.Feeder)
+		if len(m.listed) <= maxGuess {
+			m.listed = append(m.listed, entry.Feeder)
+		}
+	}
+	if state == finished {
+		m.directory = nil
+		if len(m.listed) > 0 && len(m.listed) <= maxGuess {
+			m.query.router.remember(m.meter, m.listed)
+		}
+	}
+}
+
+func (m *meterRead) next(out *Columns) progress {
+	if m.directory != nil {
+		return waiting
+	}
+	for i := len(m.cursors) - 1; i >= 0; i-- {
+		switch m.cursors[i].fill() {
+		case waiting:
+			return waiting
+		case finished:
+			m.cursors[i].close()
+			m.cursors = slices.Delete(m.cursors, i, i+1)
+		}
+	}
+	if len(m.cursors) == 0 {
+		return finished
+	}
+	merge(m.cursors, out)
+	return ready
+}
+
+func (m *meterRead) close() {
+	if m.directory != nil {
+		m.directory.close()
+	}
+	for _, c := range m.cursors {
+		c.close()
+	}
+}
+
+// guesses maps meters to their feeders. When recent fills up it replaces
+// older, so that meters in use stay and the rest fade.
+type guesses struct {
+	recent, older map[string][]string
+}
+
+func (r *Router) guess(meter string) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if feeders, ok := r.guesses.recent[meter]; ok {
+		return feeders
+	}
+	return r.guesses.older[meter]
+}
+
+func (r *Router) remember(meter string, feeders []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g := &r.guesses
+	if g.recent == nil || len(g.recent) >= maxGuesses {
+		g.recent, g.older = map[string][]string{}, g.recent
+	}
+	g.recent[meter] = feeders
+}

@@ -1,0 +1,154 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+const (
+	// leaderPatience is how long a leader may be silent before other seats are asked who leads.
+	leaderPatience = 300 * time.Millisecond
+	// seatPatience is the pause between such questions.
+	seatPatience = 150 * time.Millisecond
+	// resendAfter is when a silent node is sent the piece again, in case the connection has died unnoticed.
+	resendAfter = 2 * time.Second
+)
+
+// piece is the points of one round that go to one range.
+type piece struct {
+	from, to int
+	first    keys.Key
+	// floor is the range bound that parts this piece from those to its left. A
+	// route that starts below it is stale, and must not be used: two pieces with
+	// one sequence number would look to that range like a write and its repeat.
+	floor keys.Key
+	// batch is nil until the piece is first sent.
+	batch []byte
+	// since is below the log index of every attempt that may have been saved.
+	since uint64
+	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
+	doubt bool
+	// open lists the attempts that have not ended, oldest first.
+	open []*Call
+	// settled means saved, or replaced by smaller pieces.
+	settled bool
+
+	// unregistered lists the series whose directory entries are being written, by position.
+	unregistered []uint32
+	registered   bool
+
+	route *cluster.Route
+	// tried lists the nodes that have refused the piece since the last pause.
+	tried      []string
+	failures   int
+	nextAt     time.Duration
+	search     *search
+	complaints complaints
+}
+
+// maybeSaved reports whether any attempt so far could have taken effect, or still can.
+func (p *piece) maybeSaved() bool { return p.doubt || len(p.open) > 0 }
+
+// target returns the seat to send the piece to now, if there is one.
+func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
+	if route.Leader != 0 && p.route != nil && (route.Leader != p.route.Leader || !sameVersion(route, p.route)) {
+		// News is acted on at once, but a node that has refused is not asked
+		// again before the next pause, since two stale hints can point at each other.
+		p.nextAt = 0
+	}
+	if !sameVersion(route, p.route) {
+		p.tried, p.nextAt = nil, 0
+	}
+	p.route = route
+	if !e.due(p.nextAt) {
+		return "", false
+	}
+	var buffer [2][cluster.Voters + 1]string
+	keepers, witnesses := buffer[0][:0], buffer[1][:0]
+	for _, seat := range route.Seats {
+		switch addr := seat.Node.Addr; {
+		case slices.Contains(p.tried, addr) || p.awaits(e.now, addr):
+		case seat.ID == route.Leader:
+			return addr, true
+		case seat.Keeper:
+			keepers = append(keepers, addr)
+		default:
+			witnesses = append(witnesses, addr)
+		}
+	}
+	if len(keepers) > 0 {
+		if addr, suspect := e.router.pick(e.now, keepers); !suspect {
+			return addr, true
+		}
+	}
+	if rest := append(keepers, witnesses...); len(rest) > 0 {
+		addr, _ := e.router.pick(e.now, rest)
+		return addr, true
+	}
+	p.pause(e, 10*time.Millisecond, seatPatience)
+	// No seat took it, so the route itself may be stale.
+	p.locate(e)
+	return "", false
+}
+
+func (p *piece) awaits(now time.Duration, addr string) bool {
+	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.Addr == addr && now < call.started+resendAfter })
+}
+
+func (p *piece) pause(e *env, base, limit time.Duration) {
+	p.tried, p.nextAt = nil, e.now+e.backoff(base, limit, p.failures)
+	p.failures++
+	e.due(p.nextAt)
+}
+
+func (p *piece) locate(e *env) {
+	if p.search == nil {
+		p.search = newSearch(e, p.first)
+	}
+	p.search.ask()
+}
+
+// prepare returns the next attempt.
+func (p *piece) prepare(at place) protocol.WritePiece {
+	// Whatever this range saves from now on has a greater index than known. The
+	// index of another range says nothing here, as two halves count on separately.
+	known := max(at.index, at.route.Generation())
+	if !p.maybeSaved() || known < p.since {
+		p.since = known
+	}
+	return protocol.WritePiece{Range: at.route.ID, Since: p.since, Registered: p.registered, Batch: p.batch}
+}
+
+func (p *piece) sent(e *env, call *Call) {
+	p.nextAt = e.now + seatPatience
+	if len(p.open) == 0 {
+		p.nextAt = e.now + leaderPatience
+	}
+	p.open = append(p.open, call)
+	e.due(p.nextAt)
+}
+
+// failed notes that a node did not save the piece. The next is tried at once,
+// unless an earlier attempt may be just about to succeed.
+func (p *piece) failed(addr, why string) {
+	p.complaints.note(addr, why)
+	p.tried = append(p.tried, addr)
+	if len(p.open) == 0 {
+		p.nextAt = 0
+	}
+}
+
+// describe says what is holding the piece up.
+func (p *piece) describe() string {
+	if p.route == nil && p.search != nil {
+		return p.search.describe()
+	}
+	for _, call := range p.open {
+		p.complaints.silent(call.Addr)
+	}
+	return describeRange(p.route, p.complaints)
+}

@@ -1,0 +1,176 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+)
+
+// scansAhead is roughly how many scans a query of many meters keeps open.
+const scansAhead = 32
+
+// Request says what a Query reads. Its names have passed keys.CheckName.
+type Request struct {
+	// Meters, if any, are found through the directory, and the answer is sorted
+	// by meter, channel and time. Otherwise the answer is in key order.
+	Meters []string
+	// Spans are the keys to read, in any order. With Meters they only narrow
+	// the answer, must be whole feeders, and may be left out.
+	Spans    []keys.Span
+	Channels []string
+	// From and To bound the times, From <= t < To.
+	From, To int64
+	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
+	Partial bool
+}
+
+// Query streams an answer. The driver calls Next until it returns false, and
+// then, unless the query is Done, waits and steps as for any Operation.
+type Query struct {
+	env
+	selection keys.Selection
+	spans     []keys.Span
+	partial   bool
+
+	// A query reads either through all, or through reads, which are begun in the order of meters.
+	all    *cursor
+	reads  []*meterRead
+	meters []string
+
+	columns Columns
+	gaps    []Gap
+	done    bool
+	err     error
+}
+
+// Query prepares a query. Nothing is sent before the first Step.
+func (r *Router) Query(net Network, request Request) *Query {
+	q := &Query{
+		env:       env{router: r, net: net},
+		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
+		spans:     union(request.Spans),
+		partial:   request.Partial,
+		done:      request.From >= request.To,
+	}
+	if len(request.Meters) == 0 {
+		q.all = &cursor{scan: newScan(q, q.selection, q.spans...)}
+	} else {
+		q.meters = slices.Clone(request.Meters)
+		slices.SortFunc(q.meters, keys.CompareIDs)
+		q.meters = slices.Compact(q.meters)
+	}
+	return q
+}
+
+// union returns the same keys as ascending, disjoint spans.
+func union(spans []keys.Span) []keys.Span {
+	spans = slices.Clone(spans)
+	slices.SortFunc(spans, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	merged := spans[:0]
+	for _, span := range spans {
+		if n := len(merged); n == 0 || merged[n-1].End.Less(span.Start) {
+			merged = append(merged, span)
+		} else if merged[n-1].End.Less(span.End) {
+			merged[n-1].End = span.End
+		}
+	}
+	return merged
+}
+
+func (q *Query) admits(meter keys.Span) bool {
+	return len(q.spans) == 0 || slices.ContainsFunc(q.spans, func(span keys.Span) bool { return span.Covers(meter) })
+}
+
+// Step takes in replies and makes the calls that are due.
+func (q *Query) Step(now time.Duration) {
+	if q.done {
+		return
+	}
+	q.begin(now)
+	if q.all != nil {
+		q.all.scan.step()
+	}
+	scans := 0
+	for i := 0; q.err == nil && (i < len(q.reads) || scans < scansAhead && len(q.meters) > 0); i++ {
+		if i == len(q.reads) {
+			q.reads, q.meters = append(q.reads, newMeterRead(q, q.meters[0])), q.meters[1:]
+		}
+		q.reads[i].step()
+		scans += 1 + max(1, len(q.reads[i].cursors))
+	}
+	if q.err != nil {
+		q.Close(q.err)
+	}
+}
+
+// Next moves to the next run of points, if one has arrived.
+func (q *Query) Next() bool {
+	if q.done {
+		return false
+	}
+	state := q.read()
+	if state == ready {
+		q.waiting = false
+		q.trace.Points += int64(len(q.columns.Times))
+		return true
+	}
+	if state == finished || q.err != nil {
+		q.Close(q.err)
+	}
+	return false
+}
+
+func (q *Query) read() progress {
+	if q.all != nil {
+		state := q.all.fill()
+		if state == ready {
+			q.all.take(len(q.all.Times), &q.columns)
+		}
+		return state
+	}
+	for len(q.reads) > 0 {
+		if state := q.reads[0].next(&q.columns); state != finished {
+			return state
+		}
+		q.reads[0], q.reads = nil, q.reads[1:]
+		q.stepAgain()
+	}
+	if len(q.meters) > 0 {
+		return waiting
+	}
+	return finished
+}
+
+// fail dooms the query. It is closed once the caller's stack has unwound.
+func (q *Query) fail(err error) {
+	if q.err == nil {
+		q.err = err
+	}
+}
+
+// Columns returns the current run, whose slices are valid until Next or Close.
+func (q *Query) Columns() *Columns { return &q.columns }
+
+// Done reports whether the answer has ended, in full or with an error.
+func (q *Query) Done() bool { return q.done }
+
+// Err says why the answer was cut short. Gaps are not an error.
+func (q *Query) Err() error { return q.err }
+
+// Gaps lists the keys that a partial answer has passed over so far.
+func (q *Query) Gaps() []Gap { return q.gaps }
+
+// Close ends the query and gives back its frames.
+func (q *Query) Close(cause error) {
+	if q.done {
+		return
+	}
+	q.done, q.err, q.columns = true, cause, Columns{}
+	if q.all != nil {
+		q.all.close()
+	}
+	for _, m := range q.reads {
+		m.close()
+	}
+}

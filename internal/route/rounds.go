@@ -1,0 +1,289 @@
+package route
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+)
+
+const (
+	// firstPieceBytes leaves room for a piece to grow when it is cut and encoded again.
+	firstPieceBytes = protocol.MaxPieceBytes * 3 / 4
+	// maxOpenAttempts bounds the calls of one write.
+	maxOpenAttempts = 256
+)
+
+// rounds saves sorted points under one writer. A round has one sequence number
+// and at most one piece for each range. What does not fit waits for the next
+// round, which begins only when every piece of this one is saved.
+type rounds struct {
+	env    *env
+	points *batch.Builder
+	writer *writer
+	// pieces are this round's and later the next round's.
+	pieces, later []*piece
+	attempts      []*attempt
+	// saved means that some piece was.
+	saved bool
+	// failure is an error that trying again cannot mend.
+	failure error
+	// registration writes the directory entries that the pieces in registering need.
+	registration *rounds
+	registering  []*piece
+}
+
+// attempt is one call, with the pieces that one node was thought to lead.
+type attempt struct {
+	addr    string
+	call    *Call
+	request protocol.WriteRequest
+	bytes   int
+	pieces  []*piece
+	routes  []*cluster.Route
+}
+
+func (r *rounds) init(env *env, points *batch.Builder) {
+	points.Sort()
+	r.env, r.points, r.writer = env, points, env.router.borrowWriter()
+	if points.Len() > 0 {
+		r.later = []*piece{{to: points.Len(), first: points.Key(0)}}
+	}
+}
+
+func (r *rounds) complete() bool { return len(r.pieces) == 0 && len(r.later) == 0 }
+
+func (r *rounds) maybeSaved() bool {
+	return r.saved || slices.ContainsFunc(r.pieces, (*piece).maybeSaved)
+}
+
+func (r *rounds) fail(err error) { r.failure = cmp.Or(r.failure, err) }
+
+func (r *rounds) step(maySend bool) {
+	r.attempts = slices.DeleteFunc(r.attempts, func(a *attempt) bool {
+		ended := a.call.ended()
+		if ended {
+			r.receive(a)
+		}
+		return ended
+	})
+	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool { return p.settled })
+	if len(r.pieces) == 0 {
+		r.hangUp()
+		r.pieces, r.later = r.later, nil
+		r.writer.sequence++
+	}
+	if maySend && r.failure == nil {
+		r.register()
+		r.send()
+	}
+}
+
+// send makes the attempts that are due, in one call for each node.
+func (r *rounds) send() {
+	var due []*attempt
+	filling := map[string]*attempt{}
+	for i := 0; i < len(r.pieces); i++ {
+		at, ok := r.place(i)
+		if !ok {
+			continue
+		}
+		p := r.pieces[i]
+		addr, ok := p.target(r.env, at.route)
+		if !ok {
+			continue
+		}
+		a := filling[addr]
+		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
+			continue
+		}
+		if a == nil || a.bytes+len(p.batch) > protocol.MaxRequestBytes/2 {
+			a = &attempt{addr: addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence}}
+			filling[addr], due = a, append(due, a)
+		}
+		a.request.Pieces = append(a.request.Pieces, p.prepare(at))
+		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
+	}
+	for _, a := range due {
+		a.call = r.env.start(a.addr, protocol.MethodWrite, &a.request)
+		for _, p := range a.pieces {
+			p.sent(r.env, a.call)
+		}
+	}
+	r.attempts = append(r.attempts, due...)
+}
+
+// place finds the range of pieces[i], and cuts the piece if it reaches beyond.
+func (r *rounds) place(i int) (place, bool) {
+	p := r.pieces[i]
+	if p.unregistered != nil {
+		return place{}, false
+	}
+	r.fail(p.search.collect())
+	at := r.env.router.lookup(p.first)
+	if !sameVersion(at.route, p.route) || at.route == nil {
+		r.cut(i, at)
+		p = r.pieces[i]
+	}
+	if at.route == nil || at.route.Span.Start.Less(p.floor) {
+		p.route = nil
+		p.locate(r.env)
+		return at, false
+	}
+	return at, true
+}
+
+// cut replaces pieces[i] by two if it has points beyond a known bound. Replies
+// to its attempts are then ignored: the halves go again, and count as repeats.
+func (r *rounds) cut(i int, at place) {
+	p := r.pieces[i]
+	bound := r.points.Search(at.span.End)
+	if bound >= p.to {
+		return
+	}
+	half := piece{since: p.since, doubt: p.maybeSaved(), registered: p.registered}
+	left, right := half, half
+	left.from, left.to, left.first, left.floor = p.from, bound, p.first, p.floor
+	right.from, right.to, right.first, right.floor = bound, p.to, r.points.Key(bound), at.span.End
+	left.search, p.search, p.settled = p.search, nil, true
+	r.pieces[i] = &left
+	r.pieces = append(r.pieces, &right)
+}
+
+// encode gives a piece its batch, and leaves what does not fit for the next round.
+func (r *rounds) encode(p *piece) bool {
+	if p.batch != nil {
+		return true
+	}
+	limit := firstPieceBytes
+	if p.doubt {
+		limit = protocol.MaxPieceBytes
+	}
+	encoded, next := r.points.Encode(nil, p.from, p.to, limit)
+	if next < p.to {
+		if p.doubt {
+			// Under another sequence number, the rest could be saved twice.
+			r.fail(fmt.Errorf("%w: the points from %s on no longer fit in one piece", ErrUnavailable, p.first))
+			return false
+		}
+		r.later = append(r.later, &piece{from: next, to: p.to, first: r.points.Key(next), floor: p.floor})
+	}
+	p.batch, p.to = encoded, next
+	return true
+}
+
+func (r *rounds) receive(a *attempt) {
+	var reply protocol.WriteReply
+	call := a.call
+	if call.decode(&reply) && len(reply.Results) != len(a.pieces) {
+		call.err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
+	}
+	r.env.end(call)
+	for i, p := range a.pieces {
+		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
+		switch {
+		case p.settled:
+		case call.err == nil:
+			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
+		case call.failure == Denied:
+			r.fail(denied(call))
+		default:
+			p.doubt = p.doubt || call.failure != NotSent
+			p.failed(a.addr, call.err.Error())
+		}
+	}
+}
+
+// settle acts on what the node at addr said of a piece.
+func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
+	fault := result.Fault
+	r.env.router.learn(addr, fault.Routes...)
+	switch fault.Code {
+	case protocol.OK:
+		r.env.router.heardFromLeader(route, addr, result.Index)
+		for _, call := range p.open {
+			if call.started+leaderPatience <= r.env.now {
+				r.env.router.overtaken(r.env.now, call)
+			}
+		}
+		p.search.close()
+		r.saved, p.settled = true, true
+	case protocol.Unregistered:
+		r.env.router.heardFromLeader(route, addr, 0)
+		if p.registered || len(result.Unregistered) == 0 {
+			p.failed(addr, "asks again for directory entries")
+		} else if p.unregistered == nil {
+			p.unregistered = result.Unregistered
+		}
+	case protocol.Forgotten:
+		r.env.router.heardFromLeader(route, addr, result.Index)
+		if p.doubt {
+			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))
+		} else if len(p.open) == 0 && result.Index > p.since {
+			p.nextAt = 0
+		} else {
+			p.failed(addr, FaultText(fault))
+		}
+	case protocol.Invalid:
+		r.fail(fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault)))
+	case protocol.Overloaded:
+		p.complaints.note(addr, FaultText(fault))
+		p.pause(r.env, 20*time.Millisecond, 500*time.Millisecond)
+	case protocol.Moved, protocol.NotLeader, protocol.Unavailable:
+		p.failed(addr, FaultText(fault))
+	default:
+		p.doubt = true
+		p.failed(addr, FaultText(fault))
+	}
+}
+
+func (r *Router) heardFromLeader(route *cluster.Route, addr string, index uint64) {
+	r.update(route, func(e *entry) {
+		e.index = max(e.index, index)
+		if seat, ok := seatAt(e.route, addr); ok && e.route.Leader != seat.ID {
+			led := *e.route
+			led.Leader = seat.ID
+			e.route = &led
+		}
+	})
+}
+
+// explain says why the write is not complete, given what stopped it.
+func (r *rounds) explain(cause error) error {
+	switch {
+	case r.failure != nil:
+		return r.failure
+	case r.registration != nil:
+		return fmt.Errorf("listing new meters in the directory: %w", r.registration.explain(cause))
+	case len(r.pieces) == 0:
+		return cause
+	}
+	for _, p := range r.pieces {
+		p.search.giveUp()
+	}
+	worst := slices.MaxFunc(r.pieces, func(a, b *piece) int { return len(a.complaints) - len(b.complaints) })
+	return fmt.Errorf("%w: %s", cause, worst.describe())
+}
+
+// hangUp ends all that was under way for this round.
+func (r *rounds) hangUp() {
+	for _, a := range r.attempts {
+		r.env.end(a.call)
+	}
+	for _, p := range r.pieces {
+		p.search.close()
+	}
+	if r.registration != nil {
+		r.registration.close()
+	}
+	r.attempts, r.registration, r.registering = nil, nil, nil
+}
+
+func (r *rounds) close() {
+	r.hangUp()
+	r.env.router.returnWriter(r.writer)
+}

@@ -1,0 +1,120 @@
+package route
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+// Config sets up a Router.
+type Config struct {
+	// Seeds are addresses to ask when no better one is known.
+	Seeds []string
+	// Rand also draws writer ids, so no two routers may share its seed.
+	Rand *rand.Rand
+	// Patience is how long a query waits for a range that makes no progress. The default is 3 s.
+	Patience time.Duration
+	// MaxRoutes bounds the cache of ranges. The default is 65,536.
+	MaxRoutes int
+}
+
+// Router is all that a client remembers between operations. All of it but the
+// writers' sequence numbers is hints.
+type Router struct {
+	seeds    []string
+	patience time.Duration
+
+	mu      sync.Mutex
+	rand    *rand.Rand
+	cache   cache
+	health  health
+	hedging hedging
+	guesses guesses
+	// searching counts the searches under way in each hole of the cache, by the hole's start.
+	searching map[keys.Key]int
+	// writers is a stack, so that the next write fences one just abandoned.
+	writers []*writer
+}
+
+// New returns a Router that knows only the seeds.
+func New(config Config) *Router {
+	return &Router{
+		seeds:     slices.Clone(config.Seeds),
+		patience:  cmp.Or(config.Patience, 3*time.Second),
+		rand:      config.Rand,
+		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
+		health:    health{byAddr: map[string]*node{}},
+		hedging:   newHedging(),
+		searching: map[keys.Key]int{},
+	}
+}
+
+func (r *Router) lookup(key keys.Key) place {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.cache.lookup(key)
+}
+
+// learn caches the routes that the node at addr sent.
+func (r *Router) learn(addr string, routes ...cluster.Route) {
+	if len(routes) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, route := range routes {
+		_, firsthand := seatAt(&route, addr)
+		if r.cache.learn(route, firsthand) {
+			for _, seat := range route.Seats {
+				r.health.node(seat.Node.Addr)
+			}
+		}
+	}
+}
+
+// update changes the cached entry of a range, if it is still there.
+func (r *Router) update(route *cluster.Route, change func(*entry)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i, found := r.cache.find(route.Span.Start); found && r.cache.entries[i].route.ID == route.ID {
+		change(r.cache.entries[i])
+	}
+}
+
+func (r *Router) jitter(limit time.Duration) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Duration(r.rand.Int64N(int64(limit) + 1))
+}
+
+// Contacts lists up to limit addresses for a call that any node can answer:
+// seeds before learnt nodes, and suspects last.
+func (r *Router) Contacts(limit int) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var sound, suspect []string
+	add := func(addr string) {
+		if r.health.node(addr).suspect() {
+			suspect = append(suspect, addr)
+		} else {
+			sound = append(sound, addr)
+		}
+	}
+	for _, addr := range r.seeds {
+		add(addr)
+	}
+	nodes := r.health.nodes
+	first := r.rand.IntN(len(nodes) + 1)
+	for i := 0; i < len(nodes) && len(sound) < limit; i++ {
+		if addr := nodes[(first+i)%len(nodes)].addr; !slices.Contains(r.seeds, addr) {
+			add(addr)
+		}
+	}
+	sound = append(sound, suspect...)
+	return sound[:min(limit, len(sound))]
+}

@@ -1,0 +1,98 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/batch"
+)
+
+// verdictTime is how long a stopped write waits for its open attempts to show
+// that they saved nothing.
+const verdictTime = 100 * time.Millisecond
+
+// ErrTimeout is the cause of a write that ran out of time.
+var ErrTimeout = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
+
+// Write saves a batch of points, each at most once.
+type Write struct {
+	env
+	rounds  rounds
+	timeout time.Duration
+	begun   bool
+	// Nothing is sent after lastCall, and the write ends at end.
+	lastCall, end time.Duration
+	// stopped says why nothing more is sent.
+	stopped error
+	done    bool
+	err     error
+}
+
+// Write prepares to save points, which it sorts and then reads until it is
+// done. It gives up about timeout after its first Step, which is also the
+// deadline that the driver should put on its calls.
+func (r *Router) Write(net Network, points *batch.Builder, timeout time.Duration) *Write {
+	w := &Write{env: env{router: r, net: net}, timeout: timeout}
+	w.rounds.init(&w.env, points)
+	return w
+}
+
+// Step takes in replies and makes the calls that are due.
+func (w *Write) Step(now time.Duration) {
+	if w.done {
+		return
+	}
+	w.begin(now)
+	if !w.begun {
+		// An attempt made at the last moment could only turn "refused" into "unknown".
+		w.lastCall = now + w.timeout - min(w.timeout/10, verdictTime)
+		w.begun, w.end = true, now+w.timeout+verdictTime
+	}
+	if w.stopped != nil {
+		w.end = min(w.end, now+verdictTime)
+	}
+	late := w.due(w.lastCall)
+	w.rounds.step(!late && w.stopped == nil)
+	if w.rounds.failure != nil && w.stopped == nil {
+		w.Stop(w.rounds.failure)
+	}
+	if w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 || w.due(w.end) {
+		w.Close(cmp.Or(w.stopped, ErrTimeout))
+	}
+}
+
+// Stop makes the write send no more, and end as soon as it has the outcome of what it sent.
+func (w *Write) Stop(cause error) {
+	w.stopped = cmp.Or(w.stopped, cause)
+	w.stepAgain()
+}
+
+// Done reports whether the write has ended.
+func (w *Write) Done() bool { return w.done }
+
+// Err is nil if every point was saved. Otherwise it is ErrRefused if none was
+// or ever will be, and ErrUnknown if some may be.
+func (w *Write) Err() error { return w.err }
+
+// Close ends the write. What has been sent may still be saved, until a later
+// write of this router reaches the same range.
+func (w *Write) Close(cause error) {
+	if w.done {
+		return
+	}
+	w.done = true
+	if !w.rounds.complete() {
+		outcome := ErrRefused
+		if w.rounds.maybeSaved() {
+			outcome = ErrUnknown
+		}
+		if cause == nil {
+			cause = errors.New("abandoned")
+		}
+		w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
+	}
+	w.rounds.close()
+}
