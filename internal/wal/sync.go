@@ -17,7 +17,9 @@ const (
 	minWritesPerPad = 8
 )
 
-var zeros [256 << 10]byte
+// zeroPage is the unit of padding. One large write would have Linux cache it as
+// one large page, all of which then counts as dirty at every small write.
+var zeroPage [4 << 10]byte
 
 func (s *stream) sync() (uint64, error) {
 	s.syncing.Lock()
@@ -45,7 +47,7 @@ func (s *stream) sync() (uint64, error) {
 // fsync of one file, and returns how many.
 func (s *stream) syncSome(waiting []*unit) (int, error) {
 	s.marked = true // Until this succeeds, nobody knows what follows the synced end.
-	seg, limit, err := s.writableSegment()
+	seg, limit, err := s.writableSegment(waiting[len(waiting)-1].keep)
 	if err != nil {
 		return 0, err
 	}
@@ -75,10 +77,11 @@ func (s *stream) syncSome(waiting []*unit) (int, error) {
 }
 
 // writableSegment returns the file for the next unit and the size that fills it.
-// A file is created only when all before it is durable.
-func (s *stream) writableSegment() (seg *segment, limit int64, err error) {
+// A file is created only when all before it is durable. Files about to die, below
+// keep, do not count, or a burst would leave an idle log with one large dead file.
+func (s *stream) writableSegment(keep int64) (seg *segment, limit int64, err error) {
 	least := s.options.SegmentBytes
-	limit = min(max((s.synced-s.keep)/segmentShare, least), maxSegmentGrowth*least)
+	limit = min(max((s.synced-keep)/segmentShare, least), maxSegmentGrowth*least)
 	s.mu.Lock()
 	if n := len(s.segments); n > 0 {
 		seg = s.segments[n-1]
@@ -117,17 +120,22 @@ func (s *stream) write(seg *segment, batch []*unit, limit int64) error {
 	if err := s.writeAt(seg, frames, offset); err != nil {
 		return err
 	}
-	if !grows || size*minWritesPerPad > s.options.PadBytes {
+	if grows && size*minWritesPerPad <= s.options.PadBytes {
+		return s.pad(seg, min(seg.size+s.options.PadBytes, limit))
+	}
+	return nil
+}
+
+// pad extends a file with zeros. A nearly full disk just goes without.
+func (s *stream) pad(seg *segment, size int64) (err error) {
+	const page = int64(len(zeroPage))
+	for seg.size < size && err == nil {
+		err = s.writeAt(seg, zeroPage[:min(page-seg.size%page, size-seg.size)], seg.size)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
 		return nil
 	}
-	pad := min(s.options.PadBytes, limit-seg.size, int64(len(zeros)))
-	if pad <= 0 {
-		return nil
-	}
-	if err := s.writeAt(seg, zeros[:pad], seg.size); !errors.Is(err, syscall.ENOSPC) {
-		return err
-	}
-	return nil // A nearly full disk just goes without.
+	return err
 }
 
 func (s *stream) writeAt(seg *segment, b []byte, offset int64) error {
