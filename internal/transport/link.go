@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"syscall"
 	"time"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// peerSilence is how long a peer's machine may acknowledge nothing before it is dialled afresh.
 	peerSilence = 2 * time.Second
-	// A peer is dialled at most once in redialPause, or in deniedPause if the credentials do not match.
+	// A peer is dialled at most once in redialPause, or in deniedPause if credentials or versions do not match.
 	redialPause = 100 * time.Millisecond
 	deniedPause = time.Second
 	// messageBufferBytes is the read buffer of each incoming connection.
@@ -36,6 +37,7 @@ type link struct {
 	// Owned by the goroutine.
 	idle   *time.Ticker
 	active bool // since the last tick
+	warned time.Time
 	spare  [][]byte
 	parts  [][]byte
 }
@@ -43,7 +45,7 @@ type link struct {
 var errIdle = errors.New("idle")
 
 func (l *link) run() {
-	l.idle = time.NewTicker(idleTimeout)
+	l.idle = time.NewTicker(l.mesh.idleTimeout)
 	defer l.idle.Stop()
 	for l.await(nil) == nil {
 		started := time.Now()
@@ -55,13 +57,22 @@ func (l *link) run() {
 			l.mesh.onDown(l.addr)
 		}
 		pause := redialPause
-		if errors.Is(err, ErrDenied) {
+		if errors.Is(err, ErrDenied) || errors.Is(err, errIncompatible) {
 			pause = deniedPause
+			l.warn(err)
 		}
 		select {
 		case <-time.After(pause - time.Since(started)):
 		case <-l.mesh.ctx.Done():
 		}
+	}
+}
+
+// warn tells the operator of a mismatch, which would otherwise look like a silent peer.
+func (l *link) warn(err error) {
+	if time.Since(l.warned) > time.Minute {
+		l.warned = time.Now()
+		slog.Warn("cannot send to a peer", "addr", l.addr, "error", err)
 	}
 }
 

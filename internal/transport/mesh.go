@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Lane is a class of peer messages, with its own queue and connection to each peer.
@@ -37,6 +38,8 @@ type Mesh struct {
 	workers  sync.WaitGroup
 	dropped  atomic.Uint64
 
+	idleTimeout time.Duration
+
 	mu        sync.Mutex
 	links     map[linkKey]*link
 	laneBytes [LaneBulk + 1]int
@@ -54,7 +57,7 @@ func NewMesh(security Security, onDown func(addr string)) *Mesh {
 	if onDown == nil {
 		onDown = func(string) {}
 	}
-	m := &Mesh{security: security, onDown: onDown, links: map[linkKey]*link{}}
+	m := &Mesh{security: security, onDown: onDown, idleTimeout: idleTimeout, links: map[linkKey]*link{}}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	return m
 }

@@ -28,6 +28,8 @@ const (
 	maxHandshakeBytes = 16 << 10
 )
 
+var errIncompatible = errors.New("incompatible server")
+
 // refusal is an HTTP error in the shapes that clients of InfluxDB 1 and 2 read.
 type refusal struct {
 	Code    string `json:"code"`
@@ -129,7 +131,7 @@ func (s Security) requestUpgrade(conn net.Conn, addr, path string) (remoteClock,
 	}
 	stamp, err := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64)
 	if err != nil || response.Header.Get("Upgrade") != upgradeProtocol {
-		return remoteClock{}, fmt.Errorf("the server does not speak %s", upgradeProtocol)
+		return remoteClock{}, fmt.Errorf("%w: it does not speak %s", errIncompatible, upgradeProtocol)
 	}
 	return newRemoteClock(time.Duration(stamp), now()), nil
 }
@@ -138,11 +140,11 @@ func readRefusal(response *http.Response) error {
 	body, _ := io.ReadAll(response.Body) // whatever arrived helps
 	var refused refusal
 	if json.Unmarshal(body, &refused) != nil || refused.Message == "" {
-		// crypto/tls and net/http answer plain text with this.
+		// net/http's answer to plain text on a TLS port.
 		if strings.Contains(string(body), "HTTPS server") {
 			return fmt.Errorf("%w: the node uses TLS, so credentials are needed", ErrDenied)
 		}
-		return fmt.Errorf("not a Meterline node: it answered %q", response.Status)
+		return fmt.Errorf("%w: not a Meterline node, as it answered %q", errIncompatible, response.Status)
 	}
 	switch response.StatusCode {
 	case http.StatusUnauthorized, http.StatusForbidden:
@@ -150,7 +152,7 @@ func readRefusal(response *http.Response) error {
 	case http.StatusServiceUnavailable:
 		return fmt.Errorf("%w: %s", ErrOverloaded, refused.Message)
 	}
-	return errors.New(refused.Message)
+	return fmt.Errorf("%w: %s", errIncompatible, refused.Message)
 }
 
 // explainTLS marks the failures that trying again will not cure.

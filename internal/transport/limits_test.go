@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestFrameLimit(t *testing.T) {
+	n := startNode(t, ServerConfig{Calls: func(_ context.Context, method uint8, request []byte, reply *Reply) error {
+		if method == read {
+			return reply.Finish(noise())
+		}
+		return reply.Finish(request)
+	}})
+	pool := newPool(t, Security{})
+	largest := noise()[:MaxFrameBytes]
+	if got, err := call(t.Context(), pool, n.addr, write, largest); err != nil || !bytes.Equal(got, largest) {
+		t.Errorf("the largest frame: %d bytes, %v", len(got), err)
+	}
+	if _, err := call(t.Context(), pool, n.addr, write, noise()); !errors.Is(err, ErrNotSent) {
+		t.Errorf("too large a request: %v", err)
+	}
+	if _, err := call(t.Context(), pool, n.addr, read, nil); err == nil || !strings.Contains(err.Error(), "over the limit") {
+		t.Errorf("too large a reply: %v", err)
+	}
+}
+
+func TestRequestMemoryLimit(t *testing.T) {
+	n := startNode(t, ServerConfig{MaxRequestMemory: 1 << 20, Calls: func(ctx context.Context, method uint8, request []byte, reply *Reply) error {
+		err := reply.Send(request)
+		if method == write {
+			<-ctx.Done()
+		}
+		return err
+	}})
+	pool, large := newPool(t, Security{}), noise()[:1<<20]
+	holder, err := pool.Call(t.Context(), n.addr, write, large)
+	must(t, err)
+	_, err = holder.Recv()
+	must(t, err)
+
+	if _, err := call(t.Context(), pool, n.addr, read, large); !errors.Is(err, ErrOverloaded) || !errors.Is(err, ErrNotSent) {
+		t.Errorf("beyond the limit: %v", err)
+	}
+	mustEcho(t, pool, n.addr, read)
+	holder.Close()
+	eventually(t, "the memory's return", func() bool { return n.requestMemory.Load() == 0 })
+	_, err = call(t.Context(), pool, n.addr, read, large)
+	must(t, err)
+}
+
+func TestConnectionLimitSparesPeers(t *testing.T) {
+	messages := make(chan []byte, 1)
+	n := startNode(t, ServerConfig{MaxConnections: 3, Calls: echo, Messages: func(m []byte) { messages <- m }, HTTP: http.NotFoundHandler()})
+	hog := newPool(t, Security{})
+	for range 3 {
+		startWaiting(t.Context(), t, hog, n.addr)
+	}
+	pool := newPool(t, Security{})
+	if _, err := call(t.Context(), pool, n.addr, read, nil); !errors.Is(err, ErrOverloaded) || !errors.Is(err, ErrNotSent) {
+		t.Errorf("a call beyond the limit: %v", err)
+	}
+	response, err := http.Get("http://" + n.addr + "/write")
+	must(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable || response.Header.Get("Retry-After") == "" {
+		t.Errorf("HTTP beyond the limit: %s, %v", response.Status, response.Header)
+	}
+	newMesh(t, Security{}, nil).Send(n.addr, LaneControl, nil)
+	receive(t, messages)
+
+	hog.Close()
+	eventually(t, "connections to close", func() bool { return n.connections.Load() == 1 })
+	mustEcho(t, pool, n.addr, read)
+}
+
+func TestIdleConnectionsAreSwept(t *testing.T) {
+	n, pool := startNode(t, ServerConfig{Calls: echo}), newPool(t, Security{})
+	mustEcho(t, pool, n.addr, read)
+	pool.sweep(now())
+	eventually(t, "the connection to close", func() bool { return n.connections.Load() == 0 })
+	if len(pool.hosts) != 0 {
+		t.Error("the host is still listed")
+	}
+	mustEcho(t, pool, n.addr, read)
+}
+
+func TestHTTPSharesThePortAndOtherVersionsAreRefused(t *testing.T) {
+	n := startNode(t, ServerConfig{Calls: echo, HTTP: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "console")
+	})})
+	for path, want := range map[string]string{"/": "console", callsPath: `speaks meterline/1, not \"meterline/2\"`} {
+		request, err := http.NewRequest(http.MethodGet, "http://"+n.addr+path, nil)
+		must(t, err)
+		request.Header.Set("Upgrade", "meterline/2")
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		body, err := io.ReadAll(response.Body)
+		must(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(body), want) {
+			t.Errorf("%s gave %s", path, body)
+		}
+	}
+}
+
+func TestDiallingAnotherProgram(t *testing.T) {
+	other := httptest.NewServer(http.NotFoundHandler())
+	defer other.Close()
+	_, err := call(t.Context(), newPool(t, Security{}), other.Listener.Addr().String(), read, nil)
+	if !errors.Is(err, ErrNotSent) || !strings.Contains(err.Error(), "not a Meterline node") {
+		t.Error(err)
+	}
+}
