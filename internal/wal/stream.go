@@ -13,7 +13,6 @@ type stream struct {
 	// syncing is held by sync and close, and guards what only they use.
 	syncing sync.Mutex
 	failure error // final
-	rolling bool  // the next file may exist, so the last one must not grow
 	marked  bool  // a closing mark would prove nothing new, or could be false
 
 	// cleaning is held by clean and close.

@@ -87,14 +87,14 @@ func (s *stream) writableSegment(keep int64) (seg *segment, limit int64, err err
 		seg = s.segments[n-1]
 	}
 	s.mu.Unlock()
-	if seg != nil && s.synced-seg.start < limit && !s.rolling {
+	if seg != nil && s.synced-seg.start < limit {
 		return seg, limit, nil
 	}
-	s.rolling = true
+	// If this fails the file may still exist, so the last one must not grow. It
+	// will not: the limit cannot rise until something more is synced.
 	if seg, err = s.folder.create(s.synced); err != nil {
 		return nil, 0, err
 	}
-	s.rolling = false
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments = append(s.segments, seg)
