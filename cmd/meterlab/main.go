@@ -1,0 +1,31 @@
+// Command meterlab holds Meterline's benchmarks, simulators and fault drivers.
+// They are kept out of meterline so that they never ship to a storage machine.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:           "meterlab",
+		Short:         "Measure and test Meterline",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// After the first signal has begun an orderly end, a second kills the program.
+	context.AfterFunc(ctx, stop)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "meterlab:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,147 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/cluster"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	pollTimeout  = 5 * time.Second
+	// The end of a dead node's log is reported, up to both these limits.
+	tailBytes, tailLines = 8 << 10, 30
+)
+
+// Failure reports the first node that has exited without being told to, with the end of its log.
+func (c *Cluster) Failure() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, n := range c.nodes {
+		if !n.dismissed && !n.alive() {
+			return fmt.Errorf("node %d (%s) %s; %s ends:\n%s", i, c.layout.addr(i), n.fate(), c.Log(i), tail(c.Log(i), n.logStart))
+		}
+	}
+	return nil
+}
+
+func tail(path string, from int64) string {
+	log, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	size, _ := log.Seek(0, io.SeekEnd)
+	text, _ := io.ReadAll(io.NewSectionReader(log, max(from, size-tailBytes), tailBytes))
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return strings.Join(lines[max(0, len(lines)-tailLines):], "\n")
+}
+
+// poll repeats try until it succeeds, a node dies, or the context ends.
+func (c *Cluster) poll(ctx context.Context, try func(context.Context) error) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
+		go c.cancelOnFailure(attempt, cancel)
+		err := try(attempt)
+		cancel()
+		if failure := c.Failure(); failure != nil || err == nil {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w; the cluster is not ready: %w", ctx.Err(), err)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (c *Cluster) cancelOnFailure(ctx context.Context, cancel func()) {
+	for c.Failure() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pollInterval):
+		}
+	}
+	cancel()
+}
+
+func (c *Cluster) found(ctx context.Context) error {
+	admin, err := client.New(client.Config{Addrs: c.addrs(cluster.Voters)})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return c.poll(ctx, func(ctx context.Context) error {
+		err := admin.Init(ctx, client.InitOptions{})
+		if errors.Is(err, client.ErrInvalid) {
+			return nil // An earlier attempt founded it, and its answer was lost.
+		}
+		return err
+	})
+}
+
+// WaitReady returns once every running node can route requests and no range is
+// unavailable. It fails early if a node dies.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	var running []string
+	for i, addr := range c.Addrs() {
+		if c.PID(i) != 0 {
+			running = append(running, addr)
+		}
+	}
+	if len(running) == 0 {
+		return errors.Join(errors.New("no node is running"), c.Failure())
+	}
+	// One probe at a time, each closed after use: a thousand nodes cost no more sockets than five.
+	probe := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	waiting := running
+	err := c.poll(ctx, func(ctx context.Context) error {
+		for ; len(waiting) > 0; waiting = waiting[1:] {
+			if err := checkHealth(ctx, probe, waiting[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	admin, err := client.New(client.Config{Addrs: running[:min(len(running), cluster.Voters)]})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return c.poll(ctx, func(ctx context.Context) error {
+		status, err := admin.Status(ctx)
+		if err == nil && (status.Ranges == 0 || status.RangesUnavailable > 0) {
+			err = fmt.Errorf("%d of %d ranges are unavailable %q", status.RangesUnavailable, status.Ranges, status.Problems)
+		}
+		return err
+	})
+}
+
+func checkHealth(ctx context.Context, probe *http.Client, addr string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/health", nil)
+	if err != nil {
+		return err
+	}
+	response, err := probe.Do(request)
+	if err != nil {
+		return err
+	}
+	response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the health of %s is %s", addr, response.Status)
+	}
+	return nil
+}
