@@ -65,10 +65,12 @@ func (m *meterRead) step() {
 func (m *meterRead) readDirectory() {
 	state := m.directory.next()
 	for ; state == ready; state = m.directory.next() {
-		entry, _ := keys.ParseSeries(m.directory.blocks.series) // checked with its frame
-		m.fetch(entry.Feeder)
+		_, id, _, _ := keys.Cut(m.directory.blocks.series) // checked with its frame
+		var text [keys.MaxIDLength]byte
+		feeder := string(keys.AppendIDText(text[:0], id))
+		m.fetch(feeder)
 		if len(m.listed) <= maxGuess {
-			m.listed = append(m.listed, entry.Feeder)
+			m.listed = append(m.listed, feeder)
 		}
 	}
 	if state == finished {

@@ -14,6 +14,9 @@ const (
 	leaderPatience = 300 * time.Millisecond
 	// seatPatience is the pause between such questions.
 	seatPatience = 150 * time.Millisecond
+	// The question is the piece itself, which also wakes a sleeping range. Big
+	// pieces are given longer, or asking would swamp a cluster that is merely slow.
+	patiencePerByte = 400 * time.Nanosecond
 	// resendAfter is when a silent node is sent the piece again, in case the connection has died unnoticed.
 	resendAfter = 2 * time.Second
 )
@@ -28,6 +31,8 @@ type piece struct {
 	floor keys.Key
 	// batch is nil until the piece is first sent.
 	batch []byte
+	// sized means that this piece, or one it was cut from, has left what did not fit to the next round.
+	sized bool
 	// since is below the log index of every attempt that may have been saved.
 	since uint64
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
@@ -44,6 +49,7 @@ type piece struct {
 	route *cluster.Route
 	// tried lists the nodes that have refused the piece since the last pause.
 	tried      []string
+	forgiveAt  time.Duration
 	failures   int
 	nextAt     time.Duration
 	search     *search
@@ -55,13 +61,14 @@ func (p *piece) maybeSaved() bool { return p.doubt || len(p.open) > 0 }
 
 // target returns the seat to send the piece to now, if there is one.
 func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
-	if route.Leader != 0 && p.route != nil && (route.Leader != p.route.Leader || !sameVersion(route, p.route)) {
-		// News is acted on at once, but a node that has refused is not asked
-		// again before the next pause, since two stale hints can point at each other.
-		p.nextAt = 0
-	}
 	if !sameVersion(route, p.route) {
 		p.tried, p.nextAt = nil, 0
+	} else if route.Leader != p.route.Leader {
+		// Two stale hints can point at each other, so refusals are forgiven only so often.
+		if e.now >= p.forgiveAt {
+			p.tried, p.forgiveAt = nil, e.now+seatPatience
+		}
+		p.nextAt = 0
 	}
 	p.route = route
 	if !e.due(p.nextAt) {
@@ -124,10 +131,11 @@ func (p *piece) prepare(at place) protocol.WritePiece {
 }
 
 func (p *piece) sent(e *env, call *Call) {
-	p.nextAt = e.now + seatPatience
+	patience := seatPatience
 	if len(p.open) == 0 {
-		p.nextAt = e.now + leaderPatience
+		patience = leaderPatience
 	}
+	p.nextAt = e.now + patience + time.Duration(len(p.batch))*patiencePerByte
 	p.open = append(p.open, call)
 	e.due(p.nextAt)
 }

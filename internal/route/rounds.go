@@ -134,6 +134,10 @@ func (r *rounds) place(i int) (place, bool) {
 		p.locate(r.env)
 		return at, false
 	}
+	if p.route == nil {
+		p.search.close()
+		p.search = nil
+	}
 	return at, true
 }
 
@@ -145,7 +149,7 @@ func (r *rounds) cut(i int, at place) {
 	if bound >= p.to {
 		return
 	}
-	half := piece{since: p.since, doubt: p.maybeSaved(), registered: p.registered}
+	half := piece{sized: p.sized, since: p.since, doubt: p.maybeSaved(), registered: p.registered}
 	left, right := half, half
 	left.from, left.to, left.first, left.floor = p.from, bound, p.first, p.floor
 	right.from, right.to, right.first, right.floor = bound, p.to, r.points.Key(bound), at.span.End
@@ -160,19 +164,19 @@ func (r *rounds) encode(p *piece) bool {
 		return true
 	}
 	limit := firstPieceBytes
-	if p.doubt {
+	if p.sized {
 		limit = protocol.MaxPieceBytes
 	}
 	encoded, next := r.points.Encode(nil, p.from, p.to, limit)
 	if next < p.to {
-		if p.doubt {
-			// Under another sequence number, the rest could be saved twice.
+		if p.sized {
+			// In the next round the rest could be saved a second time, or share a range with another piece.
 			r.fail(fmt.Errorf("%w: the points from %s on no longer fit in one piece", ErrUnavailable, p.first))
 			return false
 		}
 		r.later = append(r.later, &piece{from: next, to: p.to, first: r.points.Key(next), floor: p.floor})
 	}
-	p.batch, p.to = encoded, next
+	p.batch, p.to, p.sized = encoded, next, true
 	return true
 }
 

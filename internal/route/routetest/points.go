@@ -1,0 +1,176 @@
+package routetest
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"meterline/internal/batch"
+	"meterline/internal/block"
+	"meterline/internal/chunk"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+type series struct {
+	key    string
+	times  []int64
+	values []float64
+}
+
+func (c *Cluster) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(c.series, key, func(s *series, key string) int { return strings.Compare(s.key, key) })
+}
+
+func (c *Cluster) put(key string, times []int64, values []float64) {
+	at, found := c.find(key)
+	if !found {
+		c.series = slices.Insert(c.series, at, &series{key: key})
+	}
+	s := c.series[at]
+	for i, time := range times {
+		if j, found := slices.BinarySearch(s.times, time); found {
+			s.values[j] = values[i]
+		} else {
+			s.times, s.values = slices.Insert(s.times, j, time), slices.Insert(s.values, j, values[i])
+		}
+	}
+}
+
+// Load stores points and their directory entry without a client.
+func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.put(string(keys.AppendDirectoryEntry(nil, name.Key())), []int64{0}, []float64{0})
+	c.put(name.Key(), times, values)
+}
+
+// Saves returns how many times a write has saved a point with this value.
+func (c *Cluster) Saves(value float64) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.saves[math.Float64bits(value)]
+}
+
+// Row is one point.
+type Row struct {
+	keys.Series
+	Time  int64
+	Value float64
+}
+
+// Rows returns every point in key order.
+func (c *Cluster) Rows() []Row {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var rows []Row
+	for _, s := range c.series {
+		if s.key[0] == keys.SpacePoints {
+			feeder, meter, channel, _ := keys.Cut(s.key)
+			name := keys.Series{Feeder: string(keys.AppendIDText(nil, feeder)), Meter: string(keys.AppendIDText(nil, meter)), Channel: channel}
+			for i, time := range s.times {
+				rows = append(rows, Row{name, time, s.values[i]})
+			}
+		}
+	}
+	return rows
+}
+
+func (c *Cluster) write(addr string, request *protocol.WriteRequest) *protocol.WriteReply {
+	reply := new(protocol.WriteReply)
+	for _, piece := range request.Pieces {
+		reply.Results = append(reply.Results, c.writePiece(addr, request, piece))
+	}
+	return reply
+}
+
+func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece protocol.WritePiece) protocol.WriteResult {
+	points := batch.Batch(piece.Batch)
+	if err := points.Validate(); err != nil || len(points) > protocol.MaxPieceBytes {
+		c.faults = append(c.faults, fmt.Sprintf("a piece of %d bytes: %v", len(points), err))
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Invalid}}
+	}
+	s, seat, moved := c.serving(addr, piece.Range)
+	if s == nil {
+		return protocol.WriteResult{Fault: moved}
+	}
+	first, last := points.Bounds()
+	sequence, remembered := s.sequences[request.Writer]
+	switch {
+	case seat.ID != s.route.Leader:
+		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader)}
+	// Repeats are looked for before bounds, which is the harder order for a client.
+	case remembered && request.Sequence <= sequence:
+		return protocol.WriteResult{Index: s.index}
+	case !s.route.Span.Contains(first) || !s.route.Span.Contains(last):
+		return protocol.WriteResult{Fault: s.fault(protocol.Moved)}
+	case !remembered && piece.Since < s.evicted:
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: s.index}
+	}
+	if missing := c.unregistered(points); len(missing) > 0 && !piece.Registered {
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: missing}
+	} else if len(missing) > 0 {
+		c.faults = append(c.faults, fmt.Sprintf("a piece from %s vouched for entries that are not in the directory", first))
+	}
+	s.index++
+	s.sequences[request.Writer] = request.Sequence
+	for reader := points.Reader(); reader.Next(); {
+		times, values := reader.Points()
+		c.put(string(reader.Series()), times, values)
+		for _, value := range values {
+			c.saves[math.Float64bits(value)]++
+		}
+	}
+	return protocol.WriteResult{Index: s.index}
+}
+
+func (c *Cluster) unregistered(points batch.Batch) (positions []uint32) {
+	reader := points.Reader()
+	for i := uint32(0); reader.Next(); i++ {
+		if key := reader.Series(); key[0] == keys.SpacePoints {
+			if _, found := c.find(string(keys.AppendDirectoryEntry(nil, key))); !found {
+				positions = append(positions, i)
+			}
+		}
+	}
+	return positions
+}
+
+// scan sends whole blocks, which stick out of the window and the span as stored ones do.
+func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]byte) {
+	selection := request.Selection
+	s, seat, fault := c.serving(addr, request.Range)
+	if s != nil && (!seat.Keeper || !s.route.Span.Contains(selection.Span.Start)) {
+		fault = s.fault(protocol.Moved)
+	}
+	if fault.Code != protocol.OK {
+		return [][]byte{Encode(&protocol.ScanFrame{Last: true, Fault: fault})}
+	}
+	selection.Span = selection.Span.Intersect(s.route.Span)
+	start := selection.Span.Start
+	var body []byte
+	at, _ := c.find(start.Series)
+	for ; at < len(c.series) && c.series[at].key <= selection.Span.End.Series; at++ {
+		each := c.series[at]
+		from, to := selection.Window([]byte(each.key))
+		name := []byte(each.key)
+		for i := 0; i < len(each.times) && from < to; i += c.BlockPoints {
+			end := min(i+c.BlockPoints, len(each.times))
+			if each.times[end-1] < from || each.times[i] >= to {
+				continue
+			}
+			if len(body) >= c.FrameBytes {
+				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}}), body...))
+				start, body, name = bound, nil, []byte(each.key)
+			}
+			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
+		}
+	}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true}
+	if selection.Span.End != request.Selection.Span.End {
+		last.Route = &s.route
+	}
+	return append(frames, append(Encode(&last), body...))
+}
