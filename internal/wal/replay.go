@@ -62,7 +62,7 @@ func (r *replay) readSegment(seg *segment, limit int64) error {
 		if _, err := io.ReadFull(in, r.records); err != nil {
 			return err
 		}
-		if checksum(r.records) != h.checksum || !wellFormed(r.records) {
+		if checksum(r.records) != h.checksum || !wellFormed(r.records, r.end) {
 			break
 		}
 		if h.flags&flagAfterSync != 0 {
@@ -73,13 +73,17 @@ func (r *replay) readSegment(seg *segment, limit int64) error {
 	return nil
 }
 
-// wellFormed is asked first, so that a unit is applied whole or not at all.
-func wellFormed(records []byte) bool {
-	var err error
-	for len(records) > 0 && err == nil {
-		_, records, err = cutRecord(records)
+// wellFormed is asked first, so that the unit at position is applied whole or
+// not at all. A keep beyond its own unit would have live files deleted.
+func wellFormed(records []byte, position int64) bool {
+	for len(records) > 0 {
+		r, rest, err := cutRecord(records)
+		if err != nil || r.keep > position {
+			return false
+		}
+		records = rest
 	}
-	return err == nil
+	return true
 }
 
 func (r *replay) applyUnit(records []byte) {
