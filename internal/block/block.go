@@ -94,17 +94,15 @@ func (b Block) Verify() error {
 
 // Count returns the number of points, or 0 if the header is unreadable.
 func (b Block) Count() int {
-	var h header
-	var c cursor
-	return h.readCount(&c, b)
+	var r reader
+	return r.readCount(b)
 }
 
 // Times returns the first and last time.
 func (b Block) Times() (first, last int64) {
-	var h header
-	var c cursor
-	h.read(&c, b)
-	return h.first, h.last
+	var r reader
+	r.readHeader(b)
+	return r.header.first, r.header.last
 }
 
 var errUnreadable = fmt.Errorf("%w: its parts do not fit together", ErrCorrupt)
@@ -112,15 +110,23 @@ var errUnreadable = fmt.Errorf("%w: its parts do not fit together", ErrCorrupt)
 // Decode appends the points of a verified block. Bad bytes never make it panic,
 // but only Verify is sure to notice them. On an error nothing is appended.
 func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, error) {
-	d := openDecoder(b)
-	defer d.close()
-	if d.bad {
+	var r reader
+	if !r.readHeader(b) {
 		return times, values, errUnreadable
 	}
-	t, v, n := len(times), len(values), d.header.count
+	t, v, n := len(times), len(values), r.header.count
+	if n == 1 {
+		if value, ok := r.onlyValue(); ok {
+			return append(times, r.header.first), append(values, value), nil
+		}
+	}
 	times, values = slices.Grow(times, n), slices.Grow(values, n)
-	d.floats(d.values(), values[v:v+n])
-	d.times().widen(times[t : t+n])
+	d := r.decoder()
+	defer d.close()
+	var column valueColumn
+	d.values(&column)
+	d.floats(&column, values[v:v+n])
+	d.times(times[t : t+n])
 	if !d.finished() {
 		return times, values, errUnreadable
 	}

@@ -134,53 +134,49 @@ func hasTrend(deltas []int32, fold kernel.Fold) bool {
 	return gain > looks/4
 }
 
-// column reads the block's count of integers, into one of the two buffers.
-func (d *decoder) column(first, scale int64, narrow *[room]int32, wide *[room]int64) column {
-	n := d.header.count
-	c := column{first: first, unit: 1, steps: narrow[stepsLead : stepsLead+n]}
-	if c.steps[0] = 0; n == 1 {
-		return c
-	}
+func (d *decoder) columnHead(scale int64) (l layout, unit int64) {
 	head := d.byte()
-	if c.unit = int64(head >> layoutBits); c.unit == 0 {
-		c.unit = int64(d.uvarint())
+	if unit = int64(head >> layoutBits); unit == 0 {
+		unit = int64(d.uvarint())
 	}
-	c.unit *= scale
-	l := layout(head & (1<<layoutBits - 1))
-	if l == wideLayout {
-		c.steps, c.wide = nil, wide[:n]
-		center, integer := d.varint(), first
-		d.wideList(c.wide[1:])
-		c.wide[0] = first
-		for i, code := range c.wide[1:] {
-			integer += (unzigzag(uint64(code)) + center) * c.unit
-			c.wide[i+1] = integer
-		}
-		return c
-	}
-	codes, fold := d.list(&d.codes, n-1)
-	kernel.Accumulate(c.steps[1:], codes, fold)
-	switch l {
-	case trendLayout:
-		kernel.Accumulate(c.steps[1:], unsigned(c.steps[1:]), kernel.Fold{})
-	case offsetLayout:
-		codes, fold = d.list(&d.codes, n-1)
-		kernel.Offset(c.steps[1:], codes, fold)
-	}
-	return c
+	return layout(head & (1<<layoutBits - 1)), unit * scale
 }
 
-func (c *column) at(i int) int64 {
-	if c.steps == nil {
-		return c.wide[i]
+func (d *decoder) wideColumn(dst []int64, first, unit int64) {
+	center := d.varint()
+	d.wideList(dst[1:])
+	dst[0] = first
+	for i, code := range dst[1:] {
+		first += (unzigzag(uint64(code)) + center) * unit
+		dst[i+1] = first
 	}
-	return c.first + c.unit*int64(c.steps[i])
 }
 
-func (c column) widen(dst []int64) {
-	if c.steps == nil {
-		copy(dst, c.wide)
+// accumulate turns a list that was read into d.codes into a column's steps.
+func (d *decoder) accumulate(deltas *list, buffer *[room]int32) []int32 {
+	steps := buffer[stepsLead : stepsLead+d.header.count]
+	steps[0] = 0
+	kernel.Accumulate(steps[1:], deltas.spread(&d.codes, len(steps)-1), deltas.fold)
+	return steps
+}
+
+// valueColumn reads all of c but its first integer.
+func (d *decoder) valueColumn(c *column) {
+	n := d.header.count
+	if n == 1 {
+		c.unit, c.steps = 1, append(d.valueSteps[:0], 0)
 		return
 	}
-	kernel.Widen(dst, c.steps, c.first, c.unit)
+	var l layout
+	if l, c.unit = d.columnHead(1); l == wideLayout {
+		c.wide = d.wide[:n]
+		d.wideColumn(c.wide, c.first, c.unit)
+		return
+	}
+	d.require(l != offsetLayout)
+	var deltas list
+	d.list(&deltas, &d.codes, n-1)
+	if c.steps = d.accumulate(&deltas, &d.valueSteps); l == trendLayout {
+		kernel.Accumulate(c.steps[1:], unsigned(c.steps[1:]), kernel.Fold{})
+	}
 }

@@ -58,33 +58,41 @@ func (h *header) append(dst, body []byte) []byte {
 	return append(append(dst, fields...), body...)
 }
 
-// readCount points c at b and reads as far as the count.
-func (h *header) readCount(c *cursor, b Block) int {
-	*c = cursor{data: b[:max(0, len(b)-checksumSize)]}
-	tag := c.byte()
-	*h = header{clock: clock(tag >> clockShift & 3), scale: tag & 3, count: 1}
+// A reader is a block's header and the bytes after it, less the checksum.
+type reader struct {
+	header header
+	cursor
+}
+
+// readCount points a zero reader at b and reads as far as the count, which is 0 if unreadable.
+func (r *reader) readCount(b Block) int {
+	h := &r.header
+	r.data = b[:max(0, len(b)-checksumSize)]
+	tag := r.byte()
+	h.clock, h.scale, h.count = clock(tag>>clockShift&3), tag&3, 1
 	if tag != tagOrigin {
-		c.uvarint()
-		h.count = c.count(MaxPoints)
-		c.require(tag>>versionShift == version && h.clock < originClock && h.count > 0)
+		r.uvarint()
+		h.count = r.count(MaxPoints)
+		r.require(tag>>versionShift == version && h.count > 0 && (h.clock == evenClock || h.clock == columnClock && h.count > 1))
 	}
-	if c.bad {
+	if r.bad {
 		h.count = 0
 	}
 	return h.count
 }
 
-// read leaves c at the values.
-func (h *header) read(c *cursor, b Block) {
-	if h.readCount(c, b) == 0 || h.clock == originClock {
-		return
+// readHeader leaves a zero reader at b's values.
+func (r *reader) readHeader(b Block) bool {
+	h := &r.header
+	if r.readCount(b) > 0 && h.clock != originClock {
+		h.first = r.varint() * scales[h.scale&3]
+		h.last = h.first
+		if h.count > 1 {
+			h.last += int64(r.uvarint()) * scales[h.scale&3]
+			r.require(h.last > h.first)
+		}
 	}
-	h.first = c.varint() * scales[h.scale]
-	h.last = h.first
-	if h.count > 1 {
-		h.last += int64(c.uvarint()) * scales[h.scale]
-		c.require(h.last > h.first)
-	}
+	return !r.bad
 }
 
 // A cursor reads fields in turn. After the first fault it is bad and yields

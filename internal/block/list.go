@@ -1,7 +1,6 @@
 package block
 
 import (
-	"math/bits"
 	"slices"
 
 	"meterline/internal/block/kernel"
@@ -84,27 +83,39 @@ func (e *encoder) dense(codes []uint32, greatest uint32, fold kernel.Fold) {
 	}
 }
 
-// list reads the codes of n > 0 numbers into buffer.
-func (d *decoder) list(buffer *listRoom, n int) ([]uint32, kernel.Fold) {
+// A list, as read, has either all its codes or the places of those that are not zero.
+type list struct {
+	fold   kernel.Fold
+	codes  []uint32
+	places []uint32
+	sparse bool
+}
+
+// list reads n > 0 numbers. What it holds is valid until the next list is read.
+func (d *decoder) list(l *list, buffer *listRoom, n int) {
 	head, fold := d.listHead()
-	codes := buffer[:n]
-	if head&listSparse == 0 {
-		d.dense(codes, head)
-		return codes, fold
+	l.fold, l.sparse = fold, head&listSparse != 0 || head&listTiers == 0
+	switch {
+	case head&listSparse != 0:
+		l.places = d.placeList(&d.places, n)
+		l.codes = d.plainList(&d.sparse, len(l.places))
+	case l.sparse:
+		l.places, l.codes = nil, nil
+	default:
+		l.codes = buffer[:n]
+		d.dense(l.codes, head)
 	}
-	clear(codes)
-	runs, skip := d.placeList(n)
-	others, least := d.plainList(&d.sparse, len(runs))
-	others = others[:len(runs)]
-	place := uint(1<<32 - 1)
-	for i, run := range runs {
-		if place = uint(uint32(place) + run + skip); place >= uint(len(codes)) {
-			d.require(false)
-			break
+}
+
+// spread returns all n codes, given the buffer that the list was read with.
+func (l *list) spread(buffer *listRoom, n int) []uint32 {
+	if l.sparse {
+		clear(buffer[:n])
+		for i, place := range l.places {
+			buffer[place] = l.codes[i]
 		}
-		codes[place] = others[i] + least
 	}
-	return codes, fold
+	return buffer[:n]
 }
 
 func (d *decoder) listHead() (head byte, fold kernel.Fold) {
@@ -116,14 +127,32 @@ func (d *decoder) listHead() (head byte, fold kernel.Fold) {
 	return head, fold
 }
 
-// placeList reads up to limit places. Each lies run + skip after the one before, starting from -1.
-func (d *decoder) placeList(limit int) (runs []uint32, skip uint32) {
-	runs, least := d.plainList(&d.runs, d.count(limit))
-	return runs, least + 1
+// placeList reads ascending places below limit.
+func (d *decoder) placeList(buffer *listRoom, limit int) []uint32 {
+	runs, least := d.denseList(buffer, d.count(limit))
+	// With no run above the limit the sums cannot wrap, so checking the last checks all.
+	shortest, longest, _ := kernel.Reduce(signed(runs))
+	if d.require(least <= MaxPoints && shortest >= 0 && longest <= MaxPoints); d.bad {
+		return nil
+	}
+	runs[0]--
+	kernel.Accumulate(signed(runs), runs, kernel.Fold{Center: int32(least) + 1})
+	if d.require(runs[len(runs)-1] < uint32(limit)); d.bad {
+		return nil
+	}
+	return runs
 }
 
-// plainList reads a dense list, whose numbers are its codes plus least.
-func (d *decoder) plainList(buffer *listRoom, n int) (codes []uint32, least uint32) {
+func (d *decoder) plainList(buffer *listRoom, n int) []uint32 {
+	numbers, least := d.denseList(buffer, n)
+	if least != 0 {
+		kernel.Codes(numbers, signed(numbers), kernel.Fold{Center: -int32(least)})
+	}
+	return numbers
+}
+
+// denseList reads a list whose numbers are its codes plus least.
+func (d *decoder) denseList(buffer *listRoom, n int) (codes []uint32, least uint32) {
 	head, fold := d.listHead()
 	d.require(n > 0 && head&(listSparse|listZigzag) == 0)
 	d.dense(buffer[:n], head)
@@ -181,69 +210,14 @@ func (e *encoder) wideList(codes []int64) {
 
 // wideList reads len(codes) > 0 codes.
 func (d *decoder) wideList(codes []int64) {
-	low, lowFold := d.list(&d.codes, len(codes))
-	high, highFold := d.list(&d.high, len(codes))
+	var l list
+	d.list(&l, &d.codes, len(codes))
+	low, lowFold := l.spread(&d.codes, len(codes)), l.fold
+	d.list(&l, &d.high, len(codes))
+	high, highFold := l.spread(&d.high, len(codes)), l.fold
 	d.require(lowFold.Zigzag|highFold.Zigzag == 0)
 	low, high = low[:len(codes)], high[:len(codes)]
 	for i := range codes {
 		codes[i] = int64(low[i]+uint32(lowFold.Center)) | int64(high[i]+uint32(highFold.Center))<<32
 	}
-}
-
-// sampleSize is how many numbers are looked at to find the middle of a list.
-const sampleSize = 15
-
-// sample returns evenly spaced numbers, sorted.
-func sample[T int32 | int64](room *[sampleSize]T, numbers []T) []T {
-	n := min(sampleSize, len(numbers))
-	stride := len(numbers) / n
-	if stride > 2 {
-		stride = (stride - 1) | 1 // an even stride would see one side of a series that alternates
-	}
-	// Moving a number through the sorted ones by min and max takes no branch.
-	for i := range n {
-		number := numbers[i*stride]
-		for j, other := range room[:i] {
-			room[j], number = min(other, number), max(other, number)
-		}
-		room[i] = number
-	}
-	return room[:n]
-}
-
-// chooseFold centers the codes on the usual number, or counts up from the least
-// if that is close below it.
-func chooseFold(numbers []int32) kernel.Fold {
-	least, greatest, _ := kernel.Reduce(numbers)
-	if int64(greatest)-int64(least) <= 1 {
-		return pairFold(numbers, least, greatest)
-	}
-	var room [sampleSize]int32
-	sorted := sample(&room, numbers)
-	up, around := kernel.Fold{Center: least}, kernel.Fold{Center: sorted[len(sorted)/2], Zigzag: 1}
-	if roughBits(sorted, up) <= roughBits(sorted, around) {
-		return up
-	}
-	// A median of few is unsteady, and steps that go both ways nearly always center on zero.
-	if sorted[len(sorted)/4] < 0 && sorted[len(sorted)*3/4] > 0 {
-		around.Center = 0
-	}
-	return around
-}
-
-// pairFold gives code 0 to the commoner of two neighbouring numbers.
-func pairFold(numbers []int32, least, greatest int32) kernel.Fold {
-	if least != greatest {
-		if _, _, sum := kernel.Reduce(numbers); 2*(sum-int64(least)*int64(len(numbers))) > int64(len(numbers)) {
-			return kernel.Fold{Center: greatest, Zigzag: 1}
-		}
-	}
-	return kernel.Fold{Center: least}
-}
-
-func roughBits(numbers []int32, fold kernel.Fold) (sum int) {
-	for _, number := range numbers {
-		sum += bits.Len32(fold.Code(number))
-	}
-	return sum
 }

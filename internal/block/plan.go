@@ -28,11 +28,13 @@ const (
 	oneBits = 8
 	one     = 1 << oneBits
 	// plannedCodes bounds the codes that go into the histogram.
-	plannedCodes = 1024
+	plannedCodes = 512
 	// tierBits is what one more tier costs: its header and padding, and something for its time.
 	tierBits = 32
 	// A list of at most this many bits is not worth planning.
-	smallListBits = 128
+	smallListBits = 96
+	// A shorter list than this is not worth a histogram.
+	minSurveyed = 64
 )
 
 func binOf(code uint32) (bin, shift uint32) {
@@ -60,7 +62,13 @@ func (p *planner) plan(codes []uint32, greatest uint32) []kernel.Tier {
 	}
 	var floor uint64
 	var shift uint32
-	if len(codes)*bits.Len32(greatest) > smallListBits && greatest > 1 {
+	switch {
+	case len(codes)*bits.Len32(greatest) <= smallListBits || greatest == 1:
+	case len(codes) < minSurveyed:
+		if tier, ok := firstOfTwo(codes, greatest); ok {
+			tiers, floor = append(tiers, tier), uint64(tier.Escape())
+		}
+	default:
 		overhead := int64(tierBits * one * one / p.survey(codes, greatest))
 		for len(tiers) < maxTiers-2 {
 			tier, ok := p.bestTier(floor, shift, greatest, overhead)
@@ -79,6 +87,23 @@ func (p *planner) plan(codes []uint32, greatest uint32) []kernel.Tier {
 	return append(tiers, kernel.Tier{Width: width, Keep: width, Last: true})
 }
 
+// firstOfTwo plans a short list: one width for most codes, and a second tier for the outliers.
+func firstOfTwo(codes []uint32, greatest uint32) (best kernel.Tier, found bool) {
+	var needing [34]uint8
+	for _, code := range codes {
+		needing[bits.Len64(uint64(code)+1)]++
+	}
+	whole := bits.Len32(greatest)
+	least, escapes := len(codes)*whole, int(needing[whole+1])
+	for width := whole - 1; width > 0 && escapes*whole < least; width-- {
+		escapes += int(needing[width+1])
+		if cost := len(codes)*width + escapes*whole + tierBits*3/4; cost < least && width < kernel.MaxWidth {
+			best, least, found = kernel.Tier{Width: uint32(width)}, cost, true
+		}
+	}
+	return best, found
+}
+
 func lastWidth(floor uint64, shift, greatest uint32) uint32 {
 	return uint32(bits.Len64((uint64(greatest)-floor)>>shift | 1))
 }
@@ -87,7 +112,7 @@ func lastWidth(floor uint64, shift, greatest uint32) uint32 {
 func (p *planner) survey(codes []uint32, greatest uint32) (stride int) {
 	top, _ := binOf(greatest)
 	clear(p.counts[:top+1])
-	stride = len(codes)/plannedCodes | 1
+	stride = max(len(codes)/plannedCodes, min(2, len(codes)/128)) | 1
 	for i := 0; i < len(codes); i += stride {
 		bin, _ := binOf(codes[i])
 		p.counts[bin]++
@@ -119,11 +144,14 @@ func (p *planner) bestTier(floor uint64, shift, greatest uint32, overhead int64)
 	count, _ := p.tail(floor)
 	last := lastWidth(floor, shift, greatest)
 	least := count * int64(last) * one
+	if least < 2*overhead {
+		return best, false
+	}
 	first, _ := binOf(uint32(floor))
 	bin := int(first)
 	// A tier with `choice` bits beyond those it keeps suits an escape rate of
 	// 2^-choice, so only the two widths around that quantile are tried.
-	for choice := uint32(1); choice <= 7 && choice < last; choice++ {
+	for choice := uint32(1); choice <= min(7, best.Width-best.Keep+2) && choice < last; choice++ {
 		for p.above[bin+1] > count>>choice {
 			bin++
 		}

@@ -30,13 +30,12 @@ type encoder struct {
 
 // A decoder is the working memory for reading one block.
 type decoder struct {
-	codes, high, runs, sparse listRoom
-	valueSteps, timeSteps     [room]int32
-	valueWide, timeWide       [room]int64
-	plain                     [MaxPoints]float64
-	padded                    [2*MaxPoints + kernel.Slack]byte
-	header                    header
-	cursor
+	codes, high, places, sparse, patched listRoom
+	valueSteps, timeSteps                [room]int32
+	wide                                 [room]int64
+	plain                                [MaxPoints]float64
+	padded                               [2*MaxPoints + kernel.Slack]byte
+	reader
 }
 
 var (
@@ -44,9 +43,10 @@ var (
 	decoders = sync.Pool{New: func() any { return new(decoder) }}
 )
 
-func openDecoder(b Block) *decoder {
+// decoder returns working memory to go on reading from where r is.
+func (r *reader) decoder() *decoder {
 	d := decoders.Get().(*decoder)
-	d.header.read(&d.cursor, b)
+	d.reader = *r
 	return d
 }
 

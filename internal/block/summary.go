@@ -53,24 +53,26 @@ func SummaryOf(values []float64) Summary {
 // Summary describes all values of a verified block. Long blocks of decimals
 // store it; others are unpacked. Its Count is 0 if the block is unreadable.
 func (b Block) Summary() Summary {
-	d := openDecoder(b)
+	var r reader
+	if !r.readHeader(b) {
+		return Summary{}
+	}
+	return r.summary()
+}
+
+func (r *reader) summary() Summary {
+	var stored, v valueColumn
+	if ahead := *r; ahead.valuesHead(&stored)&formSummary != 0 {
+		if t := ahead.totals(); !ahead.bad {
+			return stored.describe(r.header.count, t)
+		}
+	}
+	d := r.decoder()
 	defer d.close()
-	if d.bad {
+	if d.summable(&v); d.bad {
 		return Summary{}
 	}
-	start := d.at
-	var s Summary
-	if v, form := d.valuesHead(); form&formSummary != 0 {
-		s = d.summary(v)
-	} else {
-		d.at = start
-		v = d.summable()
-		s = d.summarize(&v, 0, d.header.count)
-	}
-	if d.bad {
-		return Summary{}
-	}
-	return s
+	return d.summarize(&v, 0, d.header.count)
 }
 
 // Summarize merges the points of a verified block into buckets: buckets[i] gets
@@ -78,61 +80,62 @@ func (b Block) Summary() Summary {
 // of them than of buckets. Call it on a series' blocks in time order. It is
 // faster than Decode, as it turns only the results into floats.
 func (b Block) Summarize(edges []int64, buckets []Summary) error {
-	first, last := b.Times()
-	i, onEdge := slices.BinarySearch(edges, first)
+	var r reader
+	if !r.readHeader(b) {
+		return errUnreadable
+	}
+	i, onEdge := slices.BinarySearch(edges, r.header.first)
 	if onEdge {
 		i++
 	}
-	if 0 < i && i < len(edges) && last < edges[i] {
-		s := b.Summary()
+	if 0 < i && i < len(edges) && r.header.last < edges[i] {
+		s := r.summary()
 		if s.Count == 0 {
 			return errUnreadable
 		}
 		buckets[i-1].Merge(s)
 		return nil
 	}
-	d := openDecoder(b)
+	d := r.decoder()
 	defer d.close()
-	if d.bad {
+	var values valueColumn
+	d.summable(&values)
+	times := d.wide[:d.header.count]
+	if d.times(times); !d.finished() {
 		return errUnreadable
 	}
-	values, times, n := d.summable(), d.times(), d.header.count
-	if !d.finished() {
-		return errUnreadable
-	}
-	for from, length := 0, 1; i < len(edges) && from < n; i++ {
-		to := times.search(edges[i], from, n, length)
-		if i > 0 && to > from {
-			buckets[i-1].Merge(d.summarize(&values, from, to))
+	for from, length := 0, 1; i < len(edges) && from < len(times); i++ {
+		length = countBefore(times[from:], edges[i], max(1, length))
+		if i > 0 && length > 0 {
+			buckets[i-1].Merge(d.summarize(&values, from, from+length))
 		}
-		from, length = to, max(1, to-from)
+		from += length
 	}
 	return nil
 }
 
-// search returns the first place in [from, to] whose integer is at least edge.
-// Buckets tend to be alike, so it first tries `hint` places on.
-func (c *column) search(edge int64, from, to, hint int) int {
-	if place := from + hint; place < to && c.at(place) >= edge && c.at(place-1) < edge {
-		return place
-	}
-	for from < to {
-		if middle := (from + to) / 2; c.at(middle) < edge {
-			from = middle + 1
-		} else {
-			to = middle
+// countBefore counts the times before edge. Buckets tend to be alike, so it starts from a guess.
+func countBefore(times []int64, edge int64, guess int) int {
+	const reach = 4
+	for tries := 0; tries < reach && 0 < guess && guess < len(times); tries++ {
+		switch {
+		case times[guess] < edge:
+			guess++
+		case times[guess-1] >= edge:
+			guess--
+		default:
+			return guess
 		}
 	}
-	return from
+	count, _ := slices.BinarySearch(times, edge)
+	return count
 }
 
 // summable reads the values, as far as summarize needs them.
-func (d *decoder) summable() valueColumn {
-	v := d.values()
-	if !v.exact() {
+func (d *decoder) summable(v *valueColumn) {
+	if d.values(v); !v.exact() {
 		d.floats(v, d.plain[:d.header.count])
 	}
-	return v
 }
 
 func (d *decoder) summarize(v *valueColumn, from, to int) Summary {
@@ -163,6 +166,6 @@ func (e *encoder) summary(c column) {
 	}
 }
 
-func (d *decoder) summary(v valueColumn) Summary {
-	return v.describe(d.header.count, totals{least: d.varint(), greatest: d.varint(), sum: d.varint(), last: d.varint()})
+func (c *cursor) totals() totals {
+	return totals{least: c.varint(), greatest: c.varint(), sum: c.varint(), last: c.varint()}
 }

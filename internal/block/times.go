@@ -2,14 +2,6 @@ package block
 
 import "meterline/internal/block/kernel"
 
-// counting is the steps of evenly spaced times. It is never written.
-var counting = func() (steps [MaxPoints]int32) {
-	for i := range steps {
-		steps[i] = int32(i)
-	}
-	return steps
-}()
-
 // times appends the times' column, unless they are evenly spaced, and says which in h.
 func (e *encoder) times(h *header, times []int64) {
 	if len(times) <= 2 {
@@ -38,16 +30,34 @@ func (e *encoder) times(h *header, times []int64) {
 		return
 	}
 	h.clock = columnClock
-	if period := gridPeriod(deltas, c.unit); least < period {
+	if fold := (kernel.Fold{Center: least}); e.mostlyLeast(deltas, least) {
+		e.columnHead(deltaLayout, c.unit, scales[h.scale])
+		e.list(deltas, fold)
+		return
+	}
+	if period := gridPeriod(deltas, c.unit); 0 < period && least < period {
 		offsets := e.spare[:len(deltas)]
 		snap(deltas, offsets, c.steps[1:], period)
+		fold := chooseFold(offsets)
+		if fold.Zigzag == 1 && fold.Center != 0 && deltas[0]+fold.Center > 0 {
+			// The first time was off the grid. Moving the grid makes the usual offset zero.
+			deltas[0] += fold.Center
+			kernel.Codes(unsigned(offsets), offsets, kernel.Fold{Center: fold.Center})
+			fold.Center = 0
+		}
 		e.columnHead(offsetLayout, c.unit, scales[h.scale])
 		e.list(deltas, kernel.Fold{Center: period})
-		e.list(offsets, chooseFold(offsets))
+		e.list(offsets, fold)
 		return
 	}
 	e.columnHead(deltaLayout, c.unit, scales[h.scale])
 	e.list(deltas, chooseFold(deltas))
+}
+
+// mostlyLeast spots the commonest case, an exact grid with gaps, without a search for the period.
+func (e *encoder) mostlyLeast(deltas []int32, least int32) bool {
+	_, others := kernel.Codes(e.codes[:], deltas, kernel.Fold{Center: least})
+	return 2*others < len(deltas)
 }
 
 func mustAscend(ascend bool) {
@@ -108,15 +118,56 @@ func snap(moves, offsets, steps []int32, period int32) {
 	}
 }
 
-// times reads the block's times. They follow the values.
-func (d *decoder) times() column {
+// times reads the block's times, which follow the values.
+func (d *decoder) times(dst []int64) {
 	h := &d.header
-	c := column{first: h.first, steps: counting[:h.count]}
 	if h.clock == columnClock {
-		c = d.column(h.first, scales[h.scale], &d.timeSteps, &d.timeWide)
-	} else if h.count > 1 {
-		c.unit = int64(h.span() / uint64(h.count-1))
+		d.timeColumn(dst)
+	} else {
+		kernel.Ramp(dst, h.first, int64(h.span()/uint64(max(1, h.count-1))))
 	}
-	d.require(c.at(h.count-1) == h.last)
-	return c
+	d.require(dst[len(dst)-1] == h.last)
+}
+
+// minRun is the mean length at which writing even runs one by one beats summing differences.
+const minRun = 24
+
+func (d *decoder) timeColumn(dst []int64) {
+	first, n := d.header.first, len(dst)
+	l, unit := d.columnHead(scales[d.header.scale])
+	if l == wideLayout {
+		d.wideColumn(dst, first, unit)
+		return
+	}
+	d.require(l != trendLayout)
+	var moves, offsets list
+	d.list(&moves, &d.codes, n-1)
+	if moves.sparse && len(moves.places)*minRun <= n {
+		moves.ramps(dst, first, unit)
+	} else {
+		kernel.Widen(dst, d.accumulate(&moves, &d.timeSteps), first, unit)
+	}
+	if l != offsetLayout {
+		return
+	}
+	d.list(&offsets, &d.codes, n-1)
+	if rest := dst[1:]; offsets.sparse && offsets.fold.Center == 0 {
+		codes := offsets.codes[:len(offsets.places)]
+		for i, place := range offsets.places {
+			rest[place] += unit * int64(offsets.fold.Number(codes[i]))
+		}
+	} else {
+		kernel.Offset(rest, offsets.spread(&d.codes, n-1), offsets.fold, unit)
+	}
+}
+
+// ramps writes the times that a sparse list of differences gives: even runs between gaps.
+func (l *list) ramps(dst []int64, time, unit int64) {
+	step, from := unit*int64(l.fold.Center), 0
+	for i, place := range l.places {
+		to := int(place) + 1
+		kernel.Ramp(dst[from:to], time, step)
+		time, from = time+step*int64(to-from-1)+unit*int64(l.fold.Number(l.codes[i])), to
+	}
+	kernel.Ramp(dst[from:], time, step)
 }

@@ -77,36 +77,45 @@ func (v *valueColumn) exact() bool {
 }
 
 // values reads the values up to their patches, which floats reads.
-func (d *decoder) values() valueColumn {
-	v, form := d.valuesHead()
-	if form&formSummary != 0 {
-		d.summary(v)
+func (d *decoder) values(v *valueColumn) {
+	if d.valuesHead(v)&formSummary != 0 {
+		d.totals()
 	}
-	v.column = d.column(v.first, 1, &d.valueSteps, &d.valueWide)
-	return v
+	d.valueColumn(&v.column)
 }
 
-func (d *decoder) valuesHead() (v valueColumn, form byte) {
-	if d.header.clock == originClock {
-		return v, 0
+// valuesHead fills in a zero v as far as its first integer.
+func (r *reader) valuesHead(v *valueColumn) (form byte) {
+	if r.header.clock == originClock {
+		return 0
 	}
-	form = d.byte()
+	form = r.byte()
 	v.decimal = kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift & 3)}
-	v.raw, v.patched = v.decimal.Rounding == rawBits, form&formPatched != 0
+	v.raw, v.patched = form>>roundingShift&3 == rawBits, form&formPatched != 0
 	if !v.raw {
-		v.first = d.varint()
-	} else if pattern := d.bytes(8); !d.bad {
+		v.first = r.varint()
+	} else if pattern := r.bytes(8); !r.bad {
 		v.first = int64(binary.LittleEndian.Uint64(pattern))
 	}
-	return v, form
+	return form
 }
 
-// floats writes out the values that d.values began to read. It uses d.timeWide.
-func (d *decoder) floats(v valueColumn, dst []float64) {
+// onlyValue reads the value of a one-point block, if it is a plain decimal.
+// That needs no working memory. It leaves the caller's reader where it was.
+func (r reader) onlyValue() (value float64, ok bool) {
+	var v valueColumn
+	form := r.valuesHead(&v)
+	return v.decimal.Float(v.first), !v.raw && form&(formPatched|formSummary) == 0 && r.finished()
+}
+
+// floats writes out the values that d.values began to read.
+func (d *decoder) floats(v *valueColumn, dst []float64) {
 	patterns := bitsOf(dst)
 	switch {
+	case v.raw && v.steps != nil:
+		kernel.Widen(patterns, v.steps, v.first, v.unit)
 	case v.raw:
-		v.widen(patterns)
+		copy(patterns, v.wide)
 	case v.steps != nil:
 		kernel.Floats(dst, v.steps, v.first, v.unit, v.decimal)
 	default:
@@ -117,23 +126,11 @@ func (d *decoder) floats(v valueColumn, dst []float64) {
 	if !v.patched {
 		return
 	}
-	runs, skip := d.placeList(len(dst))
-	if d.bad {
-		return
-	}
-	// The patches may be sparse lists, which would overwrite runs.
-	places, place := d.timeSteps[:len(runs)], int32(-1)
-	for i, run := range runs {
-		place += int32(run + skip)
-		places[i] = place
-	}
-	patches := d.timeWide[:len(places)]
-	d.wideList(patches)
-	for i, place := range places {
-		if uint(place) >= uint(len(patterns)) {
-			d.require(false)
-			return
+	if places := d.placeList(&d.patched, len(dst)); !d.bad {
+		patches := d.wide[:len(places)]
+		d.wideList(patches)
+		for i, place := range places {
+			patterns[place] += unzigzag(uint64(patches[i]))
 		}
-		patterns[place] += unzigzag(uint64(patches[i]))
 	}
 }

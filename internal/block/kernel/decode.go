@@ -41,15 +41,23 @@ func Accumulate(sums []int32, codes []uint32, f Fold) {
 	}
 }
 
-// Offset adds the codes' numbers to sums. Both need Slack.
-func Offset(sums []int32, codes []uint32, f Fold) {
-	if level > Plain {
-		offsetVector(sums[:len(codes)+Slack], codes[:len(codes)+Slack], len(codes), f)
+// Offset adds unit times the codes' numbers to dst.
+func Offset(dst []int64, codes []uint32, f Fold, unit int64) {
+	dst = dst[:len(codes)]
+	for i := offsetVector(dst, codes, f, unit); i < len(codes); i++ {
+		dst[i] += unit * int64(f.Number(codes[i]))
+	}
+}
+
+// Ramp sets dst[i] to first + step*i.
+func Ramp(dst []int64, first, step int64) {
+	if len(dst) >= 8 && level > Plain {
+		rampVector(dst, first, step)
 		return
 	}
-	sums = sums[:len(codes)]
-	for i, code := range codes {
-		sums[i] += f.Number(code)
+	for i := range dst {
+		dst[i] = first
+		first += step
 	}
 }
 

@@ -66,24 +66,43 @@ func accumulateVector(sums []int32, codes []uint32, n int, f Fold) {
 	}
 }
 
-func offsetVector(sums []int32, codes []uint32, n int, f Fold) {
+// factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.
+func factor(unit int64) (odd, shift uint64, ok bool) {
+	shift = uint64(bits.TrailingZeros64(uint64(unit)))
+	odd = uint64(unit) >> shift
+	return odd, shift, odd <= math.MaxInt32 && level > Plain
+}
+
+func offsetVector(dst []int64, codes []uint32, f Fold, unit int64) (done int) {
+	odd, shift, ok := factor(unit)
+	if done = len(codes) &^ 15; done == 0 || !ok {
+		return 0
+	}
 	if level == AVX512 {
-		offsetAVX512(&sums[0], &codes[0], n, f.Center, f.Zigzag)
+		offsetAVX512(&dst[0], &codes[0], done, f.Center, f.Zigzag, odd, shift)
 	} else {
-		offsetAVX2(&sums[0], &codes[0], n, f.Center, f.Zigzag)
+		offsetAVX2(&dst[0], &codes[0], done, f.Center, f.Zigzag, odd, shift)
+	}
+	return done
+}
+
+func rampVector(dst []int64, first, step int64) {
+	if level == AVX512 {
+		rampAVX512(&dst[0], len(dst), first, step)
+	} else {
+		rampAVX2(&dst[0], len(dst), first, step)
 	}
 }
 
 func widenVector(dst []int64, steps []int32, first, unit int64) (done int) {
-	shift := bits.TrailingZeros64(uint64(unit))
-	odd := uint64(unit) >> shift
-	if level == Plain || len(steps) < 8 || odd > math.MaxInt32 {
+	odd, shift, ok := factor(unit)
+	if len(steps) < 8 || !ok {
 		return 0
 	}
 	if level == AVX512 {
-		widenAVX512(&dst[0], &steps[0], len(steps), first, odd, uint64(shift))
+		widenAVX512(&dst[0], &steps[0], len(steps), first, odd, shift)
 	} else {
-		widenAVX2(&dst[0], &steps[0], len(steps), first, odd, uint64(shift))
+		widenAVX2(&dst[0], &steps[0], len(steps), first, odd, shift)
 	}
 	return len(steps)
 }

@@ -8,11 +8,12 @@ func detect() Level { return Plain }
 
 func unpackVector(_, _ []uint32, _ []byte, _ Tier) int { panic("unreachable") }
 func accumulateVector([]int32, []uint32, int, Fold)    { panic("unreachable") }
-func offsetVector([]int32, []uint32, int, Fold)        { panic("unreachable") }
+func rampVector([]int64, int64, int64)                 { panic("unreachable") }
 func reduceVector([]int32) (_, _ int32, _ int64)       { panic("unreachable") }
 
 // These leave every element to plain Go.
 
+func offsetVector([]int64, []uint32, Fold, int64) int                 { return 0 }
 func widenVector([]int64, []int32, int64, int64) int                  { return 0 }
 func floatsVector([]float64, []int32, int64, int64, Decimal) int      { return 0 }
 func quantizeVector([]int64, []uint32, []float64, Decimal) (_, _ int) { return 0, 0 }

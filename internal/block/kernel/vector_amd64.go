@@ -11,7 +11,10 @@ func unpackAVX2(numbers *uint32, next *uint32, packed *byte, spread *byte, n int
 func accumulateAVX2(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
 
 //go:noescape
-func offsetAVX2(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
+func rampAVX2(dst *int64, n int, first int64, step int64)
+
+//go:noescape
+func offsetAVX2(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd uint64, shift uint64)
 
 //go:noescape
 func widenAVX2(dst *int64, steps *int32, n int, first int64, odd uint64, shift uint64)
@@ -26,7 +29,10 @@ func unpackAVX512(numbers *uint32, next *uint32, packed *byte, spread *byte, n i
 func accumulateAVX512(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
 
 //go:noescape
-func offsetAVX512(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
+func rampAVX512(dst *int64, n int, first int64, step int64)
+
+//go:noescape
+func offsetAVX512(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd uint64, shift uint64)
 
 //go:noescape
 func widenAVX512(dst *int64, steps *int32, n int, first int64, odd uint64, shift uint64)

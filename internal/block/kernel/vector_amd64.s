@@ -68,17 +68,11 @@ TEXT ·accumulateAVX2(SB), NOSPLIT, $0-32
 	MOVQ         codes+8(FP), AX
 	VBROADCASTSS center+24(FP), Y0
 	VBROADCASTSS zigzag+28(FP), Y1
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X2
-	VPBROADCASTD X2, Y2
+	VXORPS       Y2, Y2, Y2
 	MOVQ         sums+0(FP), CX
 	MOVQ         n+16(FP), DX
-	MOVL         $0x00000000, BX
-	VMOVD        BX, X3
-	VPBROADCASTD X3, Y3
-	MOVL         $0x00000000, BX
-	VMOVD        BX, X3
-	VPBROADCASTD X3, Y3
+	VXORPS       Y3, Y3, Y3
+	VXORPS       Y3, Y3, Y3
 	MOVL         $0x00000007, BX
 	VMOVD        BX, X4
 	VPBROADCASTD X4, Y4
@@ -110,31 +104,101 @@ group:
 	VZEROUPPER
 	RET
 
-// func offsetAVX2(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
+// func rampAVX2(dst *int64, n int, first int64, step int64)
 // Requires: AVX, AVX2
-TEXT ·offsetAVX2(SB), NOSPLIT, $0-32
+TEXT ·rampAVX2(SB), NOSPLIT, $0-32
+	MOVQ         dst+0(FP), AX
+	MOVQ         n+8(FP), CX
+	MOVQ         first+16(FP), DX
+	MOVQ         step+24(FP), BX
+	VBROADCASTSD step+24(FP), Y2
+	VPMOVZXDQ    ·laneNumbers+0(SB), Y0
+	VPSRLQ       $0x20, Y2, Y1
+	VPMULUDQ     Y0, Y1, Y1
+	VPSLLQ       $0x20, Y1, Y1
+	VPMULUDQ     Y0, Y2, Y0
+	VPADDQ       Y1, Y0, Y0
+	VPSLLQ       $0x02, Y2, Y2
+
+	// Both ends first, so that the stores between can be aligned.
+	XORQ         SI, SI
+	MOVQ         SI, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Y1
+	VPADDQ       Y0, Y1, Y1
+	VMOVUPS      Y1, (AX)(SI*8)
+	SUBQ         $0x04, CX
+	MOVQ         CX, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Y1
+	VPADDQ       Y0, Y1, Y1
+	VMOVUPS      Y1, (AX)(CX*8)
+	SUBQ         AX, SI
+	SHRQ         $0x03, SI
+	ANDQ         $0x03, SI
+	CMPQ         SI, CX
+	JGE          done
+	MOVQ         SI, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Y1
+	VPADDQ       Y0, Y1, Y1
+	VMOVUPS      Y1, (AX)(SI*8)
+	JMP          advance
+
+group:
+	VPADDQ  Y2, Y1, Y1
+	VMOVUPS Y1, (AX)(SI*8)
+
+advance:
+	ADDQ $0x04, SI
+	CMPQ SI, CX
+	JL   group
+
+done:
+	VZEROUPPER
+	RET
+
+// func offsetAVX2(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd uint64, shift uint64)
+// Requires: AVX, AVX2
+TEXT ·offsetAVX2(SB), NOSPLIT, $0-48
 	MOVQ         codes+8(FP), AX
 	VBROADCASTSS center+24(FP), Y0
 	VBROADCASTSS zigzag+28(FP), Y1
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X2
-	VPBROADCASTD X2, Y2
-	MOVQ         sums+0(FP), CX
+	VXORPS       Y2, Y2, Y2
+	MOVQ         dst+0(FP), CX
+	VBROADCASTSD odd+32(FP), Y3
+	VBROADCASTSD shift+40(FP), Y4
 	MOVQ         n+16(FP), DX
 	XORQ         BX, BX
 
 group:
-	VMOVUPS (AX)(BX*4), Y3
-	VANDPS  Y1, Y3, Y4
-	VPSUBD  Y4, Y2, Y4
-	VPSRLVD Y1, Y3, Y3
-	VXORPS  Y4, Y3, Y3
-	VPADDD  Y0, Y3, Y3
-	VPADDD  (CX)(BX*4), Y3, Y3
-	VMOVUPS Y3, (CX)(BX*4)
-	ADDQ    $0x08, BX
-	CMPQ    BX, DX
-	JL      group
+	VMOVUPS      (AX)(BX*4), Y5
+	VANDPS       Y1, Y5, Y6
+	VPSUBD       Y6, Y2, Y6
+	VPSRLVD      Y1, Y5, Y5
+	VXORPS       Y6, Y5, Y5
+	VPADDD       Y0, Y5, Y5
+	VEXTRACTI128 $0x00, Y5, X6
+	VPMOVZXDQ    X6, Y6
+	VPMULDQ      Y3, Y6, Y6
+	VPSLLVQ      Y4, Y6, Y6
+	VPADDQ       (CX)(BX*8), Y6, Y6
+	VMOVUPS      Y6, (CX)(BX*8)
+	VEXTRACTI128 $0x01, Y5, X6
+	VPMOVZXDQ    X6, Y5
+	VPMULDQ      Y3, Y5, Y5
+	VPSLLVQ      Y4, Y5, Y5
+	VPADDQ       32(CX)(BX*8), Y5, Y5
+	VMOVUPS      Y5, 32(CX)(BX*8)
+	ADDQ         $0x08, BX
+	CMPQ         BX, DX
+	JL           group
 	VZEROUPPER
 	RET
 
@@ -287,17 +351,11 @@ TEXT ·accumulateAVX512(SB), NOSPLIT, $0-32
 	MOVQ         codes+8(FP), AX
 	VBROADCASTSS center+24(FP), Z0
 	VBROADCASTSS zigzag+28(FP), Z1
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X2
-	VPBROADCASTD X2, Z2
+	VXORPS       Z2, Z2, Z2
 	MOVQ         sums+0(FP), CX
 	MOVQ         n+16(FP), DX
-	MOVL         $0x00000000, BX
-	VMOVD        BX, X3
-	VPBROADCASTD X3, Z3
-	MOVL         $0x00000000, BX
-	VMOVD        BX, X4
-	VPBROADCASTD X4, Z4
+	VXORPS       Z3, Z3, Z3
+	VXORPS       Z4, Z4, Z4
 	MOVL         $0x0000000f, BX
 	VMOVD        BX, X5
 	VPBROADCASTD X5, Z5
@@ -330,31 +388,101 @@ group:
 	VZEROUPPER
 	RET
 
-// func offsetAVX512(sums *int32, codes *uint32, n int, center int32, zigzag uint32)
+// func rampAVX512(dst *int64, n int, first int64, step int64)
+// Requires: AVX, AVX512F
+TEXT ·rampAVX512(SB), NOSPLIT, $0-32
+	MOVQ         dst+0(FP), AX
+	MOVQ         n+8(FP), CX
+	MOVQ         first+16(FP), DX
+	MOVQ         step+24(FP), BX
+	VBROADCASTSD step+24(FP), Z2
+	VPMOVZXDQ    ·laneNumbers+0(SB), Z0
+	VPSRLQ       $0x20, Z2, Z1
+	VPMULUDQ     Z0, Z1, Z1
+	VPSLLQ       $0x20, Z1, Z1
+	VPMULUDQ     Z0, Z2, Z0
+	VPADDQ       Z1, Z0, Z0
+	VPSLLQ       $0x03, Z2, Z2
+
+	// Both ends first, so that the stores between can be aligned.
+	XORQ         SI, SI
+	MOVQ         SI, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Z1
+	VPADDQ       Z0, Z1, Z1
+	VMOVUPS      Z1, (AX)(SI*8)
+	SUBQ         $0x08, CX
+	MOVQ         CX, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Z1
+	VPADDQ       Z0, Z1, Z1
+	VMOVUPS      Z1, (AX)(CX*8)
+	SUBQ         AX, SI
+	SHRQ         $0x03, SI
+	ANDQ         $0x07, SI
+	CMPQ         SI, CX
+	JGE          done
+	MOVQ         SI, DI
+	IMULQ        BX, DI
+	ADDQ         DX, DI
+	VMOVQ        DI, X1
+	VPBROADCASTQ X1, Z1
+	VPADDQ       Z0, Z1, Z1
+	VMOVUPS      Z1, (AX)(SI*8)
+	JMP          advance
+
+group:
+	VPADDQ  Z2, Z1, Z1
+	VMOVUPS Z1, (AX)(SI*8)
+
+advance:
+	ADDQ $0x08, SI
+	CMPQ SI, CX
+	JL   group
+
+done:
+	VZEROUPPER
+	RET
+
+// func offsetAVX512(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd uint64, shift uint64)
 // Requires: AVX, AVX512DQ, AVX512F
-TEXT ·offsetAVX512(SB), NOSPLIT, $0-32
+TEXT ·offsetAVX512(SB), NOSPLIT, $0-48
 	MOVQ         codes+8(FP), AX
 	VBROADCASTSS center+24(FP), Z0
 	VBROADCASTSS zigzag+28(FP), Z1
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X2
-	VPBROADCASTD X2, Z2
-	MOVQ         sums+0(FP), CX
+	VXORPS       Z2, Z2, Z2
+	MOVQ         dst+0(FP), CX
+	VBROADCASTSD odd+32(FP), Z3
+	VBROADCASTSD shift+40(FP), Z4
 	MOVQ         n+16(FP), DX
 	XORQ         BX, BX
 
 group:
-	VMOVUPS (AX)(BX*4), Z3
-	VANDPS  Z1, Z3, Z4
-	VPSUBD  Z4, Z2, Z4
-	VPSRLVD Z1, Z3, Z3
-	VXORPS  Z4, Z3, Z3
-	VPADDD  Z0, Z3, Z3
-	VPADDD  (CX)(BX*4), Z3, Z3
-	VMOVUPS Z3, (CX)(BX*4)
-	ADDQ    $0x10, BX
-	CMPQ    BX, DX
-	JL      group
+	VMOVUPS       (AX)(BX*4), Z5
+	VANDPS        Z1, Z5, Z6
+	VPSUBD        Z6, Z2, Z6
+	VPSRLVD       Z1, Z5, Z5
+	VXORPS        Z6, Z5, Z5
+	VPADDD        Z0, Z5, Z5
+	VEXTRACTI64X4 $0x00, Z5, Y6
+	VPMOVZXDQ     Y6, Z6
+	VPMULDQ       Z3, Z6, Z6
+	VPSLLVQ       Z4, Z6, Z6
+	VPADDQ        (CX)(BX*8), Z6, Z6
+	VMOVUPS       Z6, (CX)(BX*8)
+	VEXTRACTI64X4 $0x01, Z5, Y6
+	VPMOVZXDQ     Y6, Z5
+	VPMULDQ       Z3, Z5, Z5
+	VPSLLVQ       Z4, Z5, Z5
+	VPADDQ        64(CX)(BX*8), Z5, Z5
+	VMOVUPS       Z5, 64(CX)(BX*8)
+	ADDQ          $0x10, BX
+	CMPQ          BX, DX
+	JL            group
 	VZEROUPPER
 	RET
 
@@ -454,12 +582,8 @@ TEXT ·reduceAVX2(SB), NOSPLIT, $0-32
 	MOVL         $0x80000000, CX
 	VMOVD        CX, X1
 	VPBROADCASTD X1, Y1
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X2
-	VPBROADCASTD X2, Y2
-	MOVL         $0x00000000, CX
-	VMOVD        CX, X3
-	VPBROADCASTD X3, Y3
+	VXORPS       Y2, Y2, Y2
+	VXORPS       Y3, Y3, Y3
 	MOVQ         n+8(FP), CX
 	XORQ         DX, DX
 
@@ -638,9 +762,7 @@ TEXT ·codesAVX512(SB), NOSPLIT, $0-48
 	XORQ         DX, DX
 	VBROADCASTSS center+24(FP), Z0
 	VBROADCASTSS zigzag+28(FP), Z1
-	MOVL         $0x00000000, BX
-	VMOVD        BX, X2
-	VPBROADCASTD X2, Z2
+	VXORPS       Z2, Z2, Z2
 	VPSUBD       Z1, Z2, Z3
 	MOVQ         n+16(FP), BX
 	XORQ         SI, SI

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"math/bits"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -67,10 +69,10 @@ func (v isa) unpack() {
 }
 
 // unfolding starts a function over folded codes, and returns the loader of their numbers.
-func (v isa) unfolding(name string) (sums, n Register, load func(i GPVirtual) VecVirtual) {
-	v.function(name, "func(sums *int32, codes *uint32, n int, center int32, zigzag uint32)")
+func (v isa) unfolding(name, signature string) (load func(i GPVirtual) VecVirtual) {
+	v.function(name, signature)
 	codes, center, zigzag, zero := argument("codes"), v.splat32("center"), v.splat32("zigzag"), v.constant(0)
-	return argument("sums"), argument("n"), func(i GPVirtual) VecVirtual {
+	return func(i GPVirtual) VecVirtual {
 		x, sign := v.full(), v.full()
 		VMOVUPS(at(codes, i, 4), x)
 		VANDPS(zigzag, x, sign)
@@ -83,7 +85,8 @@ func (v isa) unfolding(name string) (sums, n Register, load func(i GPVirtual) Ve
 }
 
 func (v isa) accumulate() {
-	sums, n, load := v.unfolding("accumulate")
+	load := v.unfolding("accumulate", "func(sums *int32, codes *uint32, n int, center int32, zigzag uint32)")
+	sums, n := argument("sums"), argument("n")
 	zero, carry, top := v.constant(0), v.constant(0), v.constant(uint32(v.lanes-1))
 	loop("group", n, v.lanes, func(i GPVirtual) {
 		x, moved := load(i), v.full()
@@ -110,13 +113,75 @@ func (v isa) accumulate() {
 	finish()
 }
 
+// multiply sets the 64-bit lanes of x to their low halves times odd << shift.
+func multiply(x, odd, shift VecVirtual) {
+	VPMULDQ(odd, x, x)
+	VPSLLVQ(shift, x, x)
+}
+
 func (v isa) offset() {
-	sums, n, load := v.unfolding("offset")
-	loop("group", n, v.lanes, func(i GPVirtual) {
-		x := load(i)
-		VPADDD(at(sums, i, 4), x, x)
-		VMOVUPS(x, at(sums, i, 4))
+	load := v.unfolding("offset", "func(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd, shift uint64)")
+	dst, odd, shift := argument("dst"), v.splat64("odd"), v.splat64("shift")
+	loop("group", argument("n"), v.lanes, func(i GPVirtual) {
+		numbers, half := load(i), v.half()
+		for upper := range 2 {
+			x, place := v.full(), at(dst, i, 8).Offset(4*v.lanes*upper)
+			if v.wide() {
+				VEXTRACTI64X4(U8(upper), numbers, half)
+			} else {
+				VEXTRACTI128(U8(upper), numbers, half)
+			}
+			VPMOVZXDQ(half, x)
+			multiply(x, odd, shift)
+			VPADDQ(place, x, x)
+			VMOVUPS(x, place)
+		}
 	})
+	finish()
+}
+
+func (v isa) ramp() {
+	v.function("ramp", "func(dst *int64, n int, first, step int64)")
+	dst, n, first, step := argument("dst"), argument("n"), argument("first"), argument("step")
+	lanes := v.lanes / 2
+	rises, x, stride, lane := v.full(), v.full(), v.splat64("step"), v.full()
+	VPMOVZXDQ(NewDataAddr(Symbol{Name: "·laneNumbers"}, 0), lane)
+	VPSRLQ(U8(32), stride, x)
+	VPMULUDQ(lane, x, x)
+	VPSLLQ(U8(32), x, x)
+	VPMULUDQ(lane, stride, rises)
+	VPADDQ(x, rises, rises)
+	VPSLLQ(U8(bits.TrailingZeros(uint(lanes))), stride, stride)
+	storeAt := func(i Register) {
+		value := GP64()
+		MOVQ(i, value)
+		IMULQ(step, value)
+		ADDQ(first, value)
+		VMOVQ(value, x.AsX())
+		VPBROADCASTQ(x.AsX(), x)
+		VPADDQ(rises, x, x)
+		VMOVUPS(x, at(dst, i, 8))
+	}
+	Comment("Both ends first, so that the stores between can be aligned.")
+	i := counter()
+	storeAt(i)
+	SUBQ(U8(lanes), n)
+	storeAt(n)
+	SUBQ(dst, i)
+	SHRQ(U8(3), i)
+	ANDQ(U8(lanes-1), i)
+	CMPQ(i, n)
+	JGE(LabelRef("done"))
+	storeAt(i)
+	JMP(LabelRef("advance"))
+	Label("group")
+	VPADDQ(stride, x, x)
+	VMOVUPS(x, at(dst, i, 8))
+	Label("advance")
+	ADDQ(U8(lanes), i)
+	CMPQ(i, n)
+	JL(LabelRef("group"))
+	Label("done")
 	finish()
 }
 
@@ -127,8 +192,7 @@ func (v isa) widen() {
 	cover("group", argument("n"), v.lanes/2, func(i GPVirtual) {
 		x := v.full()
 		VPMOVZXDQ(at(steps, i, 4), x)
-		VPMULDQ(odd, x, x)
-		VPSLLVQ(shift, x, x)
+		multiply(x, odd, shift)
 		VPADDQ(first, x, x)
 		VMOVUPS(x, at(dst, i, 8))
 	})

@@ -26,6 +26,7 @@ func main() {
 	for _, v := range []isa{avx2, avx512} {
 		v.unpack()
 		v.accumulate()
+		v.ramp()
 		v.offset()
 		v.widen()
 		v.floats()
@@ -89,6 +90,10 @@ func (v isa) splat64(name string) VecVirtual {
 
 func (v isa) constant(value uint32) VecVirtual {
 	scalar, r := GP32(), v.full()
+	if value == 0 {
+		VXORPS(r, r, r)
+		return r
+	}
 	MOVL(U32(value), scalar)
 	VMOVD(scalar, r.AsX())
 	VPBROADCASTD(r.AsX(), r)
