@@ -243,3 +243,10 @@ func FuzzParseDigests(f *testing.F) {
 		}
 	})
 }
+
+// OpenSSL's strict mode, which is Python's default, insists on this.
+func TestCertificateNamesItsAuthorityKey(t *testing.T) {
+	if len(client(t, create(t), "", nil).DialTLS.Certificates[0].Leaf.AuthorityKeyId) == 0 {
+		t.Error("there is no authority key identifier")
+	}
+}

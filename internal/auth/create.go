@@ -88,6 +88,7 @@ func newNodeFiles(hosts []string) (map[string][]byte, error) {
 	authority := newTemplate("Meterline cluster " + rand.Text()[:8])
 	authority.KeyUsage = x509.KeyUsageCertSign
 	authority.IsCA, authority.MaxPathLenZero = true, true
+	authority.SubjectKeyId = []byte(rand.Text()) // the node's certificate must repeat it for strict verifiers
 
 	authorityKey, err1 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	nodeKey, err2 := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

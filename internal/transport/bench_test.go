@@ -22,15 +22,22 @@ func BenchmarkCall(b *testing.B) {
 	})
 }
 
-// BenchmarkCancel abandons a running call, and reports how many connections that costs.
-func BenchmarkCancel(b *testing.B) {
+// BenchmarkCancelWait abandons a call whose handler is blocked.
+func BenchmarkCancelWait(b *testing.B) {
+	benchCancel(b, func(ctx context.Context, reply *Reply) {
+		_ = reply.Send()
+		<-ctx.Done()
+	})
+}
+
+// benchCancel also reports how many connections the cancellations cost.
+func benchCancel(b *testing.B, handle func(context.Context, *Reply)) {
 	benchBoth(b, func(b *testing.B, security Security) {
 		ended := make(chan struct{})
 		n := startNode(b, ServerConfig{Security: security, Calls: func(ctx context.Context, _ uint8, _ []byte, reply *Reply) error {
-			err := reply.Send()
-			<-ctx.Done()
+			handle(ctx, reply)
 			ended <- struct{}{}
-			return err
+			return ctx.Err()
 		}})
 		pool := newPool(b, security)
 		for b.Loop() {
@@ -72,5 +79,14 @@ func BenchmarkMeshMemory(b *testing.B) {
 			}
 		}
 		b.ReportMetric((live()-before)/nodes/(1<<20), "MB/node")
+	})
+}
+
+// BenchmarkCancelScan abandons an endless reply, and waits for its handler to stop.
+func BenchmarkCancelScan(b *testing.B) {
+	benchCancel(b, func(_ context.Context, reply *Reply) {
+		for reply.Send(noise()[:256<<10]) == nil {
+			continue
+		}
 	})
 }

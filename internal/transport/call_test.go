@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -283,4 +284,33 @@ func TestMemoryFaultFailsOnlyItsCall(t *testing.T) {
 			mustEcho(t, pool, n.addr, read)
 		}
 	})
+}
+
+// A call that is cancelled while dialling leaves such a connection behind.
+func TestANeverUsedConnectionSurvivesARestart(t *testing.T) {
+	config := ServerConfig{Calls: echo}
+	n, pool := startNode(t, config), newPool(t, Security{})
+	conn, err := pool.get(t.Context(), n.addr)
+	must(t, err)
+	pool.mu.Lock()
+	pool.offer(conn)
+	pool.mu.Unlock()
+	n.stop()
+	startNodeAt(t, n.addr, config)
+	mustEcho(t, pool, n.addr, read)
+}
+
+func TestHandlerPanicEndsTheProcess(t *testing.T) {
+	const inChild = "TRANSPORT_TEST_PANIC"
+	if os.Getenv(inChild) != "" {
+		n := startNode(t, ServerConfig{Calls: func(context.Context, uint8, []byte, *Reply) error { panic("our bug") }})
+		_, _ = call(t.Context(), newPool(t, Security{}), n.addr, read, nil)
+		time.Sleep(patience)
+		return
+	}
+	child := exec.Command(os.Args[0], "-test.run="+t.Name())
+	child.Env = append(os.Environ(), inChild+"=1")
+	if output, err := child.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("panic: our bug")) {
+		t.Errorf("the process ended with %v: %s", err, output)
+	}
 }

@@ -56,7 +56,7 @@ type clientConn struct {
 	frames    frameReader
 	clock     remoteClock
 	idleSince time.Duration
-	used      bool
+	pooled    bool // not fresh from its dial, so its server may be gone
 }
 
 // NewPool returns an empty pool.
@@ -161,7 +161,7 @@ func (p *Pool) dial(h *host) {
 
 // put takes back a connection whose call has ended.
 func (p *Pool) put(conn *clientConn) {
-	conn.used = true
+	conn.pooled = true
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.offer(conn)
@@ -177,6 +177,7 @@ func (p *Pool) offer(conn *clientConn) {
 		h.waiters[0] <- grant{conn: conn}
 		h.waiters = h.waiters[1:]
 	default:
+		conn.pooled = true
 		h.idle = append(h.idle, conn)
 	}
 }

@@ -42,8 +42,13 @@ func (r *Reply) send(k kind, parts [][]byte) error {
 		return err
 	}
 	// A last frame goes out regardless: it may tell a caller what became of its write.
-	if err := r.call.Err(); err != nil && k != kindLast {
-		return err
+	if k != kindLast {
+		if r.wire.socket.readable() { // only a cancellation or a close can arrive now
+			r.call.cancel(nil)
+		}
+		if err := r.call.Err(); err != nil {
+			return err
+		}
 	}
 	clock := now()
 	patience := replyStallTimeout

@@ -63,15 +63,15 @@ func (s *socket) CloseWrite() error {
 	return errors.ErrUnsupported
 }
 
-// quiet reports, without waiting, that nothing has arrived: no data, no close and no reset.
-func (s *socket) quiet() bool {
-	quiet := false
+// readable reports, without waiting, whether data, a close or a reset has arrived.
+func (s *socket) readable() bool {
+	readable := false
 	s.control(func(fd int) {
 		var b [1]byte
 		_, _, err := unix.Recvfrom(fd, b[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		quiet = errors.Is(err, unix.EAGAIN)
+		readable = !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR)
 	})
-	return quiet
+	return readable
 }
 
 // giveUpAfter has the kernel break the connection once the other machine has

@@ -52,7 +52,7 @@ func (p *Pool) Call(ctx context.Context, addr string, method uint8, request []by
 	if err := s.send(request); err != nil {
 		return nil, notSent{s.describe(err)}
 	}
-	if repeatable(method) && s.exchange.conn.used {
+	if repeatable(method) && s.exchange.conn.pooled {
 		s.mayRepeat, s.request = true, bytes.Clone(request)
 	}
 	return s, nil
@@ -87,7 +87,7 @@ func (s *Stream) send(request []byte) error {
 
 // checked returns a connection that was alive a moment ago, or gives conn up.
 func (s *Stream) checked(conn *clientConn) (*clientConn, error) {
-	if !conn.socket.quiet() {
+	if conn.socket.readable() {
 		s.pool.discard(conn, errStale)
 		return nil, errStale
 	}

@@ -9,8 +9,9 @@ import (
 	"time"
 )
 
-// watchAfter is the longest that a cancellation or a deadline goes unnoticed.
-const watchAfter = 5 * time.Millisecond
+// watchAfter is the longest that a waiting handler misses a cancellation or a
+// deadline. One that is sending notices both at its next frame.
+const watchAfter = 25 * time.Millisecond
 
 // callContext is a handler's context. It has no timer; the watcher ends it.
 type callContext struct {
