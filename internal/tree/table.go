@@ -222,3 +222,7 @@ func (t *Tree) tickSweep() {
 	}
 	t.table.swept = len(t.table.routes)
 }
+
+// Routes returns all that the machine knows, in key order, for inspection. The
+// result must not be modified, and is valid until the next call on t.
+func (t *Tree) Routes() []*cluster.Route { return t.table.routes }
