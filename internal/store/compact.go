@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"meterline/internal/keys"
+)
+
+// runCost is the work of handling one run, in points.
+const runCost = 64
+
+// compaction is a merge in progress.
+type compaction struct {
+	store  *Store
+	epoch  uint64
+	reader reader
+	packer *packer
+}
+
+// Compact does one bounded step of merging files. It reports false if there is
+// nothing to do. After syscall.ENOSPC it may be called again. A failed write is final.
+func (e *Engine) Compact() (bool, error) {
+	e.compactMu.Lock()
+	defer e.compactMu.Unlock()
+	if err := e.failed(); err != nil {
+		return false, err
+	}
+	if e.compaction == nil {
+		if e.compaction = e.nextCompaction(); e.compaction == nil {
+			return false, nil
+		}
+	}
+	finished, err := e.compaction.step(e)
+	if !finished && err == nil {
+		return true, nil
+	}
+	e.endCompaction()
+	if err != nil && !errors.Is(err, ErrHole) && !errors.Is(err, errFault) {
+		return false, err
+	}
+	_, err = e.save()
+	return true, err
+}
+
+// nextCompaction gives the stores their turns in order of id.
+func (e *Engine) nextCompaction() *compaction {
+	stores := e.Stores()
+	first, _ := findStore(stores, e.lastCompacted+1)
+	for i := range stores {
+		s := stores[(first+i)%len(stores)]
+		if s.tidy.Swap(true) {
+			continue
+		}
+		v := s.view.Load()
+		inputs := e.plan(v)
+		if inputs == nil {
+			continue
+		}
+		s.tidy.Store(false)
+		if !e.hasRoomFor(inputs) {
+			continue
+		}
+		c := &compaction{store: s, epoch: v.epoch, packer: e.newPacker(v.clock)}
+		c.reader.engine, c.reader.sel = e, keys.All(keys.Everything)
+		if slices.ContainsFunc(inputs, func(l *layer) bool { return !c.reader.hold(l) }) {
+			c.reader.close()
+			continue
+		}
+		e.lastCompacted = s.id
+		return c
+	}
+	return nil
+}
+
+// hasRoomFor keeps a merge from taking the last space, which the log needs more.
+func (e *Engine) hasRoomFor(inputs []*layer) bool {
+	free, _, err := e.files.fs.Space()
+	for _, l := range inputs {
+		free -= 2 * l.bytes
+	}
+	return err != nil || free > 0
+}
+
+func (e *Engine) endCompaction() {
+	if c := e.compaction; c != nil {
+		c.packer.abandon()
+		c.reader.close()
+		e.compaction = nil
+	}
+}
+
+func (c *compaction) step(e *Engine) (finished bool, err error) {
+	if c.store.view.Load().epoch != c.epoch {
+		return true, nil
+	}
+	err = c.reader.guard(func() error {
+		for budget := e.options.StepPoints; budget > 0; {
+			r := c.reader.runs.Next()
+			if r == nil {
+				finished = true
+				return c.complete(e)
+			}
+			budget -= runCost + r.Count()
+			if err := c.packer.add(r); err != nil {
+				return e.check(err)
+			}
+		}
+		return nil
+	})
+	return finished, err
+}
+
+func (c *compaction) complete(e *Engine) error {
+	if err := c.reader.runs.Err(); err != nil {
+		return err
+	}
+	files, err := c.packer.finish()
+	if err != nil {
+		return e.check(err)
+	}
+	defer releaseFiles(files)
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	v, inputs := c.store.view.Load().edit(), c.reader.layers
+	if v.epoch != c.epoch {
+		return nil
+	}
+	last := inputs[len(inputs)-1]
+	writes := Hole{v.span, last.since, last.through}
+	for _, l := range inputs {
+		writes.Since = min(writes.Since, l.since)
+	}
+	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes)...)
+	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool { return slices.Contains(inputs, l) })
+	c.store.change(v)
+	return nil
+}

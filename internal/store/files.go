@@ -1,0 +1,226 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"meterline/internal/store/segment"
+	"meterline/internal/vfs"
+)
+
+const segmentSuffix = ".seg"
+
+// file is a finished segment file.
+type file struct {
+	set    *fileSet
+	number uint64
+	index  *segment.Index
+
+	// holders counts the layers of live and saved views, scans and writers that
+	// need the file. Once it is zero it stays zero, and the file is deleted.
+	holders atomic.Int32
+	// used is the bytes that live layers claim.
+	used atomic.Int64
+	// waste is what scans have spent on this file, in points decoded, that a merge would have saved.
+	waste atomic.Int64
+	// frail says that the index on disk is damaged, so the file would not survive a restart.
+	frail atomic.Bool
+
+	mu      sync.Mutex
+	handle  vfs.File
+	data    []byte
+	readers int
+	recent  bool
+}
+
+// fileSet owns the segment files of one folder, and keeps a bounded number mapped.
+type fileSet struct {
+	fs      vfs.FS
+	dir     string
+	maxOpen int
+	// onGarbage asks for a call to sweep.
+	onGarbage func()
+
+	lastNumber atomic.Uint64
+	bytes      atomic.Int64
+	closed     atomic.Bool
+
+	mu      sync.Mutex // taken before any file's
+	open    []*file    // in order of eviction
+	garbage []*file
+}
+
+func (s *fileSet) name(number uint64) string {
+	return path.Join(s.dir, fmt.Sprintf("%010d%s", number, segmentSuffix))
+}
+
+func parseFileName(name string) (uint64, bool) {
+	digits, ok := strings.CutSuffix(name, segmentSuffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, ok && err == nil
+}
+
+// adopt returns a file with one holder, the caller.
+func (s *fileSet) adopt(number uint64, index *segment.Index) *file {
+	f := &file{set: s, number: number, index: index}
+	f.holders.Store(1)
+	s.bytes.Add(index.Size)
+	return f
+}
+
+func (s *fileSet) readIndex(number uint64) (*segment.Index, error) {
+	handle, err := s.fs.Open(s.name(number))
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	size, err := handle.Size()
+	if err != nil {
+		return nil, err
+	}
+	return segment.ReadIndex(handle, size)
+}
+
+// lost tells an error that is the file's fault from one that is the process's,
+// such as running out of descriptors, which is no reason to give up data.
+func lost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, segment.ErrCorrupt)
+}
+
+// tryHold fails if the file is already garbage.
+func (f *file) tryHold() bool {
+	for {
+		n := f.holders.Load()
+		if n == 0 || f.holders.CompareAndSwap(n, n+1) {
+			return n > 0
+		}
+	}
+}
+
+func (f *file) release() {
+	if f.holders.Add(-1) > 0 {
+		return
+	}
+	f.set.mu.Lock()
+	f.set.garbage = append(f.set.garbage, f)
+	f.set.mu.Unlock()
+	f.set.onGarbage()
+}
+
+// borrow returns the bytes of a held file, valid until giveBack.
+func (f *file) borrow() ([]byte, error) {
+	f.mu.Lock()
+	opening := f.handle == nil
+	if opening {
+		if err := f.mapIn(); err != nil {
+			f.mu.Unlock()
+			return nil, err
+		}
+	}
+	f.readers++
+	f.recent = true
+	data := f.data
+	f.mu.Unlock()
+	if opening {
+		f.set.admit(f)
+	}
+	return data, nil
+}
+
+func (f *file) mapIn() error {
+	if f.set.closed.Load() {
+		return ErrClosed
+	}
+	handle, err := f.set.fs.Open(f.set.name(f.number))
+	if err != nil {
+		return err
+	}
+	if f.data, err = handle.Map(); err != nil {
+		return errors.Join(err, handle.Close())
+	}
+	f.handle = handle
+	return nil
+}
+
+func (f *file) giveBack() {
+	f.mu.Lock()
+	f.readers--
+	f.mu.Unlock()
+	if f.set.closed.Load() {
+		f.mapOut()
+	}
+}
+
+// mapOut closes the file unless it is being read.
+func (f *file) mapOut() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.handle != nil && f.readers == 0 {
+		_ = f.handle.Close() // Nothing was written through it.
+		f.handle, f.data = nil, nil
+	}
+}
+
+// admit notes that f is open, and closes files that have not been read lately to make room.
+func (s *fileSet) admit(f *file) {
+	var victims []vfs.File
+	s.mu.Lock()
+	s.open = append(s.open, f)
+	for tries := 2 * len(s.open); len(s.open) > s.maxOpen && tries > 0; tries-- {
+		oldest := s.open[0]
+		s.open = s.open[1:]
+		// The loop takes s.mu to release files, so this must not wait for one that is being opened.
+		if !oldest.mu.TryLock() {
+			s.open = append(s.open, oldest)
+			continue
+		}
+		if oldest.readers > 0 || oldest.recent {
+			s.open, oldest.recent = append(s.open, oldest), false
+		} else if oldest.handle != nil {
+			victims = append(victims, oldest.handle)
+			oldest.handle, oldest.data = nil, nil
+		}
+		oldest.mu.Unlock()
+	}
+	s.mu.Unlock()
+	for _, handle := range victims {
+		_ = handle.Close() // Nothing was written through it.
+	}
+}
+
+// sweep deletes the files that nothing holds.
+func (s *fileSet) sweep() (swept bool, err error) {
+	s.mu.Lock()
+	garbage := s.garbage
+	if s.garbage = nil; len(garbage) > 0 {
+		s.open = slices.DeleteFunc(s.open, func(f *file) bool { return f.holders.Load() == 0 })
+	}
+	s.mu.Unlock()
+	for _, f := range garbage {
+		f.mapOut()
+		s.bytes.Add(-f.index.Size)
+		if failure := s.fs.Remove(s.name(f.number)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return len(garbage) > 0, err
+}
+
+// close unmaps each file as soon as it has no reader.
+func (s *fileSet) close() {
+	s.closed.Store(true)
+	s.mu.Lock()
+	open := slices.Concat(s.open, s.garbage)
+	s.mu.Unlock()
+	for _, f := range open {
+		f.mapOut()
+	}
+}

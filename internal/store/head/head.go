@@ -1,0 +1,269 @@
+// Package head holds a store's unflushed points in memory, compressed.
+//
+// Live readings go to a byte stream for each series, which is cheap to append
+// to and can be read from its newest end. Long runs, and streams that have grown
+// long, are sealed into ordinary blocks, which scans and flushes pass on as they are.
+package head
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"meterline/internal/batch"
+	"meterline/internal/block"
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+const (
+	pageStreams = 64
+	// A run of sealRun points skips the stream. A stream is sealed at minLoose
+	// to maxLoose points, by its id, so that series do not all seal at once.
+	sealRun  = 64
+	minLoose = 416
+	maxLoose = minLoose + 256
+	// maxSamples bounds the keys kept for choosing a split.
+	maxSamples = 128
+)
+
+// Head has one writer and any number of readers.
+type Head struct {
+	table       *table
+	blockPoints int
+	inherited   int64 // the table's size when this head began
+
+	// Guarded by table.mu.
+	pages            []*[pageStreams]stream // by id
+	arena            arena
+	minTime, maxTime int64
+	points           int64
+	samples          []sample // one for each sampleGap points
+	sampleGap        int64
+
+	series, bytes atomic.Int64
+	streamBytes   int64
+
+	scratch run.Points
+	encoded []byte
+}
+
+type sample struct {
+	series id
+	time   int64
+}
+
+// New returns an empty head that seals blocks of up to blockPoints.
+func New(blockPoints int) *Head { return newHead(newTable(), blockPoints) }
+
+func newHead(t *table, blockPoints int) *Head {
+	return &Head{table: t, blockPoints: blockPoints, inherited: t.bytes(), minTime: keys.MaxTime, maxTime: keys.MinTime, sampleGap: 1}
+}
+
+// Successor returns the head that takes writes after h, which takes no more.
+// It knows h's series, unless most of those have fallen silent.
+func (h *Head) Successor() *Head {
+	if 2*h.Series() <= len(h.table.rows) || h.table.name(0)[0] == keys.SpaceDirectory {
+		return New(h.blockPoints)
+	}
+	return newHead(h.table, h.blockPoints)
+}
+
+// Series counts the series that have points in h.
+func (h *Head) Series() int { return int(h.series.Load()) }
+
+// Bytes returns the memory that writes to h have taken.
+func (h *Head) Bytes() int64 { return h.bytes.Load() }
+
+// Apply adds a batch, and shows each series' points to visit, which must not call h.
+func (h *Head) Apply(b batch.Batch, visit func(series []byte, times []int64)) {
+	h.table.mu.Lock()
+	defer h.unlock()
+	previous := none
+	for r := b.Reader(); r.Next(); {
+		times, values := r.Points()
+		previous = h.table.intern(r.Series(), previous)
+		h.addPoints(previous, times, values)
+		visit(r.Series(), times)
+	}
+}
+
+// AddRun adds a copy of a run.
+func (h *Head) AddRun(r *run.Run) {
+	h.table.mu.Lock()
+	defer h.unlock()
+	i := h.table.intern(r.Series, none)
+	if r.Block == nil {
+		h.addPoints(i, r.Times, r.Values)
+		return
+	}
+	s := h.touch(i, r.First, r.Last, r.Count())
+	h.seal(s)
+	h.addBlock(s, r.Block)
+}
+
+func (h *Head) unlock() {
+	h.bytes.Store(h.arena.bytes + h.streamBytes + h.table.bytes() - h.inherited)
+	h.table.mu.Unlock()
+}
+
+// touch accounts for n new points of a series, and returns its stream.
+func (h *Head) touch(i id, first, last int64, n int) *stream {
+	s := h.stream(i)
+	if s == nil {
+		page := int(i / pageStreams)
+		h.pages = append(h.pages, make([]*[pageStreams]stream, max(page+1-len(h.pages), 0))...)
+		h.pages[page] = new([pageStreams]stream)
+		h.streamBytes += int64(unsafe.Sizeof(*h.pages[page]))
+		s = h.stream(i)
+	}
+	if s.empty() {
+		h.series.Add(1)
+	}
+	h.minTime, h.maxTime = min(h.minTime, first), max(h.maxTime, last)
+	for h.points += int64(n); h.points > int64(len(h.samples))*h.sampleGap; {
+		h.addSample(sample{i, last})
+	}
+	return s
+}
+
+func (h *Head) addSample(s sample) {
+	if h.samples = append(h.samples, s); len(h.samples) < maxSamples {
+		return
+	}
+	// Which of each pair stays varies, so that the samples do not fall in step with the sweeps of a collector.
+	for i := range maxSamples / 2 {
+		h.samples[i] = h.samples[2*i+int(uint32(i+int(h.sampleGap))*0x9e3779b1>>31)]
+	}
+	h.samples, h.sampleGap = h.samples[:maxSamples/2], 2*h.sampleGap
+}
+
+// stream returns nil or an empty stream for a series with no points.
+func (h *Head) stream(i id) *stream {
+	if page := int(i / pageStreams); page < len(h.pages) && h.pages[page] != nil {
+		return &h.pages[page][i%pageStreams]
+	}
+	return nil
+}
+
+func (s *stream) empty() bool { return s.count == 0 && s.sealed == 0 }
+
+func (h *Head) addPoints(i id, times []int64, values []float64) {
+	s := h.touch(i, times[0], times[len(times)-1], len(times))
+	if len(times) >= sealRun {
+		h.seal(s)
+		h.addBlocks(s, times, values)
+		return
+	}
+	for j, time := range times {
+		if s.append(&h.arena, time, values[j]); id(s.count) >= minLoose+i%(maxLoose-minLoose) {
+			h.seal(s)
+		}
+	}
+}
+
+// seal turns the loose points into blocks, so that they rank below whatever comes next.
+func (h *Head) seal(s *stream) {
+	if s.count == 0 {
+		return
+	}
+	if h.scratch.Times == nil {
+		h.scratch = looseRoom()
+	}
+	points := s.decode(&h.arena, keys.MinTime, h.scratch)
+	*s = stream{sealed: s.sealed}
+	h.addBlocks(s, points.Times, points.Values)
+}
+
+func looseRoom() run.Points {
+	return run.Points{Times: make([]int64, maxLoose), Values: make([]float64, maxLoose)}
+}
+
+func (h *Head) addBlocks(s *stream, times []int64, values []float64) {
+	for len(times) > 0 {
+		n := run.EvenCut(len(times), h.blockPoints)
+		h.encoded = block.Append(h.encoded[:0], times[:n], values[:n])
+		h.addBlock(s, h.encoded)
+		times, values = times[n:], values[n:]
+	}
+}
+
+func (h *Head) addBlock(s *stream, b block.Block) {
+	at, room := h.arena.alloc(linkBytes + len(b))
+	binary.LittleEndian.PutUint32(room, uint32(s.sealed))
+	copy(room[linkBytes:], b)
+	s.sealed = at
+}
+
+// Samples returns keys that are spread evenly over the points, and the number of points.
+func (h *Head) Samples() ([]keys.Key, int64) {
+	h.table.mu.RLock()
+	defer h.table.mu.RUnlock()
+	sampled := make([]keys.Key, len(h.samples))
+	for i, s := range h.samples {
+		sampled[i] = keys.Key{Series: string(h.table.name(s.series)), Time: s.time}
+	}
+	return sampled, h.points
+}
+
+// Present returns the median, over a sample of series, of the time that each
+// was last written at. The head must not be empty.
+func (h *Head) Present() int64 {
+	h.table.mu.RLock()
+	defer h.table.mu.RUnlock()
+	var times []int64
+	for i, gap := 0, len(h.table.rows)/(maxSamples/2)+1; i < len(h.table.rows); i++ {
+		s := h.stream(id(i))
+		if s == nil || s.empty() {
+			continue
+		}
+		latest := s.newest
+		if s.count == 0 {
+			b, _ := sealedBlock(&h.arena, s.sealed)
+			_, latest = b.Times()
+		}
+		times, i = append(times, latest), i+gap-1
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+func sealedBlock(a *arena, at ref) (b block.Block, earlier ref) {
+	record := a.at(at)
+	b, _, err := block.Cut(record[linkBytes:])
+	if err != nil {
+		panic("head: " + err.Error())
+	}
+	return b, ref(binary.LittleEndian.Uint32(record))
+}
+
+// lockedSeries bounds the series that a reader visits without letting the writer in.
+const lockedSeries = 128
+
+// Strangers calls report, in order, with the position and key of each series
+// of b that neither h nor a predecessor has seen. Report must not call h.
+func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []byte)) {
+	h.table.mu.RLock()
+	defer h.table.mu.RUnlock()
+	previous, position := none, uint32(0)
+	for r := b.Reader(); r.Next(); position++ {
+		if previous = h.table.find(r.Series(), previous); previous == none {
+			report(position, r.Series())
+		}
+		if position%lockedSeries == lockedSeries-1 {
+			h.table.mu.RUnlock()
+			h.table.mu.RLock()
+		}
+	}
+}
+
+// Knows reports whether h or a predecessor has seen a series that starts with prefix.
+func (h *Head) Knows(prefix []byte) bool {
+	h.table.mu.RLock()
+	defer h.table.mu.RUnlock()
+	p := h.table.seek(prefix)
+	i := h.table.idAt(&p)
+	return i != none && bytes.HasPrefix(h.table.name(i), prefix)
+}

@@ -1,0 +1,139 @@
+package manifest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"syscall"
+
+	"meterline/internal/cluster"
+	"meterline/internal/vfs"
+)
+
+// Name is the manifest's file name.
+const Name = "manifest"
+
+// The file is rewritten once it is growthLimit times its first edit, plus growthSlack bytes.
+const (
+	growthLimit = 4
+	growthSlack = 64 << 10
+)
+
+// Manifest is an open manifest. It is not safe for concurrent use.
+type Manifest struct {
+	fs     vfs.FS
+	name   string
+	stores map[cluster.RangeID]Store
+
+	// file is nil when its tail is unknown, after Open or a failed write.
+	// The next commit then writes a new file.
+	file        vfs.File
+	size, limit int64
+	sequence    uint64
+
+	damaged bool
+}
+
+// Open reads the manifest in dir, and makes sure that what it read is durable.
+// It needs no free space. A corrupt file gives an earlier state, or an empty one.
+func Open(disk vfs.FS, dir string) (*Manifest, error) {
+	m := &Manifest{fs: disk, name: path.Join(dir, Name), stores: map[cluster.RangeID]Store{}}
+	content, err := vfs.ReadFile(disk, m.name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return m, nil
+	case errors.Is(err, syscall.EIO):
+		m.damaged = true
+		return m, nil
+	case err != nil:
+		return nil, err
+	}
+	if m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
+		return nil, fmt.Errorf("%s: %w", m.name, err)
+	}
+	// A killed process may have left its last edit in the page cache alone.
+	file, err := disk.Open(m.name)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), file.Close(), disk.SyncDir(dir)); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func apply(stores map[cluster.RangeID]Store, edit *Edit) {
+	for _, id := range edit.Dropped {
+		delete(stores, id)
+	}
+	for _, s := range edit.Stores {
+		stores[s.ID] = s
+	}
+}
+
+func sorted(stores map[cluster.RangeID]Store) []Store {
+	return slices.SortedFunc(maps.Values(stores), func(a, b Store) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Stores returns the stores by id.
+func (m *Manifest) Stores() []Store { return sorted(m.stores) }
+
+// Damaged reports whether Open found that edits were lost, other than a torn last one.
+func (m *Manifest) Damaged() bool { return m.damaged }
+
+// Commit makes an edit durable, and keeps it. After an error the edit may or
+// may not survive a crash, and Commit may be called again with any edit.
+func (m *Manifest) Commit(edit *Edit) error {
+	if m.file == nil || m.size > m.limit {
+		return m.rewrite(edit)
+	}
+	frames, err := encode(m.sequence, edit)
+	if err != nil {
+		return err
+	}
+	if _, err = m.file.WriteAt(frames, m.size); err == nil {
+		err = m.file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, m.Close())
+	}
+	m.size += int64(len(frames))
+	m.sequence++
+	apply(m.stores, edit)
+	return nil
+}
+
+func (m *Manifest) rewrite(edit *Edit) error {
+	if err := m.Close(); err != nil {
+		return err
+	}
+	stores := maps.Clone(m.stores)
+	apply(stores, edit)
+	frames, err := encode(0, &Edit{Stores: sorted(stores)})
+	if err != nil {
+		return err
+	}
+	if err := vfs.WriteAtomic(m.fs, m.name, frames); err != nil {
+		return err
+	}
+	file, err := m.fs.Open(m.name)
+	if err != nil {
+		return err
+	}
+	m.file, m.stores, m.sequence, m.size = file, stores, 1, int64(len(frames))
+	m.limit = growthLimit*m.size + growthSlack
+	return nil
+}
+
+// Close releases the file.
+func (m *Manifest) Close() error {
+	file := m.file
+	if m.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

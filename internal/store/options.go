@@ -1,0 +1,71 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/block"
+)
+
+// Options tune an Engine. Zero values mean the defaults; small ones suit tests.
+type Options struct {
+	// BlockPoints is the most points that are put into a new block.
+	BlockPoints int
+	// PageBytes is the unit in which a segment file is indexed and checked.
+	PageBytes int
+	// PieceBytes is the size at which a scan ends a piece.
+	PieceBytes int
+	// FillBytes is how much a Filler holds in memory before it makes it durable.
+	FillBytes int64
+	// StepPoints bounds the work of one call to Compact or Scrub.
+	StepPoints int
+	// OpenFiles is how many segment files stay open and mapped. Running scans may hold more.
+	OpenFiles int
+	// Tiers says how much time one file spans, by age.
+	Tiers []Tier
+}
+
+// Tier cuts time into aligned windows of one Width, for data that is at least
+// Age away from the store's present. Each Width is a multiple of the one before.
+type Tier struct {
+	Width, Age time.Duration
+}
+
+const day = 24 * time.Hour
+
+var defaultTiers = []Tier{
+	{time.Hour, 0},
+	{6 * time.Hour, day},
+	{2 * day, 2 * day},
+	{16 * day, 4 * day},
+	{128 * day, 128 * day},
+	{1024 * day, 1024 * day},
+}
+
+func (o Options) withDefaults() (Options, error) {
+	o.BlockPoints = cmp.Or(o.BlockPoints, 2048)
+	o.PageBytes = cmp.Or(o.PageBytes, 8<<10)
+	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
+	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
+	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)
+	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
+	if len(o.Tiers) == 0 {
+		o.Tiers = defaultTiers
+	}
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles) < 0 {
+		return o, errors.New("store options must not be negative")
+	}
+	if o.BlockPoints > block.MaxPoints {
+		return o, fmt.Errorf("a block holds at most %d points, not %d", block.MaxPoints, o.BlockPoints)
+	}
+	previous := Tier{Width: 1}
+	for _, tier := range o.Tiers {
+		if tier.Width <= 0 || tier.Width%previous.Width != 0 || tier.Age < previous.Age {
+			return o, fmt.Errorf("tier %v does not nest over %v", tier, previous)
+		}
+		previous = tier
+	}
+	return o, nil
+}

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"meterline/internal/block"
+	"meterline/internal/store/run"
+	"meterline/internal/store/segment"
+	"meterline/internal/vfs"
+)
+
+// packer writes runs, given in key order, to one new file for each window of a
+// layout that they touch. It joins small runs, and copies a block as it is if
+// it is large or has no neighbour.
+type packer struct {
+	engine  *Engine
+	layout  layout
+	outputs []*output // by time
+
+	// What is waiting to be written belongs to one series and one output.
+	series  []byte
+	current *output
+	lone    block.Block
+	points  run.Points
+
+	scratch run.Points
+	encoded []byte
+}
+
+type output struct {
+	window
+	number uint64
+	handle vfs.File
+	writer *segment.Writer
+	index  *segment.Index
+}
+
+func (e *Engine) newPacker(c clock) *packer {
+	return &packer{engine: e, layout: layout{e.options.Tiers, c.now}}
+}
+
+func (p *packer) add(r *run.Run) error {
+	if err := p.moveTo(r.Series, r.First); err != nil {
+		return err
+	}
+	if r.Block != nil && r.Last <= p.current.last {
+		large := 2*r.Block.Count() >= p.engine.options.BlockPoints
+		if large || p.lone == nil && len(p.points.Times) == 0 {
+			if err := p.drain(); err != nil {
+				return err
+			}
+			if p.lone = r.Block; large {
+				return p.drain()
+			}
+			return nil
+		}
+	}
+	p.scratch.Reset()
+	if r.Last <= p.current.last {
+		return p.gather(r)
+	}
+	if err := p.scratch.Append(r); err != nil {
+		return err
+	}
+	for next := 0; next < len(p.scratch.Times); {
+		first := p.scratch.Times[next]
+		if err := p.moveTo(r.Series, first); err != nil {
+			return err
+		}
+		inside := p.scratch.Between(first, p.current.last+1)
+		part := run.OfPoints(r.Series, inside.Times, inside.Values)
+		if err := p.gather(&part); err != nil {
+			return err
+		}
+		next += len(inside.Times)
+	}
+	return nil
+}
+
+// gather adds a run that lies in the current window to the waiting points.
+func (p *packer) gather(r *run.Run) error {
+	if p.lone != nil {
+		lone := run.Run{Block: p.lone}
+		p.lone = nil
+		if err := p.points.Append(&lone); err != nil {
+			return err
+		}
+	}
+	if err := p.points.Append(r); err != nil {
+		return err
+	}
+	// One block's worth stays behind, so that the last block is never tiny.
+	limit, written := p.engine.options.BlockPoints, 0
+	for ; len(p.points.Times)-written >= 2*limit; written += limit {
+		if err := p.encode(written, written+limit); err != nil {
+			return err
+		}
+	}
+	if written > 0 {
+		p.points.Discard(written)
+	}
+	return nil
+}
+
+func (p *packer) encode(lo, hi int) error {
+	p.encoded = block.Append(p.encoded[:0], p.points.Times[lo:hi], p.points.Values[lo:hi])
+	return p.current.writer.Add(p.series, p.encoded)
+}
+
+// drain writes whatever is waiting.
+func (p *packer) drain() error {
+	if lone := p.lone; lone != nil {
+		p.lone = nil
+		return p.current.writer.Add(p.series, lone)
+	}
+	for lo, n := 0, len(p.points.Times); lo < n; {
+		hi := lo + run.EvenCut(n-lo, p.engine.options.BlockPoints)
+		if err := p.encode(lo, hi); err != nil {
+			return err
+		}
+		lo = hi
+	}
+	p.points.Reset()
+	return nil
+}
+
+// moveTo makes the series and the output for time current.
+func (p *packer) moveTo(series []byte, time int64) error {
+	inWindow := p.current != nil && p.current.contains(time)
+	if inWindow && bytes.Equal(series, p.series) {
+		return nil
+	}
+	if err := p.drain(); err != nil {
+		return err
+	}
+	if p.series = series; inWindow {
+		return nil
+	}
+	at, _ := slices.BinarySearchFunc(p.outputs, time, func(o *output, t int64) int { return cmp.Compare(o.last, t) })
+	if at == len(p.outputs) || !p.outputs[at].contains(time) {
+		files := p.engine.files
+		number := files.lastNumber.Add(1)
+		handle, err := files.fs.Create(files.name(number))
+		if err != nil {
+			return err
+		}
+		writer := segment.NewWriter(handle, p.engine.options.PageBytes)
+		p.outputs = slices.Insert(p.outputs, at, &output{window: p.layout.window(time), number: number, handle: handle, writer: writer})
+	}
+	p.current = p.outputs[at]
+	return nil
+}
+
+// finish makes the files and their names durable. The caller then holds them.
+func (p *packer) finish() ([]*file, error) {
+	if err := p.drain(); err != nil || len(p.outputs) == 0 {
+		return nil, err
+	}
+	for _, o := range p.outputs {
+		var err error
+		if o.index, err = o.writer.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	for _, o := range p.outputs {
+		err := errors.Join(o.handle.Sync(), o.handle.Close())
+		if o.handle = nil; err != nil {
+			return nil, err
+		}
+	}
+	set := p.engine.files
+	if err := set.fs.SyncDir(set.dir); err != nil {
+		return nil, err
+	}
+	files := make([]*file, len(p.outputs))
+	for i, o := range p.outputs {
+		files[i] = set.adopt(o.number, o.index)
+	}
+	p.outputs = nil
+	return files, nil
+}
+
+// abandon deletes unfinished files. Any that it cannot, the next Open will.
+func (p *packer) abandon() {
+	set := p.engine.files
+	for _, o := range p.outputs {
+		if o.handle != nil {
+			_ = o.handle.Close()
+		}
+		_ = set.fs.Remove(set.name(o.number))
+	}
+	p.outputs = nil
+}

@@ -1,0 +1,150 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"meterline/internal/cluster"
+	"meterline/internal/store/manifest"
+)
+
+// pendingSave is a store with the view that is on its way to the manifest.
+type pendingSave struct {
+	store *Store
+	view  *view
+}
+
+// save writes every changed store that is in a state to be saved to the
+// manifest, in one atomic edit, and then deletes the files that this frees.
+func (e *Engine) save() (bool, error) {
+	e.saveMu.Lock()
+	defer e.saveMu.Unlock()
+	if err := e.failed(); err != nil {
+		return false, err
+	}
+	saves, ties := e.takeSavable()
+	var err error
+	if len(saves) > 0 {
+		err = e.manifest.Commit(editOf(saves))
+		e.finishSaves(saves, ties, err)
+	}
+	swept, sweepErr := e.files.sweep()
+	return swept || len(saves) > 0, errors.Join(e.check(err), e.check(sweepErr))
+}
+
+// takeSavable takes the dirty stores, but for those that wait for a flush to
+// complete a split or skip, and those tied to them.
+func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	var waiting []cluster.RangeID
+	for _, s := range e.dirty {
+		if s.view.Load().behindBarrier() {
+			waiting = append(waiting, s.id)
+		}
+	}
+	for i := 0; i < len(waiting); i++ {
+		for _, tie := range e.ties {
+			if side := slices.Index(tie[:], waiting[i]); side >= 0 && !slices.Contains(waiting, tie[1-side]) {
+				waiting = append(waiting, tie[1-side])
+			}
+		}
+	}
+	e.dirty = slices.DeleteFunc(e.dirty, func(s *Store) bool {
+		if slices.Contains(waiting, s.id) {
+			return false
+		}
+		v := s.view.Load()
+		v.hold()
+		saves = append(saves, pendingSave{s, v})
+		return true
+	})
+	e.ties = slices.DeleteFunc(e.ties, func(tie [2]cluster.RangeID) bool {
+		if slices.Contains(waiting, tie[0]) {
+			return false
+		}
+		ties = append(ties, tie)
+		return true
+	})
+	return saves, ties
+}
+
+func editOf(saves []pendingSave) *manifest.Edit {
+	edit := &manifest.Edit{}
+	for _, p := range saves {
+		v := p.view
+		if v.dropped {
+			edit.Dropped = append(edit.Dropped, p.store.id)
+			continue
+		}
+		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters}
+		for _, l := range v.layers {
+			if l.file != nil {
+				record.Layers = append(record.Layers, manifest.Layer{
+					File: l.file.number, Sum: l.file.index.Sum, Span: l.span, Since: l.since, Through: l.through,
+				})
+			}
+		}
+		for _, h := range v.holes {
+			record.Holes = append(record.Holes, manifest.Hole(h))
+		}
+		edit.Stores = append(edit.Stores, record)
+	}
+	return edit
+}
+
+func (e *Engine) finishSaves(saves []pendingSave, ties [][2]cluster.RangeID, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err != nil {
+		e.ties = append(e.ties, ties...)
+	}
+	for _, p := range saves {
+		s, files := p.store, filesOnly(p.view)
+		if err != nil {
+			e.markDirty(s)
+			// The edit may yet turn out to be on the disk, so both views' files must stay.
+			if s.saved != nil {
+				files.layers = append(files.layers, s.saved.layers...)
+			}
+			s.saved = files
+			s.forgetDuplicateHolds()
+			// On a full disk only deleting makes room for the edit that records a
+			// drop. A crash before that edit brings the store back, with holes.
+			if p.view.dropped && errors.Is(err, syscall.ENOSPC) && !e.isTied(s.id) {
+				s.saved.release()
+				s.saved = nil
+			}
+			continue
+		}
+		s.saved.release()
+		s.saved = files
+		if v := s.view.Load().edit(); !v.dropped {
+			v.flushed = p.view.inFiles()
+			v.whole = v.whole || len(p.view.holes) == 0 && v.epoch == p.view.epoch
+			s.publish(v)
+		}
+	}
+}
+
+func (e *Engine) isTied(id cluster.RangeID) bool {
+	return slices.ContainsFunc(e.ties, func(tie [2]cluster.RangeID) bool { return tie[0] == id || tie[1] == id })
+}
+
+// filesOnly returns a view with the same holds as v, which keeps no head in memory.
+func filesOnly(v *view) *view {
+	return &view{layers: slices.DeleteFunc(slices.Clone(v.layers), func(l *layer) bool { return l.file == nil })}
+}
+
+// forgetDuplicateHolds keeps s.saved from growing while commits fail.
+func (s *Store) forgetDuplicateHolds() {
+	held := map[*file]bool{}
+	s.saved.layers = slices.DeleteFunc(s.saved.layers, func(l *layer) bool {
+		duplicate := held[l.file]
+		if held[l.file] = true; duplicate {
+			l.file.release()
+		}
+		return duplicate
+	})
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+// Piece is one step of a scan.
+type Piece struct {
+	// Parts, put together, are one chunk. They are valid until the scan's next
+	// call, and may be mapped from a file.
+	Parts [][]byte
+	// Covered is the keys that this piece answers for. A scan's pieces tile its span.
+	Covered keys.Span
+	// Points counts whole blocks, which may stick out of the selected times.
+	Points int
+	Last   bool
+}
+
+// Scan reads a selection in key order. It sees at least all that was applied
+// before it began, whatever then happens to the store. It must be closed.
+type Scan struct {
+	store *Store
+	span  keys.Span
+	err   error
+	*scanMemory
+}
+
+// scanMemory is the part of a Scan that is reused.
+type scanMemory struct {
+	reader  reader
+	builder pieceBuilder
+	next    *run.Run // read, but left for the next piece
+	covered keys.Key
+}
+
+var scanPool = sync.Pool{New: func() any { return new(scanMemory) }}
+
+// Scan starts a read of sel, clipped to the store's span. It returns
+// ErrNotCovered if sel does not start in the span, and ErrHole if it meets a hole.
+func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
+	for {
+		v := s.view.Load()
+		if v.dropped || !v.span.Contains(sel.Span.Start) {
+			return nil, ErrNotCovered
+		}
+		clipped := sel
+		clipped.Span = sel.Span.Intersect(v.span)
+		for _, h := range v.holes {
+			if h.meets(&clipped) {
+				return nil, fmt.Errorf("%w: %s", ErrHole, h.Span)
+			}
+		}
+		if sc := s.startScan(v, clipped, 0); sc != nil {
+			return sc, nil
+		}
+	}
+}
+
+// ScanForCopy starts a read of all that another keeper needs for a hole: every
+// key in span written in (since, through], with its value then or a later one.
+// The scan ends early where the store that holds span.Start ends, or lacks some of those writes.
+func (e *Engine) ScanForCopy(span keys.Span, since, through uint64) (*Scan, error) {
+	failure := ErrNotCovered
+	for stores := e.Stores(); len(stores) > 0; {
+		s := stores[0]
+		given := s.through.Load()
+		v := s.view.Load()
+		if !v.dropped && v.span.Contains(span.Start) && given >= through {
+			sound := v.soundPart(span, since, through)
+			if sound.Empty() && !span.Empty() {
+				failure = ErrHole
+			} else if sc := s.startScan(v, keys.All(sound), since); sc != nil {
+				sc.store = nil // a copy is not the kind of load that a split relieves
+				return sc, nil
+			} else {
+				continue
+			}
+		}
+		stores = stores[1:]
+	}
+	return nil, failure
+}
+
+// soundPart returns the start of span, up to the first hole in the given writes.
+func (v *view) soundPart(span keys.Span, since, through uint64) keys.Span {
+	span = span.Intersect(v.span)
+	for _, h := range v.holes {
+		if h.Through > since && h.Since < through && h.Span.Overlaps(span) {
+			span.End = h.Span.Start
+		}
+	}
+	return span
+}
+
+// startScan returns nil if v has been replaced and some of its files have gone.
+func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
+	if sel.Span.Empty() {
+		sel.Span.End = sel.Span.Start
+	}
+	m := scanPool.Get().(*scanMemory)
+	sc := &Scan{span: sel.Span, scanMemory: m}
+	r := &m.reader
+	r.engine, r.sel, m.covered = s.engine, sel, sel.Span.Start
+	for _, l := range v.layers {
+		if (since == 0 || l.through > since) && l.meets(&sel) && !r.hold(l) {
+			sc.Close()
+			return nil
+		}
+	}
+	if v.head.Series() > 0 {
+		r.live = layer{head: v.head, span: v.span}
+		r.hold(&r.live)
+	}
+	sc.store = s
+	return sc
+}
+
+// Span returns the keys that the scan answers for.
+func (sc *Scan) Span() keys.Span { return sc.span }
+
+// Next returns the next piece, or io.EOF after the last. If it finds damaged
+// data the error is ErrHole, and the store has gained that hole.
+func (sc *Scan) Next() (Piece, error) {
+	if sc.err != nil {
+		return Piece{}, sc.err
+	}
+	var piece Piece
+	if sc.err = sc.reader.guard(func() error { return sc.fill(&piece) }); sc.err != nil {
+		return Piece{}, sc.err
+	}
+	if piece.Last {
+		sc.err = io.EOF
+	}
+	return piece, nil
+}
+
+func (sc *Scan) fill(piece *Piece) error {
+	b, runs, limit := &sc.builder, sc.reader.runs, sc.reader.engine.options.PieceBytes
+	b.reset()
+	var sample run.Run
+	sampleAt := -1
+	if sc.store != nil {
+		sampleAt = 0
+	}
+	if sc.next == nil {
+		sc.next = runs.Next()
+	}
+	for i := 0; sc.next != nil && b.bytes < limit; i++ {
+		if i == sampleAt {
+			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
+		}
+		b.add(sc.next)
+		sc.next = runs.Next()
+	}
+	if err := runs.Err(); err != nil {
+		return err
+	}
+	if sample.Series != nil {
+		sc.store.load.addRead(sample.Series, sample.First, b.points)
+	}
+	end := sc.span.End
+	if sc.next != nil {
+		end = sc.next.Key()
+	}
+	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Last: sc.next == nil}
+	sc.covered = end
+	return nil
+}
+
+// Close releases the scan's files and its last piece. It may be called again.
+func (sc *Scan) Close() {
+	m := sc.scanMemory
+	if m == nil {
+		return
+	}
+	if sc.store != nil && m.reader.runs == &m.reader.merger {
+		sc.store.chargeWaste(&m.reader)
+	}
+	m.reader.close()
+	m.builder.reset()
+	m.next = nil
+	scanPool.Put(m)
+	sc.scanMemory, sc.err = nil, ErrClosed
+}

@@ -1,0 +1,188 @@
+package segment
+
+import (
+	"bytes"
+
+	"meterline/internal/chunk"
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+// Cursor is a run.Cursor over the blocks of one file that meet a selection.
+// It checks every table and page before it uses a byte of it. Blocks are whole,
+// so they may stick out of the selection.
+type Cursor struct {
+	index *Index
+	file  []byte
+	sel   keys.Selection
+	start keys.Key
+
+	leaf           table
+	nextLeaf, next int // in the root, and the next page in leaf
+
+	page    []byte
+	records chunk.Reader
+	suspect bool // the page failed its checksum, and only its sound blocks count
+	inside  bool // the page's series all lie strictly inside the selection
+
+	from, to int64 // the window of run.Series
+	run      run.Run
+	done     bool
+	reading  bool
+	err      error
+}
+
+// Reset starts a read of file, whose index is x.
+func (c *Cursor) Reset(x *Index, file []byte, sel keys.Selection) {
+	start := sel.Span.Start
+	start.Time = max(start.Time, sel.From)
+	*c = Cursor{index: x, file: file, sel: sel, start: start, nextLeaf: x.root.search(start)}
+}
+
+// Err implements run.Cursor. Bad bytes give a *DamageError.
+func (c *Cursor) Err() error { return c.err }
+
+// Fault returns the damage to report if a memory fault struck while this
+// cursor was reading, and nil if it was not reading.
+func (c *Cursor) Fault() *DamageError {
+	if !c.reading {
+		return nil
+	}
+	// The leaf table may be what faults, so only the root is safe to ask.
+	return &DamageError{c.index, c.index.root.span(c.nextLeaf - 1)}
+}
+
+// Next implements run.Cursor.
+func (c *Cursor) Next() *run.Run {
+	c.reading = true
+	r := c.nextRun()
+	c.reading = false
+	return r
+}
+
+func (c *Cursor) nextRun() *run.Run {
+	for !c.done {
+		at := len(c.page) - len(c.records.Rest())
+		if !c.records.Next() {
+			if c.records.Err() != nil {
+				c.damaged(c.leaf.span(c.next - 1))
+			} else {
+				c.nextPage()
+			}
+			continue
+		}
+		b, record := c.records.Block(), c.page[at:len(c.page)-len(c.records.Rest())]
+		if len(record) > len(b)+1 {
+			c.run.Series = c.records.Series()
+			if !c.inside {
+				c.from, c.to = c.sel.Window(c.run.Series)
+				c.done = c.from == c.to && string(c.run.Series) > c.sel.Span.End.Series
+			}
+		}
+		if c.from == c.to || c.suspect && b.Verify() != nil {
+			continue
+		}
+		if first, last := b.Times(); first < c.to && last >= c.from {
+			c.run.First, c.run.Last, c.run.Block, c.run.Record = first, last, b, record
+			return &c.run
+		}
+	}
+	return nil
+}
+
+func (c *Cursor) damaged(span keys.Span) {
+	c.done, c.err = true, &DamageError{c.index, span}
+}
+
+// wanted reports whether extent i of t may hold a selected point.
+func (c *Cursor) wanted(t *table, i int) bool {
+	if t.minTime(i) >= c.sel.To || t.maxTime(i) < c.sel.From {
+		return false
+	}
+	series := t.series(i)
+	if string(series) == c.sel.Span.End.Series || len(c.sel.Channels) > 0 && bytes.Equal(series, t.series(i+1)) {
+		from, to := c.sel.Window(series)
+		return from < to
+	}
+	return true
+}
+
+func (c *Cursor) nextPage() {
+	for !c.done {
+		i := c.next
+		if i >= c.leaf.len() {
+			c.openLeaf()
+			continue
+		}
+		c.next++
+		if c.done = !c.leaf.before(i, c.sel.Span.End); !c.done && c.wanted(&c.leaf, i) {
+			c.openPage(i)
+			return
+		}
+	}
+}
+
+func (c *Cursor) openLeaf() {
+	root, i := &c.index.root, c.nextLeaf
+	if c.done = i == root.len() || !root.before(i, c.sel.Span.End); c.done {
+		return
+	}
+	c.nextLeaf++
+	if !c.wanted(root, i) {
+		return
+	}
+	encoded := root.extent(i, c.file)
+	leaf, ok := parseTable(encoded)
+	if !ok || checksum(encoded) != root.sum(i) {
+		c.damaged(root.span(i))
+		return
+	}
+	c.leaf, c.next = leaf, 0
+	if root.before(i, c.start) {
+		c.next = leaf.search(c.start)
+	}
+}
+
+func (c *Cursor) openPage(i int) {
+	c.page = c.leaf.extent(i, c.file)
+	c.records = chunk.NewReader(c.page)
+	c.inside = len(c.sel.Channels) == 0 &&
+		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
+	c.from, c.to = c.sel.From, c.sel.To
+	if c.suspect = c.page == nil || checksum(c.page) != c.leaf.sum(i); !c.suspect {
+		return
+	}
+	for _, span := range diagnose(c.page, c.leaf.span(i), uint32(c.leaf.extra(i))) {
+		if span.Overlaps(c.sel.Span) {
+			c.damaged(span)
+			return
+		}
+	}
+}
+
+// diagnose narrows the damage in a page that failed its checksum. If the names
+// and lengths are intact, only the blocks that fail their own checksums are lost.
+func diagnose(page []byte, whole keys.Span, frameSum uint32) []keys.Span {
+	var lost []keys.Span
+	var frames []byte
+	previous, open := whole.Start, false
+	records := chunk.NewReader(page)
+	for rest := page; records.Next(); rest = records.Rest() {
+		b, series := records.Block(), string(records.Series())
+		frames = addFrame(frames, rest[:len(rest)-len(records.Rest())-len(b)], len(b))
+		if b.Verify() != nil {
+			own := keys.Span{Start: keys.First(series), End: keys.First(series + "\x00")}
+			lost, open = append(lost, own.Intersect(keys.Span{Start: previous, End: whole.End})), true
+			continue
+		}
+		first, last := b.Times()
+		for i := len(lost) - 1; open && i >= 0 && lost[i].Start.Series == series; i-- {
+			lost[i] = lost[i].Intersect(keys.Span{Start: whole.Start, End: keys.Key{Series: series, Time: first}})
+		}
+		previous, open = keys.Key{Series: series, Time: last}.Next(), false
+	}
+	if records.Err() != nil || checksum(frames) != frameSum || len(lost) == 0 {
+		return []keys.Span{whole}
+	}
+	return lost
+}

@@ -1,0 +1,132 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+
+	"meterline/internal/block"
+	"meterline/internal/chunk"
+	"meterline/internal/keys"
+)
+
+const (
+	// maxPageRecords bounds the walk to one small record, such as a directory entry.
+	maxPageRecords = 64
+	// A leaf table lists up to maxLeafPages pages, and fewer where that would
+	// leave the root with under minRootEntries keys to choose a split from.
+	maxLeafPages   = 32
+	minRootEntries = 16
+	writeBytes     = 128 << 10
+)
+
+// Writer builds one file from blocks given in key order.
+type Writer struct {
+	out       io.WriterAt
+	pageBytes int
+
+	buffer  []byte // not yet written; the open page is its tail
+	written int64
+	pages   table
+
+	page        entry
+	pageSeries  []byte
+	pageRecords int
+	frames      []byte
+
+	series         []byte // of the last block
+	last           int64
+	nSeries, total int64
+}
+
+// NewWriter returns a Writer that closes a page once it has pageBytes.
+func NewWriter(out io.WriterAt, pageBytes int) *Writer {
+	return &Writer{out: out, pageBytes: pageBytes}
+}
+
+// Add appends a verified block, which must follow all earlier ones.
+func (w *Writer) Add(series []byte, b block.Block) error {
+	first, last := b.Times()
+	named := series
+	switch place := bytes.Compare(series, w.series); {
+	case place > 0:
+		w.series = append(w.series[:0], series...)
+		w.nSeries++
+	case place < 0 || first <= w.last:
+		panic(fmt.Sprintf("segment: block at %s is out of order", keys.Key{Series: string(series), Time: first}))
+	case w.pageRecords > 0:
+		named = nil
+	}
+	if w.pageRecords == 0 {
+		w.page = entry{offset: w.size(), time: first, minTime: first, maxTime: last}
+		w.pageSeries = append(w.pageSeries[:0], series...)
+	}
+	w.page.minTime, w.page.maxTime = min(w.page.minTime, first), max(w.page.maxTime, last)
+	start := len(w.buffer)
+	w.buffer = chunk.AppendHeader(w.buffer, named)
+	w.frames = addFrame(w.frames, w.buffer[start:], len(b))
+	w.buffer = append(w.buffer, b...)
+	w.last = last
+	w.total += int64(b.Count())
+	w.pageRecords++
+	if w.pageRecords < maxPageRecords && w.size()-w.page.offset < int64(w.pageBytes) {
+		return nil
+	}
+	w.closePage()
+	if len(w.buffer) < writeBytes {
+		return nil
+	}
+	return w.write()
+}
+
+func (w *Writer) size() int64 { return w.written + int64(len(w.buffer)) }
+
+func (w *Writer) closePage() {
+	w.page.sum, w.page.extra = checksum(w.buffer[w.page.offset-w.written:]), uint64(checksum(w.frames))
+	w.pages.add(w.pageSeries, w.page)
+	w.pageRecords, w.frames = 0, w.frames[:0]
+}
+
+func (w *Writer) write() error {
+	_, err := w.out.WriteAt(w.buffer, w.written)
+	w.written, w.buffer = w.size(), w.buffer[:0]
+	return err
+}
+
+// Finish writes the tables and the footer, after at least one Add. The caller syncs the file.
+func (w *Writer) Finish() (*Index, error) {
+	if w.pageRecords > 0 {
+		w.closePage()
+	}
+	dataBytes := w.size()
+	w.pages.add(w.series, entry{offset: dataBytes, time: w.last + 1})
+	count := w.pages.len()
+	perLeaf := min(max(count/minRootEntries, 1), maxLeafPages)
+
+	var root, leaf table
+	for lo := 0; lo < count; lo += perLeaf {
+		hi := min(lo+perLeaf, count)
+		row := w.pages.entry(lo)
+		row.offset, row.extra = w.size(), uint64(row.offset)
+		leaf.entries, leaf.names = leaf.entries[:0], leaf.names[:0]
+		for i := lo; i < hi; i++ {
+			page := w.pages.entry(i)
+			leaf.add(w.pages.series(i), page)
+			row.minTime, row.maxTime = min(row.minTime, page.minTime), max(row.maxTime, page.maxTime)
+		}
+		leaf.add(w.pages.series(hi), entry{offset: w.pages.offset(hi), time: w.pages.time(hi)})
+		start := len(w.buffer)
+		w.buffer = leaf.appendTo(w.buffer)
+		row.sum = checksum(w.buffer[start:])
+		root.add(w.pages.series(lo), row)
+	}
+	root.add(w.series, entry{offset: w.size(), time: w.last + 1, extra: uint64(dataBytes)})
+
+	tail := root.appendTo(nil)
+	tail = footer{points: w.total, series: w.nSeries, rootBytes: uint32(len(tail)), rootSum: checksum(tail)}.appendTo(tail)
+	w.buffer = append(w.buffer, tail...)
+	if err := w.write(); err != nil {
+		return nil, err
+	}
+	return parseIndex(bytes.Clone(tail), w.written)
+}

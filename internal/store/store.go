@@ -1,0 +1,162 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+// Store holds the points of one range. Its indexes are those of the range's log.
+type Store struct {
+	engine  *Engine
+	id      cluster.RangeID
+	view    atomic.Pointer[view]
+	through atomic.Uint64
+	load    loadSampler
+	// tidy says that nothing has changed since Compact last found nothing to merge.
+	tidy atomic.Bool
+
+	// saved is the view that the manifest lists, held so that its files stay. Guarded by Engine.saveMu.
+	saved *view
+}
+
+// Status describes a store.
+type Status struct {
+	Span keys.Span
+	// Through is the index up to which all entries have been given.
+	Through uint64
+	// Flushed is the checkpoint at which the store would reopen. It is 0 for a
+	// new store, or the right half of a split, that is not yet durable.
+	Flushed uint64
+	// Holes must not be changed.
+	Holes []Hole
+	// Whole means no holes, now or after a crash.
+	Whole bool
+	// Bytes is on disk, counting its share of shared files. HeadBytes is in memory.
+	Bytes, HeadBytes int64
+	// Series is an estimate.
+	Series int
+}
+
+// ID returns the store's range.
+func (s *Store) ID() cluster.RangeID { return s.id }
+
+// Status is cheap, and any goroutine may call it.
+func (s *Store) Status() Status {
+	// In this order, a store that has skipped never shows the new index without the hole.
+	through := s.through.Load()
+	v := s.view.Load()
+	status := Status{
+		Span: v.span, Through: max(through, v.checkpoint), Flushed: v.flushed, Holes: v.holes, Whole: v.whole,
+		Bytes: v.bytes, HeadBytes: v.head.Bytes(), Series: max(v.series, v.head.Series()),
+	}
+	for _, l := range v.layers {
+		if l.head != nil {
+			status.HeadBytes += l.head.Bytes()
+		}
+	}
+	return status
+}
+
+// publish replaces the view. Engine.mu must be held.
+func (s *Store) publish(v *view) {
+	v.total()
+	v.hold()
+	v.claim(1)
+	if old := s.view.Swap(v); old != nil {
+		old.claim(-1)
+		old.release()
+	}
+	s.tidy.Store(false)
+}
+
+// change publishes a view that has to be saved.
+func (s *Store) change(v *view) {
+	s.publish(v)
+	s.engine.markDirty(s)
+}
+
+func (e *Engine) markDirty(s *Store) {
+	if !slices.Contains(e.dirty, s) {
+		e.dirty = append(e.dirty, s)
+	}
+}
+
+// Apply adds a committed, valid batch that lies inside the span. Of two values
+// for one key the later wins. It does not keep b.
+func (s *Store) Apply(_ uint64, b batch.Batch) {
+	v := s.view.Load()
+	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
+	v.head.Apply(b, func(series []byte, times []int64) {
+		for untilSample -= len(times); untilSample < 0; {
+			untilSample += s.load.add(series, times[len(times)+untilSample])
+		}
+	})
+}
+
+// Advance says that every entry through index has been given.
+func (s *Store) Advance(index uint64) { s.through.Store(max(index, s.through.Load())) }
+
+// Checkpoint advances to index, freezes the head and queues its flush.
+func (s *Store) Checkpoint(index uint64) {
+	s.Advance(index)
+	s.restructure(func(v *view) *view { return v })
+}
+
+// restructure freezes the head at Through, and publishes what edit makes of that view.
+func (s *Store) restructure(edit func(*view) *view) {
+	e := s.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	v := s.view.Load().edit()
+	if v.dropped {
+		return
+	}
+	through := s.through.Load()
+	if v.head.Series() > 0 {
+		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through})
+		e.frozen = append(e.frozen, v.head)
+	}
+	v.head, v.checkpoint = v.head.Successor(), through
+	s.change(edit(v))
+	e.signal()
+}
+
+// Split checkpoints at index and keeps the keys below at. A new store, right,
+// gets the rest without copying, unless it exists already. Both halves become
+// durable in one step; until then a crash gives back the unsplit store.
+func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
+	s.Advance(index)
+	e := s.engine
+	s.restructure(func(v *view) *view {
+		v.barrier = v.checkpoint
+		sides := around(keys.Span{Start: at, End: at})
+		if span := v.span.Intersect(sides[1]); e.Store(right) == nil && !span.Empty() {
+			half := v.narrowed(span, e.newHead())
+			half.flushed = 0
+			e.markDirty(e.add(right, half))
+		}
+		e.ties = append(e.ties, [2]cluster.RangeID{s.id, right})
+		return v.narrowed(v.span.Intersect(sides[0]), e.newHead())
+	})
+}
+
+// Skip says that the entries in (Through, index] will never be given. It
+// checkpoints, narrows the store to span, and leaves a hole for them.
+func (s *Store) Skip(index uint64, span keys.Span) {
+	s.restructure(func(v *view) *view {
+		if !span.Covers(v.span) {
+			v = v.narrowed(v.span.Intersect(span), s.engine.newHead())
+		}
+		if index > v.checkpoint && !v.span.Empty() {
+			v.addHole(Hole{v.span, v.checkpoint, index})
+		}
+		v.checkpoint = max(v.checkpoint, index)
+		v.barrier = v.checkpoint
+		return v
+	})
+	s.Advance(index)
+}

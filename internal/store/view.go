@@ -1,0 +1,187 @@
+package store
+
+import (
+	"slices"
+	"sort"
+
+	"meterline/internal/keys"
+	"meterline/internal/store/head"
+)
+
+// view is a store's state at one moment. A published view never changes, so
+// scans and Status take no lock.
+//
+// A key's value is the one in the last layer that has it. That stays true because:
+//   - layers are in order of through, and filled history goes last among equals;
+//   - a merge takes the place of its last input, and includes every layer
+//     between its inputs that overlaps them in time;
+//   - no merge takes an input from below an open hole, whose filling will come between.
+type view struct {
+	span   keys.Span
+	layers []*layer
+	head   *head.Head // takes writes, above all layers
+	holes  []Hole
+	clock  clock
+
+	checkpoint uint64 // the index at which head began
+	// barrier is the index of the last split or skip. The view cannot be saved
+	// until all heads frozen up to it are in files.
+	barrier uint64
+	// epoch rises when layers are cut or holes are added.
+	epoch   uint64
+	dropped bool
+
+	flushed uint64
+	whole   bool
+
+	bytes  int64 // of file layers
+	series int   // in the largest layer
+}
+
+// layer is the part of a file or a frozen head that lies in a span. It answers
+// for the writes with a log index in (since, through], and may hold others too.
+type layer struct {
+	file *file
+	head *head.Head
+
+	span           keys.Span
+	since, through uint64
+	bytes          int64 // its share of file
+}
+
+func fileLayer(f *file, since, through uint64) *layer {
+	return &layer{file: f, span: f.index.Span, since: since, through: through, bytes: f.index.Size}
+}
+
+// appendClipped appends the part of l inside span, if there is any.
+func appendClipped(layers []*layer, l *layer, span keys.Span) []*layer {
+	if span.Covers(l.span) {
+		return append(layers, l)
+	}
+	part := *l
+	if part.span = l.span.Intersect(span); part.span.Empty() {
+		return layers
+	}
+	if l.file != nil {
+		part.bytes = max(l.file.index.Share(part.span), 1)
+	}
+	return append(layers, &part)
+}
+
+// meets reports whether l may hold a selected point.
+func (l *layer) meets(sel *keys.Selection) bool {
+	if l.file != nil && (l.file.index.MinTime >= sel.To || l.file.index.MaxTime < sel.From) {
+		return false
+	}
+	return l.span.Start.Less(sel.Span.End) && sel.Span.Start.Less(l.span.End)
+}
+
+// restrict narrows span to l, but only where l leaves out some of its file:
+// a bound inside a series makes a scan look at the times of every block.
+func (l *layer) restrict(span keys.Span) keys.Span {
+	clip := l.span
+	if l.file != nil && clip.Start == l.file.index.Span.Start {
+		clip.Start = span.Start
+	}
+	if l.file != nil && clip.End == l.file.index.Span.End {
+		clip.End = span.End
+	}
+	return span.Intersect(clip)
+}
+
+// edit returns a copy of v that may be changed and then published.
+func (v *view) edit() *view {
+	next := *v
+	next.layers, next.holes = slices.Clone(v.layers), slices.Clone(v.holes)
+	return &next
+}
+
+// narrowed returns an editable copy of v with only the keys in span, and a new head.
+func (v *view) narrowed(span keys.Span, fresh *head.Head) *view {
+	next := *v
+	next.span, next.head, next.layers, next.holes = span, fresh, nil, nil
+	for _, l := range v.layers {
+		next.layers = appendClipped(next.layers, l, span)
+	}
+	for _, h := range v.holes {
+		if h.Span = h.Span.Intersect(span); !h.Span.Empty() {
+			next.holes = append(next.holes, h)
+		}
+	}
+	next.epoch++
+	return &next
+}
+
+// insert puts file layers above all others with the same or a lower through.
+func (v *view) insert(layers []*layer, through uint64) {
+	at := sort.Search(len(v.layers), func(i int) bool { return v.layers[i].through > through })
+	v.layers = slices.Insert(v.layers, at, layers...)
+}
+
+// oldestFrozen returns the first layer that is not yet in files, or nil.
+func (v *view) oldestFrozen() *layer {
+	for _, l := range v.layers {
+		if l.head != nil {
+			return l
+		}
+	}
+	return nil
+}
+
+func (v *view) behindBarrier() bool {
+	frozen := v.oldestFrozen()
+	return frozen != nil && frozen.through <= v.barrier
+}
+
+// inFiles returns the checkpoint through which all applied writes are in files.
+func (v *view) inFiles() uint64 {
+	if frozen := v.oldestFrozen(); frozen != nil {
+		return frozen.since
+	}
+	return v.checkpoint
+}
+
+func (v *view) total() {
+	v.bytes, v.series = 0, 0
+	for _, l := range v.layers {
+		v.bytes += l.bytes
+		if l.file == nil {
+			v.series = max(v.series, l.head.Series())
+			continue
+		}
+		share := float64(l.bytes) / float64(l.file.index.Size)
+		v.series = max(v.series, int(share*float64(l.file.index.Series)), 1)
+	}
+}
+
+// hold keeps v's files on disk until release. Someone else must hold them meanwhile.
+func (v *view) hold() {
+	for _, l := range v.layers {
+		if l.file != nil {
+			l.file.holders.Add(1)
+		}
+	}
+}
+
+// claim adds v's shares to its files' used bytes, or with sign -1 takes them off.
+func (v *view) claim(sign int64) {
+	for _, l := range v.layers {
+		if l.file != nil {
+			l.file.used.Add(sign * l.bytes)
+		}
+	}
+}
+
+func (v *view) release() {
+	if v != nil {
+		releaseLayers(v.layers)
+	}
+}
+
+func releaseLayers(layers []*layer) {
+	for _, l := range layers {
+		if l.file != nil {
+			l.file.release()
+		}
+	}
+}
