@@ -2,7 +2,9 @@ package wal
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+	"time"
 
 	"meterline/internal/cluster"
 )
@@ -56,4 +58,67 @@ func BenchmarkOldEntries(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkIdle times Maintain on a log with nothing to do, and reports its size.
+func BenchmarkIdle(b *testing.B) {
+	before := liveHeap()
+	disk, l := openDir(b, b.TempDir(), Options{})
+	defer disk.Close()
+	defer l.Close()
+	for id := range cluster.RangeID(benchGroups) {
+		push(l.Group(id), 200)
+	}
+	commit(b, l)
+	for b.Loop() {
+		l.Maintain()
+	}
+	b.ReportMetric(float64(liveHeap()-before), "heap-B")
+	b.ReportMetric(float64(l.DiskBytes()), "disk-B")
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second one empties pools.
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// BenchmarkRelog reports the longest that Maintain holds up the loop, while half
+// of the groups are stuck and their entries lie scattered among dead ones.
+func BenchmarkRelog(b *testing.B) {
+	for _, size := range []int{50, 1000} {
+		b.Run(fmt.Sprintf("%dB", size), func(b *testing.B) {
+			var longest time.Duration
+			for b.Loop() {
+				longest = max(longest, longestRelog(b, size))
+			}
+			b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+		})
+	}
+}
+
+func longestRelog(b *testing.B, size int) (longest time.Duration) {
+	const bytesPerStep, steps = 20 << 20, 12
+	disk, l := openDir(b, b.TempDir(), Options{})
+	defer disk.Close()
+	defer l.Close()
+	for step := range steps {
+		for i := range bytesPerStep / (size + recordOverhead) {
+			g := l.Group(cluster.RangeID(i % benchGroups))
+			if step >= steps/3 {
+				g = l.Group(g.id | 1)
+			}
+			push(g, size)
+		}
+		for id := cluster.RangeID(1); id < benchGroups; id += 2 {
+			l.Group(id).Trim(l.Group(id).Last(), nil)
+		}
+		start := time.Now()
+		l.Maintain()
+		longest = max(longest, time.Since(start))
+		commit(b, l)
+	}
+	return longest
 }

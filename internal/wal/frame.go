@@ -87,6 +87,15 @@ func newUnit(position int64) *unit {
 	return u
 }
 
+// add doubles a full frame. Left to append, a large one would grow by a quarter,
+// and copying would cost more than all else.
+func (u *unit) add(r *record) {
+	if need := 2*recordOverhead + len(r.data); need > cap(u.frame)-len(u.frame) {
+		u.frame = append(make([]byte, 0, 2*len(u.frame)+need), u.frame...)
+	}
+	u.frame = r.appendTo(u.frame)
+}
+
 func (u *unit) end() int64 { return u.position + int64(len(u.frame)) }
 
 func (u *unit) readAt(p []byte, position int64) (int, error) {

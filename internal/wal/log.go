@@ -100,7 +100,7 @@ func (l *Log) write(r *record) int64 {
 	if l.open == nil {
 		l.open = newUnit(l.sealed)
 	}
-	l.open.frame = r.appendTo(l.open.frame)
+	l.open.add(r)
 	return l.open.end()
 }
 

@@ -7,7 +7,31 @@ const (
 	cheapShare = 16
 	// maxRelogGrowth is how far a busy log may exceed Options.RelogBytes.
 	maxRelogGrowth = 8
+	// maxRelogRecords bounds a step's time too: a small entry can take a read of its own.
+	maxRelogRecords = 1 << 15
 )
+
+// allowance is what one Maintain may still copy. One record may overdraw it.
+type allowance struct {
+	bytes   int64
+	records int
+}
+
+func (a *allowance) spend(cost int64) bool {
+	if a.bytes <= 0 || a.records == 0 {
+		return false
+	}
+	a.bytes, a.records = a.bytes-cost, a.records-1
+	return true
+}
+
+func (l *Log) allowance() allowance {
+	if l.stream.syncedTicket() < l.relogTicket {
+		return allowance{} // The last step's copies still wait in memory: the disk is slow, or full.
+	}
+	least := l.options.RelogBytes
+	return allowance{min(max(l.end()-l.maintained, least), maxRelogGrowth*least), maxRelogRecords}
+}
 
 // Maintain takes one bounded step towards freeing the oldest files, by logging
 // their live records again. The next Seal, Sync and Clean complete it. Call it
@@ -19,10 +43,7 @@ const (
 // oldest file, since trimming them would save the copy.
 func (l *Log) Maintain() (pinning []cluster.RangeID) {
 	l.cache.age()
-	budget := min(max(l.end()-l.maintained, l.options.RelogBytes), maxRelogGrowth*l.options.RelogBytes)
-	if l.stream.syncedTicket() < l.relogTicket {
-		budget = 0 // The last step's copies still wait in memory: the disk is slow, or full.
-	}
+	budget := l.allowance()
 	granted := budget
 	groups := l.Groups()
 	var live int64
@@ -50,7 +71,7 @@ func (l *Log) Maintain() (pinning []cluster.RangeID) {
 		}
 		keep = boundary
 	}
-	if budget < granted {
+	if budget != granted {
 		l.relogTicket = l.ticket + 1
 	}
 	l.raiseKeep(keep)
@@ -74,9 +95,8 @@ func (l *Log) largeGroupsBelow(groups []*Group, boundary int64) (ids []cluster.R
 	return ids
 }
 
-// relogBelow reports whether it left no live record below boundary. It spends
-// budget, overdrawing by one record at most.
-func (l *Log) relogBelow(groups []*Group, boundary int64, budget *int64) bool {
+// relogBelow reports whether it left no live record below boundary.
+func (l *Log) relogBelow(groups []*Group, boundary int64, budget *allowance) bool {
 	for _, g := range groups {
 		if !g.relogFacts(boundary, budget) || !g.relogEntries(boundary, budget) {
 			return false
@@ -100,28 +120,29 @@ func (g *Group) factCostBelow(boundary int64) (cost int64) {
 	return cost
 }
 
-func (g *Group) relogFacts(boundary int64, budget *int64) bool {
+func (g *Group) relogFacts(boundary int64, budget *allowance) bool {
 	for fact := range factCount {
 		if cost := g.factCost(fact, boundary); cost > 0 {
-			if *budget <= 0 {
+			if !budget.spend(cost) {
 				return false
 			}
-			*budget -= cost
 			g.touch(fact)
 		}
 	}
 	return true
 }
 
-func (g *Group) relogEntries(boundary int64, budget *int64) bool {
+func (g *Group) relogEntries(boundary int64, budget *allowance) bool {
 	x := &g.index
 	left, unspent := x.costBelow(boundary), *budget
 	var entries []Entry
-	for i := 0; left > 0 && *budget > 0; i++ {
+	for i := 0; left > 0; i++ {
 		if at := x.locations[i]; at.position < boundary {
+			if !budget.spend(at.cost()) {
+				break
+			}
 			entries = append(entries, Entry{Index: x.base.Index + 1 + uint64(i)})
 			left -= at.cost()
-			*budget -= at.cost()
 		}
 	}
 	if g.load(entries) != nil {
