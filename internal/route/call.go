@@ -115,6 +115,15 @@ func (c *Call) take() ([]byte, bool) {
 // ended reports whether a call with one reply frame has its outcome.
 func (c *Call) ended() bool { return len(c.frames) > 0 || c.err != nil }
 
+// reaskAfter is when a node that is silent on a read may be asked again, in
+// case it is only the connection that has died.
+const reaskAfter = 750 * time.Millisecond
+
+// awaited reports whether the call went to addr less than limit ago.
+func (c *Call) awaited(addr string, now, limit time.Duration) bool {
+	return c.Addr == addr && now < c.started+limit
+}
+
 // blamesNode reports whether the call failed, and not by the caller's own doing.
 func (c *Call) blamesNode() bool {
 	return c.err != nil && c.failure != Denied && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)

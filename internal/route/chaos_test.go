@@ -158,9 +158,13 @@ func runChaos(t *testing.T, seed uint64) (calls int, outcomes map[error]int) {
 		c.disturb()
 		request, rows := c.request(), c.batch()
 		query := c.startQuery(request)
-		write := c.startWrite(rows, []time.Duration{3 * ms, 100 * ms, 5 * time.Second}[c.rand.IntN(3)])
+		timeout := []time.Duration{3 * ms, 100 * ms, 30 * time.Second}[c.rand.IntN(3)]
+		write := c.startWrite(rows, timeout)
 		checks = append(checks, func() {
 			query.check(routetest.Answer(history, request))
+			if err := write.op.Err(); timeout > time.Second && errors.Is(err, route.ErrTimeout) {
+				t.Fatalf("a write stalled although the faults ended: %v", err)
+			}
 			outcomes[c.checkWrite(rows, write.op.Err())]++
 		})
 		c.sleep(time.Duration(c.rand.ExpFloat64() * float64(15*ms)))

@@ -14,6 +14,8 @@ import (
 const (
 	// maxHeldFrames stops a leg from making new calls while this many frames are unread.
 	maxHeldFrames = 4
+	// maxOpenScans bounds the silent calls of one leg.
+	maxOpenScans = 8
 	// shunTime is how long a keeper that refused a range is asked last for it.
 	shunTime = time.Second
 )
@@ -136,6 +138,9 @@ func (l *leg) call(at place) {
 			return
 		}
 		l.env.trace.Hedges++
+		if len(l.calls) == maxOpenScans {
+			l.dismiss(0, "no answer")
+		}
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
@@ -150,7 +155,7 @@ func (l *leg) call(at place) {
 func (l *leg) untried(at place, keepers []string) []string {
 	for _, seat := range at.route.Seats {
 		addr := seat.Node.Addr
-		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.Addr == addr })
+		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reaskAfter) })
 		if seat.Keeper && !open && !slices.Contains(l.tried, addr) {
 			keepers = append(keepers, addr)
 		}

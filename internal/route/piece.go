@@ -103,7 +103,7 @@ func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
 }
 
 func (p *piece) awaits(now time.Duration, addr string) bool {
-	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.Addr == addr && now < call.started+resendAfter })
+	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.awaited(addr, now, resendAfter) })
 }
 
 func (p *piece) pause(e *env, base, limit time.Duration) {

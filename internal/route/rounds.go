@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
@@ -51,7 +52,7 @@ func (r *rounds) init(env *env, points *batch.Builder) {
 	points.Sort()
 	r.env, r.points, r.writer = env, points, env.router.borrowWriter()
 	if points.Len() > 0 {
-		r.later = []*piece{{to: points.Len(), first: points.Key(0)}}
+		r.later = []*piece{{to: points.Len(), first: points.Key(0), floor: keys.Everything.Start}}
 	}
 }
 

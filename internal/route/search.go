@@ -153,7 +153,7 @@ func (s *search) choose() (string, bool) {
 			addrs = s.env.router.Contacts(maxHops)
 		}
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
-			return slices.Contains(s.asked, addr) || slices.ContainsFunc(s.calls, func(c *Call) bool { return c.Addr == addr })
+			return slices.Contains(s.asked, addr) || slices.ContainsFunc(s.calls, func(c *Call) bool { return c.awaited(addr, s.env.now, reaskAfter) })
 		})
 		if len(addrs) == 0 {
 			continue

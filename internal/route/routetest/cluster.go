@@ -4,6 +4,7 @@
 package routetest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -85,6 +86,7 @@ func (c *Cluster) Split(key keys.Key) {
 		return
 	}
 	left.change()
+	left.route.Leader = cmp.Or(left.route.Leader, left.route.Seats[0].ID) // only a leader can split
 	right := *left
 	right.sequences = maps.Clone(left.sequences)
 	right.route.ID, right.route.Level = cluster.RangeID(c.rand.Uint64()), 0
