@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/vfs"
@@ -50,14 +49,9 @@ type Cluster struct {
 
 type node struct {
 	*process
-	// logStart is where this process's output begins in the node's log.
-	logStart int64
 	// dismissed means that we ended it, so its exit is no failure.
 	dismissed bool
 }
-
-// stopGrace is how long a node may take to hand over and exit before it is killed.
-const stopGrace = 10 * time.Second
 
 // Start runs the nodes, founds the cluster if it is new, and returns once it
 // takes writes. The context bounds only the start.
@@ -141,13 +135,8 @@ func (c *Cluster) launch(i int) (*node, error) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(coresEach(runtime.GOMAXPROCS(0), c.layout.Nodes)))
 	}
-	n := &node{}
-	if info, err := os.Stat(c.Log(i)); err == nil {
-		n.logStart = info.Size()
-	}
-	var err error
-	n.process, err = c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))
-	return n, err
+	p, err := c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))
+	return &node{process: p}, err
 }
 
 // coresEach lets a busy node take four times its share of the machine. If each
@@ -192,28 +181,10 @@ func (c *Cluster) process(i int, dismiss bool) *process {
 }
 
 // Kill ends a node with SIGKILL and waits until it is gone.
-func (c *Cluster) Kill(i int) error {
-	p := c.process(i, true)
-	if err := c.supervisor.signal(p, syscall.SIGKILL); err != nil {
-		return err
-	}
-	<-p.exited
-	return nil
-}
+func (c *Cluster) Kill(i int) error { return c.supervisor.kill(c.process(i, true)) }
 
 // Terminate asks a node to stop and waits. One that takes too long is killed, which is an error.
-func (c *Cluster) Terminate(i int) error {
-	p := c.process(i, true)
-	if err := errors.Join(c.supervisor.signal(p, syscall.SIGTERM), c.supervisor.signal(p, syscall.SIGCONT)); err != nil {
-		return err
-	}
-	select {
-	case <-p.exited:
-		return nil
-	case <-time.After(stopGrace):
-		return errors.Join(fmt.Errorf("node %d did not stop within %v and was killed", i, stopGrace), c.Kill(i))
-	}
-}
+func (c *Cluster) Terminate(i int) error { return c.supervisor.terminate(c.process(i, true)) }
 
 // Pause freezes a node, leaving its connections open.
 func (c *Cluster) Pause(i int) error {

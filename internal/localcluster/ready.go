@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
-	"strings"
 	"time"
 
 	"meterline/client"
@@ -17,8 +14,6 @@ import (
 const (
 	pollInterval = 50 * time.Millisecond
 	pollTimeout  = 5 * time.Second
-	// The end of a dead node's log is reported, up to both these limits.
-	tailBytes, tailLines = 8 << 10, 30
 )
 
 // Failure reports the first node that has exited without being told to, with the end of its log.
@@ -27,22 +22,10 @@ func (c *Cluster) Failure() error {
 	defer c.mu.Unlock()
 	for i, n := range c.nodes {
 		if !n.dismissed && !n.alive() {
-			return fmt.Errorf("node %d (%s) %s; %s ends:\n%s", i, c.layout.addr(i), n.fate(), c.Log(i), tail(c.Log(i), n.logStart))
+			return fmt.Errorf("node %d (%s) %w", i, c.layout.addr(i), n.failure())
 		}
 	}
 	return nil
-}
-
-func tail(path string, from int64) string {
-	log, err := os.Open(path)
-	if err != nil {
-		return err.Error()
-	}
-	defer log.Close()
-	size, _ := log.Seek(0, io.SeekEnd)
-	text, _ := io.ReadAll(io.NewSectionReader(log, max(from, size-tailBytes), tailBytes))
-	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
-	return strings.Join(lines[max(0, len(lines)-tailLines):], "\n")
 }
 
 // poll repeats try until it succeeds, a node dies, or the context ends.

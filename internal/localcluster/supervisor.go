@@ -3,6 +3,7 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime"
@@ -25,6 +26,9 @@ type supervisor struct {
 
 type process struct {
 	pid int
+	// Its output goes to the file log, from offset logStart.
+	log      string
+	logStart int64
 	// status is set before exited is closed.
 	exited chan struct{}
 	status syscall.WaitStatus
@@ -93,7 +97,8 @@ func (s *supervisor) start(argv, env []string, logPath string) (*process, error)
 	}
 	defer null.Close()
 
-	p := &process{exited: make(chan struct{})}
+	p := &process{log: logPath, exited: make(chan struct{})}
+	p.logStart, _ = log.Seek(0, io.SeekEnd)
 	result := make(chan error, 1)
 	spawn := func() {
 		pid, err := syscall.ForkExec(argv[0], argv, &syscall.ProcAttr{
@@ -141,12 +146,4 @@ func (p *process) alive() bool {
 	default:
 		return true
 	}
-}
-
-// fate says how an exited process ended.
-func (p *process) fate() string {
-	if p.status.Signaled() {
-		return "was ended by the signal " + p.status.Signal().String()
-	}
-	return fmt.Sprintf("exited with status %d", p.status.ExitStatus())
 }

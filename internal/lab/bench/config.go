@@ -1,0 +1,147 @@
+// Package bench measures a store under a utility's load, and checks every answer.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/lab/bench/workload"
+)
+
+// Config describes a run. The flags of Command explain its fields.
+type Config struct {
+	workload.Shape
+	Shard int
+	Start time.Time
+
+	Mix              string
+	Rate             float64
+	Collectors       string
+	BatchMeters      int
+	Warmup, Duration time.Duration
+	BurstAt          time.Duration
+	Saturate         bool
+	Workers          int
+	Timeout          time.Duration
+	MaxLateness      time.Duration
+	CheckShare       float64
+	FinalCheck       bool
+
+	ReadVia, WriteVia string
+	Settle            time.Duration
+	Cold              bool
+
+	Fault             string
+	FaultAt, FaultFor time.Duration
+
+	// A given cluster.
+	Addrs       []string
+	Credentials string
+	// A local one.
+	Binary, Dir  string
+	Nodes, Zones int
+	NodeArgs     []string
+	// Peer is a VictoriaMetrics program or address.
+	Peer string
+}
+
+// The collectors.
+const (
+	district     = "district"
+	scattered    = "scattered"
+	noCollectors = "none"
+)
+
+// DefaultConfig is a run that a laptop can hold.
+func DefaultConfig() Config {
+	return Config{
+		Shape: workload.Shape{
+			Seed: 1, Meters: 20_000, Channels: 1, Shards: 1,
+			LongMeters: 20, LongDays: 90, PastFeeders: 10, PastHours: 3, FleetHistory: time.Hour,
+		},
+		Mix: "daily", Rate: 100, Collectors: district, BatchMeters: 1000,
+		Warmup: 5 * time.Second, Duration: time.Minute, Workers: 8,
+		Timeout: 10 * time.Second, MaxLateness: 10 * time.Millisecond, CheckShare: 1, FinalCheck: true,
+		Nodes: 5,
+	}
+}
+
+// resolve fills in the defaults that depend on other fields, and checks the whole.
+func (c *Config) resolve() (workload.Mix, error) {
+	mix, err := workload.ParseMix(c.Mix)
+	if err != nil {
+		return mix, err
+	}
+	c.Outage = mix.HasOutage()
+	readers, writers := []string{"client", "csv", "json", "arrow"}, []string{"client", "line"}
+	if c.Peer != "" {
+		readers, writers = []string{"native", "json"}, []string{"line"}
+	}
+	setDefault(&c.ReadVia, readers[0])
+	setDefault(&c.WriteVia, writers[0])
+	setDefault(&c.BurstAt, c.Duration/4)
+	setDefault(&c.FaultAt, c.Duration/2)
+	setDefault(&c.FaultFor, min(30*time.Second, c.Duration/4))
+	if c.Cold {
+		c.Warmup = 0
+	}
+	return mix, errors.Join(
+		c.Validate(), c.checkCombination(mix),
+		oneOf("--read-via", c.ReadVia, readers...), oneOf("--write-via", c.WriteVia, writers...),
+		oneOf("--collectors", c.Collectors, district, scattered, noCollectors))
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func oneOf(flag, value string, choices ...string) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s must be one of %v, not %q", flag, choices, value)
+	}
+	return nil
+}
+
+const maxRate, maxDuration = 10e6, 24 * time.Hour
+
+func (c *Config) checkCombination(mix workload.Mix) error {
+	switch faulty := c.Fault != ""; {
+	case !(c.Rate >= 0 && c.Rate <= maxRate):
+		return errors.New("--rate must be 0 to 10 million")
+	case !(c.CheckShare >= 0 && c.CheckShare <= 1):
+		return errors.New("--check-share must be 0 to 1")
+	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Warmup < 0:
+		return errors.New("--duration, --timeout, --batch and --workers must be positive, and --warmup not negative")
+	case c.Warmup > maxDuration || c.Duration > maxDuration:
+		return fmt.Errorf("--warmup and --duration are at most %v", maxDuration)
+	case c.Shard < 0 || c.Shard >= c.Shards:
+		return fmt.Errorf("--shard counts from 0 and must be below --shards, which is %d", c.Shards)
+	case c.Peer != "" && len(c.Addrs) > 0:
+		return errors.New("give --peer or --addr, not both")
+	case c.Credentials != "" && len(c.Addrs) == 0:
+		return errors.New("--credentials goes with --addr")
+	case c.Shards > 1 && (c.Start.IsZero() || !c.given()):
+		return errors.New("shards need a common --start and a running store to drive")
+	case c.Cold && c.given():
+		return errors.New("--cold needs a store that the benchmark starts itself")
+	case mix.Burst != nil && (c.BurstAt < 0 || c.BurstAt >= c.Duration):
+		return errors.New("--burst-at must lie within --duration")
+	case !faulty:
+		return nil
+	case c.given() || c.Peer != "" || c.Saturate:
+		return errors.New("--fault needs an open-loop run on a local cluster")
+	case c.FaultAt < 0 || c.FaultFor < 0 || c.FaultAt+c.FaultFor > c.Duration:
+		return errors.New("the fault must begin and end within --duration")
+	case mix.Burst != nil && c.FaultAt < c.BurstAt:
+		return errors.New("--fault-at must not be before --burst-at")
+	}
+	return oneOf("--fault", c.Fault, faultNames()...)
+}
+
+// given reports whether the store is already running.
+func (c *Config) given() bool { return len(c.Addrs) > 0 || c.Peer != "" && peerIsAddress(c.Peer) }

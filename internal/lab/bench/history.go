@@ -1,0 +1,203 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meterline/client"
+	"meterline/internal/lab/bench/report"
+	"meterline/internal/lab/bench/target"
+	"meterline/internal/lab/bench/workload"
+	"meterline/internal/meters"
+)
+
+const (
+	historyBatchPoints = 100_000
+	// patience is how long loading and the final check go on repeating one failing request.
+	patience = time.Minute
+	// endOfTime is later than any run.
+	endOfTime meters.Slot = 800_000_000
+)
+
+// Each shard leaves marks under feeder 0, which no fleet has. Their meter is
+// the shard, their time the epoch, and their value the shape's fingerprint.
+const (
+	markFeeder = 0
+	begunMark  = meters.Power
+	loadedMark = meters.Voltage
+)
+
+// marks is a workload.Sink for what earlier runs and other shards left.
+type marks struct {
+	config *Config
+	// any and foreign are about all shards, and epoch and loaded about this one.
+	any, foreign bool
+	epoch        meters.Slot
+	loaded       bool
+}
+
+func (m *marks) Add(series workload.Series, times []int64, values []float64) {
+	for i, value := range values {
+		m.any, m.foreign = true, m.foreign || value != m.config.Fingerprint()
+		if int(series.Meter) == m.config.Shard {
+			m.epoch, m.loaded = meters.SlotOf(times[i]), m.loaded || series.Channel == loadedMark
+		}
+	}
+}
+
+type presence bool
+
+func (p *presence) Add(_ workload.Series, times []int64, _ []float64) { *p = *p || len(times) > 0 }
+
+// inspect refuses a store that holds anything but this benchmark's data: the run
+// would write made-up readings among real ones, and could not check its answers.
+func (r *run) inspect(ctx context.Context) (*marks, error) {
+	const emptyBytes = 1 << 20
+	// Data is sought before marks, because another shard writes its mark before its data.
+	size, err := r.store.size(ctx)
+	if err != nil {
+		return nil, err
+	}
+	occupied, found := presence(size.CopyBytes > emptyBytes), &marks{config: &r.config}
+	if !occupied {
+		err = r.store.reader.Query(ctx, workload.FeederQuery(0, 0, endOfTime), &occupied)
+	}
+	if err == nil {
+		err = r.store.reader.Query(ctx, workload.Query{ByFeeder: true, ID: markFeeder, To: endOfTime}, found)
+	}
+	switch {
+	case errors.Is(err, target.ErrGarbled), err == nil && bool(occupied) && !found.any:
+		return nil, errors.New("the store holds data that is not the benchmark's; give it an empty one")
+	case found.foreign:
+		return nil, errors.New("the store holds a benchmark's data of another shape; give it an empty one, or the same seed, fleet, history, shards and use of the outage mix")
+	}
+	return found, err
+}
+
+// provideHistory lays out the dataset and writes its history, unless an earlier run did.
+func (r *run) provideHistory(ctx context.Context) error {
+	found, err := r.inspect(ctx)
+	if err != nil {
+		return err
+	}
+	epoch := meters.SlotOf(cmp.Or(r.config.Start, time.Now()).UnixNano())
+	if r.config.Saturate {
+		epoch -= saturatedSlots
+	}
+	if err := r.layOut(cmp.Or(found.epoch, epoch)); err != nil {
+		return err
+	}
+	if r.reused = found.loaded; r.reused {
+		r.log.Print("reusing the history in the store")
+		return nil
+	}
+	if err := r.mark(ctx, begunMark); err != nil {
+		return err
+	}
+	if err := r.loadHistory(ctx); err != nil {
+		return fmt.Errorf("loading history: %w", err)
+	}
+	return r.mark(ctx, loadedMark)
+}
+
+func (r *run) mark(ctx context.Context, channel meters.Channel) error {
+	batch := r.store.writer.NewBatch()
+	batch.Add(workload.Series{Feeder: markFeeder, Meter: uint32(r.config.Shard), Channel: channel},
+		[]int64{r.dataset.Epoch.Start()}, []float64{r.config.Fingerprint()})
+	if _, err := persist(ctx, batch.Send); err != nil || r.store.flush == nil {
+		return err
+	}
+	return r.store.flush(ctx)
+}
+
+func (r *run) loadHistory(ctx context.Context) error {
+	r.log.Print("loading history")
+	began, logged := time.Now(), time.Now()
+	var retries atomic.Int64
+	loaders, loading := errgroup.WithContext(ctx)
+	loaders.SetLimit(r.config.Workers)
+	for stretches := range r.dataset.History(historyBatchPoints) {
+		if loading.Err() != nil {
+			break
+		}
+		if time.Since(logged) > 10*time.Second {
+			logged = time.Now()
+			r.log.Printf("%d million points loaded", r.written.Load()/1e6)
+		}
+		loaders.Go(func() error {
+			s := r.newSender()
+			defer r.senders.Put(s)
+			points := 0
+			for _, stretch := range stretches {
+				points += s.emitter.Stretch(s.batch, stretch)
+			}
+			failures, err := persist(loading, s.batch.Send)
+			retries.Add(failures)
+			r.written.Add(int64(points))
+			return err
+		})
+	}
+	err := cmp.Or(loaders.Wait(), ctx.Err())
+	r.report.Load = report.Load{Points: r.written.Load(), Seconds: time.Since(began).Seconds(), Retries: retries.Load()}
+	return err
+}
+
+// persist repeats a request until it succeeds or patience runs out.
+func persist(ctx context.Context, request func(context.Context) error) (failures int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ; ; failures++ {
+		if err = request(ctx); err == nil || errors.Is(err, client.ErrDenied) || sleep(ctx, 200*time.Millisecond) != nil {
+			return failures, err
+		}
+	}
+}
+
+// audit reads back every feeder of this shard, over all time.
+func (r *run) audit(ctx context.Context) *report.Audit {
+	r.log.Print("reading everything back")
+	// A backlog is read apart, so that the history after it need not be held point by point.
+	_, end := r.live.Slots()
+	bounds := []meters.Slot{0, end}
+	if r.backlog != nil {
+		_, backlogEnd := r.backlog.Slots()
+		bounds = []meters.Slot{0, backlogEnd, end}
+	}
+	var queries, points, wrong, unanswered atomic.Int64
+	// One query that stays unanswered ends the waiting for the others.
+	readers, reading := errgroup.WithContext(ctx)
+	readers.SetLimit(r.config.Workers)
+	for feeder := r.config.Shard; feeder < r.dataset.Fleet.Feeders(); feeder += r.config.Shards {
+		for i := range bounds[1:] {
+			readers.Go(func() error {
+				var last report.Outcome
+				_, err := persist(reading, func(ctx context.Context) error {
+					if last = r.ask(ctx, workload.FeederQuery(feeder, bounds[i], bounds[i+1]), time.Now(), true); last.Wrong {
+						return nil
+					}
+					return last.Err
+				})
+				queries.Add(1)
+				switch {
+				case last.Err == nil:
+					points.Add(last.Points)
+					return nil
+				case last.Wrong:
+					wrong.Add(1)
+				default:
+					unanswered.Add(1)
+				}
+				r.recorder.Problem("the final check", last.Wrong, last.Err)
+				return err
+			})
+		}
+	}
+	_ = readers.Wait() // It is counted as unanswered.
+	return &report.Audit{Queries: queries.Load(), Points: points.Load(), Wrong: wrong.Load(), Unanswered: unanswered.Load()}
+}

@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meterline/internal/lab/bench/report"
+	"meterline/internal/lab/bench/workload"
+	"meterline/internal/meters"
+)
+
+// maxOutstanding bounds the driver's memory when the store stalls. Reaching it voids the run.
+const maxOutstanding = 100_000
+
+// The periods.
+const (
+	calm    = "calm"
+	burst   = "burst"
+	failure = "failure"
+	after   = "after"
+)
+
+// schedule sends each request when it is due, however the earlier ones fare.
+type schedule struct {
+	*run
+	// bounds[i] is when period i begins. The last is the end of the run.
+	bounds      []time.Duration
+	outstanding atomic.Int64
+}
+
+func (r *run) openLoop(ctx context.Context) error {
+	c := &r.config
+	s := &schedule{run: r}
+	s.planPeriods()
+	r.log.Printf("running for %v", c.Warmup+c.Duration)
+
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.Go(func() error { return s.markPeriods(ctx, streams) })
+	streams.Go(func() error { return s.sendQueries(ctx, r.mix.Steady, c.Rate, 0) })
+	if c.Collectors != noCollectors {
+		streams.Go(func() error { return s.sendFeed(ctx, r.live, 0) })
+	}
+	if burstAt := c.Warmup + c.BurstAt; r.mix.Burst != nil {
+		streams.Go(func() error { return s.sendQueries(ctx, r.mix.Burst, c.Rate*workload.BurstFactor, burstAt) })
+		if c.Collectors != noCollectors {
+			streams.Go(func() error { return s.sendFeed(ctx, r.backlog, burstAt) })
+		}
+	}
+	return streams.Wait()
+}
+
+func (s *schedule) planPeriods() {
+	c := &s.config
+	names, starts := []string{calm}, []time.Duration{0}
+	if s.mix.Burst != nil {
+		names, starts = append(names, burst), append(starts, c.BurstAt)
+	}
+	if c.Fault != "" {
+		names, starts = append(names, failure, after), append(starts, c.FaultAt, c.FaultAt+c.FaultFor)
+	}
+	starts = append(starts, c.Duration)
+	for i, name := range names {
+		if length := starts[i+1] - starts[i]; length > 0 {
+			s.report.Periods = append(s.report.Periods, &report.Period{Name: name, Seconds: length.Seconds()})
+			s.bounds = append(s.bounds, c.Warmup+starts[i])
+		}
+	}
+	s.bounds = append(s.bounds, c.Warmup+c.Duration)
+}
+
+func (s *schedule) end() time.Duration { return s.bounds[len(s.bounds)-1] }
+
+// periodAt returns nil during the warm-up.
+func (s *schedule) periodAt(due time.Duration) *report.Period {
+	next, _ := slices.BinarySearch(s.bounds, due+1)
+	if next == 0 {
+		return nil
+	}
+	return s.report.Periods[next-1]
+}
+
+// markPeriods reads the servers' use at each bound, and sets off the fault.
+func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) error {
+	for i, bound := range s.bounds {
+		if err := sleep(ctx, bound-s.elapsed()); err != nil {
+			return err
+		}
+		used := s.monitor.Cut(ctx)
+		if i > 0 {
+			s.report.Periods[i-1].Server = used
+		}
+		if bound < s.end() && s.report.Periods[i].Name == failure {
+			streams.Go(func() error { return s.inflictFault(ctx, used) })
+		}
+	}
+	return nil
+}
+
+// sendQueries spaces queries as independent analysts would: a Poisson stream.
+func (s *schedule) sendQueries(ctx context.Context, shares []workload.Share, rate float64, from time.Duration) error {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	random := rand.New(rand.NewPCG(s.config.Seed, uint64(from)))
+	for seconds := from.Seconds(); ctx.Err() == nil; {
+		if seconds += random.ExpFloat64() / rate; seconds >= s.end().Seconds() {
+			break
+		}
+		due := time.Duration(seconds * float64(time.Second))
+		newest := s.dataset.Epoch + meters.Slot(due/meters.Interval)
+		if s.config.Collectors == noCollectors {
+			newest = s.dataset.Epoch - 1
+		}
+		if kind, q, owned := s.picker.Pick(random, shares, due, newest); owned {
+			s.dispatch(ctx, &requests, due, func() { s.query(ctx, s.periodAt(due), due, kind, q) })
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *schedule) sendFeed(ctx context.Context, feed *workload.Feed, from time.Duration) error {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for batch := 0; batch < feed.Batches() && ctx.Err() == nil; batch++ {
+		if due := from + feed.Due(batch); due < s.end() {
+			s.dispatch(ctx, &requests, due, func() { s.write(ctx, s.periodAt(due), due, feed, batch) })
+		}
+	}
+	return ctx.Err()
+}
+
+// dispatch waits until a request is due, and starts it.
+func (s *schedule) dispatch(ctx context.Context, requests *sync.WaitGroup, due time.Duration, request func()) {
+	// Go's timers may be a millisecond late, which is more than a small query takes.
+	const coarse = 2 * time.Millisecond
+	if wait := due - s.elapsed(); wait > coarse && sleep(ctx, wait-coarse) != nil {
+		return
+	}
+	for wait := due - s.elapsed(); wait > 0; wait = due - s.elapsed() {
+		nap(wait)
+	}
+	if s.outstanding.Load() >= maxOutstanding {
+		s.recorder.Dropped()
+		return
+	}
+	s.outstanding.Add(1)
+	requests.Go(func() {
+		defer s.outstanding.Add(-1)
+		if due >= s.config.Warmup {
+			s.recorder.Began(s.elapsed() - due)
+		}
+		request()
+	})
+}

@@ -1,0 +1,129 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Outcome is how one request went.
+type Outcome struct {
+	// Period is nil outside the measured part of the run.
+	Period *Period
+	Kind   string
+	Write  bool
+	// Due is the scheduled send, counted from the start of the run. Wait runs from then.
+	Due, Wait time.Duration
+	Points    int64
+	// Err makes the wait endless. Wrong says that it is about an answer which came and was wrong.
+	Err              error
+	Wrong, Unchecked bool
+}
+
+// Recorder fills in a report. It is safe for concurrent use.
+type Recorder struct {
+	mu     sync.Mutex
+	report *Report
+	ticks  map[tickKey]*Tick
+	// samples counts the problems noted of each sort.
+	samples map[string]int
+}
+
+type tickKey struct {
+	second int
+	kind   string
+}
+
+// samplesOfEach keeps a flood of one error from hiding another, or a wrong answer.
+const samplesOfEach = 3
+
+// NewRecorder starts a report. The caller may fill in the fields that the recorder has no method for.
+func NewRecorder(r *Report) *Recorder {
+	r.Version, r.Driver.Lateness = Version, newWaits(3)
+	return &Recorder{report: r, ticks: map[tickKey]*Tick{}, samples: map[string]int{}}
+}
+
+// Record counts a request.
+func (r *Recorder) Record(o Outcome) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := tickKey{int(o.Due / time.Second), o.Kind}
+	tick := r.ticks[key]
+	if tick == nil {
+		tick = &Tick{Second: key.second, Kind: o.Kind, Waits: newWaits(1)}
+		r.ticks[key] = tick
+	}
+	o.addTo(&tick.Waits)
+	if o.Err != nil {
+		r.problem(o.Kind, o.Wrong, fmt.Errorf("at %.1f s: %w", o.Due.Seconds(), o.Err))
+	}
+	if o.Period == nil {
+		return
+	}
+	row := o.Period.row(o.Kind, o.Write)
+	o.addTo(&row.Waits)
+	switch {
+	case o.Wrong:
+		row.Wrong++
+	case o.Err == nil && o.Unchecked:
+		row.Unchecked++
+		fallthrough
+	case o.Err == nil:
+		row.Points += o.Points
+	}
+}
+
+func (o *Outcome) addTo(w *Waits) {
+	if o.Err != nil {
+		w.endless++
+	} else {
+		w.add(o.Wait)
+	}
+}
+
+// Problem notes an error or a wrong answer that was not timed.
+func (r *Recorder) Problem(kind string, wrong bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.problem(kind, wrong, err)
+}
+
+func (r *Recorder) problem(kind string, wrong bool, err error) {
+	sort := "error in " + kind
+	if wrong {
+		sort = "WRONG answer to " + kind
+		r.report.Wrong++
+	}
+	if r.samples[sort]++; r.samples[sort] <= samplesOfEach {
+		r.report.Problems = append(r.report.Problems, fmt.Sprintf("%s, %v", sort, err))
+	}
+}
+
+// Began records how late a request began.
+func (r *Recorder) Began(lateness time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Driver.Lateness.add(lateness)
+}
+
+// Dropped counts a request that was never sent.
+func (r *Recorder) Dropped() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Driver.Dropped++
+}
+
+// Event notes something done to the cluster.
+func (r *Recorder) Event(at time.Duration, what string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Events = append(r.report.Events, Event{at.Seconds(), what})
+}
+
+// Finish completes the report, once nothing more is being recorded.
+func (r *Recorder) Finish() *Report {
+	r.report.Timeline = mergeTicks(slices.Collect(maps.Values(r.ticks)))
+	return r.report
+}

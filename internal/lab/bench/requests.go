@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"meterline/internal/lab/bench/report"
+	"meterline/internal/lab/bench/target"
+	"meterline/internal/lab/bench/workload"
+)
+
+// ask sends a query that was due at the given time, stops the clock, and then checks the answer.
+func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bool) report.Outcome {
+	answer := r.checker.Begin(q)
+	defer answer.Release()
+	err := r.store.reader.Query(ctx, q, answer)
+	o := report.Outcome{Wait: time.Since(due), Points: answer.Points(), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: !check}
+	if err == nil && check {
+		err = answer.Check()
+		o.Wrong = err != nil
+	}
+	if err != nil {
+		o.Err = fmt.Errorf("%v: %w", q, err)
+	}
+	return o
+}
+
+// query runs and records one timed query.
+func (r *run) query(ctx context.Context, period *report.Period, due time.Duration, kind *workload.Kind, q workload.Query) {
+	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
+	defer cancel()
+	// Only answers about a feeder's live readings are costly to check.
+	check := !q.ByFeeder || kind.Window == 0 || rand.Float64() < r.config.CheckShare
+	o := r.ask(ctx, q, r.start.Add(due), check)
+	o.Period, o.Kind, o.Due = period, kind.Name, due
+	r.recorder.Record(o)
+}
+
+// sender is the memory for making and sending one batch.
+type sender struct {
+	emitter workload.Emitter
+	batch   target.Batch
+}
+
+// newSender returns an empty sender, which goes back into r.senders after use.
+func (r *run) newSender() *sender {
+	if s, ok := r.senders.Get().(*sender); ok {
+		s.batch.Reset()
+		return s
+	}
+	return &sender{workload.Emitter{Dataset: r.dataset}, r.store.writer.NewBatch()}
+}
+
+// write sends and records one batch of a feed. A batch that fails is not sent
+// again, so the checker sees whether the store was right about its fate.
+func (r *run) write(ctx context.Context, period *report.Period, due time.Duration, feed *workload.Feed, batch int) {
+	s := r.newSender()
+	defer r.senders.Put(s)
+	o := report.Outcome{Period: period, Kind: "write", Write: true, Points: int64(feed.Fill(&s.emitter, s.batch, batch))}
+	if feed == r.backlog {
+		o.Kind = "write-backlog"
+	}
+	send := func(due time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
+		defer cancel()
+		o.Err = s.batch.Send(ctx)
+		o.Due, o.Wait = due, r.elapsed()-due
+	}
+
+	feed.Sending(batch)
+	send(due)
+	if o.Err == nil {
+		feed.Acknowledged(batch, sinceLaunch())
+		r.written.Add(o.Points)
+	} else if errors.Is(o.Err, target.ErrRefused) {
+		feed.Refused(batch)
+	}
+	r.recorder.Record(o)
+	if o.Err == nil && feed.Repeats(batch) {
+		send(r.elapsed())
+		r.recorder.Record(o)
+	}
+}

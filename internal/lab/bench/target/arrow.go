@@ -1,0 +1,73 @@
+package target
+
+import (
+	"io"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+
+	"meterline/internal/lab/bench/workload"
+)
+
+func decodeArrow(body io.Reader, sink workload.Sink) error {
+	stream, err := ipc.NewReader(body)
+	if err != nil {
+		return err
+	}
+	defer stream.Release()
+	for stream.Next() {
+		if err := addRecords(stream.RecordBatch(), sink); err != nil {
+			return err
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return drain(body)
+}
+
+// nameColumn is a column of dictionary-encoded text.
+type nameColumn struct {
+	indexes []int32
+	names   *array.String
+}
+
+func (c *nameColumn) at(row int) string { return c.names.Value(int(c.indexes[row])) }
+
+func addRecords(records arrow.RecordBatch, sink workload.Sink) error {
+	unexpected := func() error { return garbled("the Arrow schema is %v", records.Schema()) }
+	if records.NumCols() != 5 {
+		return unexpected()
+	}
+	var names [3]nameColumn
+	for i := range names {
+		column, ok := records.Column(i).(*array.Dictionary)
+		if !ok {
+			return unexpected()
+		}
+		indexes, indexesOK := column.Indices().(*array.Int32)
+		if names[i].names, ok = column.Dictionary().(*array.String); !ok || !indexesOK {
+			return unexpected()
+		}
+		names[i].indexes = indexes.Values()
+	}
+	stamps, timesOK := records.Column(3).(*array.Timestamp)
+	values, valuesOK := records.Column(4).(*array.Float64)
+	if !timesOK || !valuesOK {
+		return unexpected()
+	}
+	times := arrow.GetData[int64](arrow.GetBytes(stamps.Values()))
+	feeders, meters, channels := names[0].indexes, names[1].indexes, names[2].indexes
+	for start, end := 0, 0; start < len(times); start = end {
+		for end < len(times) && feeders[end] == feeders[start] && meters[end] == meters[start] && channels[end] == channels[start] {
+			end++
+		}
+		series, err := parseSeries(names[0].at(start), names[1].at(start), names[2].at(start))
+		if err != nil {
+			return err
+		}
+		sink.Add(series, times[start:end], values.Values()[start:end])
+	}
+	return nil
+}

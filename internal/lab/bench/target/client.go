@@ -1,0 +1,71 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/lab/bench/workload"
+)
+
+// Client reads and writes through the Go client.
+type Client struct{ Client *client.Client }
+
+// Query implements Reader.
+func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
+	request := client.Query{From: time.Unix(0, q.From.Start()), To: time.Unix(0, q.To.Start())}
+	if id := strconv.FormatUint(uint64(q.ID), 10); q.ByFeeder {
+		request.Feeders = []client.FeederSpan{{First: id, Last: id}}
+	} else {
+		request.Meters = []string{id}
+	}
+	rows := c.Client.Query(ctx, request)
+	defer rows.Close()
+	for rows.Next() {
+		columns := rows.Columns()
+		series, err := parseSeries(columns.Feeder, columns.Meter, columns.Channel)
+		if err != nil {
+			return err
+		}
+		sink.Add(series, columns.Times, columns.Values)
+	}
+	return rows.Err()
+}
+
+// NewBatch implements Writer.
+func (c Client) NewBatch() Batch { return &clientBatch{client: c.Client} }
+
+type clientBatch struct {
+	client                 *client.Client
+	batch                  client.Batch
+	feeder, meter, channel []byte
+	err                    error
+}
+
+func (b *clientBatch) Add(series workload.Series, times []int64, values []float64) {
+	b.feeder = strconv.AppendUint(b.feeder[:0], uint64(series.Feeder), 10)
+	b.meter = strconv.AppendUint(b.meter[:0], uint64(series.Meter), 10)
+	b.channel = append(b.channel[:0], series.Channel.String()...)
+	for i := 0; i < len(times) && b.err == nil; i++ {
+		b.err = b.batch.AddBytes(b.feeder, b.meter, b.channel, times[i], values[i])
+	}
+}
+
+func (b *clientBatch) Send(ctx context.Context) error {
+	if b.err != nil {
+		return b.err
+	}
+	err := b.client.WriteBatch(ctx, &b.batch)
+	if errors.Is(err, client.ErrRefused) {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return err
+}
+
+func (b *clientBatch) Reset() {
+	b.batch.Reset()
+	b.err = nil
+}

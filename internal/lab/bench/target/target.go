@@ -1,0 +1,68 @@
+// Package target speaks to the store under test, through each of its interfaces.
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"meterline/internal/lab/bench/workload"
+	"meterline/internal/meters"
+)
+
+// Reader runs queries. A nil error means that the answer was complete.
+type Reader interface {
+	Query(ctx context.Context, q workload.Query, sink workload.Sink) error
+}
+
+// Writer makes batches. It is safe for concurrent use; a batch is not.
+type Writer interface {
+	NewBatch() Batch
+}
+
+// Batch gathers points and sends them. It may be sent more than once.
+type Batch interface {
+	workload.Sink
+	Send(ctx context.Context) error
+	Reset()
+}
+
+var (
+	// ErrRefused marks a failed write of which nothing was saved. Any other may have been.
+	ErrRefused = errors.New("refused")
+	// ErrGarbled marks an answer that arrived whole and makes no sense. It counts as wrong.
+	ErrGarbled = errors.New("garbled answer")
+)
+
+func garbled(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrGarbled, fmt.Sprintf(format, args...))
+}
+
+type text interface{ ~string | ~[]byte }
+
+// parseSeries accepts only names that the workload could have written.
+func parseSeries[T text](feeder, meter, channel T) (s workload.Series, err error) {
+	var feederOK, meterOK bool
+	s.Feeder, feederOK = parseID(feeder)
+	s.Meter, meterOK = parseID(meter)
+	for s.Channel = 0; s.Channel < meters.Channels; s.Channel++ {
+		if feederOK && meterOK && s.Channel.String() == string(channel) {
+			return s, nil
+		}
+	}
+	return s, garbled("feeder %q meter %q channel %q was never written", string(feeder), string(meter), string(channel))
+}
+
+func parseID[T text](id T) (n uint32, ok bool) {
+	if len(id) == 0 || len(id) > 9 || id[0] == '0' && len(id) > 1 {
+		return 0, false
+	}
+	for i := range len(id) {
+		digit := id[i] - '0'
+		if digit > 9 {
+			return 0, false
+		}
+		n = n*10 + uint32(digit)
+	}
+	return n, true
+}

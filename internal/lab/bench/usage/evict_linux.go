@@ -1,0 +1,9 @@
+package usage
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func evict(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

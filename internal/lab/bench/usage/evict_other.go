@@ -1,0 +1,10 @@
+//go:build !linux
+
+package usage
+
+import (
+	"errors"
+	"os"
+)
+
+func evict(*os.File) error { return errors.New("emptying the page cache needs Linux") }

@@ -1,0 +1,190 @@
+// Package workload decides what a benchmark writes and asks, and remembers
+// which writes were acknowledged. It does no I/O and reads no clock.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sort"
+	"time"
+
+	"meterline/internal/meters"
+)
+
+// Series names a series by its numeric ids.
+type Series struct {
+	Feeder, Meter uint32
+	Channel       meters.Channel
+}
+
+// FeederID returns the id under which a feeder of the fleet is stored. No feeder has id zero.
+func FeederID(feeder int) uint32 { return uint32(feeder + 1) }
+
+// Sink takes runs of points. It must not keep the slices.
+type Sink interface {
+	Add(series Series, times []int64, values []float64)
+}
+
+// Shape says what data there is. Every driver of a run must use the same.
+type Shape struct {
+	Seed     uint64         `json:"seed"`
+	Meters   int            `json:"meters"`
+	Channels int            `json:"channels"`
+	Clock    meters.Clock   `json:"clock"`
+	HeadEnd  meters.HeadEnd `json:"head_end"`
+	// LongMeters have LongDays of history.
+	LongMeters int `json:"long_meters"`
+	LongDays   int `json:"long_days"`
+	// PastFeeders have PastHours whole hours of it, and the hour under way.
+	PastFeeders int `json:"past_feeders"`
+	PastHours   int `json:"past_hours"`
+	// FleetHistory is what every meter has.
+	FleetHistory time.Duration `json:"fleet_history_ns"`
+	// Outage gives the stricken feeders as much history as the PastFeeders.
+	Outage bool `json:"outage"`
+	// Shards is the number of drivers. Each owns every Shards-th feeder.
+	Shards int `json:"shards"`
+}
+
+// Validate reports what is wrong with the shape.
+func (s Shape) Validate() error {
+	switch {
+	case s.Channels < 1 || s.Channels > meters.Channels:
+		return fmt.Errorf("there are 1 to %d channels, not %d", meters.Channels, s.Channels)
+	case s.LongMeters < 0 || s.PastFeeders < 0 || s.FleetHistory < 0:
+		return errors.New("the amounts of history must not be negative")
+	case s.LongDays < 1 || s.LongDays > 3650 || s.PastHours < 1 || s.PastHours > 24*365:
+		return errors.New("history must be 1 day to 10 years for meters, and 1 hour to 1 year for feeders")
+	case s.Shards < 1:
+		return errors.New("there must be at least one shard")
+	}
+	_, err := meters.New(meters.Config{Meters: s.Meters})
+	return err
+}
+
+// Fingerprint tells shapes apart. It is small, so that any store returns it exactly.
+func (s Shape) Fingerprint() float64 {
+	return float64(crc32.ChecksumIEEE(fmt.Appendf(nil, "%+v", s)) >> 4)
+}
+
+// Dataset is one driver's view of the data: history before Epoch, live readings from it on.
+type Dataset struct {
+	Shape
+	Fleet *meters.Fleet
+	Epoch meters.Slot
+	Shard int
+
+	long, past subset
+	// The feeders strickenFirst <= f < strickenEnd are those of the outage.
+	strickenFirst, strickenEnd int
+	// ownedBefore[k] counts the meters on this shard's first k feeders. So the
+	// owned meters have positions 0, 1, ... in key order of their feeders.
+	ownedBefore []int
+}
+
+// subset is count things spread evenly over a larger set.
+type subset struct{ count, step int }
+
+func spread(count, over int) subset {
+	count = min(count, over)
+	return subset{count: count, step: over / max(count, 1)}
+}
+
+func (s subset) at(i int) int        { return i*s.step + s.step/2 }
+func (s subset) contains(x int) bool { return x%s.step == s.step/2 && x/s.step < s.count }
+
+const strickenPercent = 2
+
+// NewDataset lays out the data for one shard.
+func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
+	if err := shape.Validate(); err != nil {
+		return nil, err
+	}
+	fleet, err := meters.New(meters.Config{
+		Seed: shape.Seed, Meters: shape.Meters, Now: time.Unix(0, epoch.Start()), Clock: shape.Clock, HeadEnd: shape.HeadEnd,
+	})
+	if err != nil {
+		return nil, err
+	}
+	feeders := fleet.Feeders()
+	if shard < 0 || shard >= shape.Shards || shape.Shards > feeders {
+		return nil, fmt.Errorf("there is no shard %d of %d in a fleet of %d feeders", shard, shape.Shards, feeders)
+	}
+	d := &Dataset{
+		Shape: shape, Fleet: fleet, Epoch: epoch, Shard: shard, ownedBefore: []int{0},
+		long: spread(shape.LongMeters, shape.Meters), past: spread(shape.PastFeeders, feeders),
+	}
+	if shape.Outage {
+		d.strickenFirst = feeders / 3
+		d.strickenEnd = d.strickenFirst + (feeders*strickenPercent+99)/100
+	}
+	for feeder := shard; feeder < feeders; feeder += shape.Shards {
+		first, end := fleet.Members(feeder)
+		d.ownedBefore = append(d.ownedBefore, d.Owned()+end-first)
+	}
+	return d, nil
+}
+
+// Owns reports whether this shard writes and queries the meters whose home is the feeder.
+func (d *Dataset) Owns(feeder int) bool { return feeder%d.Shards == d.Shard }
+
+// Owned returns how many meters this shard owns.
+func (d *Dataset) Owned() int { return d.ownedBefore[len(d.ownedBefore)-1] }
+
+// firstPosition returns the position of the first owned meter at or after the feeder.
+func (d *Dataset) firstPosition(feeder int) int {
+	return d.ownedBefore[(feeder-d.Shard+d.Shards-1)/d.Shards]
+}
+
+func (d *Dataset) position(meter, home int) int {
+	first, _ := d.Fleet.Members(home)
+	return d.firstPosition(home) + meter - first
+}
+
+func (d *Dataset) meterAt(position int) int {
+	if d.Shards == 1 {
+		return position
+	}
+	k := sort.SearchInts(d.ownedBefore, position+1) - 1
+	first, _ := d.Fleet.Members(d.Shard + k*d.Shards)
+	return first + position - d.ownedBefore[k]
+}
+
+// IsLong reports whether the meter has the long history.
+func (d *Dataset) IsLong(meter int) bool { return d.long.contains(meter) }
+
+func (d *Dataset) isStricken(feeder int) bool {
+	return feeder >= d.strickenFirst && feeder < d.strickenEnd
+}
+
+func slots(d time.Duration) meters.Slot { return meters.Slot(d / meters.Interval) }
+
+func (d *Dataset) fleetStart() meters.Slot { return d.Epoch - slots(d.FleetHistory) }
+
+func (d *Dataset) pastStart() meters.Slot {
+	return (d.Epoch/meters.SlotsPerHour - meters.Slot(d.PastHours)) * meters.SlotsPerHour
+}
+
+// HistoryStart returns the first slot of a meter's history.
+func (d *Dataset) HistoryStart(meter, home int) meters.Slot {
+	start := d.fleetStart()
+	if d.past.contains(home) || d.isStricken(home) {
+		start = min(start, d.pastStart())
+	}
+	if d.IsLong(meter) {
+		start = min(start, d.Epoch-meters.Slot(d.LongDays)*meters.SlotsPerDay)
+	}
+	return start
+}
+
+// LongOwned lists this shard's meters with the long history.
+func (d *Dataset) LongOwned() []int {
+	var owned []int
+	for i := range d.long.count {
+		if meter := d.long.at(i); d.Owns(d.Fleet.Meter(meter).Home) {
+			owned = append(owned, meter)
+		}
+	}
+	return owned
+}

@@ -1,0 +1,68 @@
+package workload
+
+import (
+	"iter"
+
+	"meterline/internal/meters"
+)
+
+// Stretch is the slots From <= s < To of one meter.
+type Stretch struct {
+	Meter    int
+	From, To meters.Slot
+}
+
+// History cuts this shard's history into batches of about the given number of
+// points, meter after meter, as a backfill from an archive would send it.
+func (d *Dataset) History(batchPoints int) iter.Seq[[]Stretch] {
+	return func(yield func([]Stretch) bool) {
+		var batch []Stretch
+		full := meters.Slot(max(1, batchPoints/d.Channels))
+		room := full
+		for home := d.Shard; home < d.Fleet.Feeders(); home += d.Shards {
+			for meter, end := d.Fleet.Members(home); meter < end; meter++ {
+				for from := d.HistoryStart(meter, home); from < d.Epoch; {
+					to := min(from+room, d.Epoch)
+					batch = append(batch, Stretch{meter, from, to})
+					room, from = room-(to-from), to
+					if room == 0 {
+						if !yield(batch) {
+							return
+						}
+						batch, room = nil, full
+					}
+				}
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// Emitter turns meters and slots into points. It holds buffers, so each goroutine needs its own.
+type Emitter struct {
+	Dataset *Dataset
+	times   []int64
+	values  []float64
+}
+
+// Stretch adds a stretch to the sink, and returns the number of points.
+func (e *Emitter) Stretch(sink Sink, s Stretch) int {
+	m := e.Dataset.Fleet.Meter(s.Meter)
+	return e.emit(sink, &m, s.From, s.To)
+}
+
+func (e *Emitter) emit(sink Sink, m *meters.Meter, from, to meters.Slot) (points int) {
+	if from < m.Moved && m.Moved < to {
+		return e.emit(sink, m, from, m.Moved) + e.emit(sink, m, m.Moved, to)
+	}
+	for channel := range meters.Channel(e.Dataset.Channels) {
+		e.times, e.values = m.Append(e.times[:0], e.values[:0], channel, from, to)
+		if len(e.times) > 0 {
+			sink.Add(Series{FeederID(m.FeederAt(from)), m.Number, channel}, e.times, e.values)
+			points += len(e.times)
+		}
+	}
+	return points
+}

@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"fmt"
+	"strings"
+
+	"meterline/internal/meters"
+)
+
+// Kind is a kind of query.
+type Kind struct {
+	Name     string
+	ByFeeder bool
+	// Window is how far back it looks. Zero means one whole past hour.
+	Window meters.Slot
+	// Stricken kinds ask only about the feeders of the outage.
+	Stricken bool
+}
+
+const minute = meters.SlotsPerHour / 60
+
+var (
+	meterHour      = &Kind{Name: "meter-1h", Window: meters.SlotsPerHour}
+	meterDay       = &Kind{Name: "meter-1d", Window: meters.SlotsPerDay}
+	meterQuarter   = &Kind{Name: "meter-90d", Window: 90 * meters.SlotsPerDay}
+	feederMinutes  = &Kind{Name: "feeder-5m", ByFeeder: true, Window: 5 * minute}
+	feederPastHour = &Kind{Name: "feeder-past-hour", ByFeeder: true}
+
+	outageMeter         = &Kind{Name: "outage-meter-15m", Window: 15 * minute, Stricken: true}
+	outageFeederMinutes = &Kind{Name: "outage-feeder-5m", ByFeeder: true, Window: 5 * minute, Stricken: true}
+	outageFeederHour    = &Kind{Name: "outage-feeder-1h", ByFeeder: true, Window: meters.SlotsPerHour, Stricken: true}
+)
+
+// Share is a kind's part of a stream of queries. A stream's percentages sum to 100.
+type Share struct {
+	Kind    *Kind
+	Percent int
+}
+
+// Mix is the queries of a run.
+type Mix struct {
+	Steady []Share
+	// Burst, if there is one, joins Steady at BurstFactor times its rate.
+	Burst []Share
+}
+
+// BurstFactor is the rate of a burst over the steady rate.
+const BurstFactor = 9
+
+var (
+	headline = []Share{{meterQuarter, 50}, {feederPastHour, 50}}
+	daily    = []Share{{meterHour, 35}, {meterDay, 25}, {meterQuarter, 10}, {feederMinutes, 20}, {feederPastHour, 10}}
+	outage   = []Share{{outageMeter, 70}, {outageFeederMinutes, 28}, {outageFeederHour, 2}}
+)
+
+// MixNames lists what ParseMix accepts.
+func MixNames() string {
+	names := []string{"headline", "daily", "outage"}
+	for _, kind := range (Mix{daily, outage}).Kinds() {
+		names = append(names, kind.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// ParseMix returns a named mix, or one kind of query alone.
+func ParseMix(name string) (Mix, error) {
+	everything := Mix{daily, outage}
+	switch name {
+	case "headline":
+		return Mix{Steady: headline}, nil
+	case "daily":
+		return Mix{Steady: daily}, nil
+	case "outage":
+		return everything, nil
+	}
+	for _, kind := range everything.Kinds() {
+		if kind.Name == name {
+			return Mix{Steady: []Share{{kind, 100}}}, nil
+		}
+	}
+	return Mix{}, fmt.Errorf("there is no mix %q; choose from %s", name, MixNames())
+}
+
+// Kinds lists the mix's kinds of query.
+func (m Mix) Kinds() []*Kind {
+	var kinds []*Kind
+	for _, shares := range [][]Share{m.Steady, m.Burst} {
+		for _, share := range shares {
+			kinds = append(kinds, share.Kind)
+		}
+	}
+	return kinds
+}
+
+// HasOutage reports whether the mix needs stricken feeders.
+func (m Mix) HasOutage() bool { return m.Burst != nil || m.Steady[0].Kind.Stricken }
