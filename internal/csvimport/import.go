@@ -82,8 +82,10 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 // reader turns rows into points.
 type reader struct {
 	*layout
-	options  *Options
-	clock    *localClock
+	options *Options
+	clock   *localClock
+	// source is the names that the last row gave, and readings its values.
+	source   keys.Series
 	readings []reading
 	report   Report
 }
@@ -118,7 +120,7 @@ func (r *reader) readAll(rows *rows) error {
 			err = r.reject(row, err)
 		} else {
 			r.report.Rows++
-			err = r.clock.deliver(row.line, at, r.readings)
+			err = r.clock.deliver(row.line, at, r.source, r.readings)
 		}
 		if err != nil {
 			return err
@@ -175,7 +177,7 @@ func (r *reader) parse(cells []string) (moment, error) {
 	if err := checkNames(series, r.channelColumn != none); err != nil {
 		return moment{}, err
 	}
-	r.readings = r.readings[:0]
+	r.source, r.readings = series, r.readings[:0]
 	for _, column := range r.values {
 		value, present, err := r.numbers.parse(cells[column.index])
 		if err != nil {

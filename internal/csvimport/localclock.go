@@ -19,7 +19,7 @@ const (
 )
 
 // maxHeld bounds the points that wait for their series to enter its second pass.
-const maxHeld = 4 << 20
+const maxHeld = 2 << 20
 
 const day = int64(24 * time.Hour)
 
@@ -45,7 +45,7 @@ type localClock struct {
 
 	passes map[passKey]*pass
 	held   int
-	// previous is the last row's time and first series, while UTC is assumed.
+	// previous is the last row's time and source, while UTC is assumed.
 	previous       int64
 	previousSeries keys.Series
 }
@@ -65,8 +65,8 @@ type pass struct {
 }
 
 type heldPoint struct {
-	at    int64
-	value float64
+	at int64
+	reading
 }
 
 func newLocalClock(o *Options, newestFirst bool, sink Sink) *localClock {
@@ -102,24 +102,26 @@ func (c *localClock) place(s stamp) (moment, error) {
 	return at, nil
 }
 
-// deliver passes on one row's readings, or holds them.
-func (c *localClock) deliver(line int, at moment, readings []reading) error {
-	if at.assumedUTC && len(readings) > 0 {
-		if err := c.checkUTC(line, at.early, readings[0].series); err != nil {
+// deliver passes on one row's readings, or holds them. Rows with the same
+// source follow one another in time.
+func (c *localClock) deliver(line int, at moment, source keys.Series, readings []reading) error {
+	if at.assumedUTC {
+		if err := c.checkUTC(line, at.early, source); err != nil {
 			return err
 		}
 	}
+	switch {
+	case at.early == at.late || c.options.RepeatedHour == FirstPass:
+		return c.emit(at.early, readings)
+	case c.options.RepeatedHour == SecondPass:
+		return c.emit(at.late, readings)
+	}
+	return c.follow(line, at, source, readings)
+}
+
+func (c *localClock) emit(at int64, readings []reading) error {
 	for _, r := range readings {
-		var err error
-		switch {
-		case at.early == at.late || c.options.RepeatedHour == FirstPass:
-			err = c.sink(r.series, at.early, r.value)
-		case c.options.RepeatedHour == SecondPass:
-			err = c.sink(r.series, at.late, r.value)
-		default:
-			err = c.follow(line, at, r)
-		}
-		if err != nil {
+		if err := c.sink(r.series, at, r.value); err != nil {
 			return err
 		}
 	}
@@ -147,14 +149,14 @@ func (c *localClock) checkUTC(line int, at int64, series keys.Series) error {
 	return nil
 }
 
-func (c *localClock) follow(line int, at moment, r reading) error {
+func (c *localClock) follow(line int, at moment, source keys.Series, readings []reading) error {
 	// In file order, a series meets `now` first and `later` on its second pass.
 	now, later, position := at.early, at.late, at.early
 	if c.newestFirst {
 		now, later, position = later, now, -position
 	}
 	change, _ := time.Unix(0, at.late).In(c.options.Zone).ZoneBounds()
-	key := passKey{r.series, change.Unix()}
+	key := passKey{source, change.Unix()}
 	p := c.passes[key]
 	switch {
 	case p == nil:
@@ -164,7 +166,7 @@ func (c *localClock) follow(line int, at moment, r reading) error {
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
 		for _, point := range p.held {
-			if err := c.sink(r.series, point.at, point.value); err != nil {
+			if err := c.sink(point.series, point.at, point.value); err != nil {
 				return err
 			}
 		}
@@ -173,10 +175,12 @@ func (c *localClock) follow(line int, at moment, r reading) error {
 	}
 	p.last = position
 	if p.turned {
-		return c.sink(r.series, later, r.value)
+		return c.emit(later, readings)
 	}
-	p.held = append(p.held, heldPoint{now, r.value})
-	if c.held++; c.held > maxHeld {
+	for _, r := range readings {
+		p.held = append(p.held, heldPoint{now, r})
+	}
+	if c.held += len(readings); c.held > maxHeld {
 		return fmt.Errorf("line %d: over %d points lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
 	}
 	return nil
@@ -186,7 +190,7 @@ func (c *localClock) follow(line int, at moment, r reading) error {
 func (c *localClock) finish() error {
 	var stuck *pass
 	for _, p := range c.passes {
-		if !p.turned && (stuck == nil || p.line < stuck.line) {
+		if len(p.held) > 0 && (stuck == nil || p.line < stuck.line) {
 			stuck = p
 		}
 	}

@@ -1,0 +1,73 @@
+package export
+
+import (
+	"io"
+	"sync"
+)
+
+const (
+	// bufferBytes is how much output is gathered for one write.
+	bufferBytes = 128 << 10
+	// rowRoom is more than any one row takes, so that a buffer never grows.
+	rowRoom = 8 << 10
+)
+
+var spareBuffers = sync.Pool{New: func() any { return new([bufferBytes + rowRoom]byte) }}
+
+// buffer gathers output, and remembers whether any has left and the first error.
+type buffer struct {
+	out     io.Writer
+	data    []byte
+	memory  *[bufferBytes + rowRoom]byte
+	started bool
+	err     error
+}
+
+func newBuffer(out io.Writer) *buffer {
+	memory := spareBuffers.Get().(*[bufferBytes + rowRoom]byte)
+	return &buffer{out: out, memory: memory, data: memory[:0]}
+}
+
+func (b *buffer) full() bool { return len(b.data) >= bufferBytes }
+
+func (b *buffer) flush() error {
+	b.send(b.data)
+	b.data = b.data[:0]
+	return b.err
+}
+
+func (b *buffer) send(p []byte) {
+	if len(p) > 0 && b.err == nil {
+		b.started = true
+		_, b.err = b.out.Write(p)
+	}
+}
+
+// Write passes large slices on without copying them.
+func (b *buffer) Write(p []byte) (int, error) {
+	if len(b.data)+len(p) > bufferBytes {
+		_ = b.flush() // the error is kept
+	}
+	if len(p) >= bufferBytes {
+		b.send(p)
+	} else {
+		b.data = append(b.data, p...)
+	}
+	return len(p), b.err
+}
+
+// close flushes, and ends the use of b.
+func (b *buffer) close() error {
+	err := b.flush()
+	spareBuffers.Put(b.memory)
+	b.data, b.memory = nil, nil
+	return err
+}
+
+// spoil closes b with a last piece, or with nothing at all if nothing has left yet.
+func (b *buffer) spoil(ending []byte) {
+	if b.data = append(b.data, ending...); !b.started {
+		b.data = nil
+	}
+	_ = b.close() // the caller already has an error to report
+}

@@ -1,0 +1,251 @@
+package export
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/parquet-go/parquet-go"
+	"pgregory.net/rapid"
+
+	"meterline/internal/decimal"
+	"meterline/internal/keys"
+	"meterline/internal/meters"
+	"meterline/internal/safetext"
+)
+
+type point struct {
+	series keys.Series
+	time   int64
+	bits   uint64
+}
+
+// answer is what a reader makes of some output.
+type answer struct {
+	points  []point
+	missing []string
+}
+
+func (a *answer) addText(s keys.Series, when, value string) error {
+	at, err := time.Parse(time.RFC3339Nano, when)
+	v, ok := decimal.ParseNonFinite(value)
+	if !ok && err == nil {
+		v, err = strconv.ParseFloat(value, 64)
+	}
+	a.points = append(a.points, point{s, at.UnixNano(), math.Float64bits(v)})
+	return err
+}
+
+var readers = map[Format]func([]byte) (answer, error){
+	CSV: func(data []byte) (a answer, err error) {
+		rows, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
+		for i := 1; i < len(rows) && err == nil; i++ {
+			if r := rows[i]; r[0] == "# PARTIAL ANSWER" {
+				a.missing = append(a.missing, r[3])
+			} else {
+				err = a.addText(keys.Series{Feeder: safetext.FromCell(r[0]), Meter: safetext.FromCell(r[1]), Channel: safetext.FromCell(r[2])}, r[3], r[4])
+			}
+		}
+		return a, err
+	},
+	JSON: func(data []byte) (a answer, err error) {
+		var whole struct {
+			Points []struct {
+				keys.Series
+				Time  string
+				Value json.RawMessage
+			}
+			Partial bool
+			Missing []Gap
+		}
+		err = json.Unmarshal(data, &whole)
+		for _, p := range whole.Points {
+			err = errors.Join(err, a.addText(p.Series, p.Time, strings.Trim(string(p.Value), `"`)))
+		}
+		for i := 0; whole.Partial && i < len(whole.Missing); i++ {
+			a.missing = append(a.missing, whole.Missing[i].String())
+		}
+		return a, err
+	},
+	Arrow: func(data []byte) (a answer, err error) {
+		stream, err := ipc.NewReader(bytes.NewReader(data))
+		if err != nil {
+			return a, err
+		}
+		for stream.Next() {
+			c := stream.RecordBatch().Columns()
+			for i := range c[0].Len() {
+				if c[4].IsNull(i) {
+					a.missing = append(a.missing, c[5].ValueStr(i))
+					continue
+				}
+				s := keys.Series{Feeder: c[0].ValueStr(i), Meter: c[1].ValueStr(i), Channel: c[2].ValueStr(i)}
+				a.points = append(a.points, point{s, int64(c[3].(*array.Timestamp).Value(i)), math.Float64bits(c[4].(*array.Float64).Value(i))})
+			}
+		}
+		return a, stream.Err()
+	},
+	Parquet: func(data []byte) (a answer, err error) {
+		rows, err := parquet.Read[partialRow](bytes.NewReader(data), int64(len(data)))
+		for _, r := range rows {
+			if r.Missing != "" {
+				a.missing = append(a.missing, r.Missing)
+			} else {
+				a.points = append(a.points, point{keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel}, r.Time, math.Float64bits(r.Value)})
+			}
+		}
+		return a, err
+	},
+}
+
+// writeAwkward writes odd names and values, then a series of the given length.
+func writeAwkward(t *testing.T, w Writer, length int) (points []point) {
+	write := func(s keys.Series, times []int64, values []float64) {
+		if err := w.Write(s, times, values); err != nil {
+			t.Fatal(err)
+		}
+		for i := range times {
+			points = append(points, point{s, times[i], math.Float64bits(values[i])})
+		}
+	}
+	for _, name := range []string{"", "007", "=cmd()", "'=x", "a,\"b\"\n;", "Zähler \x1b[2J", strings.Repeat("\x01", keys.MaxIDLength)} {
+		write(keys.Series{Feeder: name, Meter: name, Channel: strings.Repeat(name, 4)},
+			[]int64{keys.MinTime, -1, 0, 1, 1e6, 1767225600e9, 1767225610e9, keys.MaxTime - 1},
+			[]float64{0, math.Copysign(0, -1), math.NaN(), math.Float64frombits(0xfff0000000000123), math.Inf(-1), 1.8e19, 5e-324, 0.45399999999999996})
+	}
+	times, values := make([]int64, length), make([]float64, length)
+	for i := range times {
+		times[i], values[i] = int64(i)*1e10, math.Sqrt(float64(i))
+	}
+	write(keys.Series{Feeder: "14", Meter: "8812", Channel: "power.kw"}, times, values)
+	return points
+}
+
+func TestAnswersComeBackBitForBit(t *testing.T) {
+	gaps := []Gap{{`[feeder "14", feeder "15")`, "no majority"}, {"[a, b)", "no keeper"}}
+	for format, read := range readers {
+		for _, c := range []struct {
+			mayBePartial bool
+			missing      []Gap
+		}{{false, nil}, {true, nil}, {true, gaps}} {
+			var out bytes.Buffer
+			w := NewWriter(&out, format, c.mayBePartial)
+			want := writeAwkward(t, w, arrowBatchRows+100)
+			if err := w.Finish(c.missing); err != nil {
+				t.Fatal(err)
+			}
+			got, err := read(out.Bytes())
+			if err != nil || !slices.Equal(got.points, want) {
+				t.Errorf("%s, %v: %d of %d points, or other ones; error %v", format, c, len(got.points), len(want), err)
+			}
+			if !slices.EqualFunc(got.missing, c.missing, func(text string, g Gap) bool { return strings.Contains(text, g.Interval) }) {
+				t.Errorf("%s: missing %q, want %q", format, got.missing, c.missing)
+			}
+		}
+	}
+}
+
+func TestEmptyAnswerIsReadable(t *testing.T) {
+	for format, read := range readers {
+		var out bytes.Buffer
+		if err := NewWriter(&out, format, false).Finish(nil); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := read(out.Bytes()); err != nil || len(got.points) > 0 || out.Len() == 0 {
+			t.Errorf("%s: %v, %v from %q", format, got, err, out.Bytes())
+		}
+	}
+}
+
+func TestFailedAnswerIsAbsentOrUnreadable(t *testing.T) {
+	for format, read := range readers {
+		for _, length := range []int{1, 2 * arrowBatchRows} {
+			var out bytes.Buffer
+			w := NewWriter(&out, format, false)
+			writeAwkward(t, w, length)
+			w.Fail(errors.New(`range "r1" is lost`))
+			if _, err := read(out.Bytes()); out.Len() > 0 && (err == nil || length == 1) {
+				t.Errorf("%s: %d bytes of a failed answer of %d points; reading gives %v", format, out.Len(), length, err)
+			}
+		}
+	}
+}
+
+func TestTableIsSafeInATerminal(t *testing.T) {
+	var out strings.Builder
+	w := NewWriter(&out, Table, true)
+	err := errors.Join(
+		w.Write(keys.Series{Feeder: "14", Meter: "\x1b[2J", Channel: "power.kw"}, []int64{1767225600e9}, []float64{1.25}),
+		w.Finish([]Gap{{"[a, b)", "down"}}))
+	const want = `FEEDER  METER     CHANNEL       TIME                      VALUE
+14      \x1b[2J   power.kw      2026-01-01T00:00:00Z      1.25
+PARTIAL ANSWER: missing [a, b): down
+`
+	if err != nil || out.String() != want {
+		t.Errorf("got %v and\n%s", err, &out)
+	}
+}
+
+func TestTimeTextAgreesWithTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var clock timeText
+		at := rapid.Int64().Draw(t, "start") / rapid.SampledFrom([]int64{1, 1e6, 1e9}).Draw(t, "coarse") * 1e6
+		for _, step := range rapid.SliceOf(rapid.SampledFrom([]int64{1, 1e6, 1e9, 1e10, -1e9, 3599e9, 86400e9})).Draw(t, "steps") {
+			at += step
+			if got, want := string(clock.append(nil, at)), time.Unix(0, at).UTC().Format(time.RFC3339Nano); got != want {
+				t.Fatalf("got %s, want %s", got, want)
+			}
+		}
+	})
+}
+
+// BenchmarkWrite writes one hour of a feeder, with the generator's mix of clocks and head-ends.
+func BenchmarkWrite(b *testing.B) {
+	fleet, err := meters.New(meters.Config{Seed: 1, Meters: 1000})
+	if err != nil {
+		b.Fatal(err)
+	}
+	series, times, values := make([]keys.Series, fleet.Len()), make([][]int64, fleet.Len()), make([][]float64, fleet.Len())
+	points, start := 0, meters.SlotOf(1767225600e9)
+	for i := range series {
+		m := fleet.Meter(i)
+		series[i] = keys.Series{Feeder: "14", Meter: m.Name(), Channel: meters.Power.String()}
+		times[i], values[i] = m.Append(nil, nil, meters.Power, start, start+meters.SlotsPerHour)
+		points += len(times[i])
+	}
+	run := func(name string, write func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				write()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*points), "ns/point")
+		})
+	}
+	for _, format := range Formats {
+		run(string(format), func() {
+			w := NewWriter(io.Discard, format, false)
+			for i := range series {
+				_ = w.Write(series[i], times[i], values[i])
+			}
+			_ = w.Finish(nil)
+		})
+	}
+	run("encoding-csv", func() {
+		w := csv.NewWriter(io.Discard)
+		for i, s := range series {
+			for j, at := range times[i] {
+				_ = w.Write([]string{s.Feeder, s.Meter, s.Channel, time.Unix(0, at).UTC().Format(time.RFC3339Nano), strconv.FormatFloat(values[i][j], 'f', -1, 64)})
+			}
+		}
+	})
+}
