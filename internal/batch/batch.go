@@ -1,141 +1,164 @@
-// Package batch holds the points of one write, as they are sent and logged.
+// Package batch holds the points of one write, as they are sent to a leader and
+// kept in its range's logs. docs/formats/batch.md gives every byte.
+//
+// A batch is records in key order. A record is a 16-bit control word and the
+// few bytes that it calls for, so that reading one takes no search and few
+// branches. It holds one point, or a block of many.
 package batch
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"math"
-	"slices"
-	"sort"
 
+	"meterline/internal/block/kernel"
 	"meterline/internal/keys"
 )
 
-// ErrMalformed reports bytes that are not a sound batch.
-var ErrMalformed = errors.New("malformed batch")
+// MaxPoints bounds a batch, and so the memory that reading it takes: a block
+// can hold thousands of points in a few bytes.
+const MaxPoints = 1 << 20
 
-type point struct {
-	key   keys.Key
-	value float64
-}
+var (
+	// ErrMalformed reports bytes that are not a sound batch.
+	ErrMalformed = errors.New("malformed batch")
+	// ErrVersion reports a format that this program does not know.
+	ErrVersion = errors.New("unknown batch format: sent or written by a newer Meterline")
+)
 
-// Builder collects points. The zero value is ready to use.
-type Builder struct{ points []point }
-
-// Reset empties b.
-func (b *Builder) Reset() { b.points = b.points[:0] }
-
-// Add adds a point. It copies series.
-func (b *Builder) Add(series []byte, time int64, value float64) {
-	b.points = append(b.points, point{keys.Key{Series: string(series), Time: time}, value})
-}
-
-// Len returns the number of points.
-func (b *Builder) Len() int { return len(b.points) }
-
-// Sort puts points in key order. Of equal keys, the last added wins.
-func (b *Builder) Sort() {
-	slices.Reverse(b.points)
-	slices.SortStableFunc(b.points, func(x, y point) int { return x.key.Compare(y.key) })
-	b.points = slices.CompactFunc(b.points, func(x, y point) bool { return x.key == y.key })
-}
-
-// Key returns the key of point i.
-func (b *Builder) Key(i int) keys.Key { return b.points[i].key }
-
-// Search returns the first i with Key(i) >= k.
-func (b *Builder) Search(k keys.Key) int {
-	return sort.Search(len(b.points), func(i int) bool { return !b.points[i].key.Less(k) })
-}
-
-// Encode appends points [from, next) as one Batch.
-func (b *Builder) Encode(dst []byte, from, to, maxBytes int) (out []byte, next int) {
-	start := len(dst)
-	dst = binary.LittleEndian.AppendUint64(dst, 0)
-	for next = from; next < to; next++ {
-		p := b.points[next]
-		if next > from && len(dst)-start+18+len(p.key.Series) > maxBytes {
-			break
-		}
-		binary.LittleEndian.PutUint32(dst[start:], uint32(next-from+1))
-		binary.LittleEndian.PutUint32(dst[start+4:], uint32(len(dst)-start))
-		dst = append(binary.LittleEndian.AppendUint16(dst, uint16(len(p.key.Series))), p.key.Series...)
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(p.key.Time))
-		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(p.value))
-	}
-	return dst, next
-}
-
-// Batch is encoded points in key order.
+// Batch is encoded points in key order. Only Validate may be called on bytes
+// from outside; the other methods assume that it passed.
 type Batch []byte
 
-func cutPoint(b []byte) (series []byte, time int64, value float64, rest []byte) {
-	n := 2 + int(binary.LittleEndian.Uint16(b))
-	return b[2:n], int64(binary.LittleEndian.Uint64(b[n:])), math.Float64frombits(binary.LittleEndian.Uint64(b[n+8:])), b[n+16:]
+const version = 1
+
+// The control word, from its lowest bits up.
+const (
+	// A key is a pair (its space and two ids) and a channel. 0 to 6 here replace
+	// that many bytes at the end of the pair.
+	pairMask    = 7
+	pairLiteral = 7
+
+	channelShift = 3
+	channelSame  = 0
+	channelNext  = 1 // in the table
+	channelFirst = 2
+	channelNamed = 3 // a byte follows: a place in the table, or newChannel
+
+	// keyMask covers both. All zeros go on with the series of the record before.
+	keyMask = 1<<timeShift - 1
+
+	// Times count from the batch's base or, within a series, from the point before.
+	timeShift    = 5
+	timeMask     = 31
+	timeSame     = 27 // as in the record before; smaller codes are whole seconds
+	timeMillis   = 28
+	timeSeconds  = 29
+	timeAbsolute = 30
+	timeBlock    = 31 // a block follows, and no value
+
+	sizeShift = 10 // the bytes of a value's digits, less one
+	formShift = 12 // a place in decimals, or one of these
+	formZero  = 14
+	formRaw   = 15
+)
+
+const (
+	second      = 1_000_000_000
+	millisecond = 1_000_000
+
+	// tableSize is how many channel names a batch remembers. Further ones take the last place in turn.
+	tableSize  = 16
+	newChannel = 0xff
+)
+
+var decimals = [formZero]kernel.Decimal{
+	{Exponent: 0}, {Exponent: 1}, {Exponent: 2}, {Exponent: 3}, {Exponent: 4}, {Exponent: 5}, {Exponent: 6},
+	{Exponent: 1, Rounding: kernel.Multiplied}, {Exponent: 2, Rounding: kernel.Multiplied}, {Exponent: 3, Rounding: kernel.Multiplied},
+	{Exponent: 1, Rounding: kernel.Single}, {Exponent: 2, Rounding: kernel.Single}, {Exponent: 3, Rounding: kernel.Single},
+	{Exponent: 4, Rounding: kernel.Single},
 }
 
-// Validate checks a batch from outside. The other methods assume it passed.
-func (b Batch) Validate() error {
-	if len(b) <= 8 {
-		return ErrMalformed
+// A trailer ends a batch with what is known only after the last record.
+type trailer struct {
+	count int
+	// The last key, with its time counted from the base. A batch of one point leaves it out.
+	time   int64
+	series []byte
+}
+
+// trailerRoom bounds a trailer's size, less its series.
+const trailerRoom = 3 + binary.MaxVarintLen64 + 2
+
+func (t trailer) append(dst []byte) []byte {
+	start := len(dst)
+	dst = binary.AppendUvarint(dst, uint64(t.count))
+	if t.count > 1 {
+		dst = append(binary.AppendVarint(dst, t.time), t.series...)
 	}
-	var previous keys.Key
-	count, last := 0, 0
-	for rest := []byte(b[8:]); len(rest) > 0; count++ {
-		if len(rest) < 18 || len(rest) < 18+int(binary.LittleEndian.Uint16(rest)) {
-			return ErrMalformed
+	return binary.LittleEndian.AppendUint16(dst, uint16(len(dst)-start))
+}
+
+// trailer returns where the trailer starts, and a zero count if it is unreadable.
+func (b Batch) trailer() (t trailer, start int) {
+	end := len(b) - 2
+	if end < 1 {
+		return t, 0
+	}
+	if start = end - int(binary.LittleEndian.Uint16(b[end:])); start < 1 {
+		return t, 0
+	}
+	count, size := binary.Uvarint(b[start:end])
+	if size <= 0 || count > MaxPoints {
+		return t, 0
+	}
+	rest := b[start+size : end]
+	if count > 1 {
+		if t.time, size = binary.Varint(rest); size <= 0 {
+			return t, 0
 		}
-		last = len(b) - len(rest)
-		series, time, _, after := cutPoint(rest)
-		key := keys.Key{Series: string(series), Time: time}
-		if _, _, _, ok := keys.Cut(series); !ok || len(series) > keys.MaxSeriesLength || time == keys.MaxTime || !previous.Less(key) {
-			return ErrMalformed
-		}
-		previous, rest = key, after
+		t.series = rest[size:]
+	} else if len(rest) > 0 {
+		return t, 0
 	}
-	if count != b.Len() || last != int(binary.LittleEndian.Uint32(b[4:])) {
-		return ErrMalformed
-	}
-	return nil
+	t.count = int(count)
+	return t, start
 }
 
 // Len returns the number of points.
-func (b Batch) Len() int { return int(binary.LittleEndian.Uint32(b)) }
+func (b Batch) Len() int {
+	t, _ := b.trailer()
+	return t.count
+}
 
 // Bounds returns the first and last key.
 func (b Batch) Bounds() (first, last keys.Key) {
-	s, t, _, _ := cutPoint(b[8:])
-	z, u, _, _ := cutPoint(b[binary.LittleEndian.Uint32(b[4:]):])
-	return keys.Key{Series: string(s), Time: t}, keys.Key{Series: string(z), Time: u}
-}
-
-// Reader steps through a batch one series at a time.
-type Reader struct {
-	rest, series []byte
-	times        []int64
-	values       []float64
-}
-
-// Reader returns a Reader placed before the first series.
-func (b Batch) Reader() Reader { return Reader{rest: b[8:]} }
-
-// Next moves to the next series.
-func (r *Reader) Next() bool {
-	r.times, r.values = r.times[:0], r.values[:0]
-	for len(r.rest) > 0 {
-		series, time, value, rest := cutPoint(r.rest)
-		if len(r.times) > 0 && !bytes.Equal(series, r.series) {
-			break
-		}
-		r.series, r.rest = series, rest
-		r.times, r.values = append(r.times, time), append(r.values, value)
+	r := b.parser()
+	defer r.release()
+	first.Time = r.firstTime()
+	first.Series = string(r.series())
+	if t, _ := b.trailer(); t.count > 1 {
+		return first, keys.Key{Series: string(t.series), Time: r.base + t.time}
 	}
-	return len(r.times) > 0
+	return first, first
 }
 
-// Series returns the current series key, valid until Next.
-func (r *Reader) Series() []byte { return r.series }
+// load reads up to 8 bytes as a little-endian number. Callers mask what they need.
+func load(data []byte, at int) uint64 {
+	if at+8 <= len(data) {
+		return binary.LittleEndian.Uint64(data[at:])
+	}
+	return loadShort(data, at)
+}
 
-// Points returns the current series' points, valid until Next.
-func (r *Reader) Points() ([]int64, []float64) { return r.times, r.values }
+func loadShort(data []byte, at int) uint64 {
+	var padded [8]byte
+	copy(padded[:], data[min(at, len(data)):])
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
+// appendLow appends the low bytes of a number, least first.
+func appendLow(dst []byte, number uint64, size int) []byte {
+	return binary.LittleEndian.AppendUint64(dst, number)[:len(dst)+size]
+}
+
+func lowBytes(size int) uint64 { return 1<<(8*size&63) - 1 }

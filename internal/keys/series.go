@@ -51,10 +51,11 @@ func ParseSeries[T Text](series T) (Series, error) {
 	if series[0] == SpaceDirectory {
 		feeder, meter = meter, feeder
 	}
-	var buf [MaxIDLength]byte
+	// Each id has its own buffer: Go may make both calls before either conversion.
+	var feederText, meterText [MaxIDLength]byte
 	return Series{
-		Feeder:  string(AppendIDText(buf[:0], feeder)),
-		Meter:   string(AppendIDText(buf[:0], meter)),
+		Feeder:  string(AppendIDText(feederText[:0], feeder)),
+		Meter:   string(AppendIDText(meterText[:0], meter)),
 		Channel: string(channel),
 	}, nil
 }
