@@ -250,3 +250,17 @@ func TestCertificateNamesItsAuthorityKey(t *testing.T) {
 		t.Error("there is no authority key identifier")
 	}
 }
+
+func TestTwoAuthoritiesAllowARollingChange(t *testing.T) {
+	old, fresh := filepath.Join(create(t), NodeFolder), filepath.Join(create(t), NodeFolder)
+	first, err1 := os.ReadFile(filepath.Join(old, authorityFile))
+	second, err2 := os.ReadFile(filepath.Join(fresh, authorityFile))
+	must(t, errors.Join(err1, err2))
+	for _, dir := range []string{old, fresh} {
+		must(t, os.WriteFile(filepath.Join(dir, authorityFile), slices.Concat(first, second), 0o600))
+	}
+	for from, to := range map[string]string{old: fresh, fresh: old} {
+		addr, _ := startNode(t, to)
+		must(t, call(t, client(t, from, "", nil), addr, protocol.MethodCopy))
+	}
+}

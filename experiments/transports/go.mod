@@ -1,0 +1,22 @@
+module meterline/experiments/transports
+
+go 1.26.8
+
+require (
+	google.golang.org/grpc v1.86.0
+	meterline v0.0.0
+	storj.io/drpc v1.1.1
+)
+
+require (
+	github.com/philhofer/fwd v1.2.0 // indirect
+	github.com/tinylib/msgp v1.6.5 // indirect
+	github.com/zeebo/errs v1.2.2 // indirect
+	golang.org/x/net v0.60.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+	golang.org/x/text v0.45.0 // indirect
+	google.golang.org/genproto/googleapis/rpc v0.0.0-20260921155816-b14227669459 // indirect
+	google.golang.org/protobuf v1.36.12 // indirect
+)
+
+replace meterline => ../..
