@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"time"
-	_ "time/tzdata" // --tz must work where the system has no zone files
 
 	"meterline/internal/keys"
 )

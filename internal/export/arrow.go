@@ -9,6 +9,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
+	"meterline/client"
 	"meterline/internal/keys"
 )
 
@@ -129,19 +130,19 @@ func arrowStrings(texts []string) arrow.Array {
 }
 
 // writeGaps adds one row a gap, null but for the column "missing".
-func (w *arrowWriter) writeGaps(missing []Gap) error {
+func (w *arrowWriter) writeGaps(missing []client.Gap) error {
 	builder := array.NewRecordBuilder(memory.DefaultAllocator, w.schema)
 	last := w.schema.NumFields() - 1
 	for _, column := range builder.Fields()[:last] {
 		column.AppendNulls(len(missing))
 	}
 	for _, gap := range missing {
-		builder.Field(last).(*array.StringBuilder).Append(gap.String())
+		builder.Field(last).(*array.StringBuilder).Append(describe(gap))
 	}
 	return w.stream.Write(builder.NewRecordBatch())
 }
 
-func (w *arrowWriter) Finish(missing []Gap) (err error) {
+func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
 	if w.rows > 0 {
 		err = w.writePoints()
 	}

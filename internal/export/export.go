@@ -5,11 +5,14 @@
 package export
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"meterline/client"
 	"meterline/internal/keys"
 )
 
@@ -39,13 +42,44 @@ func ParseFormat(name string, allowed ...Format) (Format, error) {
 // Binary reports whether the format is unfit for a terminal.
 func (f Format) Binary() bool { return f == Arrow || f == Parquet }
 
-// Gap is an interval of keys that a partial answer lacks, described for people.
-type Gap struct {
-	Interval string `json:"interval"`
-	Reason   string `json:"reason"`
+// Rows is an answer as it streams in, usually a *client.Rows.
+type Rows interface {
+	Next() bool
+	Columns() *client.Columns
+	Err() error
+	Close()
 }
 
-func (g Gap) String() string { return "missing " + g.Interval + ": " + g.Reason }
+// Copy writes an answer and closes it. After a partial answer has been written
+// and marked, it returns the *client.PartialError. After any other error, out
+// has received nothing, or something that readers reject.
+//
+// Formats with a schema need to be told that the answer mayBePartial.
+func Copy(out io.Writer, format Format, rows Rows, mayBePartial bool) (points int64, err error) {
+	defer rows.Close()
+	w := NewWriter(out, format, mayBePartial)
+	for err == nil && rows.Next() {
+		c := rows.Columns()
+		err = w.Write(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
+		points += int64(len(c.Times))
+	}
+	if err == nil {
+		err = rows.Err()
+	}
+	var missing []client.Gap
+	if partial, ok := errors.AsType[*client.PartialError](err); ok {
+		missing = partial.Missing
+	} else if err != nil {
+		w.Fail(err)
+		return points, err
+	}
+	return points, cmp.Or(w.Finish(missing), err)
+}
+
+// Interval names the keys of a gap.
+func Interval(g client.Gap) string { return "[" + g.From + ", " + g.To + ")" }
+
+func describe(g client.Gap) string { return "missing " + Interval(g) + ": " + g.Reason }
 
 // Writer writes one answer. Nothing reaches the output before there is a
 // buffer's worth, and the answer ends with one call of Finish or Fail.
@@ -53,13 +87,12 @@ type Writer interface {
 	// Write adds points of one series. It does not keep the slices.
 	Write(series keys.Series, times []int64, values []float64) error
 	// Finish ends an answer, which is partial if anything is missing.
-	Finish(missing []Gap) error
+	Finish(missing []client.Gap) error
 	// Fail spoils whatever has reached the output, so that readers reject it.
 	Fail(reason error)
 }
 
-// NewWriter starts an answer. Finish may report gaps only if mayBePartial,
-// which adds a column for them to the formats that have a schema.
+// NewWriter starts an answer. Finish may report gaps only if mayBePartial.
 func NewWriter(out io.Writer, format Format, mayBePartial bool) Writer {
 	switch format {
 	case Table:

@@ -18,6 +18,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"pgregory.net/rapid"
 
+	"meterline/client"
 	"meterline/internal/decimal"
 	"meterline/internal/keys"
 	"meterline/internal/meters"
@@ -66,14 +67,14 @@ var readers = map[Format]func([]byte) (answer, error){
 				Value json.RawMessage
 			}
 			Partial bool
-			Missing []Gap
+			Missing []client.Gap
 		}
 		err = json.Unmarshal(data, &whole)
 		for _, p := range whole.Points {
 			err = errors.Join(err, a.addText(p.Series, p.Time, strings.Trim(string(p.Value), `"`)))
 		}
 		for i := 0; whole.Partial && i < len(whole.Missing); i++ {
-			a.missing = append(a.missing, whole.Missing[i].String())
+			a.missing = append(a.missing, describe(whole.Missing[i]))
 		}
 		return a, err
 	},
@@ -132,11 +133,11 @@ func writeAwkward(t *testing.T, w Writer, length int) (points []point) {
 }
 
 func TestAnswersComeBackBitForBit(t *testing.T) {
-	gaps := []Gap{{`[feeder "14", feeder "15")`, "no majority"}, {"[a, b)", "no keeper"}}
+	gaps := []client.Gap{{From: `feeder "14"`, To: `feeder "15"`, Reason: "no majority"}, {From: "a", To: "end", Reason: "no keeper"}}
 	for format, read := range readers {
 		for _, c := range []struct {
 			mayBePartial bool
-			missing      []Gap
+			missing      []client.Gap
 		}{{false, nil}, {true, nil}, {true, gaps}} {
 			var out bytes.Buffer
 			w := NewWriter(&out, format, c.mayBePartial)
@@ -148,7 +149,7 @@ func TestAnswersComeBackBitForBit(t *testing.T) {
 			if err != nil || !slices.Equal(got.points, want) {
 				t.Errorf("%s, %v: %d of %d points, or other ones; error %v", format, c, len(got.points), len(want), err)
 			}
-			if !slices.EqualFunc(got.missing, c.missing, func(text string, g Gap) bool { return strings.Contains(text, g.Interval) }) {
+			if !slices.EqualFunc(got.missing, c.missing, func(text string, g client.Gap) bool { return strings.Contains(text, g.To) }) {
 				t.Errorf("%s: missing %q, want %q", format, got.missing, c.missing)
 			}
 		}
@@ -186,7 +187,7 @@ func TestTableIsSafeInATerminal(t *testing.T) {
 	w := NewWriter(&out, Table, true)
 	err := errors.Join(
 		w.Write(keys.Series{Feeder: "14", Meter: "\x1b[2J", Channel: "power.kw"}, []int64{1767225600e9}, []float64{1.25}),
-		w.Finish([]Gap{{"[a, b)", "down"}}))
+		w.Finish([]client.Gap{{From: "a", To: "b", Reason: "down"}}))
 	const want = `FEEDER  METER     CHANNEL       TIME                      VALUE
 14      \x1b[2J   power.kw      2026-01-01T00:00:00Z      1.25
 PARTIAL ANSWER: missing [a, b): down

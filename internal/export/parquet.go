@@ -5,6 +5,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"meterline/client"
 	"meterline/internal/keys"
 )
 
@@ -87,7 +88,7 @@ func (w *parquetWriter) Write(s keys.Series, times []int64, values []float64) er
 	return nil
 }
 
-func (w *parquetWriter) Finish(missing []Gap) error {
+func (w *parquetWriter) Finish(missing []client.Gap) error {
 	err := w.writeGaps(missing)
 	if err == nil {
 		err = w.file.Close()
@@ -100,14 +101,14 @@ func (w *parquetWriter) Finish(missing []Gap) error {
 }
 
 // writeGaps adds one row a gap, null but for the column "missing", and marks the footer.
-func (w *parquetWriter) writeGaps(missing []Gap) error {
+func (w *parquetWriter) writeGaps(missing []client.Gap) error {
 	columns := w.file.ColumnWriters()
 	for _, gap := range missing {
 		w.file.SetKeyValueMetadata("meterline.partial", "true")
 		for c, column := range columns {
 			cell := parquet.NullValue().Level(0, 0, c)
 			if c == len(columns)-1 {
-				cell = parquet.ByteArrayValue([]byte(gap.String())).Level(0, 1, c)
+				cell = parquet.ByteArrayValue([]byte(describe(gap))).Level(0, 1, c)
 			}
 			if _, err := column.WriteRowValues([]parquet.Value{cell}); err != nil {
 				return err

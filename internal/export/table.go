@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"meterline/client"
 	"meterline/internal/decimal"
 	"meterline/internal/keys"
 	"meterline/internal/safetext"
@@ -53,12 +54,12 @@ func (w *tableWriter) appendNames(dst []byte, names [3]string) []byte {
 	return dst
 }
 
-func (w *tableWriter) Finish(missing []Gap) error {
+func (w *tableWriter) Finish(missing []client.Gap) error {
 	if w.points == 0 && len(missing) == 0 {
 		w.out.data = append(w.out.data, "no points\n"...)
 	}
 	for _, gap := range missing {
-		w.out.data = fmt.Appendf(w.out.data, "PARTIAL ANSWER: %s\n", safetext.Line(gap.String()))
+		w.out.data = fmt.Appendf(w.out.data, "PARTIAL ANSWER: %s\n", safetext.Line(describe(gap)))
 	}
 	return w.out.close()
 }

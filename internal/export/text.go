@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 
+	"meterline/client"
 	"meterline/internal/decimal"
 	"meterline/internal/keys"
 	"meterline/internal/safetext"
@@ -19,7 +20,7 @@ type syntax interface {
 	appendPrefix(dst []byte, series keys.Series) []byte
 	// appendRows stops early if dst fills up, and returns how many rows it wrote.
 	appendRows(dst, prefix []byte, clock *timeText, first bool, times []int64, values []float64) ([]byte, int)
-	appendEnding(dst []byte, missing []Gap) []byte
+	appendEnding(dst []byte, missing []client.Gap) []byte
 	failure(reason error) []byte
 }
 
@@ -52,7 +53,7 @@ func (w *textWriter) Write(series keys.Series, times []int64, values []float64) 
 	return nil
 }
 
-func (w *textWriter) Finish(missing []Gap) error {
+func (w *textWriter) Finish(missing []client.Gap) error {
 	w.out.data = w.syntax.appendEnding(w.out.data, missing)
 	return w.out.close()
 }
@@ -91,9 +92,9 @@ func (csvSyntax) appendRows(dst, prefix []byte, clock *timeText, _ bool, times [
 
 // appendEnding puts words in the time and value columns, so that a program
 // which does not expect them fails to read either column as what it is.
-func (csvSyntax) appendEnding(dst []byte, missing []Gap) []byte {
+func (csvSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
 	for _, gap := range missing {
-		dst = append(appendCell(append(dst, "# PARTIAL ANSWER,,,"...), safetext.Line("missing "+gap.Interval)), ',')
+		dst = append(appendCell(append(dst, "# PARTIAL ANSWER,,,"...), safetext.Line("missing "+Interval(gap))), ',')
 		dst = append(appendCell(dst, safetext.Line("unavailable: "+gap.Reason)), '\n')
 	}
 	return dst
@@ -115,7 +116,7 @@ func (jsonSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
 	return append(dst, `,"time":"`...)
 }
 
-func appendJSON[T string | []Gap](dst []byte, v T) []byte {
+func appendJSON[T string | []client.Gap](dst []byte, v T) []byte {
 	encoded, _ := json.Marshal(v) // text always encodes
 	return append(dst, encoded...)
 }
@@ -140,7 +141,7 @@ func (jsonSyntax) appendRows(dst, prefix []byte, clock *timeText, first bool, ti
 	return dst, len(times)
 }
 
-func (jsonSyntax) appendEnding(dst []byte, missing []Gap) []byte {
+func (jsonSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
 	if len(missing) == 0 {
 		return append(dst, "\n"+`],"partial":false}`+"\n"...)
 	}

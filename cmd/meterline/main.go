@@ -1,0 +1,13 @@
+// Command meterline runs a node of a Meterline cluster, and talks to one.
+package main
+
+import (
+	"context"
+	"os"
+
+	"meterline/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/auth"
+)
+
+func initCommand() *cobra.Command {
+	var options client.InitOptions
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found the cluster, once",
+		Long:  "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.",
+		Args:  cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
+	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
+	return connected(cmd, 0, func(c *client.Client, _ []string) error {
+		ctx, cancel := withinTimeout(cmd)
+		defer cancel()
+		options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
+		if err := c.Init(ctx, options); err != nil {
+			return err
+		}
+		sayf(cmd.OutOrStdout(), "the cluster is founded")
+		return nil
+	})
+}
+
+func leaveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "leave NAME",
+		Short: "Hand over all that a node holds, and say when it can be switched off",
+		Long:  "Hand over all that a node holds, and say when it can be switched off.\nIf this command is interrupted the node goes on leaving; run it again to keep watching.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return connected(cmd, 0, func(c *client.Client, args []string) error {
+		ctx, cancel := withinTimeout(cmd)
+		defer cancel()
+		err := c.Leave(ctx, args[0], func(p client.LeaveProgress) {
+			if !p.Done {
+				sayf(cmd.ErrOrStderr(), "leaving: %s to hand over; %s (%s) still needed", count(p.Seats, "seat"), count(p.Stores, "store"), size(p.Bytes))
+			}
+		})
+		if err != nil {
+			return err
+		}
+		sayf(cmd.OutOrStdout(), "%s has handed everything over, and is safe to switch off", args[0])
+		return nil
+	})
+}
+
+func forgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget NAME",
+		Short: "Declare a node gone for good",
+		Long:  "Declare a node gone for good. Ranges that are waiting to hear from it count it as an empty disk.\nIt refuses if the node answers.",
+		Args:  cobra.ExactArgs(1),
+	}
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "restart its ranges from what is left, even if acknowledged points may be lost")
+	return connected(cmd, 0, func(c *client.Client, args []string) error {
+		ctx, cancel := withinTimeout(cmd)
+		defer cancel()
+		if err := c.Forget(ctx, args[0], *acceptLoss); err != nil {
+			return err
+		}
+		sayf(cmd.OutOrStdout(), "%s is forgotten; `meterline status` shows the repair", args[0])
+		return nil
+	})
+}
+
+func credentialsCommand() *cobra.Command {
+	var hosts []string
+	cmd := &cobra.Command{
+		Use:     "credentials DIR",
+		Short:   "Make a cluster's certificates and tokens",
+		Example: "  meterline credentials ./secrets --host meterline.example.com,10.0.0.1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := auth.Create(args[0], hosts...); err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			sayf(out, "Pass one of these folders as --credentials, and keep them secret:")
+			for _, folder := range [][2]string{
+				{auth.NodeFolder, "for every node"},
+				{auth.Read.String(), "for analysts"},
+				{auth.Write.String(), "for collectors"},
+				{auth.Admin.String(), "for operators"},
+			} {
+				sayf(out, "  %-*s  %s", len(args[0])+len("/admin"), filepath.Join(args[0], folder[0]), folder[1])
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringSliceVar(&hosts, "host", nil, "`names` and IP addresses by which HTTP clients will reach the nodes")
+	return cmd
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/csvimport"
+	"meterline/internal/export"
+	"meterline/internal/keys"
+	"meterline/internal/params"
+	"meterline/internal/safetext"
+)
+
+func importCommand() *cobra.Command {
+	var o csvimport.Options
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Save the readings in a CSV file",
+		Long: `Save the readings in a CSV file, or in standard input if FILE is "-".
+
+Long form: the columns feeder,meter,channel,time,value.
+Wide form: a time column, and one column a channel, named by its header.
+
+The layout is worked out from the file. Where it could be read in two ways, the
+message names the flag that settles it. It is safe to import a file again.`,
+		Example: "  meterline import house4.csv --meter 4 --tz Europe/London",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Feeder, "feeder", "", "the feeder `id`, if no column gives it")
+	flags.StringVar(&o.Meter, "meter", "", "the meter `id`, if no column gives it")
+	flags.StringVar(&o.Channel, "channel", "", "the channel's `name`, for a file with one column of values")
+	flags.StringSliceVar(&o.TimeColumns, "time-column", nil, "the time's `column`, by name or number, or two as DATE,TIME")
+	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
+	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
+	choice(cmd, &o.RepeatedHour, "repeated-hour", "which is meant, where the file has the hour that comes twice only once", csvimport.FirstPass, csvimport.SecondPass)
+	parsed(cmd, &o.Separator, "separator", "the `character` between cells, or tab or space", parseSeparator)
+	parsed(cmd, &o.Decimal, "decimal", "the decimal `mark`: . or ,", parseDecimalMark)
+	flags.StringVar(&o.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8, or by its byte-order mark)")
+	flags.IntVar(&o.HeaderLine, "header-line", 0, "the `number` of the line that names the columns")
+	flags.StringSliceVar(&o.ColumnNames, "columns", nil, "`names` for all columns, in place of a header")
+	flags.StringSliceVar(&o.IgnoreColumns, "ignore-column", nil, "`columns` to leave out, by name or number")
+	flags.BoolVar(&o.SkipBadRows, "skip-bad-rows", false, "leave out rows that cannot be read, and go on")
+	dryRun := flags.Bool("dry-run", false, "read the whole file and print its points as CSV, but save nothing")
+	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
+		in, name, done, err := openInput(cmd, args)
+		if err != nil {
+			return err
+		}
+		defer done()
+		o.Note = func(note string) { sayf(cmd.ErrOrStderr(), "note: %s", note) }
+		if *dryRun {
+			err = preview(cmd.OutOrStdout(), in, o)
+		} else {
+			err = load(cmd, c, in, o)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		return nil
+	})
+}
+
+func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Options) error {
+	l, meter := newLoader(cmd.Context(), c), newProgress(cmd.ErrOrStderr(), in)
+	report, err := csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+		err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
+		if err == nil && l.batch.Len() >= batchPoints {
+			err = l.send()
+			meter.show(l.saved)
+		}
+		return err
+	})
+	if err == nil {
+		err = l.flush()
+	}
+	err = errors.Join(err, l.wait())
+	meter.clear()
+	switch {
+	case err != nil && l.saved == 0 && !errors.Is(err, client.ErrUnknown):
+		return fmt.Errorf("%w\nnothing was saved", err)
+	case err != nil:
+		return fmt.Errorf("%w\nstopped with at least %s saved; it is safe to import the file again", err, count(l.saved, "point"))
+	}
+	summary := fmt.Sprintf("saved %s from %s", count(l.saved, "point"), count(report.Rows, "row"))
+	if report.EmptyCells > 0 {
+		summary += fmt.Sprintf("; %s had no reading", count(report.EmptyCells, "cell"))
+	}
+	if report.BadRows > 0 {
+		summary += "; skipped " + count(report.BadRows, "bad row")
+	}
+	sayf(cmd.OutOrStdout(), "%s", summary)
+	return nil
+}
+
+func preview(out io.Writer, in io.Reader, o csvimport.Options) error {
+	if isTerminal(out) {
+		out = safetext.Terminal(out)
+	}
+	w := export.NewWriter(out, export.CSV, false)
+	_, err := csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+		return w.Write(s, []int64{at}, []float64{value})
+	})
+	if err != nil {
+		w.Fail(err)
+		return err
+	}
+	return w.Finish(nil)
+}
+
+func parseSeparator(text string) (rune, error) {
+	switch {
+	case text == "tab" || text == `\t`:
+		return '\t', nil
+	case text == "space":
+		return ' ', nil
+	case len(text) == 1 && strings.Contains(",;|:^~ \t", text):
+		return rune(text[0]), nil
+	}
+	return 0, errors.New("give one of , ; | : ^ ~ tab space")
+}
+
+func parseDecimalMark(text string) (byte, error) {
+	if text != "." && text != "," {
+		return 0, errors.New("give . or ,")
+	}
+	return text[0], nil
+}

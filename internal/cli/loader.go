@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+)
+
+// batchPoints is large enough to hide a write's round trip, and takes some tens of MB.
+const batchPoints = 1 << 18
+
+// loader saves one batch while the next is filled. Only one write is in flight,
+// so of two values for one key, the later in the file wins.
+type loader struct {
+	ctx    context.Context
+	client *client.Client
+	// batch is the caller's to fill; the other one may be in flight.
+	batch, other *client.Batch
+	outcome      chan error
+	// inFlight and saved count points.
+	inFlight, saved int
+	lastSent        time.Time
+}
+
+func newLoader(ctx context.Context, c *client.Client) *loader {
+	return &loader{ctx: ctx, client: c, batch: new(client.Batch), other: new(client.Batch), outcome: make(chan error, 1), lastSent: time.Now()}
+}
+
+// send starts to save the batch, once the one before it is saved.
+func (l *loader) send() error {
+	if err := l.wait(); err != nil || l.batch.Len() == 0 {
+		return err
+	}
+	l.batch, l.other, l.inFlight = l.other, l.batch, l.batch.Len()
+	l.batch.Reset()
+	l.lastSent = time.Now()
+	go func(batch *client.Batch) { l.outcome <- l.client.WriteBatch(l.ctx, batch) }(l.other)
+	return nil
+}
+
+// wait returns once no write is in flight.
+func (l *loader) wait() (err error) {
+	if l.inFlight > 0 {
+		if err = <-l.outcome; err == nil {
+			l.saved += l.inFlight
+		}
+		l.inFlight = 0
+	}
+	return err
+}
+
+// flush saves everything.
+func (l *loader) flush() error {
+	if err := l.send(); err != nil {
+		return err
+	}
+	return l.wait()
+}
+
+// openInput opens the file that args name, or standard input for none or "-".
+func openInput(cmd *cobra.Command, args []string) (in io.Reader, name string, done func(), err error) {
+	if len(args) == 0 || args[0] == "-" {
+		return cmd.InOrStdin(), "standard input", func() {}, nil
+	}
+	file, err := os.Open(args[0])
+	return file, args[0], func() { _ = file.Close() }, err
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"meterline/internal/httpapi"
+	"meterline/internal/params"
+	"meterline/internal/server"
+)
+
+func nodeCommand() *cobra.Command {
+	config := server.Config{Version: version()}
+	var level slog.Level
+	var logFormat string
+	cmd := &cobra.Command{
+		Use:   "node --dir DIR --listen HOST:PORT --join ADDR,ADDR",
+		Short: "Run one node, or retire one",
+		Long: `Run one node. The same command line serves for the first start and every later one.
+One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
+SIGTERM or Ctrl-C hands over leadership, then stops.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Logger = newLogger(cmd.ErrOrStderr(), logFormat, level)
+			config.HTTP = func(g server.Gateway) http.Handler {
+				return httpapi.New(httpapi.Config{
+					Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard,
+					Logger: config.Logger, Version: config.Version,
+				})
+			}
+			ctx, stop := untilSignal(cmd.Context())
+			defer stop()
+			return server.Run(ctx, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "", "the data `folder`")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8420", "the `HOST:PORT` to listen on")
+	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of other nodes; may include this one")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default --listen)")
+	flags.StringVar(&config.Name, "name", "", "this node's lasting `name` (default the advertised address)")
+	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
+	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
+	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
+	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size`, such as 64MiB", params.Bytes)
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "split-bytes", "log-level", "log-format")
+	_ = cmd.MarkFlagRequired("dir") // the flag exists
+	cmd.AddCommand(leaveCommand(), forgetCommand())
+	return cmd
+}
+
+func newLogger(out io.Writer, format string, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if format == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}

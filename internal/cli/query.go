@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/export"
+	"meterline/internal/params"
+	"meterline/internal/safetext"
+)
+
+type queryOptions struct {
+	params.Selection
+	format           export.Format
+	output           string
+	partial, explain bool
+}
+
+func queryCommand() *cobra.Command {
+	var o queryOptions
+	cmd := &cobra.Command{
+		Use:   "query (--meter M | --feeder F)",
+		Short: "Read points",
+		Long: `Read the points with from <= time < to. A time is RFC 3339, a date in UTC, or like now-90d.
+The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
+		Example: `  meterline query --meter 8812 --last 90d --output 8812.parquet
+  meterline query --feeder 14..20 --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z --format csv`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVar(&o.Meters, "meter", nil, "meter `ids`, as in 8812,8813")
+	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
+	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
+	flags.StringVar(&o.From, "from", "", "the first `time`")
+	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
+	flags.StringVar(&o.Last, "last", "", "start this `duration` before now, or before --to")
+	choice(cmd, &o.format, "format", "the format (default by --output's extension, else table)", export.Formats...)
+	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
+	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
+	flags.BoolVar(&o.explain, "explain", false, "print hops, ranges and times to standard error")
+	return connected(cmd, 3*time.Second, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
+}
+
+func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
+	query, err := o.Query(time.Now())
+	if err != nil {
+		return usageError{err}
+	}
+	query.Partial = o.partial
+	toFile := o.output != "" && o.output != "-"
+	if o.format == "" {
+		if o.format, err = export.ParseFormat(strings.TrimPrefix(filepath.Ext(o.output), "."), export.Formats...); err != nil {
+			o.format = export.Table
+		}
+	}
+	stdout := cmd.OutOrStdout()
+	if !toFile && isTerminal(stdout) {
+		if o.format.Binary() {
+			return usagef("%s is binary; pass --output FILE, or pipe it", o.format)
+		}
+		stdout = safetext.Terminal(stdout)
+	}
+
+	// An interrupted answer must end as a failed one does.
+	ctx, stop := untilSignal(cmd.Context())
+	defer stop()
+	rows := c.Query(ctx, query)
+	defer rows.Close()
+	var partial *client.PartialError
+	write := func(out io.Writer) error {
+		if _, err := export.Copy(out, o.format, rows, o.partial); !errors.As(err, &partial) {
+			return err
+		}
+		return nil
+	}
+	if toFile {
+		err = writeWhole(o.output, write)
+	} else {
+		err = write(stdout)
+	}
+	if o.explain {
+		sayf(cmd.ErrOrStderr(), "%s", strings.TrimSpace(rows.Explain().String()))
+	}
+	if err == nil && partial != nil {
+		return partial
+	}
+	return err
+}

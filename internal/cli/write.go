@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"meterline/client"
+	"meterline/internal/lineproto"
+)
+
+const (
+	// Up to readAhead pieces of input are read while a write is in flight.
+	pieceBytes, readAhead = 64 << 10, 256
+	// maxUnparsed bounds the wait for a line to end.
+	maxUnparsed = 4 << 20
+)
+
+func writeCommand() *cobra.Command {
+	var parser lineproto.Parser
+	cmd := &cobra.Command{
+		Use:     "write [FILE]",
+		Short:   "Save InfluxDB line protocol from a file or standard input",
+		Long:    "Save InfluxDB line protocol from a file or standard input.\nGood lines are saved and bad ones are named. The exit code is 0 only if every line is saved.",
+		Example: "  echo 'power,feeder=14,meter=8812 kw=1.25 1767225600' | meterline write --precision s",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	parsed(cmd, &parser.Precision, "precision", "the unit of timestamps: `ns|us|ms|s` (default ns)", lineproto.ParsePrecision)
+	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
+		in, name, done, err := openInput(cmd, args)
+		if err != nil {
+			return err
+		}
+		defer done()
+		info, err := c.Info(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if info.Cluster == "" {
+			return errors.New("the node belongs to no cluster yet; a new cluster needs `meterline init`")
+		}
+		parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
+
+		l := newLoader(cmd.Context(), c)
+		err = writeLines(l, &parser, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+		err = errors.Join(err, l.wait())
+		if parser.Refused.Count > 0 {
+			sayf(cmd.ErrOrStderr(), "%s", parser.Refused.Describe(parser.Refused.Count, "\n"))
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w\nstopped with at least %s saved; it is safe to send everything again", name, err, count(l.saved, "point"))
+		case parser.Refused.Count > 0:
+			return fmt.Errorf("%s: refused %s, and saved %s from the others", name, count(parser.Refused.Count, "line"), count(l.saved, "point"))
+		}
+		sayf(cmd.OutOrStdout(), "saved %s", count(l.saved, "point"))
+		return nil
+	})
+}
+
+// writeLines sends large batches while input is plentiful, and whatever it has when input pauses.
+func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	pieces := make(chan piece, readAhead)
+	go readPieces(ctx, in, pieces)
+	var unparsed []byte
+	for {
+		var next piece
+		select {
+		case next = <-pieces:
+		case <-time.After(20 * time.Millisecond):
+			if err := l.flush(); err != nil {
+				return err
+			}
+			next = <-pieces
+		}
+		final := errors.Is(next.err, io.EOF)
+		parser.Now = time.Now()
+		unparsed = parser.Parse(append(unparsed, next.text...), final, l.batch, math.MaxInt)
+		switch {
+		case final:
+			return l.flush()
+		case next.err != nil:
+			return next.err
+		case len(unparsed) > maxUnparsed:
+			return fmt.Errorf("line %d does not end within %s", parser.LinesRead()+1, size(maxUnparsed))
+		case l.batch.Len() >= batchPoints || l.batch.Len() > 0 && time.Since(l.lastSent) > time.Second:
+			if err := l.send(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+type piece struct {
+	text []byte
+	err  error
+}
+
+func readPieces(ctx context.Context, in io.Reader, pieces chan<- piece) {
+	buffer := make([]byte, pieceBytes)
+	for {
+		n, err := in.Read(buffer)
+		select {
+		case pieces <- piece{bytes.Clone(buffer[:n]), err}:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}

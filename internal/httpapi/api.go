@@ -1,0 +1,111 @@
+// Package httpapi is the HTTP gateway that every node runs: InfluxDB's write
+// endpoints, streamed queries, health and metrics. It reaches the cluster
+// through the ordinary client, so the same promises hold.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"meterline/client"
+	"meterline/internal/auth"
+	"meterline/internal/export"
+)
+
+// Config connects the gateway to its node. Only Guard may be nil.
+type Config struct {
+	Client *client.Client
+	// Ready reports whether the node can route requests.
+	Ready   func() bool
+	Metrics *prometheus.Registry
+	Guard   *auth.Guard
+	Logger  *slog.Logger
+	Version string
+}
+
+// API serves the gateway's routes.
+type API struct {
+	config  Config
+	mux     *http.ServeMux
+	metrics *metrics
+	limits  limits
+	// Writes and queries have separate pools, so that neither starves the other.
+	writes, queries *pool
+	// info is cached once the node belongs to a cluster, as the tag names never change.
+	info atomic.Pointer[client.Info]
+
+	// query and save are the client's, except in tests.
+	query func(context.Context, client.Query) export.Rows
+	save  func(context.Context, *client.Batch) error
+}
+
+// New registers the gateway's metrics and returns its handler.
+func New(config Config) *API { return newAPI(config, defaultLimits) }
+
+func newAPI(config Config, l limits) *API {
+	a := &API{
+		config: config, mux: http.NewServeMux(), limits: l,
+		writes:  &pool{maxRequests: l.writes, maxBytes: l.writeMemory},
+		queries: &pool{maxRequests: l.queries, maxBytes: l.queryMemory},
+		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
+		save:    config.Client.WriteBatch,
+	}
+	a.metrics = newMetrics(a)
+	const open auth.Right = 0
+	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
+
+	a.route("/api/v2/write", "POST", auth.Write, a.write)
+	a.route("/write", "POST", auth.Write, a.write)
+	a.route("/query", "GET, POST", auth.Any, influxQuery)
+	a.route("/ping", "GET", open, a.ping)
+	a.route("/health", "GET", open, a.health)
+	a.route("/v1/points", "GET", auth.Read, a.points)
+	a.route("/v1/status", "GET", auth.Read, a.status)
+	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
+	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
+	a.route("/debug/pprof/profile", "GET", auth.Admin, pprof.Profile)
+	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
+	a.mux.Handle("/", a.metrics.observe("other", http.HandlerFunc(notFound)))
+	return a
+}
+
+// route checks the method itself, so that a wrong one gets a JSON error too.
+func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFunc) {
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for method := range strings.SplitSeq(methods, ", ") {
+			if r.Method == method || r.Method == http.MethodHead && method == http.MethodGet {
+				serve(w, r)
+				return
+			}
+		}
+		w.Header().Set("Allow", methods)
+		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
+	})
+	if right != 0 {
+		handler = a.config.Guard.Require(right, handler)
+	}
+	a.mux.Handle(path, a.metrics.observe(path, handler))
+}
+
+func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A body has this long to arrive, whether a handler reads it or the server
+	// discards it. With no body, a deadline would only cancel a long query.
+	if r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(a.limits.slowPeer))
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	a.mux.ServeHTTP(w, r)
+}
+
+func notFound(w http.ResponseWriter, _ *http.Request) {
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/status, /health and /metrics")
+}

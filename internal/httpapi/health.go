@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+)
+
+func (a *API) ping(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("X-Influxdb-Build", "Meterline")
+	w.Header().Set("X-Influxdb-Version", a.config.Version)
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// health has the shape that InfluxDB's clients expect.
+type health struct {
+	Name    string `json:"name"`
+	Status  string `json:"status"`
+	Message string `json:"message"`
+}
+
+func (a *API) health(w http.ResponseWriter, _ *http.Request) {
+	if a.config.Ready() {
+		sendJSON(w, http.StatusOK, health{"meterline", "pass", "ready for queries and writes"})
+	} else {
+		sendJSON(w, http.StatusServiceUnavailable, health{"meterline", "fail", "this node cannot route requests yet"})
+	}
+}
+
+func (a *API) status(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
+	defer cancel()
+	status, err := a.config.Client.Status(ctx)
+	if err != nil {
+		unavailable(w, err)
+		return
+	}
+	sendJSON(w, http.StatusOK, status)
+}

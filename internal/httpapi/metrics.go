@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"meterline/client"
+)
+
+// metrics take their labels from the fixed set of routes, never from a request.
+type metrics struct {
+	requests *prometheus.CounterVec
+	duration *prometheus.HistogramVec
+
+	pointsWritten, pointsRead, linesRefused, brokenAnswers prometheus.Counter
+}
+
+func newMetrics(a *API) *metrics {
+	registry := a.config.Metrics
+	factory := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "meterline_http_" + name, Help: help})
+	}
+	gauge := func(name, help string, labels prometheus.Labels, value func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "meterline_" + name, Help: help, ConstLabels: labels}, func() float64 { return float64(value()) })
+	}
+	for kind, p := range map[string]*pool{"write": a.writes, "query": a.queries} {
+		labels := prometheus.Labels{"kind": kind}
+		gauge("http_in_flight_requests", "Requests being served.", labels, func() int { n, _ := p.inUse(); return n })
+		gauge("http_in_flight_bytes", "Memory lent to requests being served.", labels, func() int { _, n := p.inUse(); return n })
+	}
+	gauge("build_info", "The version of this node.", prometheus.Labels{"version": a.config.Version}, func() int { return 1 })
+	registry.MustRegister(clusterCollector{a.config.Client, a.config.Ready})
+	// These fail only if the node has registered them already.
+	_ = registry.Register(collectors.NewGoCollector())
+	_ = registry.Register(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "meterline_http_requests_total", Help: "HTTP requests, by route and status.",
+		}, []string{"route", "code"}),
+		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "meterline_http_request_duration_seconds", Help: "Time to serve an HTTP request, to its last byte.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+		}, []string{"route"}),
+		pointsWritten: counter("points_written_total", "Points acknowledged over HTTP."),
+		pointsRead:    counter("points_read_total", "Points returned over HTTP."),
+		linesRefused:  counter("lines_refused_total", "Lines of line protocol that could not be stored."),
+		brokenAnswers: counter("broken_answers_total", "Answers broken off after their first byte, by either side."),
+	}
+}
+
+func (m *metrics) observe(route string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		start, recorder := time.Now(), &statusRecorder{w, http.StatusOK}
+		defer func() {
+			m.requests.WithLabelValues(route, strconv.Itoa(recorder.status)).Inc()
+			m.duration.WithLabelValues(route).Observe(time.Since(start).Seconds())
+		}()
+		next.ServeHTTP(recorder, r)
+	})
+}
+
+// statusRecorder, unlike promhttp's, also counts an answer that is broken off.
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (s *statusRecorder) WriteHeader(status int) {
+	s.status = status
+	s.ResponseWriter.WriteHeader(status)
+}
+
+func (s *statusRecorder) Unwrap() http.ResponseWriter { return s.ResponseWriter }
+
+// clusterCollector reports the cluster's health as this node last heard it.
+type clusterCollector struct {
+	client *client.Client
+	ready  func() bool
+}
+
+func clusterGauge(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("meterline_cluster_"+name, help, nil, nil)
+}
+
+var (
+	clusterKnown  = clusterGauge("status_known", "1 if this node can route requests and knows the cluster's health.")
+	clusterGauges = map[*prometheus.Desc]func(client.Status) float64{
+		clusterGauge("nodes", "Live nodes."):                                            func(s client.Status) float64 { return float64(s.Nodes) },
+		clusterGauge("silent_nodes", "Nodes that do not answer; a bounded sample."):     func(s client.Status) float64 { return float64(len(s.SilentNodes)) },
+		clusterGauge("ranges", "Ranges."):                                               func(s client.Status) float64 { return float64(s.Ranges) },
+		clusterGauge("ranges_under_replicated", "Ranges short of a voter or a keeper."): func(s client.Status) float64 { return float64(s.RangesUnderReplicated) },
+		clusterGauge("ranges_unavailable", "Ranges that cannot be read or written."):    func(s client.Status) float64 { return float64(s.RangesUnavailable) },
+		clusterGauge("stored_bytes", "Size of one copy of all points."):                 func(s client.Status) float64 { return float64(s.Bytes) },
+	}
+)
+
+func (clusterCollector) Describe(out chan<- *prometheus.Desc) {
+	out <- clusterKnown
+	for desc := range clusterGauges {
+		out <- desc
+	}
+}
+
+func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	known := 0.0
+	if c.ready() {
+		if status, err := c.client.Status(ctx); err == nil {
+			known = 1
+			for desc, value := range clusterGauges {
+				out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value(status))
+			}
+		}
+	}
+	out <- prometheus.MustNewConstMetric(clusterKnown, prometheus.GaugeValue, known)
+}
