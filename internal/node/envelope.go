@@ -1,0 +1,76 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/replica"
+	"meterline/internal/tree"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Envelope
+//msgp:limit arrays:1048576
+
+const envelopeVersion = 1
+
+// Envelope is all that one node has for another at one moment.
+type Envelope struct {
+	Header peers.Header
+	// Cluster is empty if the sender belongs to none.
+	Cluster  string
+	Seats    []replica.Message
+	Tree     []*tree.Message
+	Greeting *Greeting
+}
+
+// Greeting is how nodes meet, join a cluster and found one.
+type Greeting struct {
+	// Asking wants a Greeting in return.
+	Asking   bool
+	Settings cluster.Settings
+	// Seeking names nodes that the sender cannot find. Met gives addresses: of
+	// those, or of the other nodes that wait for a cluster to be founded.
+	Seeking []string
+	Met     []cluster.Node
+	// Claim reserves the receiver for the founding of the cluster with this id.
+	// Claimed and Founded acknowledge a Claim and a Charter.
+	Claim, Claimed, Founded string
+	Charter                 *Charter
+}
+
+// Charter founds a cluster.
+type Charter struct {
+	Ranges []cluster.Descriptor
+	// Founders are the starts that were claimed. A later start must not act on it.
+	Founders []peers.Incarnation
+}
+
+// Packet is an encoded envelope on its way out.
+type Packet struct {
+	Addr string
+	Bulk bool
+	Data []byte
+}
+
+func (e *Envelope) encode() []byte {
+	data, _ := e.MarshalMsg(append(make([]byte, 0, 1+e.Msgsize()), envelopeVersion)) // cannot fail: all fields are plain
+	return data
+}
+
+// DecodeEnvelope decodes a Packet's data, which the envelope goes on using.
+func DecodeEnvelope(data []byte) (*Envelope, error) {
+	if len(data) == 0 {
+		return nil, errors.New("empty peer message")
+	}
+	if data[0] != envelopeVersion {
+		return nil, fmt.Errorf("peer message of format %d, where this node reads %d; upgrade the older node", data[0], envelopeVersion)
+	}
+	e := new(Envelope)
+	if _, err := e.UnmarshalMsg(data[1:]); err != nil {
+		return nil, fmt.Errorf("peer message: %w", err)
+	}
+	return e, nil
+}

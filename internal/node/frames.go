@@ -1,0 +1,95 @@
+package node
+
+import (
+	"errors"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+)
+
+// Frames is the reply to a scan or a copy. It is for one goroutine, which need not be the loop.
+type Frames struct {
+	node    *Node
+	scan    *store.Scan
+	fault   protocol.Fault
+	route   *cluster.Route
+	counter *replica.ReadCounter
+	points  int
+	header  []byte
+	parts   [][]byte
+}
+
+// OpenScan starts the reply to a scan whose read check has ended.
+func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant) *Frames {
+	f := &Frames{node: n, fault: grant.Fault, counter: grant.Counter}
+	if f.fault.Code != protocol.OK {
+		return f
+	}
+	// After a restart, a store can be wider than its range for a moment.
+	selection := request.Selection
+	selection.Span = selection.Span.Intersect(grant.Route.Span)
+	var err error
+	if f.scan, err = grant.Store.Scan(selection); err != nil {
+		f.fail(err)
+	} else if f.scan.Span().End != request.Selection.Span.End {
+		f.route = &grant.Route
+	}
+	return f
+}
+
+// OpenCopy starts the reply to another keeper's request for history.
+func (n *Node) OpenCopy(request *protocol.CopyRequest) *Frames {
+	f := &Frames{node: n}
+	var err error
+	if f.scan, err = n.Stores.ScanForCopy(request.Span, request.Since, request.Through); err != nil {
+		f.fail(err)
+	}
+	return f
+}
+
+func (f *Frames) fail(err error) {
+	switch {
+	case errors.Is(err, store.ErrNotCovered):
+		f.fault = f.node.fault(protocol.Moved, "no longer holds those keys")
+	case errors.Is(err, store.ErrHole):
+		f.fault = f.node.fault(protocol.Unavailable, "is still copying that history")
+	default:
+		f.node.logger.Error("a scan failed", "error", err)
+		f.fault = f.node.fault(protocol.Unavailable, "cannot read its files: "+err.Error())
+	}
+}
+
+// Next returns the parts of the next frame, which are valid until the next call.
+func (f *Frames) Next() (parts [][]byte, last bool) {
+	var piece store.Piece
+	if f.fault.Code == protocol.OK {
+		var err error
+		if piece, err = f.scan.Next(); err != nil {
+			piece = store.Piece{}
+			f.fail(err)
+		}
+	}
+	frame := protocol.ScanFrame{Covered: piece.Covered, Last: piece.Last || f.fault.Code != protocol.OK, Fault: f.fault}
+	if piece.Last {
+		frame.Route = f.route
+	}
+	f.points += piece.Points
+	f.header, _ = frame.MarshalMsg(f.header[:0]) // cannot fail: all fields are plain
+	f.parts = append(append(f.parts[:0], f.header), piece.Parts...)
+	return f.parts, frame.Last
+}
+
+// Points returns how many points the frames so far have held.
+func (f *Frames) Points() int { return f.points }
+
+// Close releases the files that the scan has pinned.
+func (f *Frames) Close() {
+	if f.scan != nil {
+		f.scan.Close()
+	}
+	if f.counter != nil {
+		f.counter.Add(f.points)
+	}
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/balance"
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+)
+
+const (
+	describeEvery = 500 * time.Millisecond
+	balanceEvery  = 250 * time.Millisecond
+)
+
+// Gauges are the measurements that only the node's driver can make.
+type Gauges struct {
+	// Load is the recent share of the machine's cores in use.
+	Load float64
+	// Free and Total are the disk's bytes.
+	Free, Total int64
+	// Stalled means that a sync of the log is long overdue.
+	Stalled bool
+}
+
+type housekeeping struct {
+	gauges        Gauges
+	machine       cluster.Machine
+	leaving, full bool
+	partnersStale bool
+
+	describeAt, balanceAt time.Duration
+}
+
+// SetGauges gives new measurements.
+func (n *Node) SetGauges(g Gauges) {
+	// The reserve leaves room for the entries and flushes that free space.
+	reserve := min(max(g.Total/32, min(g.Total/4, 64<<20)), 2<<30)
+	if n.full {
+		reserve += reserve / 4
+	}
+	full := g.Total > 0 && g.Free < reserve
+	if full != n.full {
+		n.logger.Warn("disk space changed", "full", full, "free", g.Free)
+	}
+	if full != n.full || g.Stalled != n.gauges.Stalled {
+		n.describeAt = 0
+	}
+	n.gauges, n.full = g, full
+	n.Seats.SetDiskFull(full)
+}
+
+// Leave starts handing over all seats, and reports the progress. It lasts until the node stops.
+func (n *Node) Leave() protocol.LeaveReply {
+	n.leaving = true
+	n.Seats.SetDraining(true)
+	reply := protocol.LeaveReply{Seats: len(n.Seats.Ranges())}
+	for _, st := range n.Stores.Stores() {
+		reply.Stores++
+		reply.Bytes += st.Status().Bytes
+	}
+	reply.Done = reply.Seats == 0 && reply.Stores == 0
+	if nodes := n.Status().Status.Nodes; !reply.Done && nodes > 0 && nodes <= cluster.Voters && len(n.Seats.Partners()) > 0 {
+		reply.Fault = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
+	}
+	return reply
+}
+
+// Machine returns what the node tells others of itself.
+func (n *Node) Machine() cluster.Machine { return n.machine }
+
+func (n *Node) keepHouse() {
+	if n.partnersStale {
+		n.partnersStale = false
+		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
+	}
+	if n.now >= n.describeAt {
+		n.describeAt = n.now + describeEvery
+		n.describe()
+	}
+	if n.now >= n.balanceAt {
+		n.balanceAt = n.now + balanceEvery
+		if led := n.Seats.Led(n.now); len(led) > 0 {
+			n.balancer.Plan(n.now, led, n.surroundings())
+		}
+	}
+}
+
+// describe refreshes what the peers and the tree are told.
+func (n *Node) describe() {
+	partners := n.peers.Partners()
+	m := cluster.Machine{
+		Node: n.Self, Capacity: n.gauges.Total, Load: n.gauges.Load,
+		Partners: len(partners), Leaving: n.leaving, Full: n.full,
+	}
+	for _, id := range n.Seats.Ranges() {
+		held, _ := n.Seats.Held(id)
+		n.index.hold(&held)
+		m.Seats++
+		if held.Leading {
+			m.Leads++
+		}
+		if held.Keeping {
+			m.Keeps++
+			m.Bytes += held.Bytes
+		}
+	}
+	n.machine = m
+	n.peers.SetSelf(m, n.gauges.Stalled)
+	n.index.SetMachine(m)
+	n.index.SetPartners(partners)
+}
+
+func (n *Node) surroundings() *balance.Surroundings {
+	around := &balance.Surroundings{Self: n.machine}
+	around.MeanFill, around.MeanLoad, around.MeanSeats = n.index.Mean()
+	for _, partner := range n.peers.Partners() {
+		if m, ok := n.peers.Machine(partner.Name); ok {
+			around.Partners = append(around.Partners, m)
+		}
+	}
+	for _, m := range n.index.Candidates() {
+		if name := m.Node.Name; !n.peers.Watched(name) && name != n.Self.Name {
+			around.Strangers = append(around.Strangers, m)
+		}
+	}
+	return around
+}

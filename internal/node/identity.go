@@ -1,0 +1,68 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"meterline/internal/cluster"
+	"meterline/internal/vfs"
+)
+
+// The files and folders of a node's folder.
+const (
+	identityFile = "identity.json"
+	hintsFile    = "hints"
+	logDir       = "log"
+	storeDir     = "points"
+
+	identityVersion = 1
+)
+
+// identity ties a folder to one name in one cluster. It is written once, on joining.
+type identity struct {
+	Format    int    `json:"format"`
+	Name      string `json:"name"`
+	Cluster   string `json:"cluster"`
+	FeederTag string `json:"feeder_tag"`
+	MeterTag  string `json:"meter_tag"`
+}
+
+// loadIdentity settles the node's name: the stored one, else the one given, else its address.
+func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
+	data, err := vfs.ReadFile(disk, identityFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		if self.Name == "" {
+			self.Name = self.Addr
+		}
+		return cluster.Settings{}, nil
+	}
+	var id identity
+	if err == nil {
+		err = json.Unmarshal(data, &id)
+	}
+	switch {
+	case err != nil:
+		return cluster.Settings{}, fmt.Errorf("reading %s: %w", identityFile, err)
+	case id.Format != identityVersion:
+		return cluster.Settings{}, fmt.Errorf("the folder has format %d, and this version of Meterline reads format %d; upgrade this node", id.Format, identityVersion)
+	case self.Name != "" && self.Name != id.Name:
+		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
+	}
+	self.Name = id.Name
+	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag}, nil
+}
+
+func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
+	data, err := json.MarshalIndent(identity{
+		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
+	}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return vfs.WriteAtomic(disk, identityFile, append(data, '\n'))
+}
+
+// SaveHints stores the result of Hints for the next start. Any goroutine may call it.
+func (n *Node) SaveHints(hints []byte) error { return vfs.WriteAtomic(n.disk, hintsFile, hints) }

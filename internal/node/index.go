@@ -1,0 +1,88 @@
+package node
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/tree"
+)
+
+// index keeps the tree told of this machine's seats.
+type index struct {
+	*tree.Tree
+	node    *Node
+	changed []cluster.RangeID
+}
+
+func (x *index) Changed(id cluster.RangeID) {
+	if !slices.Contains(x.changed, id) {
+		x.changed = append(x.changed, id)
+	}
+	x.node.partnersStale = true
+}
+
+func (x *index) Released(id cluster.RangeID, successor cluster.Route) {
+	x.Release(id, successor)
+	x.node.partnersStale = true
+}
+
+func (x *index) Find(key keys.Key) { x.Tree.Find(x.node.now, key) }
+
+func (x *index) Spares() []cluster.Node {
+	var nodes []cluster.Node
+	around := x.node.surroundings()
+	for _, m := range slices.Concat(around.Partners, around.Strangers) {
+		if !m.Leaving && !m.Full {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+func (x *index) publish() {
+	for _, id := range x.changed {
+		if held, ok := x.node.Seats.Held(id); ok {
+			x.hold(&held)
+		}
+	}
+	x.changed = x.changed[:0]
+}
+
+func (x *index) hold(held *replica.Held) {
+	x.Hold(tree.Local{Route: held.Route, Leading: held.Leading, Stats: held.Stats})
+}
+
+// Locate is one hop of a client's search.
+func (n *Node) Locate(key keys.Key) protocol.LocateReply {
+	n.index.publish()
+	return n.index.Locate(key)
+}
+
+// Ready reports whether the node can route requests.
+func (n *Node) Ready() bool { return n.settings.ID != "" && n.index.Ready() }
+
+// Hints returns what the tree wants stored for the next start.
+func (n *Node) Hints() []byte { return n.index.Hints() }
+
+// Settings returns those of the node's cluster. They are empty until it has one.
+func (n *Node) Settings() cluster.Settings { return n.settings }
+
+// Status returns the cluster's health as this node has last heard it.
+func (n *Node) Status() protocol.StatusReply {
+	status, ok := n.index.Status()
+	status.Cluster = n.settings.ID
+	reply := protocol.StatusReply{Status: status}
+	if n.settings.ID == "" {
+		reply.Fault = n.fault(protocol.Unavailable, "belongs to no cluster yet; run `meterline init`, or check --join")
+	} else if !ok {
+		reply.Fault = n.fault(protocol.Unavailable, "has yet to hear from the rest of the cluster")
+	}
+	return reply
+}
+
+func (n *Node) fault(code protocol.Code, message string) protocol.Fault {
+	return protocol.Fault{Code: code, Message: "node " + n.Self.Name + " " + message}
+}

@@ -1,0 +1,248 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/balance"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+)
+
+const (
+	greetEvery = 200 * time.Millisecond
+	// seekEvery is how often a member that finds most partners silent asks the seeds where they are.
+	seekEvery = 2 * time.Second
+	// maxMet bounds the nodes that one waiting for a cluster keeps in touch with.
+	maxMet = 16
+	// foundingPatience bounds one attempt to found a cluster. A claim lasts twice as long.
+	foundingPatience = 2 * time.Second
+	warnEvery        = time.Minute
+)
+
+// joining is a node's way into a cluster: by meeting a member, or by founding one.
+type joining struct {
+	settings cluster.Settings
+	seeds    []string
+	// met are the other nodes that wait for a cluster.
+	met             []cluster.Node
+	greetAt, warnAt time.Duration
+
+	claimedFor   string
+	claimedUntil time.Duration
+	founding     *founding
+}
+
+// founding is an init under way. It first claims the five founders, so that of
+// two inits at once, at most one sends out its charter.
+type founding struct {
+	settings          cluster.Settings
+	charter           Charter
+	unclaimed, unsent []cluster.Node
+	deadline          time.Duration
+	done              func(protocol.Fault)
+}
+
+// admit turns away the nodes of other clusters, and introduces this cluster to those that have none.
+func (n *Node) admit(e *Envelope) bool {
+	from, ours := e.Header.From, n.settings.ID
+	switch {
+	case from.Name == n.Self.Name:
+		return false // a seed address that is this node's own
+	case e.Cluster == ours:
+	case e.Cluster == "":
+		n.greet(from, Greeting{})
+	case ours == "":
+		if e.Greeting != nil && e.Greeting.Settings.ID == e.Cluster {
+			n.join(e.Greeting.Settings)
+		} else {
+			n.greet(from, Greeting{Asking: true})
+		}
+	default:
+		if e.Greeting != nil && e.Greeting.Asking {
+			n.greet(cluster.Node{Addr: from.Addr}, Greeting{})
+		}
+		if n.now >= n.warnAt {
+			n.warnAt = n.now + warnEvery
+			n.logger.Error("turning away a node of another cluster; check --join and --dir", "node", from.Name, "theirs", e.Cluster, "ours", ours)
+		}
+		return false
+	}
+	return true
+}
+
+func (n *Node) greet(to cluster.Node, g Greeting) {
+	g.Settings = n.settings
+	if n.settings.ID == "" {
+		g.Met = n.met
+	}
+	n.post.addGreeting(to, &g)
+}
+
+func (n *Node) join(settings cluster.Settings) {
+	if err := saveIdentity(n.disk, n.Self.Name, settings); err != nil {
+		n.logger.Error("cannot join the cluster", "error", err)
+		return
+	}
+	n.settings, n.met, n.partnersStale = settings, nil, true
+	n.logger.Info("joined", "cluster", settings.ID)
+}
+
+func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
+	for _, node := range append(g.Met, from) {
+		n.peers.Suggest(node)
+		n.meet(node)
+	}
+	var reply Greeting
+	for _, name := range g.Seeking {
+		if node, ok := n.peers.Heard(name); ok {
+			reply.Met = append(reply.Met, node)
+		}
+	}
+	if current && g.Claim != "" && n.claim(g.Claim) {
+		reply.Claimed = g.Claim
+	}
+	if current && g.Charter != nil && g.Settings.ID == n.settings.ID {
+		n.acceptCharter(g.Charter)
+		reply.Founded = n.settings.ID
+	}
+	if g.Asking {
+		n.greet(from, reply)
+	}
+	if f := n.founding; f != nil && current {
+		isSender := func(node cluster.Node) bool { return node.Name == from.Name }
+		if g.Claimed == f.settings.ID {
+			f.unclaimed = slices.DeleteFunc(f.unclaimed, isSender)
+		}
+		if g.Founded == f.settings.ID {
+			f.unsent = slices.DeleteFunc(f.unsent, isSender)
+		}
+	}
+}
+
+func (n *Node) meet(node cluster.Node) {
+	known := slices.ContainsFunc(n.met, func(m cluster.Node) bool { return m.Name == node.Name })
+	if n.settings.ID == "" && !known && node.Name != n.Self.Name && len(n.met) < maxMet {
+		n.met, n.partnersStale = append(n.met, node), true
+	}
+}
+
+func (n *Node) claim(id string) bool {
+	if n.settings.ID != "" || n.claimedFor != id && n.now < n.claimedUntil {
+		return false
+	}
+	n.claimedFor, n.claimedUntil = id, n.now+2*foundingPatience
+	return true
+}
+
+func (n *Node) acceptCharter(charter *Charter) {
+	if slices.Contains(charter.Founders, n.peers.Incarnation(n.Self.Name)) {
+		for _, descriptor := range charter.Ranges {
+			n.Seats.Found(descriptor)
+			n.index.Learn(cluster.Route{Descriptor: descriptor})
+		}
+	}
+}
+
+func (n *Node) tickJoining() {
+	if n.founding != nil {
+		n.tickFounding()
+	}
+	if n.now < n.greetAt {
+		return
+	}
+	g := Greeting{Asking: true}
+	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
+		n.greetAt, g.Seeking = n.now+seekEvery, n.peers.Missing()
+		if len(g.Seeking) <= n.machine.Partners && n.Ready() {
+			return
+		}
+	}
+	for _, addr := range n.seeds {
+		if addr != n.Self.Addr {
+			n.greet(cluster.Node{Addr: addr}, g)
+		}
+	}
+}
+
+// Init founds a cluster on this node and four that it has met. It calls done exactly once.
+func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(protocol.Fault)) {
+	n.now = now
+	nodes := append(n.peers.Partners(), n.Self)
+	settings := cluster.Settings{ID: fmt.Sprintf("%016x", n.rand.Uint64()), FeederTag: request.FeederTag, MeterTag: request.MeterTag}
+	if settings.FeederTag == "" {
+		settings.FeederTag = "feeder"
+	}
+	if settings.MeterTag == "" {
+		settings.MeterTag = "meter"
+	}
+	switch {
+	case n.settings.ID != "":
+		done(n.fault(protocol.Invalid, "already belongs to cluster "+n.settings.ID))
+	case settings.FeederTag == settings.MeterTag:
+		done(n.fault(protocol.Invalid, "needs different names for the feeder and meter tags"))
+	case len(nodes) < cluster.Voters:
+		done(n.fault(protocol.Unavailable, fmt.Sprintf("has met %d of the %d nodes that a cluster needs", len(nodes), cluster.Voters)))
+	case n.founding != nil || !n.claim(settings.ID):
+		done(n.fault(protocol.Unavailable, "is taking part in another init"))
+	default:
+		founders := balance.Founders(nodes)
+		others := slices.DeleteFunc(slices.Clone(founders), func(node cluster.Node) bool { return node == n.Self })
+		n.founding = &founding{
+			settings: settings, charter: n.draftCharter(founders), unclaimed: others, unsent: slices.Clone(others),
+			deadline: now + foundingPatience, done: done,
+		}
+	}
+}
+
+// draftCharter starts the directory in a range of its own, since it is busy in a way of its own.
+func (n *Node) draftCharter(founders []cluster.Node) Charter {
+	var charter Charter
+	var seats []cluster.Seat
+	for i, node := range founders {
+		seats = append(seats, cluster.Seat{ID: n.Seats.NewSeatID(), Node: node, Keeper: i < cluster.Copies})
+		charter.Founders = append(charter.Founders, n.peers.Incarnation(node.Name))
+	}
+	points := keys.Space(keys.SpacePoints).Start
+	charter.Ranges = []cluster.Descriptor{
+		{ID: cluster.RootRange, Span: keys.Span{Start: keys.Everything.Start, End: points}, Level: cluster.RootLevel},
+		{ID: cluster.RootRange + 1, Span: keys.Span{Start: points, End: keys.Everything.End}},
+	}
+	for i := range charter.Ranges {
+		charter.Ranges[i].Changed, charter.Ranges[i].Seats = replica.Genesis, seats
+	}
+	return charter
+}
+
+func (n *Node) tickFounding() {
+	f := n.founding
+	if len(f.unclaimed) == 0 && n.settings.ID == "" && n.now < f.deadline {
+		if n.join(f.settings); n.settings.ID != "" {
+			n.acceptCharter(&f.charter)
+			f.deadline = n.now + foundingPatience
+		}
+	}
+	founded := n.settings.ID == f.settings.ID
+	switch {
+	case founded && (len(f.unsent) == 0 || n.now >= f.deadline && len(f.unsent) < cluster.Quorum):
+		n.endFounding(protocol.Fault{}) // a founder that has missed the charter joins like an empty disk
+	case founded:
+		for _, node := range f.unsent {
+			n.greet(node, Greeting{Asking: true, Charter: &f.charter})
+		}
+	case n.settings.ID != "" || n.now >= f.deadline:
+		n.endFounding(n.fault(protocol.Unavailable, "could not claim five nodes"))
+	default:
+		for _, node := range f.unclaimed {
+			n.greet(node, Greeting{Asking: true, Claim: f.settings.ID})
+		}
+	}
+}
+
+func (n *Node) endFounding(outcome protocol.Fault) {
+	n.founding.done(outcome)
+	n.founding = nil
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"errors"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+)
+
+// Mending is one attempt to fill a hole from one source. It is for one
+// goroutine, which need not be the loop.
+type Mending struct {
+	hole   store.Hole
+	filler *store.Filler
+	next   keys.Key
+}
+
+// StartMending begins an attempt, which must be closed.
+func StartMending(repair *replica.Repair) *Mending {
+	return &Mending{hole: repair.Hole, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
+}
+
+// Request returns the encoded protocol.CopyRequest for the source.
+func (m *Mending) Request() []byte {
+	request := protocol.CopyRequest{Span: m.hole.Span, Since: m.hole.Since, Through: m.hole.Through}
+	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
+	return encoded
+}
+
+// Take stores one frame of the source's reply.
+func (m *Mending) Take(data []byte) (last bool, err error) {
+	var frame protocol.ScanFrame
+	chunk, err := frame.UnmarshalMsg(data)
+	switch {
+	case err != nil:
+		return true, err
+	case frame.Fault.Code != protocol.OK:
+		return true, errors.New(frame.Fault.Message)
+	case frame.Covered.Start != m.next || !m.hole.Span.Covers(frame.Covered):
+		return true, errors.New("the source's frames do not tile the hole")
+	}
+	if err := m.filler.Add(chunk, frame.Covered); err != nil {
+		return true, err
+	}
+	m.next = frame.Covered.End
+	return frame.Last, nil
+}
+
+// Progressed reports whether any of the hole has been filled.
+func (m *Mending) Progressed() bool { return m.next != m.hole.Span.Start }
+
+// Close makes the progress durable.
+func (m *Mending) Close() error { return m.filler.Close() }
+
+// WriteOff closes a hole with nothing, for a Repair that is WrittenOff.
+func WriteOff(repair *replica.Repair) error {
+	filler := repair.Store.Fill(repair.Hole)
+	return errors.Join(filler.Add(nil, repair.Hole.Span), filler.Close())
+}

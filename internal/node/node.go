@@ -1,0 +1,163 @@
+// Package node is one machine as a deterministic state machine: its seats, its
+// part of the tree, its balancer and its view of its peers, behind one stream of
+// envelopes. Time, randomness, the network and the disk come from outside, so
+// that package server and the simulator run the same code.
+//
+// One goroutine gives it input (Receive, Tick, and the calls of Seats), then
+// calls Flush and sends the packets. Other goroutines run Log.Sync, Log.Clean,
+// the Stores' background steps, scans and repairs.
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"meterline/internal/balance"
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+	"meterline/internal/tree"
+	"meterline/internal/vfs"
+	"meterline/internal/wal"
+)
+
+// DefaultHeartbeat is how often two machines that share a range hear from each other.
+const DefaultHeartbeat = 200 * time.Millisecond
+
+// Config is what a Node is built from.
+type Config struct {
+	// Self.Name may be empty. See Node.Self.
+	Self  cluster.Node
+	Seeds []string
+	Disk  vfs.FS
+	// Rand must be seeded afresh at every start.
+	Rand      *rand.Rand
+	Heartbeat time.Duration
+	Tuning    replica.Tuning
+	Policy    balance.Policy
+	Log       wal.Options
+	Store     store.Options
+	Logger    *slog.Logger
+}
+
+// Node is one start of one machine.
+type Node struct {
+	// Self has the name stored in the folder, or else the name given, or else the address.
+	Self   cluster.Node
+	Log    *wal.Log
+	Stores *store.Engine
+	Seats  *replica.Host
+
+	disk     vfs.FS
+	rand     *rand.Rand
+	logger   *slog.Logger
+	now      time.Duration
+	peers    *peers.Table
+	index    index
+	balancer *balance.Balancer
+	post     post
+	joining
+	housekeeping
+}
+
+// Open reads a node's folder, which may be empty. The clock must be above zero.
+func Open(config Config, now time.Duration) (*Node, error) {
+	n := &Node{
+		Self: config.Self, disk: config.Disk, rand: config.Rand, logger: config.Logger, now: now,
+		post: post{open: map[address]int{}},
+	}
+	var err error
+	if n.settings, err = loadIdentity(n.disk, &n.Self); err != nil {
+		return nil, err
+	}
+	if n.Log, err = wal.Open(n.disk, logDir, config.Log); err != nil {
+		return nil, err
+	}
+	if n.Stores, err = store.Open(n.disk, storeDir, config.Store); err != nil {
+		return nil, errors.Join(err, n.Log.Close())
+	}
+	if n.Log.Damaged() || n.Stores.Damaged() {
+		n.logger.Error("the disk is damaged; this node will catch up from its peers")
+	}
+	hints, _ := vfs.ReadFile(n.disk, hintsFile) // without them the tree starts from the seeds
+	n.seeds = config.Seeds
+	n.peers = peers.New(n.Self, peers.Incarnation(n.rand.Uint64()|1), config.Heartbeat, now)
+	n.index = index{node: n, Tree: tree.New(tree.Config{Self: n.Self, Rand: n.rand, Seeds: config.Seeds, Hints: hints})}
+	n.balancer = balance.New(config.Policy, n.rand, n.logger)
+	n.Seats, err = replica.Open(replica.Config{
+		Self: n.Self, Rand: n.rand, Log: n.Log, Stores: n.Stores, Peers: n.peers,
+		Index: &n.index, Tuning: config.Tuning, Logger: n.logger,
+	}, now)
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Close releases the files. The background steps must have stopped.
+func (n *Node) Close() error { return errors.Join(n.Stores.Close(), n.Log.Close()) }
+
+// Receive takes an envelope from another node.
+func (n *Node) Receive(now time.Duration, e *Envelope) {
+	n.now = now
+	if !n.admit(e) {
+		return
+	}
+	from := e.Header.From
+	current := n.peers.Receive(now, &e.Header)
+	if e.Greeting != nil {
+		n.greeted(from, e.Greeting, current)
+	}
+	if e.Cluster != n.settings.ID || e.Cluster == "" {
+		return
+	}
+	for _, m := range e.Tree {
+		if m != nil {
+			n.index.Step(now, from, m)
+		}
+	}
+	// What a seat says holds only between the two starts that it was meant for.
+	for i := 0; current && i < len(e.Seats); i++ {
+		n.Seats.Step(now, from, &e.Seats[i])
+	}
+}
+
+// Down reports that a connection to addr was refused or reset.
+func (n *Node) Down(now time.Duration, addr string) { n.peers.Down(now, addr) }
+
+// Tick runs the timers. Call it every replica.TickInterval.
+func (n *Node) Tick(now time.Duration) {
+	n.now = now
+	for _, peer := range n.peers.Tick(now) {
+		n.post.parcelFor(peer, false)
+	}
+	n.tickJoining()
+	n.Seats.Tick(now)
+	n.keepHouse()
+	if n.settings.ID != "" {
+		n.index.Tick(now)
+	}
+}
+
+// Flush acts on all input since the last Flush, and returns the packets to send.
+func (n *Node) Flush(now time.Duration) []Packet {
+	n.now = now
+	for _, found := range n.index.Found() {
+		n.Seats.Learn(now, &found.Route)
+	}
+	n.Seats.Flush()
+	n.index.publish()
+	outbox := n.Seats.Drain()
+	for i := range outbox {
+		n.post.addSeatMessage(&outbox[i])
+	}
+	clear(outbox)
+	for _, out := range n.index.Drain() {
+		envelope := &n.post.parcelFor(out.To, false).envelope
+		envelope.Tree = append(envelope.Tree, out.Message)
+	}
+	return n.post.seal(now, n.peers, n.settings.ID)
+}

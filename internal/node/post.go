@@ -1,0 +1,85 @@
+package node
+
+import (
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/replica"
+)
+
+// maxEnvelopeBytes is the size at which another envelope is started.
+const maxEnvelopeBytes = 2 << 20
+
+// post gathers what all of a machine's seats have to say into one envelope for
+// each peer and lane.
+type post struct {
+	open    map[address]int
+	parcels []parcel
+	packets []Packet
+}
+
+type address struct {
+	name, addr string // addr only where the name is unknown
+	bulk       bool
+}
+
+type parcel struct {
+	to       cluster.Node
+	bulk     bool
+	bytes    int
+	envelope Envelope
+}
+
+func (p *post) parcelFor(to cluster.Node, bulk bool) *parcel {
+	key := address{name: to.Name, bulk: bulk}
+	if to.Name == "" {
+		key.addr = to.Addr
+	}
+	at, ok := p.open[key]
+	if !ok || p.parcels[at].bytes >= maxEnvelopeBytes {
+		at = len(p.parcels)
+		p.open[key] = at
+		if at < cap(p.parcels) {
+			p.parcels = p.parcels[:at+1] // keeps the room that its messages had
+		} else {
+			p.parcels = append(p.parcels, parcel{})
+		}
+		p.parcels[at].to, p.parcels[at].bulk = to, bulk
+	}
+	return &p.parcels[at]
+}
+
+func (p *post) addSeatMessage(out *replica.Outgoing) {
+	parcel := p.parcelFor(out.To, out.Bulk)
+	parcel.envelope.Seats = append(parcel.envelope.Seats, out.Message)
+	if out.Bulk {
+		parcel.bytes += out.Message.Msgsize()
+	}
+}
+
+func (p *post) addGreeting(to cluster.Node, greeting *Greeting) {
+	parcel := p.parcelFor(to, false)
+	if parcel.envelope.Greeting != nil {
+		parcel.bytes = maxEnvelopeBytes
+		parcel = p.parcelFor(to, false)
+	}
+	parcel.envelope.Greeting = greeting
+}
+
+// seal returns the packets, which are valid until the next seal.
+func (p *post) seal(now time.Duration, table *peers.Table, clusterID string) []Packet {
+	p.packets = p.packets[:0]
+	for i := range p.parcels {
+		next := &p.parcels[i]
+		var addr string
+		next.envelope.Header, addr = table.Stamp(now, next.to)
+		next.envelope.Cluster = clusterID
+		p.packets = append(p.packets, Packet{Addr: addr, Bulk: next.bulk, Data: next.envelope.encode()})
+		clear(next.envelope.Seats)
+		*next = parcel{envelope: Envelope{Seats: next.envelope.Seats[:0]}}
+	}
+	p.parcels = p.parcels[:0]
+	clear(p.open)
+	return p.packets
+}

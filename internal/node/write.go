@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/replica/rangestate"
+)
+
+// WriteCall is a client's write, checked and ready for the loop.
+type WriteCall struct {
+	node   *Node
+	writes []replica.Write
+	reply  protocol.WriteReply
+	saved  int
+}
+
+// PrepareWrite does the part of a write that reads every point. Any goroutine may call it.
+func (n *Node) PrepareWrite(request *protocol.WriteRequest, deadline time.Duration) *WriteCall {
+	call := &WriteCall{
+		node: n, writes: make([]replica.Write, len(request.Pieces)),
+		reply: protocol.WriteReply{Results: make([]protocol.WriteResult, len(request.Pieces))},
+	}
+	for i, piece := range request.Pieces {
+		points := batch.Batch(piece.Batch)
+		err := points.Validate()
+		if len(points) > protocol.MaxPieceBytes {
+			err = fmt.Errorf("%d bytes, where the limit is %d", len(points), protocol.MaxPieceBytes)
+		}
+		if err != nil {
+			call.reply.Results[i].Fault = n.fault(protocol.Invalid, "refuses a batch: "+err.Error())
+			continue
+		}
+		call.writes[i] = replica.Write{
+			Range: piece.Range, Deadline: deadline,
+			Write: rangestate.Write{Writer: request.Writer, Sequence: request.Sequence, Since: piece.Since, Batch: points},
+		}
+		if piece.Registered {
+			continue
+		}
+		// A store holds only committed points, and each of those has its directory entry.
+		if st := n.Stores.Store(piece.Range); st != nil {
+			call.writes[i].Unregistered = st.Unregistered(points)
+		} else {
+			call.writes[i].Unregistered = pointSeries(points)
+		}
+	}
+	return call
+}
+
+func pointSeries(points batch.Batch) (positions []uint32) {
+	reader := points.Reader()
+	for at := uint32(0); reader.Next(); at++ {
+		if reader.Series()[0] == keys.SpacePoints {
+			positions = append(positions, at)
+		}
+	}
+	return positions
+}
+
+// Submit gives the pieces to their ranges, and calls done when all have an outcome.
+func (c *WriteCall) Submit(now time.Duration, done func(*protocol.WriteReply)) {
+	waiting := len(c.writes) + 1
+	settle := func() {
+		if waiting--; waiting == 0 {
+			done(&c.reply)
+		}
+	}
+	for i, w := range c.writes {
+		if w.Batch == nil {
+			settle()
+			continue
+		}
+		w.Done = func(result protocol.WriteResult) {
+			if c.reply.Results[i] = result; result.Fault.Code == protocol.OK {
+				c.saved += batch.Batch(w.Batch).Len()
+			}
+			settle()
+		}
+		c.node.Seats.Write(now, w)
+	}
+	settle()
+}
+
+// Saved returns how many points were acknowledged, once Submit is done.
+func (c *WriteCall) Saved() int { return c.saved }

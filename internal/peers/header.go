@@ -1,0 +1,32 @@
+package peers
+
+import (
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Header
+
+// Incarnation is drawn at random at every start of a node.
+type Incarnation uint64
+
+// Header opens every envelope between two nodes, so all traffic doubles as heartbeat.
+type Header struct {
+	From        cluster.Node
+	Incarnation Incarnation
+	// To is the incarnation that the contents are meant for, or zero if none is known.
+	To Incarnation
+	// Sent is a reading of the sender's clock. Echo returns the last Sent heard
+	// from incarnation EchoOf. Each side only ever compares its own readings.
+	Sent   time.Duration
+	Echo   time.Duration
+	EchoOf Incarnation
+	// Watching asks for heartbeats in return.
+	Watching bool
+	// Stalled says that the sender's disk is not keeping up, so it should not lead.
+	Stalled bool
+	// Machine is sent about once a second.
+	Machine *cluster.Machine
+}

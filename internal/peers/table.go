@@ -1,0 +1,302 @@
+// Package peers tracks the machines that a node talks to: where they are, which
+// start of them is current, and whether they answer. One heartbeat serves all
+// the ranges that two machines share. Silence is a hint that may start an
+// election or a repair; nothing here decides who owns a key.
+package peers
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+const (
+	// silentAfter is how many heartbeat intervals an echo stays fresh. A healthy
+	// echo is up to two intervals old.
+	silentAfter = 5
+	// forgetAfter drops peers that are neither watched nor heard.
+	forgetAfter  = time.Minute
+	machineEvery = time.Second
+	maxRetired   = 4
+)
+
+type peer struct {
+	node    cluster.Node
+	machine *cluster.Machine
+	// elsewhere is another address to try, in turn, while the node is silent.
+	elsewhere    string
+	tryElsewhere bool
+
+	current   Incarnation
+	adoptedAt time.Duration
+	retired   []Incarnation
+
+	// The latest Sent heard, and from which incarnation.
+	echo   time.Duration
+	echoOf Incarnation
+
+	// confirmed is when the latest envelope that the peer has echoed was sent.
+	confirmed   time.Duration
+	answers     bool
+	silentSince time.Duration
+	stalled     bool
+
+	watched      bool
+	watchesUntil time.Duration
+	lastUsed     time.Duration
+	beatAt       time.Duration
+	machineAt    time.Duration
+}
+
+// Table is one node's view of its peers. It is deterministic and not goroutine-safe.
+type Table struct {
+	self        cluster.Node
+	incarnation Incarnation
+	interval    time.Duration
+	now         time.Duration
+	ticked      time.Duration
+
+	machine cluster.Machine
+	stalled bool
+
+	byName map[string]*peer
+	sorted []*peer
+}
+
+// New returns an empty table that sends a heartbeat every interval.
+func New(self cluster.Node, incarnation Incarnation, interval, now time.Duration) *Table {
+	return &Table{
+		self: self, incarnation: incarnation, interval: interval, now: now, ticked: now,
+		machine: cluster.Machine{Node: self}, byName: map[string]*peer{},
+	}
+}
+
+// SetSelf sets what this node tells its peers of itself.
+func (t *Table) SetSelf(machine cluster.Machine, stalled bool) {
+	t.machine, t.stalled = machine, stalled
+}
+
+func (t *Table) get(node cluster.Node) *peer {
+	p := t.byName[node.Name]
+	if p == nil {
+		p = &peer{node: node, silentSince: t.now}
+		t.byName[node.Name] = p
+		at, _ := slices.BinarySearchFunc(t.sorted, node.Name, func(p *peer, name string) int {
+			return strings.Compare(p.node.Name, name)
+		})
+		t.sorted = slices.Insert(t.sorted, at, p)
+	}
+	p.lastUsed = t.now
+	return p
+}
+
+// Watch replaces the set of nodes that this one exchanges heartbeats with.
+func (t *Table) Watch(nodes []cluster.Node) {
+	wanted := make(map[string]bool, len(nodes))
+	for _, node := range nodes {
+		if node.Name == t.self.Name {
+			continue
+		}
+		p := t.get(node)
+		if !p.watched && !p.answers {
+			p.silentSince = t.now
+		}
+		if p.current == 0 && !wanted[node.Name] {
+			p.node = node
+		} else if !p.answers && !wanted[node.Name] && node.Addr != p.node.Addr {
+			p.elsewhere = node.Addr
+		}
+		wanted[node.Name] = true
+	}
+	for _, p := range t.sorted {
+		p.watched = wanted[p.node.Name]
+	}
+}
+
+// Receive notes an envelope, and reports whether it comes from the sender's
+// current incarnation and is meant for this one.
+func (t *Table) Receive(now time.Duration, h *Header) bool {
+	t.now = now
+	if h.From.Name == t.self.Name {
+		return false
+	}
+	p := t.get(h.From)
+	if slices.Contains(p.retired, h.Incarnation) {
+		return false
+	}
+	if h.Incarnation != p.echoOf || h.Sent > p.echo {
+		p.echo, p.echoOf = h.Sent, h.Incarnation
+	}
+	if h.Watching {
+		p.watchesUntil = now + 2*silentAfter*t.interval
+	}
+	echoesUs := h.EchoOf == t.incarnation
+	// A delayed envelope from a dead start cannot echo anything sent since the
+	// current one was adopted, so only a later start can take its place.
+	if h.Incarnation != p.current && (p.current == 0 || echoesUs && h.Echo > p.adoptedAt) {
+		p.adopt(h.Incarnation, now)
+	}
+	if h.Incarnation != p.current || h.To != t.incarnation || !p.answers {
+		p.beatAt = 0
+	}
+	if p.elsewhere = h.From.Addr; h.Incarnation != p.current {
+		return false
+	}
+	p.node, p.stalled = h.From, h.Stalled
+	if h.Machine != nil {
+		p.machine = h.Machine
+	}
+	if echoesUs && h.Echo > p.confirmed {
+		p.confirmed = h.Echo
+		p.answers = now-h.Echo < silentAfter*t.interval
+	}
+	return h.To == t.incarnation
+}
+
+func (p *peer) adopt(incarnation Incarnation, now time.Duration) {
+	if p.current != 0 {
+		p.retired = append(p.retired[max(0, len(p.retired)+1-maxRetired):], p.current)
+	}
+	p.current, p.adoptedAt, p.machineAt, p.beatAt = incarnation, now, 0, 0
+}
+
+// Stamp returns the header of an envelope to a node, and the address to send it
+// to. A node with no name is known only by its address.
+func (t *Table) Stamp(now time.Duration, to cluster.Node) (Header, string) {
+	t.now = now
+	h := Header{From: t.self, Incarnation: t.incarnation, Sent: now, Stalled: t.stalled}
+	if to.Name == "" {
+		return h, to.Addr
+	}
+	p := t.get(to)
+	h.To, h.Echo, h.EchoOf, h.Watching = p.current, p.echo, p.echoOf, p.watched
+	if now >= p.machineAt {
+		machine := t.machine
+		h.Machine, p.machineAt = &machine, now+machineEvery
+	}
+	p.beatAt = now + t.interval
+	if p.tryElsewhere = !p.tryElsewhere; p.tryElsewhere && !p.answers && p.elsewhere != "" {
+		return h, p.elsewhere
+	}
+	return h, p.node.Addr
+}
+
+// Suggest gives an address at which a silent node has been heard by someone else.
+func (t *Table) Suggest(node cluster.Node) {
+	if p := t.byName[node.Name]; p != nil && !p.answers {
+		p.elsewhere = node.Addr
+	}
+}
+
+// Heard returns the address of a node that has lately been heard.
+func (t *Table) Heard(name string) (cluster.Node, bool) {
+	if p := t.byName[name]; p != nil && p.current != 0 {
+		return p.node, true
+	}
+	return t.self, name == t.self.Name
+}
+
+// Missing returns the names of the watched nodes that are not Alive.
+func (t *Table) Missing() []string {
+	var names []string
+	for _, p := range t.sorted {
+		if p.watched && !p.answers {
+			names = append(names, p.node.Name)
+		}
+	}
+	return names
+}
+
+// Tick advances time, and returns the nodes that are due a heartbeat.
+func (t *Table) Tick(now time.Duration) (due []cluster.Node) {
+	// Time that this process spent paused says nothing about the others.
+	paused := max(0, now-t.ticked-silentAfter*t.interval)
+	t.now, t.ticked = now, now
+	t.sorted = slices.DeleteFunc(t.sorted, func(p *peer) bool {
+		unused := !p.watched && now-p.lastUsed > forgetAfter
+		if unused {
+			delete(t.byName, p.node.Name)
+		}
+		return unused
+	})
+	for _, p := range t.sorted {
+		p.silentSince = min(now, p.silentSince+paused)
+		if p.answers && now-p.confirmed >= silentAfter*t.interval {
+			p.answers, p.silentSince = false, now
+		}
+		if (p.watched || now < p.watchesUntil) && now >= p.beatAt {
+			due = append(due, p.node)
+		}
+	}
+	return due
+}
+
+// Down notes that a connection to addr was refused or reset, which tells of a
+// dead process sooner than silence does.
+func (t *Table) Down(now time.Duration, addr string) {
+	for _, p := range t.sorted {
+		if p.node.Addr == addr && p.answers {
+			p.answers, p.silentSince, p.confirmed, p.beatAt = false, now, now, 0
+		}
+	}
+}
+
+// Alive reports whether messages have lately gone both to the node and back.
+func (t *Table) Alive(name string) bool {
+	p := t.byName[name]
+	return name == t.self.Name || p != nil && p.answers
+}
+
+// Watched reports whether heartbeats go to the node.
+func (t *Table) Watched(name string) bool {
+	p := t.byName[name]
+	return p != nil && p.watched
+}
+
+// Silence returns how long a watched node has not been Alive.
+func (t *Table) Silence(name string) time.Duration {
+	if p := t.byName[name]; p != nil && !p.answers {
+		return t.now - p.silentSince
+	}
+	return 0
+}
+
+// Stalled reports whether the node says that its disk is not keeping up.
+func (t *Table) Stalled(name string) bool {
+	if p := t.byName[name]; p != nil {
+		return p.stalled
+	}
+	return name == t.self.Name && t.stalled
+}
+
+// Incarnation returns the node's current start, or zero if it has not been heard.
+func (t *Table) Incarnation(name string) Incarnation {
+	if name == t.self.Name {
+		return t.incarnation
+	}
+	if p := t.byName[name]; p != nil {
+		return p.current
+	}
+	return 0
+}
+
+// Machine returns what the node last said of itself.
+func (t *Table) Machine(name string) (cluster.Machine, bool) {
+	if p := t.byName[name]; p != nil && p.machine != nil {
+		return *p.machine, true
+	}
+	return t.machine, name == t.self.Name
+}
+
+// Partners returns the watched nodes that are Alive, by name.
+func (t *Table) Partners() []cluster.Node {
+	var partners []cluster.Node
+	for _, p := range t.sorted {
+		if p.watched && p.answers {
+			partners = append(partners, p.node)
+		}
+	}
+	return partners
+}

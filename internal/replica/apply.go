@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// checkpoint is the range's state at an entry where the keepers flush.
+type checkpoint struct {
+	at       cluster.Position
+	span     keys.Span
+	snapshot []byte
+}
+
+// restore sets the state to the snapshot at the log's base.
+func (s *seat) restore(snapshot []byte) error {
+	state, err := rangestate.Restore(snapshot)
+	if err != nil {
+		return err
+	}
+	s.state, s.checkpoints = state, nil
+	s.keeper = keeper{baseSpan: state.Descriptor.Span}
+	s.descriptorChanged()
+	return nil
+}
+
+// install replaces the whole log by a snapshot of committed state.
+func (s *seat) install(state *rangestate.State) {
+	snapshot := state.Snapshot()
+	s.log.Reset(state.Applied, snapshot)
+	s.raiseCommit(state.Applied)
+	if err := s.restore(snapshot); err != nil {
+		panic(err)
+	}
+}
+
+// raiseCommit records, outside Raft, that the log's entry at a position is committed.
+func (s *seat) raiseCommit(at cluster.Position) {
+	hard := s.log.HardState()
+	if hard.Term < at.Term {
+		hard.Term, hard.Vote = at.Term, 0
+	}
+	hard.Commit = max(hard.Commit, at.Index)
+	s.log.SetHardState(hard)
+}
+
+// applyCommitted brings the state up to the stored commit index while no Raft node runs.
+func (s *seat) applyCommitted() {
+	commit := s.log.HardState().Commit
+	for s.state != nil && !s.retired && s.state.Applied.Index < commit {
+		for _, e := range s.entries(s.state.Applied.Index+1, commit+1, feedBudget) {
+			if s.apply(e); s.retired {
+				return
+			}
+		}
+	}
+}
+
+func (s *seat) apply(e wal.Entry) {
+	at := cluster.Position{Term: e.Term, Index: e.Index}
+	command, voters := decodeEntry(e)
+	effect := s.state.Apply(at, &command)
+
+	s.noteForFeed(at.Index, &effect)
+	s.usage.noteWrites(&command)
+	if s.state.Checkpoint == at.Index {
+		s.checkpoints = append(s.checkpoints, checkpoint{at: at, span: s.state.Descriptor.Span, snapshot: s.state.Snapshot()})
+		s.usage.sinceCheckpoint, s.usage.checkpointedAt = 0, s.host.now
+	}
+	if effect.Changed && voters != nil && s.raft != nil {
+		s.raft.ApplyConfChange(voters)
+	}
+	if effect.Changed && command.Change.Action == rangestate.Rejoin && command.Change.Number != 0 {
+		s.noteAdmission(command.Change, at)
+	}
+	if effect.Right != nil {
+		s.applySplit(effect.Right)
+	}
+	if s.leader != nil {
+		s.proposalApplied(&command, &effect)
+	}
+	if s.state.Descriptor.Changed == at {
+		s.descriptorChanged()
+	}
+	if effect.Changed && command.Change.Action == rangestate.Reseat && s.raft != nil {
+		s.startRaft() // Raft was not told of this change of voters
+	}
+}
+
+func (s *seat) descriptorChanged() {
+	d := &s.state.Descriptor
+	s.changedAt = s.host.now
+	s.contacts = slices.DeleteFunc(s.contacts, func(c cluster.Seat) bool { return c.ID != s.lead })
+	s.host.Index.Changed(s.rangeID)
+	// A new seat replays descriptors from before it was added.
+	if _, seated := d.Seat(s.id); !seated && d.Generation() > s.meta.Known.Generation() {
+		s.retire(s.route())
+	}
+}
+
+func (s *seat) applySplit(right *rangestate.State) {
+	h := s.host
+	// The store must split now: the right half's seat would otherwise make an empty one.
+	s.feed(unlimited)
+	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}
+	h.Index.Split(cluster.Route{Descriptor: s.state.Descriptor, Floor: s.state.Floor}, route)
+
+	id := right.Descriptor.ID
+	_, seated := right.Descriptor.Seat(s.id)
+	if _, buried := h.tombstones[id]; !seated || buried || h.seats[id] != nil {
+		return
+	}
+	// An earlier start may have applied this split, and voted in the right half.
+	fresh := s.raft != nil && right.Applied.Index > s.clearedAt
+	half := h.addSeat(seatMeta{
+		ID: s.id, Known: route, FedAs: s.meta.FedAs, Forgotten: slices.Clone(s.meta.Forgotten),
+		Suspect: !fresh && (s.meta.Suspect || s.wasSuspect),
+	})
+	half.install(right)
+	half.touch()
+	s.usage.shareWith(&half.usage)
+	if fresh {
+		half.run()
+		if s.leader != nil {
+			half.campaign()
+		}
+	}
+	h.replayEarly(id)
+}

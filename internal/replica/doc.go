@@ -1,0 +1,19 @@
+// Package replica runs one machine's seats: for each range it sits in, a Raft
+// node, the range's replicated state and, for a keeper, the feed of committed
+// points into the store.
+//
+// A Host is a deterministic state machine. Its caller supplies time and
+// messages, calls Flush after each batch of inputs, sends what Drain returns,
+// syncs the shared log when NeedsSync says so, and reports that with Synced.
+// Votes and acknowledgements leave only after the sync that they depend on.
+//
+// The rules that the promises rest on each have a file:
+//
+//	recovery.go  every start may be an old disk, so no seat runs until it is cleared
+//	survey.go    clearing a seat when its range has no leader
+//	read.go      the leaderless check that a keeper is up to date
+//	floor.go     how far the log may be trimmed
+//	feed.go      committed entries into the store, and when a keeper is whole
+//	news.go      learning of descriptors: new seats, lost seats, tombstones
+//	orphans.go   when a former keeper's files may be deleted
+package replica

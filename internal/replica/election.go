@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+)
+
+// follower is what a seat knows of its leader.
+type follower struct {
+	lead cluster.SeatID
+	// leadStart is the leader's incarnation when it last spoke, at leadHeardAt.
+	leadStart   peers.Incarnation
+	leadHeardAt time.Duration
+	// campaignAt is zero while the leader is trusted.
+	campaignAt time.Duration
+	auditAt    time.Duration
+	// hearsay is a descriptor entry that another seat has applied.
+	hearsay cluster.Position
+
+	reported   Report
+	reportedAt time.Duration
+	pressed    bool
+}
+
+func (s *seat) setLead(lead cluster.SeatID) {
+	if lead == s.lead {
+		return
+	}
+	s.lead, s.reportedAt = lead, -idleBeat
+	s.host.Index.Changed(s.rangeID)
+}
+
+func (s *seat) roleChanged(soft *raft.SoftState) {
+	s.setLead(cluster.SeatID(soft.Lead))
+	// Raft may have lost and regained the lead between two Readys, so start afresh.
+	s.stepDown()
+	if soft.RaftState == raft.StateLeader {
+		s.takeLead()
+	}
+}
+
+// heardRaft notes a message that Raft has just taken.
+func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if s.raft.BasicStatus().Lead == uint64(sender.ID) {
+			s.leadHeardAt, s.campaignAt = s.host.now, 0
+			s.leadStart = s.host.Peers.Incarnation(sender.Node.Name)
+		}
+	case pb.MsgVote, pb.MsgTimeoutNow:
+		s.postponeCampaign()
+	}
+}
+
+// hasLiveLeader is a guess, used only to time elections and to give hints.
+func (s *seat) hasLiveLeader() bool {
+	if s.leader != nil {
+		return s.hasLiveMajority()
+	}
+	node, known := s.nodeOf(s.lead)
+	others := s.host.Peers
+	return known && s.host.now-s.leadHeardAt < leaderExpiry &&
+		others.Alive(node.Name) && !others.Stalled(node.Name) && others.Incarnation(node.Name) == s.leadStart
+}
+
+func (s *seat) hasLiveMajority() bool {
+	return s.known().Majority(func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
+}
+
+// shunsElection keeps a seat that has merely been cut off or paused from
+// unseating a leader which the rest still hear.
+func (s *seat) shunsElection(candidate cluster.SeatID) bool {
+	if candidate == s.lead {
+		s.leadStart = 0 // it has stepped down
+	}
+	return s.hasLiveLeader()
+}
+
+func (s *seat) tickFollower() {
+	now := s.host.now
+	switch {
+	case s.hasLiveLeader():
+		s.campaignAt = 0
+	case s.campaignAt == 0:
+		s.campaignAt = now + s.campaignDelay()
+		s.host.Index.Changed(s.rangeID)
+	case now >= s.campaignAt:
+		s.campaign()
+	}
+}
+
+// campaignDelay staggers the seats so that votes rarely split, keepers first.
+// Witnesses stand too, since one may be alone in holding the newest entries.
+func (s *seat) campaignDelay() time.Duration {
+	h := s.host
+	turn := 0
+	if !s.isKeeper() || h.draining || h.Peers.Stalled(h.Self.Name) {
+		turn = cluster.Copies + h.Rand.IntN(cluster.Copies)
+	}
+	for _, other := range s.known().Seats {
+		if other.Keeper && other.ID < s.id && other.ID != s.lead && h.Peers.Alive(other.Node.Name) {
+			turn++
+		}
+	}
+	return time.Duration(turn)*2*TickInterval + 1
+}
+
+func (s *seat) postponeCampaign() {
+	s.campaignAt = s.host.now + resendAfter + time.Duration(s.host.Rand.Int64N(int64(2*resendAfter)))
+}
+
+func (s *seat) campaign() {
+	s.postponeCampaign()
+	_ = s.raft.Campaign() // a learner, or a seat with unapplied seat changes, declines
+	s.touch()
+}
+
+// audit searches the tree when a seat has long had no leader: all the seats
+// that it knows may have moved on while it was away.
+func (s *seat) audit() {
+	h := s.host
+	switch {
+	case s.hasLiveLeader():
+		s.auditAt = 0
+	case s.auditAt == 0:
+		s.auditAt = h.now + auditAfter
+	case h.now >= s.auditAt:
+		s.auditAt = h.now + auditAfter
+		h.Index.Find(s.known().Span.Start)
+	}
+}
+
+// commitOnHearsay commits up to a descriptor entry that another seat has
+// applied. Without this, a move followed by two losses could stick for ever:
+// the seats that do not know of the move look for a majority among the old voters.
+func (s *seat) commitOnHearsay() {
+	at := s.hearsay
+	s.hearsay = cluster.Position{}
+	if at.Index <= s.log.HardState().Commit || !s.holds(at) {
+		return
+	}
+	s.changeLog(func() { s.raiseCommit(at) })
+}
+
+// changeLog alters the log behind Raft's back, and rebuilds the Raft node if one was running.
+func (s *seat) changeLog(change func()) {
+	running := s.raft != nil
+	s.dropRaft()
+	change()
+	if s.applyCommitted(); running && !s.retired {
+		s.startRaft()
+	}
+	s.touch()
+}

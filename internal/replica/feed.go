@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/store"
+	"meterline/internal/wal"
+)
+
+const unlimited = math.MaxInt
+
+// keeper feeds applied entries to the range's store. The feed runs behind the
+// state, so that a witness which becomes a keeper can start from its log's base
+// and has to copy only the history below the floor.
+type keeper struct {
+	// store is nil unless the seat is a keeper. It has every entry through fed.
+	store *store.Store
+	fed   uint64
+	// flushedEarly is the latest flush that was made for lack of memory.
+	flushedEarly uint64
+	// baseSpan is the range's span at the log's base.
+	baseSpan keys.Span
+	// notes holds, by ascending index, what the feed cannot read from an entry itself.
+	notes []feedNote
+}
+
+type feedNote struct {
+	index      uint64
+	verdicts   []rangestate.Verdict // nil if all writes were saved
+	checkpoint bool
+	right      *cluster.Descriptor
+}
+
+func (s *seat) noteForFeed(index uint64, effect *rangestate.Effect) {
+	note := feedNote{index: index, checkpoint: s.state.Checkpoint == index}
+	if slices.ContainsFunc(effect.Verdicts, func(v rangestate.Verdict) bool { return v != rangestate.Saved }) {
+		note.verdicts = effect.Verdicts
+	}
+	if effect.Right != nil {
+		right := effect.Right.Descriptor
+		note.right = &right
+	}
+	if note.checkpoint || note.verdicts != nil {
+		s.notes = append(s.notes, note)
+	}
+}
+
+func (s *seat) noteAt(index uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.notes, index, func(n feedNote, index uint64) int { return int(n.index - index) })
+}
+
+func (s *seat) isKeeper() bool {
+	if s.state == nil || s.retired {
+		return false
+	}
+	self, _ := s.state.Descriptor.Seat(s.id)
+	return self.Keeper
+}
+
+func (s *seat) behindOnFeed() bool {
+	return s.isKeeper() && (s.store == nil || s.fed < s.state.Applied.Index)
+}
+
+// feed gives the store about budget bytes of the applied entries that it lacks.
+func (s *seat) feed(budget int) {
+	if !s.isKeeper() {
+		s.store = nil
+		return
+	}
+	if s.store == nil {
+		s.attachStore()
+	}
+	for applied := s.state.Applied.Index; s.fed < applied && budget > 0; {
+		for _, e := range s.entries(s.fed+1, applied+1, min(budget, feedBudget)) {
+			s.feedEntry(e)
+			s.fed, budget = e.Index, budget-len(e.Data)
+		}
+	}
+}
+
+// attachStore takes up whatever files the node has of the range, and marks
+// what lies between them and the log as a hole.
+func (s *seat) attachStore() {
+	stores := s.host.Stores
+	if s.meta.FedAs != s.id {
+		if s.state.LossAccepted > 0 && stores.Store(s.rangeID) != nil {
+			stores.Drop(s.rangeID) // it may hold entries that the range has since written off
+		}
+		s.meta.FedAs = s.id
+		s.saveMeta()
+	}
+	if s.store = stores.Store(s.rangeID); s.store == nil {
+		s.store = stores.Create(s.rangeID, s.baseSpan)
+	}
+	s.fed = s.store.Status().Through
+	switch base := s.log.Base(); {
+	case s.fed >= base.Index:
+	case base == Genesis:
+		s.store.Checkpoint(base.Index)
+	default:
+		s.store.Skip(base.Index, s.baseSpan)
+	}
+	s.fed = max(s.fed, s.log.Base().Index)
+}
+
+func (s *seat) feedEntry(e wal.Entry) {
+	var note feedNote
+	if at, ok := s.noteAt(e.Index); ok {
+		note = s.notes[at]
+	}
+	switch {
+	case note.right != nil:
+		s.store.Split(e.Index, note.right.Span.Start, note.right.ID)
+	case note.checkpoint:
+		s.store.Checkpoint(e.Index)
+	default:
+		command, _ := decodeEntry(e)
+		for i, w := range command.Writes {
+			if note.verdicts == nil || note.verdicts[i] == rangestate.Saved {
+				s.store.Apply(e.Index, batch.Batch(w.Batch))
+			}
+		}
+		s.store.Advance(e.Index)
+	}
+}
+
+// Repair is a hole in a keeper's history, and the nodes that may be able to fill it.
+type Repair struct {
+	Range cluster.RangeID
+	Store *store.Store
+	Hole  store.Hole
+	// Sources are the live keepers, present and former, in random order.
+	Sources []cluster.Node
+	// Urgent means that the range may be down to one copy of its history.
+	Urgent bool
+	// WrittenOff means that an operator has accepted the loss: fill it with nothing.
+	WrittenOff bool
+}
+
+// Repairs returns the first hole of each keeper that has one, the urgent first.
+func (h *Host) Repairs() []Repair {
+	var urgent, others []Repair
+	for _, s := range h.ordered {
+		if s.store == nil {
+			continue
+		}
+		holes := s.store.Status().Holes
+		if len(holes) == 0 {
+			continue
+		}
+		if repair := s.repair(holes[0]); repair.Urgent {
+			urgent = append(urgent, repair)
+		} else {
+			others = append(others, repair)
+		}
+	}
+	return append(urgent, others...)
+}
+
+func (s *seat) repair(hole store.Hole) Repair {
+	h, d := s.host, s.known()
+	nodes := slices.Clone(d.Former)
+	for _, other := range d.Seats {
+		if other.Keeper && other.ID != s.id && h.Peers.Alive(other.Node.Name) {
+			nodes = append(nodes, other.Node)
+		}
+	}
+	present := nodes[len(d.Former):]
+	h.Rand.Shuffle(len(present), func(i, j int) { present[i], present[j] = present[j], present[i] })
+	urgent := len(present) < 2 || len(d.Former) >= 2
+	slices.Reverse(nodes) // former keepers are probably down
+	return Repair{
+		Range: s.rangeID, Store: s.store, Hole: hole, Sources: nodes, Urgent: urgent,
+		WrittenOff: s.state.Salvager == s.id && hole.Through < s.state.LossAccepted,
+	}
+}

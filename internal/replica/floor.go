@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/replica/rangestate"
+)
+
+// A point is safe in three logs, or in the synced files of three keepers. The
+// floor is where the one gives way to the other: the highest index that three
+// whole keepers have flushed, by their own reports. The leader raises it by a
+// log entry, and no seat drops an entry above it. Keepers flush at checkpoint
+// entries, where every seat keeps a snapshot of the state to trim its log to.
+
+func (s *seat) raiseFloor() {
+	var flushed []uint64
+	for _, other := range s.state.Descriptor.Seats {
+		if report := s.reportOf(other); report != nil && report.Whole && other.Keeper && other.Standing != cluster.Learner {
+			flushed = append(flushed, report.Flushed)
+		}
+	}
+	if len(flushed) < cluster.Copies {
+		return
+	}
+	slices.Sort(flushed)
+	floor := flushed[len(flushed)-cluster.Copies]
+	if floor > s.state.Floor && s.siblingIsSafe() {
+		s.proposeChange(&rangestate.Change{Action: rangestate.RaiseFloor, Number: floor})
+	}
+}
+
+// siblingIsSafe reports whether the right half of the last split has stopped
+// depending on this log for its earlier points.
+func (s *seat) siblingIsSafe() bool {
+	h, l, state := s.host, s.leader, s.state
+	if state.Sibling == 0 || state.Floor >= state.LastSplit {
+		return true
+	}
+	if route, ok := h.Route(state.Sibling); ok {
+		s.noteSibling(&route)
+	}
+	if l.siblingSafe != state.LastSplit && h.now >= l.findSiblingAt && h.now-s.changedAt > resendAfter {
+		l.findSiblingAt = h.now + resendAfter
+		h.Index.Find(state.Descriptor.Span.End)
+	}
+	return l.siblingSafe == state.LastSplit
+}
+
+func (s *seat) noteSibling(route *cluster.Route) {
+	if s.leader != nil && route.ID == s.state.Sibling && route.Floor >= s.state.LastSplit {
+		s.leader.siblingSafe = s.state.LastSplit
+	}
+}
+
+func (s *seat) checkpointIfDue() {
+	tuning, u := &s.host.Tuning, &s.usage
+	if u.sinceCheckpoint == 0 && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
+		return
+	}
+	// While the floor is stuck, a checkpoint frees no log, so only size calls for one.
+	pressed := s.state.Floor >= s.state.Checkpoint && slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
+		report := s.reportOf(other)
+		return report != nil && report.Pressed
+	})
+	if pressed || u.sinceCheckpoint >= tuning.CheckpointBytes || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
+		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
+	}
+}
+
+// maxIdleEntries bounds the log of a range that takes no points.
+const maxIdleEntries = 1000
+
+// trim drops the log up to the latest checkpoint that the floor has passed.
+func (s *seat) trim() {
+	if len(s.checkpoints) == 0 || s.checkpoints[0].at.Index > s.state.Floor {
+		return
+	}
+	limit := s.state.Floor
+	if s.isKeeper() {
+		if s.store == nil {
+			return
+		}
+		// A keeper that lags the other three keeps what it would need after a crash.
+		limit = min(limit, s.store.Status().Flushed)
+	}
+	passed, _ := slices.BinarySearchFunc(s.checkpoints, limit+1, func(c checkpoint, index uint64) int { return cmp.Compare(c.at.Index, index) })
+	if passed == 0 {
+		return
+	}
+	base := s.checkpoints[passed-1]
+	s.log.Trim(base.at, base.snapshot)
+	s.baseSpan = base.span
+	s.checkpoints = slices.Delete(s.checkpoints, 0, passed)
+	kept, _ := s.noteAt(base.at.Index + 1)
+	s.notes = slices.Delete(s.notes, 0, kept)
+	s.host.Index.Changed(s.rangeID)
+}
+
+// relievePressure asks for checkpoints in the ranges that pin old log files.
+// When memory runs short it flushes the largest heads at once: that must not
+// wait for an entry, since a machine that is short of memory takes none.
+func (h *Host) relievePressure() {
+	pinning := h.Log.Maintain()
+	var fed []*seat
+	for _, s := range h.ordered {
+		s.pressed = slices.Contains(pinning, s.rangeID) || h.diskFull
+		if s.store != nil && s.store.Status().Flushed >= s.flushedEarly {
+			fed = append(fed, s)
+		}
+	}
+	excess := h.Stores.HeadBytes() - h.Tuning.MaxHeadBytes/2
+	if excess <= 0 {
+		return
+	}
+	headBytes := func(s *seat) int64 { return s.store.Status().HeadBytes }
+	slices.SortStableFunc(fed, func(a, b *seat) int { return cmp.Compare(headBytes(b), headBytes(a)) })
+	for _, s := range fed {
+		if excess > 0 && s.fed > s.store.Status().Flushed {
+			excess -= headBytes(s)
+			s.flushedEarly = s.fed
+			s.store.Checkpoint(s.fed)
+		}
+	}
+}

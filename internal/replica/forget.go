@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// Forget records an operator's word that seats are gone for good. A forgotten
+// seat counts as an empty disk in a survey, and is replaced at once. Should it
+// turn out to be running, it is ignored until it has been through recovery.
+func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
+	h.now = now
+	for _, gone := range request.Seats {
+		if s := h.seats[gone.Range]; s != nil {
+			s.forget([]cluster.SeatID{gone.Seat}, request.AcceptLoss)
+		}
+	}
+}
+
+func (s *seat) forget(seats []cluster.SeatID, acceptLoss bool) {
+	s.acceptLoss = s.acceptLoss || acceptLoss
+	for _, id := range seats {
+		if id == s.id || slices.Contains(s.meta.Forgotten, id) {
+			continue
+		}
+		s.meta.Forgotten = append(slices.DeleteFunc(slices.Clone(s.meta.Forgotten), func(old cluster.SeatID) bool {
+			_, listed := s.nodeOf(old)
+			return !listed
+		}), id)
+		s.saveMeta()
+		if s.recovery != nil && s.recovery.goal == nil {
+			// The others must have fenced it before their reports can count.
+			s.recovery.survey.restart(s.host.Rand.Uint64())
+		}
+	}
+	if s.acceptLoss && !s.survivorsCanVote() {
+		s.fenced() // only a survey can give the range new seats
+	}
+}
+
+// unforget notes that a forgotten seat is back and recovering, which is safe.
+func (s *seat) unforget(id cluster.SeatID) {
+	if at := slices.Index(s.meta.Forgotten, id); at >= 0 {
+		s.meta.Forgotten = slices.Delete(slices.Clone(s.meta.Forgotten), at, at+1)
+		s.saveMeta()
+	}
+}
+
+// fenced sends a running seat back through recovery.
+func (s *seat) fenced() {
+	if s.recovery == nil {
+		s.stop()
+		s.beginRecovery()
+	}
+}
+
+func (s *seat) survivorsCanVote() bool {
+	return s.known().Majority(func(other cluster.Seat) bool { return !slices.Contains(s.meta.Forgotten, other.ID) })
+}
+
+// reseat gives a range that has lost its majority for good new seats on spare
+// nodes, by an entry that no majority has seen. Only the survivor with the best
+// log does so, and only once an operator has accepted the loss. The others then
+// find that log to be the best, and install it.
+func (s *seat) reseat(own, best *Holding, g *goal) bool {
+	h := s.host
+	outranked := slices.ContainsFunc(s.surveyed(), func(other cluster.Seat) bool {
+		held := s.recovery.survey.holdings[other.Node.Name]
+		return held != nil && held.Last == own.Last && other.ID < s.id
+	})
+	if !s.acceptLoss || own.Last != best.Last || outranked {
+		return false
+	}
+	seats := slices.DeleteFunc(voters(s.known()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })
+	for _, node := range h.Index.Spares() {
+		taken := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.Node.Name == node.Name })
+		if len(seats) < cluster.Voters && !taken {
+			seats = append(seats, cluster.Seat{ID: h.NewSeatID(), Node: node})
+		}
+	}
+	if len(seats) != cluster.Voters {
+		return false
+	}
+	for i := range seats {
+		seats[i].Standing = cluster.Voter
+	}
+	command := rangestate.Command{Change: &rangestate.Change{Action: rangestate.Reseat, Seats: seats}}
+	at := cluster.Position{Term: g.term + 1, Index: own.Last.Index + 1}
+	s.logger.Warn("giving the range new seats after a loss", "seats", nodeNames(seats))
+	s.changeLog(func() {
+		s.log.Append([]wal.Entry{{Term: at.Term, Index: at.Index, Kind: uint8(pb.EntryNormal), Data: command.Encode()}})
+		s.raiseCommit(at)
+	})
+	s.beginRecovery()
+	return true
+}
+
+// salvage writes off the history that no keeper holds, once an operator has accepted the loss.
+func (s *seat) salvage() {
+	if !s.acceptLoss {
+		return
+	}
+	var fullest cluster.Seat
+	bytes := int64(-1)
+	for _, other := range s.state.Descriptor.Seats {
+		report := s.reportOf(other)
+		switch {
+		case report == nil && !slices.Contains(s.meta.Forgotten, other.ID):
+			return // it may hold the history
+		case report == nil || !other.Keeper:
+		case report.Whole:
+			s.acceptLoss = false
+			return
+		case report.Bytes > bytes:
+			fullest, bytes = other, report.Bytes
+		}
+	}
+	if bytes >= 0 && s.proposeChange(&rangestate.Change{Action: rangestate.Salvage, Seat: fullest}) {
+		s.logger.Warn("writing off history that no keeper holds")
+		s.acceptLoss = false
+	}
+}
+
+// NewSeatID draws a seat id that Raft does not reserve.
+func (h *Host) NewSeatID() cluster.SeatID { return cluster.SeatID(h.Rand.Uint64()>>1 | 1) }

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+// Held is one of this machine's seats, as the tree and the metrics see it.
+type Held struct {
+	Route                        cluster.Route
+	Stats                        cluster.RangeStats
+	Leading, Keeping, Recovering bool
+	// Bytes is the size of this machine's copy.
+	Bytes int64
+}
+
+// Held describes this machine's seat in a range.
+func (h *Host) Held(id cluster.RangeID) (Held, bool) {
+	s := h.seats[id]
+	if s == nil {
+		return Held{}, false
+	}
+	return Held{
+		Route: s.route(), Stats: s.stats(), Bytes: s.reported.Bytes,
+		Leading: s.leader != nil && s.hasLiveMajority(), Keeping: s.isKeeper(), Recovering: s.recovery != nil,
+	}, true
+}
+
+// Ranges returns the ranges in which this machine has a seat, by id.
+func (h *Host) Ranges() []cluster.RangeID {
+	ids := make([]cluster.RangeID, len(h.ordered))
+	for i, s := range h.ordered {
+		ids[i] = s.rangeID
+	}
+	return ids
+}
+
+// reportGrace is how long a new leader waits for reports before it calls them missing.
+const reportGrace = time.Second
+
+func (s *seat) stats() cluster.RangeStats {
+	stats := cluster.RangeStats{Bytes: s.reported.Bytes, WriteRate: s.usage.writeRate, Load: s.usage.writeLoad}
+	silent := s.silentSeats()
+	for _, other := range silent {
+		stats.Silent = append(stats.Silent, other.Node.Name)
+	}
+	problem := ""
+	switch {
+	case s.recovery != nil:
+		stats.Unavailable, problem = true, s.recoveryProblem()
+	case !s.hasLiveMajority():
+		stats.Unavailable, problem = true, s.majorityProblem()
+	case !s.hasLiveLeader():
+		stats.Unavailable, problem = true, "electing a leader"
+	case s.leader != nil:
+		problem = s.addReports(&stats, silent)
+	}
+	if stats.UnderReplicated = stats.UnderReplicated || stats.Unavailable || len(silent) > 0; problem != "" {
+		stats.Problem = fmt.Sprintf("range %s %s: %s", s.rangeID, s.known().Span, problem)
+	}
+	return stats
+}
+
+// addReports adds what only the leader knows, and returns the range's worst problem.
+func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
+	running := 0
+	var full []cluster.Seat
+	for _, other := range s.state.Descriptor.Seats {
+		if report := s.reportOf(other); report != nil {
+			stats.Bytes = max(stats.Bytes, report.Bytes)
+			stats.ReadRate += report.ReadRate
+			stats.Load += report.ReadLoad
+			running++
+		}
+		if !s.hasRoom(other) {
+			full = append(full, other)
+		}
+	}
+	whole := s.wholeKeepers(0)
+	if s.host.now-s.leader.since < reportGrace && len(silent) == 0 && whole > 0 {
+		return ""
+	}
+	stats.UnderReplicated = running < cluster.Voters || whole < cluster.Copies
+	switch {
+	case whole == 0:
+		stats.Unavailable = true
+		return "no live keeper holds its history; start its keepers, or if they are gone for good run `meterline node forget --accept-loss NAME`"
+	case len(silent) > 0:
+		return fmt.Sprintf("no answer from %s; it is replaced if it stays away and there is a spare node, or at once by `meterline node forget %s`",
+			nodeNames(silent), silent[0].Node.Name)
+	case len(full) > 0:
+		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))
+	case whole < cluster.Copies:
+		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
+	case stats.UnderReplicated:
+		return "a seat is catching up after a restart; nothing need be done"
+	}
+	return ""
+}

@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/peers"
+	"meterline/internal/store"
+	"meterline/internal/wal"
+)
+
+// Config is what a Host is built from.
+type Config struct {
+	Self   cluster.Node
+	Rand   *rand.Rand
+	Log    *wal.Log
+	Stores *store.Engine
+	Peers  *peers.Table
+	Index  Index
+	Tuning Tuning
+	Logger *slog.Logger
+}
+
+// Index is the Host's link to the tree of ranges.
+type Index interface {
+	// Changed says that a seat's descriptor, leader or floor is new.
+	Changed(id cluster.RangeID)
+	Split(left, right cluster.Route)
+	Released(id cluster.RangeID, successor cluster.Route)
+	// Find starts a search for the range that holds key. The answer, if one
+	// comes, goes to Host.Learn.
+	Find(key keys.Key)
+	// Spares returns live nodes that could take a seat.
+	Spares() []cluster.Node
+}
+
+// DiskError is the value of a panic: the log could not be read in a place where
+// Raft allows no error. The Host must be dropped, and the node started afresh.
+type DiskError struct{ Err error }
+
+func (e DiskError) Error() string { return "reading the log: " + e.Err.Error() }
+func (e DiskError) Unwrap() error { return e.Err }
+
+// Host is all of one machine's seats.
+type Host struct {
+	Config
+	now time.Duration
+
+	seats      map[cluster.RangeID]*seat
+	ordered    []*seat // by range id, so that map order decides nothing
+	tombstones map[cluster.RangeID]seatMeta
+	orphans    map[cluster.RangeID]*orphanAudit
+
+	dirty   []*seat // have input that Flush must process
+	syncing []*seat // hold messages until a sync
+	synced  uint64  // the log's latest durable ticket
+	sealed  uint64
+	needed  uint64 // the latest ticket that must be synced without delay
+
+	early  []earlyMessage
+	outbox []Outgoing
+
+	maintainAt time.Duration
+	diskFull   bool
+	draining   bool
+}
+
+// Open loads the seats in the log and replays what is committed into the
+// stores. No seat votes or answers until it has been cleared.
+func Open(config Config, now time.Duration) (*Host, error) {
+	h := &Host{
+		Config: config, now: now,
+		seats:      map[cluster.RangeID]*seat{},
+		tombstones: map[cluster.RangeID]seatMeta{},
+		orphans:    map[cluster.RangeID]*orphanAudit{},
+	}
+	for _, group := range h.Log.Groups() {
+		if len(group.Meta()) == 0 {
+			continue
+		}
+		if err := h.load(group); err != nil {
+			return nil, fmt.Errorf("range %s: %w", group.ID(), err)
+		}
+	}
+	// A range that split comes before its right half, whose store it makes.
+	byAge := slices.Clone(h.ordered)
+	slices.SortStableFunc(byAge, func(a, b *seat) int { return cmp.Compare(a.log.Base().Index, b.log.Base().Index) })
+	for _, s := range byAge {
+		s.applyCommitted()
+		s.feed(unlimited)
+	}
+	return h, nil
+}
+
+func (h *Host) load(group *wal.Group) error {
+	meta, err := decodeMeta(group.Meta())
+	if err != nil {
+		return err
+	}
+	if meta.ID == 0 {
+		h.tombstones[group.ID()] = meta
+		return nil
+	}
+	meta.Suspect = meta.Suspect || h.Log.Damaged()
+	s := h.addSeat(meta)
+	if len(group.Snapshot()) > 0 {
+		return s.restore(group.Snapshot())
+	}
+	return nil
+}
+
+// Step takes a message from the current incarnation of another node.
+func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
+	h.now = now
+	if m.Route != nil {
+		h.learn(m.Route)
+	}
+	s := h.seats[m.Range]
+	switch {
+	case m.Kind == KindSurvey:
+		h.answerSurvey(from, m)
+	case m.Kind == KindNews:
+	case s != nil && s.id == m.To:
+		s.step(from, m)
+	default:
+		h.stepWithoutSeat(from, m)
+	}
+}
+
+// Tick runs the timers.
+func (h *Host) Tick(now time.Duration) {
+	h.now = now
+	h.expireEarly()
+	for _, s := range slices.Clone(h.ordered) {
+		if !s.retired {
+			s.tick()
+		}
+	}
+	if now >= h.maintainAt {
+		h.maintainAt = now + time.Second
+		h.relievePressure()
+		h.auditOrphans()
+		h.needed = h.seal() // commit indexes and trims are synced lazily
+	}
+}
+
+// Flush acts on all input since the last Flush.
+func (h *Host) Flush() {
+	for i := 0; i < len(h.dirty); i++ {
+		s := h.dirty[i]
+		s.isDirty = false
+		if !s.retired {
+			s.process()
+		}
+	}
+	clear(h.dirty)
+	h.dirty = h.dirty[:0]
+	h.seal()
+}
+
+func (h *Host) seal() uint64 {
+	h.sealed = h.Log.Seal()
+	return h.sealed
+}
+
+// NeedsSync returns the log ticket that is waited for, if it is not yet durable.
+func (h *Host) NeedsSync() (ticket uint64, needed bool) { return h.needed, h.needed > h.synced }
+
+// Synced reports that the log is durable through ticket.
+func (h *Host) Synced(now time.Duration, ticket uint64) {
+	h.now, h.synced = now, max(h.synced, ticket)
+	h.syncing = slices.DeleteFunc(h.syncing, func(s *seat) bool {
+		s.releaseHeld()
+		s.isSyncing = len(s.held) > 0
+		return !s.isSyncing
+	})
+}
+
+// Drain returns the messages to send. They are valid until the next input.
+func (h *Host) Drain() []Outgoing {
+	out := h.outbox
+	h.outbox = h.outbox[:0]
+	return out
+}
+
+// SetDiskFull makes leaders refuse point writes, or take them again.
+func (h *Host) SetDiskFull(full bool) { h.diskFull = full }
+
+// SetDraining makes the machine hand over its leaderships and seek no new ones.
+func (h *Host) SetDraining(draining bool) { h.draining = draining }
+
+// Close ends every waiting read and write.
+func (h *Host) Close() {
+	for _, s := range h.ordered {
+		s.stop()
+	}
+}
+
+func (h *Host) send(to cluster.Node, m Message) {
+	// Appends share a lane whatever their size, so that none overtakes another.
+	bulk := m.Kind == KindExcerpt || m.Kind == KindAppend
+	h.outbox = append(h.outbox, Outgoing{To: to, Bulk: bulk, Message: m})
+}
+
+// Partners returns the nodes of all seats' ranges, newest descriptor first, with repeats.
+func (h *Host) Partners() []cluster.Node {
+	byAge := slices.Clone(h.ordered)
+	slices.SortStableFunc(byAge, func(a, b *seat) int { return cmp.Compare(b.changedAt, a.changedAt) })
+	var nodes []cluster.Node
+	for _, s := range byAge {
+		for _, other := range s.known().Seats {
+			nodes = append(nodes, other.Node)
+		}
+		for _, other := range s.contacts {
+			nodes = append(nodes, other.Node)
+		}
+	}
+	return nodes
+}

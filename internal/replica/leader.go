@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+)
+
+// leader is the state that a seat has only while it leads.
+type leader struct {
+	since time.Duration
+	term  uint64
+	writeQueue
+	progress map[cluster.SeatID]*progress
+
+	// changing is the proposal of the one change that is not yet applied.
+	changing uint64
+	// siblingSafe is the latest split whose right half is known to have its floor.
+	siblingSafe   uint64
+	findSiblingAt time.Duration
+
+	beatAt, checkAt time.Duration
+	// lastAtCheck is the last index at the previous check for lagging followers.
+	lastAtCheck uint64
+	woken       bool
+	transferAt  time.Duration
+}
+
+// progress is what the leader knows of one seat.
+type progress struct {
+	// report is nil until the seat, under incarnation start, is known to run.
+	report     *Report
+	start      peers.Incarnation
+	reportedAt time.Duration
+	activeAt   time.Duration
+	rejoining  uint64
+	match      uint64
+}
+
+func (l *leader) progressOf(id cluster.SeatID) *progress {
+	if l.progress[id] == nil {
+		l.progress[id] = new(progress)
+	}
+	return l.progress[id]
+}
+
+func (s *seat) takeLead() {
+	s.leader = &leader{
+		since: s.host.now, term: s.raft.BasicStatus().GetTerm(),
+		progress: map[cluster.SeatID]*progress{}, woken: true,
+	}
+	s.logger.Debug("leading", "term", s.leader.term)
+}
+
+func (s *seat) stepDown() {
+	if l := s.leader; l != nil {
+		s.leader = nil
+		s.abandonWrites(&l.writeQueue, s.fault(protocol.NotLeader, "this seat has lost the lead"))
+		s.postponeCampaign()
+	}
+}
+
+func (s *seat) tickLeader() {
+	l, now := s.leader, s.host.now
+	s.dropLateWrites()
+	if now >= l.checkAt {
+		l.checkAt = now + busyBeat
+		s.beatIfDue()
+	}
+	if !s.hasLiveMajority() {
+		s.abandonWrites(&l.writeQueue, s.fault(protocol.Unavailable, s.majorityProblem()))
+		return
+	}
+	if len(l.queued) > 0 {
+		s.touch()
+	}
+	s.yieldIfUnfit()
+	s.continueMove()
+	s.recordAddresses()
+	s.raiseFloor()
+	s.checkpointIfDue()
+	s.salvage()
+}
+
+// beatIfDue lets an idle range sleep: heartbeats are frequent only while a live
+// follower has not acknowledged what the leader had one check ago.
+func (s *seat) beatIfDue() {
+	l, now := s.leader, s.host.now
+	lagging := l.woken || now < l.transferAt
+	var dead []uint64
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		l.progressOf(cluster.SeatID(id)).match = p.Match
+		node, _ := s.nodeOf(cluster.SeatID(id))
+		if !s.host.Peers.Alive(node.Name) {
+			dead = append(dead, id)
+		} else if p.Match < l.lastAtCheck || p.State != tracker.StateReplicate {
+			lagging = true
+		}
+	})
+	for _, id := range dead {
+		s.raft.ReportUnreachable(id) // stops the stream of appends
+	}
+	l.lastAtCheck, l.woken = s.log.Last().Index, false
+	if lagging || now >= l.beatAt {
+		// Idle beats fall on one grid, so that a machine sends them all together.
+		l.beatAt = (now/idleBeat + 1) * idleBeat
+		s.raft.Tick()
+		s.touch()
+		for id := range l.progress {
+			if _, seated := s.known().Seat(id); !seated {
+				delete(l.progress, id)
+			}
+		}
+	}
+}
+
+func (s *seat) takeReport(sender cluster.Seat, report *Report) {
+	if s.leader == nil || report == nil {
+		return
+	}
+	p := s.leader.progressOf(sender.ID)
+	p.report, p.reportedAt, p.activeAt = report, s.host.now, s.host.now
+	p.start = s.host.Peers.Incarnation(sender.Node.Name)
+}
+
+// reportOf returns a seat's latest report, or nil unless it is live and running.
+func (s *seat) reportOf(other cluster.Seat) *Report {
+	p, others := s.leader.progress[other.ID], s.host.Peers
+	if p == nil || !others.Alive(other.Node.Name) || others.Incarnation(other.Node.Name) != p.start ||
+		s.host.now-p.reportedAt > leaderExpiry || slices.Contains(s.meta.Forgotten, other.ID) {
+		return nil
+	}
+	return p.report
+}
+
+func (s *seat) reportIfDue() {
+	now := s.host.now
+	report := Report{Pressed: s.pressed, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
+	if s.store != nil {
+		status := s.store.Status()
+		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, status.Bytes+status.HeadBytes
+	}
+	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed && report.Pressed == s.reported.Pressed
+	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
+		return
+	}
+	s.reported, s.reportedAt = report, now
+	if s.leader != nil {
+		s.takeReport(cluster.Seat{ID: s.id, Node: s.host.Self}, &report)
+	} else {
+		s.send(s.lead, Message{Kind: KindReport, Report: &report})
+	}
+}
+
+// propose appends a change that may overlap others.
+func (s *seat) propose(change *rangestate.Change) bool {
+	return s.proposeCommand(&rangestate.Command{Change: change})
+}
+
+// proposeChange appends a change planned on the applied descriptor, one at a time.
+func (s *seat) proposeChange(change *rangestate.Change) bool {
+	l := s.leader
+	// Until it has applied an entry of its own term, a leader's descriptor may be old.
+	if l.changing != 0 || s.state.Applied.Term != l.term {
+		return false
+	}
+	change.Generation = s.state.Descriptor.Generation()
+	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
+	if !s.proposeCommand(&command) {
+		return false
+	}
+	l.changing = command.Proposal
+	return true
+}
+
+func (s *seat) proposeCommand(command *rangestate.Command) bool {
+	s.touch()
+	if command.Change.AltersVoters() {
+		return s.raft.ProposeConfChange(confChange(s.state, command)) == nil
+	}
+	return s.raft.Propose(command.Encode()) == nil
+}
+
+func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
+	if command.Change == nil {
+		s.writesApplied(command.Proposal, effect.Verdicts)
+	} else if command.Proposal == s.leader.changing {
+		s.leader.changing = 0
+	}
+}
+
+// fitness ranks seats as leaders. Zero means that the seat should not lead.
+func (s *seat) fitness(other cluster.Seat) int {
+	h := s.host
+	machine, _ := h.Peers.Machine(other.Node.Name)
+	report := s.reportOf(other)
+	switch {
+	case report == nil || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
+		return 0
+	case machine.Leaving || machine.Full || other.ID == s.id && h.draining ||
+		other.Standing == cluster.Outgoing || other.ID == s.state.Replaces:
+		return 1
+	case !other.Keeper:
+		return 2
+	case !report.Whole:
+		return 3
+	}
+	return 4
+}
+
+// successor returns a caught-up seat that is fitter to lead than this one, or zero.
+func (s *seat) successor() cluster.SeatID {
+	self, _ := s.state.Descriptor.Seat(s.id)
+	if s.reportOf(self) == nil {
+		return 0
+	}
+	var best cluster.SeatID
+	bestFitness := s.fitness(self)
+	for _, other := range s.state.Descriptor.Seats {
+		if fitness := s.fitness(other); fitness > bestFitness && s.keepsUp(other.ID) {
+			best, bestFitness = other.ID, fitness
+		}
+	}
+	return best
+}
+
+// keepsUp reports whether a seat was close behind the leader at the last check.
+func (s *seat) keepsUp(id cluster.SeatID) bool {
+	match := s.leader.progressOf(id).match
+	return match+maxInflight >= s.leader.lastAtCheck && match >= s.state.Descriptor.Generation()
+}
+
+func (s *seat) yieldIfUnfit() {
+	if to := s.successor(); to != 0 {
+		s.transfer(to)
+	}
+}
+
+func (s *seat) transfer(to cluster.SeatID) bool {
+	l, now := s.leader, s.host.now
+	if now < l.transferAt {
+		return false
+	}
+	// Writes wait during a transfer, so one that fails is not repeated at once.
+	l.transferAt = now + 3*transferBeats*busyBeat
+	s.raft.TransferLeader(uint64(to))
+	s.touch()
+	return true
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"meterline/internal/cluster"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Message Report Holding Excerpt Entry
+//msgp:limit arrays:16777216
+
+// Kind says what a Message is.
+type Kind uint8
+
+// The kinds, with the fields that each uses.
+const (
+	// KindRaft and KindAppend carry a Raft message in Data.
+	KindRaft Kind = iota + 1
+	KindAppend
+	// KindReadAsk asks for the last log position, for round Nonce of a read
+	// check. Round zero only wakes the leader. KindReadAnswer gives Position.
+	KindReadAsk
+	KindReadAnswer
+	// KindReport tells the leader how the seat stands.
+	KindReport
+	// KindNoSeat says that the sender has no such seat, and asks for KindNews.
+	KindNoSeat
+	// KindNews gives the sender's Route for the range.
+	KindNews
+	// KindRejoin asks the leader to commit an entry that names Nonce.
+	// KindAdmitted gives that entry's Position.
+	KindRejoin
+	KindAdmitted
+	// KindSurvey asks what the node holds of Route's range, in round Nonce, and
+	// gives the Forgotten seats. KindHolding answers it.
+	KindSurvey
+	KindHolding
+	// KindFetch asks for the log from index Nonce on, as far as Position.
+	// KindExcerpt answers it. With Nonce zero, it is a leader's snapshot for a
+	// follower that is behind the floor.
+	KindFetch
+	KindExcerpt
+	// KindFenced tells a running seat that an operator has declared it gone.
+	KindFenced
+)
+
+// Message goes from one seat to another seat of the same range.
+type Message struct {
+	Kind     Kind
+	Range    cluster.RangeID
+	From, To cluster.SeatID
+	// Version is the entry that made the sender's applied descriptor.
+	Version  cluster.Position
+	Nonce    uint64
+	Position cluster.Position
+	Data     []byte `msg:",zerocopy"`
+
+	Route      *cluster.Route
+	Report     *Report
+	Holding    *Holding
+	Excerpt    *Excerpt
+	Forgotten  []cluster.SeatID
+	AcceptLoss bool
+}
+
+// Report is a running seat's account of itself.
+type Report struct {
+	// Whole keepers hold all history, and hold it in synced files through Flushed.
+	Whole   bool
+	Flushed uint64
+	Bytes   int64
+	// Pressed asks for a checkpoint, to free old log files.
+	Pressed bool
+	// ReadRate is points served a second, and ReadLoad the cores that this takes.
+	ReadRate, ReadLoad float64
+}
+
+// Holding is what a node has of a range's log.
+type Holding struct {
+	Term, Commit uint64
+	Last         cluster.Position
+	// Voters are those of the applied descriptor and of all unapplied seat changes.
+	Voters []cluster.Seat
+	// Route is the applied descriptor. It is nil if the node has no log.
+	Route *cluster.Route
+	// Tombstone means that the seat was given up at Last, and no entries are held.
+	Tombstone bool
+	// Suspect means that the disk is known to have lost what it once held.
+	Suspect bool
+}
+
+// Excerpt is a part of a log.
+type Excerpt struct {
+	// Missing means that the log no longer holds the position asked for.
+	Missing bool
+	// Snapshot is set if the entries asked for have been trimmed.
+	Snapshot []byte
+	Entries  []Entry
+}
+
+// Entry is a log entry on the wire.
+type Entry struct {
+	Term, Index uint64
+	Kind        uint8
+	Data        []byte
+}
+
+// Outgoing is a message to send. Bulk messages may be large, and must not delay the others.
+type Outgoing struct {
+	To      cluster.Node
+	Bulk    bool
+	Message Message
+}

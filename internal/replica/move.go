@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/replica/rangestate"
+)
+
+// LedRange is a range that this machine leads, and the changes that can be made
+// to it. A change that is unsafe or untimely is declined, whatever the caller's
+// policy. It is valid until the Host's next input.
+type LedRange struct {
+	Descriptor cluster.Descriptor
+	Leader     cluster.SeatID
+	Members    []Member
+	Stats      cluster.RangeStats
+	// Settled means that no move, split or change of keepers is under way.
+	Settled bool
+	// LogFill is the log's size as a share of the bound at which writes are refused.
+	LogFill float64
+	// Unchanged is how long the descriptor and the leader have been as they are.
+	Unchanged time.Duration
+
+	seat *seat
+}
+
+// Member is one seat, as its leader sees it.
+type Member struct {
+	cluster.Seat
+	Machine cluster.Machine
+	// Running seats are live and have been cleared. Only they can be Whole.
+	Running, Whole bool
+	// Silence is how long the node has not answered.
+	Silence   time.Duration
+	Forgotten bool
+	// ReadLoad is the cores that this keeper spends on the range's reads.
+	ReadLoad float64
+}
+
+// Led returns the ranges that this machine leads with a live majority.
+func (h *Host) Led(now time.Duration) []LedRange {
+	h.now = now
+	var led []LedRange
+	for _, s := range h.ordered {
+		if s.leader == nil || !s.hasLiveMajority() || s.state.Applied.Term != s.leader.term {
+			continue
+		}
+		r := LedRange{
+			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
+			LogFill:   float64(s.log.Bytes()) / float64(h.Tuning.MaxLogBytes),
+			Unchanged: now - max(s.changedAt, s.leader.since), seat: s,
+		}
+		for _, other := range r.Descriptor.Seats {
+			r.Members = append(r.Members, s.member(other))
+		}
+		led = append(led, r)
+	}
+	return led
+}
+
+func (s *seat) member(other cluster.Seat) Member {
+	m := Member{
+		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name),
+		Forgotten: slices.Contains(s.meta.Forgotten, other.ID),
+	}
+	var known bool
+	if m.Machine, known = s.host.Peers.Machine(other.Node.Name); !known {
+		m.Machine = cluster.Machine{Node: other.Node}
+	}
+	if report := s.reportOf(other); report != nil {
+		m.Running, m.Whole, m.ReadLoad = true, report.Whole && other.Keeper, report.ReadLoad
+	}
+	return m
+}
+
+// wholeKeepers counts the live, whole keepers with a vote, apart from one.
+func (s *seat) wholeKeepers(except cluster.SeatID) int {
+	count := 0
+	for _, other := range s.state.Descriptor.Seats {
+		if other.ID != except && other.Standing != cluster.Learner && s.member(other).Whole {
+			count++
+		}
+	}
+	return count
+}
+
+// mayLoseKeeper reports whether a seat's copy can be spared. A whole keeper goes
+// only if three others are whole, and no keeper goes if it may be the last.
+func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
+	other, _ := s.state.Descriptor.Seat(id)
+	m := s.member(other)
+	switch {
+	case !m.Keeper || m.Forgotten:
+		return true
+	case m.Whole:
+		return s.wholeKeepers(id) >= cluster.Copies
+	}
+	return s.wholeKeepers(id) > 0
+}
+
+// Split cuts the range in the middle of its bytes, or of its recent load.
+func (r *LedRange) Split(byLoad bool, level uint8) bool {
+	s := r.seat
+	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies {
+		return false
+	}
+	at, ok := s.store.SplitKey(byLoad)
+	right := uint64(s.host.NewSeatID()) | 1<<62 // never a founding range's small id
+	return ok && s.proposeChange(&rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level})
+}
+
+// Replace starts to move a seat to another node, as a keeper or as a witness.
+func (r *LedRange) Replace(id cluster.SeatID, to cluster.Node, keeper bool) bool {
+	s, d := r.seat, &r.seat.state.Descriptor
+	_, seated := d.Seat(id)
+	if _, taken := d.SeatOn(to.Name); !seated || taken || d.Moving() || !s.mayLoseKeeper(id) {
+		return false
+	}
+	learner := cluster.Seat{ID: s.host.NewSeatID(), Node: to, Standing: cluster.Learner, Keeper: keeper}
+	return s.proposeChange(&rangestate.Change{Action: rangestate.AddLearner, Seat: learner, Number: uint64(id)})
+}
+
+// SetKeeper makes a seat a keeper or a witness.
+func (r *LedRange) SetKeeper(id cluster.SeatID, keeper bool) bool {
+	s := r.seat
+	other, seated := s.state.Descriptor.Seat(id)
+	if !seated || other.Keeper == keeper || !keeper && !s.mayLoseKeeper(id) {
+		return false
+	}
+	other.Keeper = keeper
+	return s.proposeChange(&rangestate.Change{Action: rangestate.SetRole, Seat: other})
+}
+
+// Transfer passes the lead to another seat that is as fit for it.
+func (r *LedRange) Transfer(id cluster.SeatID) bool {
+	s := r.seat
+	self, _ := s.state.Descriptor.Seat(s.id)
+	other, seated := s.state.Descriptor.Seat(id)
+	return seated && id != s.id && s.fitness(other) >= s.fitness(self) && s.keepsUp(id) && s.transfer(id)
+}
+
+// recordAddresses keeps the descriptor, which clients go by, in step with nodes that have moved house.
+func (s *seat) recordAddresses() {
+	for _, other := range s.state.Descriptor.Seats {
+		if node, heard := s.host.Peers.Heard(other.Node.Name); heard && node != other.Node && s.reportOf(other) != nil {
+			other.Node = node
+			s.proposeChange(&rangestate.Change{Action: rangestate.Rejoin, Seat: other})
+		}
+	}
+}
+
+// continueMove takes the next step of a move, whichever leader began it.
+func (s *seat) continueMove() {
+	h, d := s.host, &s.state.Descriptor
+	if _, joint := d.InStanding(cluster.Outgoing); joint {
+		s.proposeChange(&rangestate.Change{Action: rangestate.LeaveJoint})
+		return
+	}
+	learner, moving := d.InStanding(cluster.Learner)
+	if !moving {
+		return
+	}
+	p := s.leader.progressOf(learner.ID)
+	began := max(s.changedAt, s.leader.since)
+	switch ready := s.reportOf(learner) != nil && s.keepsUp(learner.ID); {
+	case ready && s.state.Replaces != s.id && s.mayLoseKeeper(s.state.Replaces):
+		s.proposeChange(&rangestate.Change{Action: rangestate.EnterJoint, Seat: learner})
+	case ready && h.now-began > learnerPatience, h.now-max(began, p.activeAt) > learnerPatience:
+		if s.proposeChange(&rangestate.Change{Action: rangestate.DropLearner, Seat: learner}) {
+			s.logger.Info("giving up a move", "to", learner.Node.Name)
+		}
+	case p.activeAt == 0:
+		s.sendNews(learner)
+	}
+}

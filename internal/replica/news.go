@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// Genesis is the position at which a founding range begins, with no points.
+var Genesis = cluster.Position{Term: 1, Index: 1}
+
+// maxEarly bounds the messages kept for seats that a split is about to make.
+const maxEarly = 256
+
+type earlyMessage struct {
+	from    cluster.Node
+	message Message
+	expires time.Duration
+}
+
+// Found creates this machine's seat in a founding range. The caller must be
+// sure that no earlier start of the machine has held it.
+func (h *Host) Found(descriptor cluster.Descriptor) {
+	self, seated := descriptor.SeatOn(h.Self.Name)
+	s := h.seats[descriptor.ID]
+	if _, buried := h.tombstones[descriptor.ID]; !seated || buried || s != nil && s.state != nil {
+		return
+	}
+	if s == nil {
+		s = h.addSeat(seatMeta{ID: self.ID, Known: cluster.Route{Descriptor: descriptor}})
+	}
+	state := rangestate.Genesis(descriptor)
+	state.Retries.Limit = h.Tuning.RetryWriters
+	s.install(state)
+	s.run()
+}
+
+// Learn takes the answer to a search of the tree.
+func (h *Host) Learn(now time.Duration, route *cluster.Route) {
+	h.now = now
+	h.learn(route)
+	h.checkOrphans(route)
+	for _, s := range h.ordered {
+		s.noteSibling(route)
+	}
+}
+
+// learn acts on a descriptor that some seat has applied. It may tell this node
+// that it has a seat which it does not know of, or has lost one.
+func (h *Host) learn(route *cluster.Route) {
+	self, seated := route.SeatOn(h.Self.Name)
+	if s := h.seats[route.ID]; s != nil {
+		s.noteVersion(route.Changed)
+		if route.Generation() <= s.known().Generation() {
+			return
+		}
+		if seated && self.ID == s.id {
+			s.meta.Known = *route
+			s.changedAt = h.now
+			s.saveMeta()
+			h.Index.Changed(s.rangeID)
+			return
+		}
+		s.retire(*route)
+	}
+	tombstone, buried := h.tombstones[route.ID]
+	stale := buried && route.Generation() < tombstone.Known.Generation()
+	if seated && !stale && !h.awaitsSplit(&route.Descriptor) {
+		// New seats and wiped ones look alike from here, so both go through recovery.
+		h.addSeat(seatMeta{ID: self.ID, Known: *route, Suspect: true, FedAs: tombstone.FedAs})
+	}
+}
+
+// awaitsSplit reports whether a local seat has yet to apply the split that made a range.
+func (h *Host) awaitsSplit(d *cluster.Descriptor) bool {
+	return slices.ContainsFunc(h.ordered, func(s *seat) bool {
+		return s.state != nil && s.rangeID != d.ID && s.state.Descriptor.Span.Contains(d.Span.Start)
+	})
+}
+
+// retire gives up the seat, given a later descriptor without it. The log goes,
+// since the later seats hold it. The store stays until it is safe to delete.
+func (s *seat) retire(successor cluster.Route) {
+	h := s.host
+	if s.leader != nil {
+		s.broadcast(Message{Kind: KindNews, Route: &successor})
+	}
+	s.meta.Known = successor
+	s.failReads(s.fault(protocol.Moved, "the seat has moved"))
+	s.stop()
+	s.retired, s.store = true, nil
+
+	tombstone := seatMeta{Known: successor, FedAs: s.meta.FedAs}
+	s.log.Reset(cluster.Position{}, nil)
+	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
+	s.log.SetMeta(tombstone.encode())
+	h.tombstones[s.rangeID] = tombstone
+	delete(h.seats, s.rangeID)
+	h.ordered = slices.DeleteFunc(h.ordered, func(other *seat) bool { return other == s })
+	h.Index.Released(s.rangeID, successor)
+	s.logger.Debug("gave up seat")
+}
+
+// admit decides whether to act on a message, and tells a sender that is out of date.
+func (s *seat) admit(sender cluster.Seat, m *Message) bool {
+	s.noteVersion(m.Version)
+	d := s.known()
+	if _, listed := d.Seat(sender.ID); !listed && m.Version.Index < d.Generation() && m.Route == nil {
+		s.sendNews(sender)
+	}
+	if m.Kind == KindRejoin {
+		s.unforget(sender.ID)
+	}
+	if slices.Contains(s.meta.Forgotten, sender.ID) {
+		s.sendTo(sender, Message{Kind: KindFenced})
+		return false
+	}
+	return true
+}
+
+func (s *seat) noteVersion(at cluster.Position) {
+	if at.Index > s.hearsay.Index && at.Index > s.log.HardState().Commit && s.holds(at) {
+		s.hearsay = at
+	}
+}
+
+func (s *seat) sendNews(to cluster.Seat) {
+	route := s.route()
+	s.sendTo(to, Message{Kind: KindNews, Route: &route})
+}
+
+// stepWithoutSeat takes a message for a seat that this node does not have.
+func (h *Host) stepWithoutSeat(from cluster.Node, m *Message) {
+	if m.Kind == KindNoSeat {
+		return
+	}
+	if route, ok := h.Route(m.Range); ok {
+		h.reply(from, m, Message{Kind: KindNews, Route: &route})
+		h.reply(from, m, Message{Kind: KindNoSeat})
+		return
+	}
+	// The right half of a split often speaks just before this node applies it.
+	if len(h.early) < maxEarly && m.Kind != KindAppend {
+		h.early = append(h.early, earlyMessage{from: from, message: *m, expires: h.now + 1})
+	} else {
+		h.reply(from, m, Message{Kind: KindNoSeat})
+	}
+}
+
+func (h *Host) reply(to cluster.Node, request *Message, m Message) {
+	m.Range, m.From, m.To = request.Range, request.To, request.From
+	h.send(to, m)
+}
+
+func (h *Host) replayEarly(id cluster.RangeID) {
+	waiting := h.early
+	h.early = nil
+	for i := range waiting {
+		if e := &waiting[i]; e.message.Range == id {
+			h.Step(h.now, e.from, &e.message)
+		} else {
+			h.early = append(h.early, *e)
+		}
+	}
+}
+
+func (h *Host) expireEarly() {
+	h.early = slices.DeleteFunc(h.early, func(e earlyMessage) bool {
+		if h.now >= e.expires {
+			h.reply(e.from, &e.message, Message{Kind: KindNoSeat})
+		}
+		return h.now >= e.expires
+	})
+}
+
+// Route returns what a seat or a tombstone on this node knows of a range.
+func (h *Host) Route(id cluster.RangeID) (cluster.Route, bool) {
+	if s := h.seats[id]; s != nil {
+		return s.route(), true
+	}
+	tombstone, buried := h.tombstones[id]
+	return tombstone.Known, buried
+}

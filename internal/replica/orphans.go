@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/store"
+)
+
+// An orphan is a store that no seat on this node feeds. It still serves repairs,
+// and is deleted only when every range that now covers its span has a floor at
+// or above its last entry and no longer names this node as a keeper, present or
+// former. Three other keepers then hold all that it has.
+type orphanAudit struct {
+	// cleared is how far along the span that has been shown.
+	cleared keys.Key
+	through uint64
+	findAt  time.Duration
+}
+
+func (h *Host) isOrphan(id cluster.RangeID) bool {
+	s := h.seats[id]
+	return s == nil || s.recovery == nil && !s.isKeeper()
+}
+
+func (h *Host) auditOrphans() {
+	audits := map[cluster.RangeID]*orphanAudit{}
+	for _, st := range h.Stores.Stores() {
+		if !h.isOrphan(st.ID()) {
+			continue
+		}
+		status, audit := st.Status(), h.orphans[st.ID()]
+		if audit == nil || audit.through != status.Through {
+			audit = &orphanAudit{cleared: status.Span.Start, through: status.Through}
+		}
+		audits[st.ID()] = audit
+	}
+	h.orphans = audits
+	if len(audits) == 0 {
+		return
+	}
+	for _, s := range h.ordered {
+		route := s.route()
+		h.checkOrphans(&route)
+	}
+	for _, st := range h.Stores.Stores() {
+		if audit := h.orphans[st.ID()]; audit != nil && h.now >= audit.findAt {
+			audit.findAt = h.now + time.Second
+			h.Index.Find(audit.cleared)
+		}
+	}
+}
+
+func (h *Host) checkOrphans(route *cluster.Route) {
+	if len(h.orphans) == 0 {
+		return
+	}
+	for _, st := range h.Stores.Stores() {
+		if audit := h.orphans[st.ID()]; audit != nil && route.Span.Contains(audit.cleared) && h.supersedes(route, st) {
+			audit.cleared, audit.findAt = route.Span.End, 0
+			if !audit.cleared.Less(st.Status().Span.End) {
+				delete(h.orphans, st.ID())
+				h.Stores.Drop(st.ID())
+			}
+		}
+	}
+}
+
+// supersedes reports whether a range has no more need of a store.
+func (h *Host) supersedes(route *cluster.Route, st *store.Store) bool {
+	if !h.isOrphan(st.ID()) || route.Floor < st.Status().Through {
+		return false
+	}
+	if own, ok := h.Route(route.ID); ok && route.Generation() < own.Generation() {
+		return false
+	}
+	self, _ := route.SeatOn(h.Self.Name)
+	former := slices.ContainsFunc(route.Former, func(n cluster.Node) bool { return n.Name == h.Self.Name })
+	return !former && (!self.Keeper || route.ID != st.ID())
+}

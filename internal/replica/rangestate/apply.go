@@ -1,0 +1,145 @@
+package rangestate
+
+import (
+	"slices"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+// Effect is what applying one entry did.
+type Effect struct {
+	// Verdicts has one for each of the command's writes.
+	Verdicts []Verdict
+	// Changed says that the command's Change took effect.
+	Changed bool
+	// Right is the first state of the range that a split made.
+	Right *State
+}
+
+// Apply advances the state by one committed entry.
+func (s *State) Apply(at cluster.Position, command *Command) Effect {
+	s.Applied = at
+	if c := command.Change; c != nil {
+		if c.Generation != 0 && c.Generation != s.Descriptor.Generation() {
+			return Effect{}
+		}
+		if c.Action == Split {
+			right := s.split(c)
+			return Effect{Changed: right != nil, Right: right}
+		}
+		s.change(c)
+		return Effect{Changed: true}
+	}
+	verdicts := make([]Verdict, len(command.Writes))
+	for i := range command.Writes {
+		w := &command.Writes[i]
+		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
+			s.Retries.record(w, at.Index)
+		}
+	}
+	s.Retries.evict()
+	return Effect{Verdicts: verdicts}
+}
+
+// Judge returns the verdict that w would get as the next entry.
+func (s *State) Judge(w *Write) Verdict {
+	first, last := batch.Batch(w.Batch).Bounds()
+	if span := s.Descriptor.Span; !span.Contains(first) || !span.Contains(last) {
+		return Outside
+	}
+	return s.Retries.Judge(w)
+}
+
+// edit starts a new version of the descriptor, with slices of its own.
+func (s *State) edit() *cluster.Descriptor {
+	d := &s.Descriptor
+	d.Changed, d.Seats, d.Former = s.Applied, slices.Clone(d.Seats), slices.Clone(d.Former)
+	return d
+}
+
+func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
+	d := s.edit()
+	for i := range d.Seats {
+		if d.Seats[i].ID == id {
+			edit(&d.Seats[i])
+		}
+	}
+}
+
+func (s *State) change(c *Change) {
+	seat, seated := s.Descriptor.Seat(c.Seat.ID)
+	switch c.Action {
+	case Checkpoint:
+		s.Checkpoint = s.Applied.Index
+	case RaiseFloor:
+		s.Floor = max(s.Floor, c.Number)
+		if s.Floor >= s.KeeperLeft && len(s.Descriptor.Former) > 0 {
+			s.edit().Former = nil
+		}
+	case AddLearner:
+		d := s.edit()
+		d.Seats, s.Replaces = append(d.Seats, c.Seat), cluster.SeatID(c.Number)
+	case DropLearner:
+		s.removeSeat(cluster.Learner)
+	case EnterJoint:
+		s.editSeat(c.Seat.ID, func(seat *cluster.Seat) { seat.Standing = cluster.Incoming })
+		s.editSeat(s.Replaces, func(seat *cluster.Seat) { seat.Standing = cluster.Outgoing })
+	case LeaveJoint:
+		incoming, _ := s.Descriptor.InStanding(cluster.Incoming)
+		s.editSeat(incoming.ID, func(seat *cluster.Seat) { seat.Standing = cluster.Voter })
+		s.removeSeat(cluster.Outgoing)
+	case SetRole:
+		s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Keeper = c.Seat.Keeper })
+		if seat.Keeper && !c.Seat.Keeper {
+			s.keeperLeft(seat.Node)
+		}
+	case Rejoin:
+		if seated && seat.Node != c.Seat.Node {
+			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
+		}
+	case Salvage:
+		s.edit().Former = nil
+		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, c.Seat.ID, s.Applied.Index
+	case Reseat:
+		d := s.edit()
+		d.Seats, d.Former, s.Replaces = c.Seats, nil, 0
+		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
+	}
+}
+
+func (s *State) removeSeat(standing cluster.Standing) {
+	gone, _ := s.Descriptor.InStanding(standing)
+	d := s.edit()
+	d.Seats = slices.DeleteFunc(d.Seats, func(seat cluster.Seat) bool { return seat.ID == gone.ID })
+	s.Replaces = 0
+	if gone.Keeper {
+		s.keeperLeft(gone.Node)
+	}
+}
+
+// keeperLeft makes the entry a checkpoint: when the floor reaches it, three
+// other keepers hold all that the node has, and its files may go.
+func (s *State) keeperLeft(node cluster.Node) {
+	s.KeeperLeft, s.Checkpoint = s.Applied.Index, s.Applied.Index
+	if d := &s.Descriptor; !slices.Contains(d.Former, node) {
+		d.Former = append(d.Former, node)
+	}
+}
+
+func (s *State) split(c *Change) *State {
+	span := s.Descriptor.Span
+	if !s.Settled() || !span.Start.Less(c.At) || !c.At.Less(span.End) {
+		return nil
+	}
+	s.edit().Span.End = c.At
+	s.Checkpoint, s.LastSplit, s.Sibling = s.Applied.Index, s.Applied.Index, cluster.RangeID(c.Number)
+
+	right := *s
+	right.Sibling = 0
+	right.Descriptor.ID, right.Descriptor.Level = s.Sibling, c.Level
+	right.Descriptor.Span = keys.Span{Start: c.At, End: span.End}
+	right.Retries.Writers = slices.Clone(s.Retries.Writers)
+	return &right
+}

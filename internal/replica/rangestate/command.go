@@ -1,0 +1,71 @@
+package rangestate
+
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Command Write Change
+//msgp:limit arrays:16777216
+
+// Command is the content of one log entry: point writes, or one Change.
+type Command struct {
+	// Proposal lets the leader that made the entry find who waits for it.
+	Proposal uint64
+	Writes   []Write
+	Change   *Change
+}
+
+// Write is one piece of a client's write. See protocol.WriteRequest.
+type Write struct {
+	Writer, Sequence, Since uint64
+	Batch                   []byte `msg:",zerocopy"`
+}
+
+// Action is the kind of a Change. The numbers are stored.
+type Action uint8
+
+// The actions, with the fields of Change that each uses.
+const (
+	// Checkpoint makes all keepers flush at this entry.
+	Checkpoint Action = iota + 1
+	// RaiseFloor records that three whole keepers have flushed through Number.
+	RaiseFloor
+	// Split gives the keys from At on to a new range, with id Number and Level.
+	Split
+	// AddLearner begins a move: Seat is to replace the seat whose id is Number.
+	AddLearner
+	// DropLearner gives up a move.
+	DropLearner
+	// EnterJoint lets learner Seat vote beside the seat that it replaces.
+	EnterJoint
+	// LeaveJoint ends a move.
+	LeaveJoint
+	// SetRole makes Seat a keeper or a witness.
+	SetRole
+	// Rejoin records the address of Seat, and names a start of it by the nonce in Number, if any.
+	Rejoin
+	// Salvage accepts that history is lost: what keeper Seat holds becomes the whole.
+	Salvage
+	// Reseat accepts that a majority is lost: Seats take the place of all seats.
+	Reseat
+)
+
+// Change is any entry other than point writes.
+type Change struct {
+	Action Action
+	// Generation is that of the descriptor which the change was planned on. If
+	// it is not zero and the descriptor has changed since, nothing happens.
+	Generation uint64
+	Number     uint64
+	Seat       cluster.Seat
+	Seats      []cluster.Seat
+	At         keys.Key
+	Level      uint8
+}
+
+// AltersVoters reports whether Raft must treat the change as one of configuration.
+func (c *Change) AltersVoters() bool {
+	return c.Action >= AddLearner && c.Action <= LeaveJoint
+}

@@ -1,0 +1,89 @@
+package rangestate
+
+import (
+	"cmp"
+	"slices"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Retries Writer
+//msgp:limit arrays:1048576
+
+// Verdict is what became of one Write.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Saved: the points take effect at this entry.
+	Saved Verdict = iota
+	// Repeated: they took effect at an earlier entry.
+	Repeated
+	// Superseded: the writer has moved on to a later write.
+	Superseded
+	// Forgotten: the writer may have been evicted since this was first sent.
+	Forgotten
+	// Outside: some key is not in the range.
+	Outside
+)
+
+// Retries makes each write take effect at most once, so that a delayed copy
+// cannot undo a later correction. A writer has one write outstanding, so its
+// latest sequence number is all that needs to be kept.
+type Retries struct {
+	// Limit bounds Writers. It is part of the state so that all seats evict alike.
+	Limit int
+	// Writers is sorted by ID.
+	Writers []Writer
+	// EvictedThrough is the latest entry that any evicted writer had used.
+	EvictedThrough uint64
+}
+
+// Writer is one row of the retry table.
+type Writer struct {
+	ID, Sequence uint64
+	// Index is the entry that saved Sequence.
+	Index uint64
+}
+
+// Judge returns the verdict that w would get now, bounds aside.
+func (r *Retries) Judge(w *Write) Verdict {
+	at, known := r.find(w.Writer)
+	switch {
+	case !known && w.Since < r.EvictedThrough:
+		// Had it been saved, that was after Since, and its row may be gone.
+		return Forgotten
+	case !known || w.Sequence > r.Writers[at].Sequence:
+		return Saved
+	case w.Sequence == r.Writers[at].Sequence:
+		return Repeated
+	default:
+		return Superseded
+	}
+}
+
+func (r *Retries) find(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.Writers, id, func(w Writer, id uint64) int { return cmp.Compare(w.ID, id) })
+}
+
+func (r *Retries) record(w *Write, index uint64) {
+	row := Writer{ID: w.Writer, Sequence: w.Sequence, Index: index}
+	if at, known := r.find(w.Writer); known {
+		r.Writers[at] = row
+	} else {
+		r.Writers = slices.Insert(r.Writers, at, row)
+	}
+}
+
+// evict drops about the idlest quarter of a table that has outgrown its limit.
+func (r *Retries) evict() {
+	if len(r.Writers) <= r.Limit {
+		return
+	}
+	indexes := make([]uint64, len(r.Writers))
+	for i, w := range r.Writers {
+		indexes[i] = w.Index
+	}
+	slices.Sort(indexes)
+	r.EvictedThrough = indexes[len(indexes)-1-r.Limit*3/4]
+	r.Writers = slices.DeleteFunc(r.Writers, func(w Writer) bool { return w.Index <= r.EvictedThrough })
+}

@@ -1,0 +1,101 @@
+// Package rangestate is the state that a range's log replicates, apart from the
+// points: its descriptor, its floor and its retry table. Applying an entry is a
+// pure function, so every seat reaches the same state and the same verdicts.
+package rangestate
+
+import (
+	"errors"
+	"fmt"
+
+	"meterline/internal/cluster"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple State
+//msgp:limit arrays:1048576
+
+// formatVersion is the first byte of every snapshot and command.
+const formatVersion = 1
+
+// State is a range's replicated state after the entry at Applied.
+type State struct {
+	Applied    cluster.Position
+	Descriptor cluster.Descriptor
+	// Floor is the index through which three whole keepers hold the points in
+	// synced files. No seat drops an entry above it.
+	Floor uint64
+	// Checkpoint is the latest entry at which the keepers flush.
+	Checkpoint uint64
+	// LastSplit is the latest split that made or narrowed this range. Sibling is
+	// its right half, if this is the left. Until Floor reaches LastSplit, the
+	// left half's log is what guards the right half's earlier points.
+	LastSplit uint64
+	Sibling   cluster.RangeID
+	// Replaces is the seat that the learner is to replace.
+	Replaces cluster.SeatID
+	// KeeperLeft is the latest entry that ended a keeper's role.
+	KeeperLeft uint64
+	// LossAccepted is the latest entry at which an operator accepted a loss.
+	// Salvager is the keeper whose holes were given up then, if any.
+	LossAccepted uint64
+	Salvager     cluster.SeatID
+	Retries      Retries
+}
+
+// Genesis returns the first state of a founding range.
+func Genesis(descriptor cluster.Descriptor) *State {
+	at := descriptor.Changed
+	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index}
+}
+
+// Settled reports whether no move, split or change of keepers is still under way.
+func (s *State) Settled() bool {
+	return !s.Descriptor.Moving() && s.Floor >= s.LastSplit && len(s.Descriptor.Former) == 0
+}
+
+// Snapshot encodes the state.
+func (s *State) Snapshot() []byte {
+	encoded, _ := s.MarshalMsg([]byte{formatVersion}) // cannot fail: all fields are plain
+	return encoded
+}
+
+// Restore decodes a Snapshot.
+func Restore(snapshot []byte) (*State, error) {
+	s := new(State)
+	if err := decode(snapshot, s.UnmarshalMsg); err != nil {
+		return nil, fmt.Errorf("range snapshot: %w", err)
+	}
+	return s, nil
+}
+
+// Encode returns the data of a log entry.
+func (c *Command) Encode() []byte {
+	encoded, _ := c.MarshalMsg(append(make([]byte, 0, 1+c.Msgsize()), formatVersion)) // cannot fail
+	return encoded
+}
+
+// DecodeCommand decodes an entry's data. Batches alias data. A new leader's
+// empty entry is an empty command.
+func DecodeCommand(data []byte) (c Command, err error) {
+	if len(data) == 0 {
+		return c, nil
+	}
+	if err := decode(data, c.UnmarshalMsg); err != nil {
+		return c, fmt.Errorf("log entry: %w", err)
+	}
+	return c, nil
+}
+
+// ErrNewerFormat reports data that a later release wrote.
+var ErrNewerFormat = errors.New("written by a newer version of Meterline; upgrade this node")
+
+func decode(data []byte, unmarshal func([]byte) ([]byte, error)) error {
+	if len(data) == 0 || data[0] == 0 {
+		return errors.New("no format version")
+	}
+	if data[0] > formatVersion {
+		return fmt.Errorf("format %d: %w", data[0], ErrNewerFormat)
+	}
+	_, err := unmarshal(data[1:])
+	return err
+}

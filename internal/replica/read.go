@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/store"
+)
+
+// A keeper serves a read without the leader and without a lease. After the read
+// arrives it asks the other seats where their logs end. Any majority includes a
+// seat that acknowledged each committed entry, so once the keeper has applied as
+// far as the greatest answer (term first), it has all that was committed when
+// the read arrived. A round belongs to one descriptor; if that changes, the
+// majority may have meant nothing, and the reads start again.
+type readChecks struct {
+	// queued arrived after the asking round began, and share the next.
+	queued []waitingRead
+	asking *readRound
+	// decided rounds wait for the log to be applied as far as their targets.
+	decided []*readRound
+	count   int
+}
+
+type readRound struct {
+	nonce      uint64
+	generation uint64
+	began      time.Duration
+	answered   []cluster.SeatID
+	target     cluster.Position
+	reads      []waitingRead
+}
+
+type waitingRead struct {
+	start   keys.Key
+	arrived time.Duration
+	done    func(ReadGrant)
+}
+
+// ReadGrant is the outcome of a read check. Unless Fault is set, Store holds
+// every point of its span that was committed before the read arrived.
+type ReadGrant struct {
+	Fault protocol.Fault
+	Store *store.Store
+	Route cluster.Route
+	// Counter takes what the read cost, for the balancer.
+	Counter *ReadCounter
+}
+
+// Read starts a read check for a scan that begins at start. It calls done exactly once.
+func (h *Host) Read(now time.Duration, id cluster.RangeID, start keys.Key, done func(ReadGrant)) {
+	h.now = now
+	s := h.seats[id]
+	if s == nil {
+		done(ReadGrant{Fault: h.noSeat(id)})
+		return
+	}
+	fault := s.readFault(start)
+	if fault.Code == protocol.OK && s.reads.count >= maxWaitingReads {
+		fault = s.fault(protocol.Overloaded, "too many reads are waiting")
+	}
+	if fault.Code != protocol.OK {
+		done(ReadGrant{Fault: fault})
+		return
+	}
+	s.reads.count++
+	s.reads.queued = append(s.reads.queued, waitingRead{start: start, arrived: now, done: done})
+	s.touch()
+}
+
+func (h *Host) noSeat(id cluster.RangeID) protocol.Fault {
+	fault := protocol.Fault{Code: protocol.Moved, Message: "node " + h.Self.Name + " has no seat in range " + id.String()}
+	if route, ok := h.Route(id); ok {
+		fault.Routes = []cluster.Route{route}
+	}
+	return fault
+}
+
+func (s *seat) readFault(start keys.Key) protocol.Fault {
+	switch {
+	case !s.known().Span.Contains(start):
+		return s.fault(protocol.Moved, "the keys are outside the range")
+	case s.recovery != nil:
+		return s.fault(protocol.Unavailable, s.recoveryProblem())
+	case !s.isKeeper():
+		return s.fault(protocol.Unavailable, "this seat is a witness")
+	}
+	return protocol.Fault{}
+}
+
+func (s *seat) advanceReads() {
+	r := &s.reads
+	if r.count == 0 {
+		return
+	}
+	generation := s.state.Descriptor.Generation()
+	if r.asking != nil && r.asking.generation != generation {
+		r.queued, r.asking = append(r.asking.reads, r.queued...), nil
+	}
+	r.decided = slices.DeleteFunc(r.decided, func(round *readRound) bool {
+		switch {
+		case round.generation != generation:
+			r.queued = append(r.queued, round.reads...)
+		case s.state.Applied.Less(round.target) || s.behindOnFeed():
+			return false
+		default:
+			s.grant(round.reads)
+		}
+		return true
+	})
+	if r.asking == nil && len(r.queued) > 0 {
+		r.asking = &readRound{
+			nonce: s.host.Rand.Uint64() | 1, generation: generation, began: s.host.now,
+			answered: []cluster.SeatID{s.id}, target: s.durable, reads: r.queued,
+		}
+		r.queued = nil
+		// One more than is needed, so that one slow machine costs nothing.
+		s.askSeats(cluster.Quorum + len(s.state.Descriptor.Seats) - cluster.Voters)
+	}
+}
+
+// askSeats asks up to limit voters that have not answered, live ones first.
+func (s *seat) askSeats(limit int) {
+	round := s.reads.asking
+	for _, wantAlive := range [...]bool{true, false} {
+		for _, other := range s.state.Descriptor.Seats {
+			if limit > 0 && other.Standing != cluster.Learner && !slices.Contains(round.answered, other.ID) &&
+				s.host.Peers.Alive(other.Node.Name) == wantAlive {
+				s.sendTo(other, Message{Kind: KindReadAsk, Nonce: round.nonce})
+				limit--
+			}
+		}
+	}
+}
+
+func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
+	switch {
+	case s.raft == nil:
+	case nonce != 0:
+		s.sendTo(sender, Message{Kind: KindReadAnswer, Nonce: nonce, Position: s.durable})
+	case s.leader != nil:
+		s.leader.woken = true
+	}
+}
+
+func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Position) {
+	r, round := &s.reads, s.reads.asking
+	if round == nil || round.nonce != nonce || round.generation != s.state.Descriptor.Generation() {
+		return
+	}
+	round.answered = append(round.answered, from)
+	if round.target.Less(last) {
+		round.target = last
+	}
+	if s.state.Descriptor.Majority(func(other cluster.Seat) bool { return slices.Contains(round.answered, other.ID) }) {
+		r.decided, r.asking = append(r.decided, round), nil
+	}
+}
+
+func (s *seat) grant(reads []waitingRead) {
+	route := s.route()
+	for _, read := range reads {
+		s.reads.count--
+		read.done(ReadGrant{Fault: s.readFault(read.start), Store: s.store, Route: route, Counter: s.usage.Reads})
+	}
+}
+
+func (s *seat) tickReads() {
+	r, now := &s.reads, s.host.now
+	if r.count == 0 {
+		return
+	}
+	if r.asking != nil && now-r.asking.began >= TickInterval/4 {
+		s.askSeats(len(s.state.Descriptor.Seats))
+	}
+	if len(r.decided) > 0 && s.leader == nil {
+		s.send(s.lead, Message{Kind: KindReadAsk})
+	}
+	patience, problem := readPatience, "the read check timed out waiting for the log"
+	if !s.hasLiveMajority() {
+		patience, problem = 2*TickInterval, s.majorityProblem()
+	}
+	s.endReads(s.fault(protocol.Unavailable, problem), now-patience)
+}
+
+func (s *seat) failReads(fault protocol.Fault) { s.endReads(fault, s.host.now) }
+
+// endReads fails the reads that arrived no later than cutoff.
+func (s *seat) endReads(fault protocol.Fault, cutoff time.Duration) {
+	r := &s.reads
+	expired := func(read waitingRead) bool {
+		if read.arrived <= cutoff {
+			r.count--
+			read.done(ReadGrant{Fault: fault})
+		}
+		return read.arrived <= cutoff
+	}
+	emptied := func(round *readRound) bool {
+		round.reads = slices.DeleteFunc(round.reads, expired)
+		return len(round.reads) == 0
+	}
+	r.queued = slices.DeleteFunc(r.queued, expired)
+	r.decided = slices.DeleteFunc(r.decided, emptied)
+	if r.asking != nil && emptied(r.asking) {
+		r.asking = nil
+		s.touch()
+	}
+}

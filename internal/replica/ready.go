@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"meterline/internal/cluster"
+	"meterline/internal/wal"
+)
+
+const (
+	// maxInflight bounds unacknowledged appends to one follower.
+	maxInflight      = 64
+	maxInflightBytes = 8 << 20
+	// transferBeats is how many heartbeats a transfer of leadership may take.
+	transferBeats = 5
+)
+
+// durability holds back what a seat may say only once its log is synced.
+type durability struct {
+	// barrier is the log ticket of the seat's latest entries, term or vote.
+	barrier uint64
+	held    []heldMessages
+	// durable is the last position that this seat may have acknowledged.
+	durable   cluster.Position
+	isSyncing bool
+}
+
+type heldMessages struct {
+	ticket   uint64
+	last     cluster.Position
+	messages []*pb.Message
+}
+
+// startRaft builds the Raft node, as a follower, from what the log holds.
+func (s *seat) startRaft() {
+	s.dropRaft()
+	s.applyCommitted()
+	if s.retired {
+		return
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(s.id),
+		Storage: raftLog{s},
+		Applied: s.state.Applied.Index,
+		// Only leaders are ticked. Elections are timed in election.go, from a seeded source.
+		HeartbeatTick:             1,
+		ElectionTick:              transferBeats,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(s.host.Tuning.MessageBytes),
+		MaxCommittedSizePerReady:  feedBudget,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflight,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{s.logger},
+	})
+	if err != nil {
+		panic(err)
+	}
+	s.raft, s.durable = node, s.log.Last()
+	s.raiseBarrier()
+	s.touch()
+}
+
+func (s *seat) dropRaft() {
+	s.stepDown()
+	s.raft, s.held = nil, nil
+	s.setLead(0)
+}
+
+func (s *seat) raiseBarrier() {
+	s.barrier = s.host.seal()
+	s.host.needed = s.barrier
+}
+
+func (s *seat) stepRaft(sender cluster.Seat, data []byte) {
+	m := new(pb.Message)
+	if s.raft == nil || proto.Unmarshal(data, m) != nil || m.GetFrom() != uint64(sender.ID) || m.GetTo() != uint64(s.id) {
+		return
+	}
+	s.noteContact(sender.ID, sender.Node)
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		if s.shunsElection(sender.ID) {
+			return
+		}
+	case pb.MsgApp:
+		if len(m.GetEntries()) > 0 && s.host.backlogged() {
+			return // the leader sends it again
+		}
+	case pb.MsgSnap:
+		return
+	}
+	_ = s.raft.Step(m) // fails only for a sender that is no longer a member
+	s.heardRaft(sender, m)
+}
+
+func (s *seat) handleReady() {
+	node := s.raft
+	ready := node.Ready()
+	if ready.SoftState != nil {
+		s.roleChanged(ready.SoftState)
+	}
+	for _, m := range ready.Messages {
+		switch m.GetTo() {
+		case raft.LocalAppendThread:
+			s.persist(&ready, m.GetResponses())
+		case raft.LocalApplyThread:
+			for _, e := range m.GetEntries() {
+				if s.apply(storedEntry(e)); s.raft != node {
+					return
+				}
+			}
+			s.deliver(m.GetResponses())
+		default:
+			s.sendRaft(m)
+		}
+	}
+}
+
+// persist adds a Ready's entries and hard state to the shared log, and holds
+// the responses until all that they vouch for is synced.
+func (s *seat) persist(ready *raft.Ready, responses []*pb.Message) {
+	if len(ready.Entries) > 0 {
+		entries := make([]wal.Entry, len(ready.Entries))
+		for i, e := range ready.Entries {
+			entries[i] = storedEntry(e)
+		}
+		s.log.Append(entries)
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		s.log.SetHardState(wal.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()})
+	}
+	if ready.MustSync {
+		s.raiseBarrier()
+	}
+	s.held = append(s.held, heldMessages{ticket: s.barrier, last: s.log.Last(), messages: responses})
+	s.releaseHeld()
+	if len(s.held) > 0 && !s.isSyncing {
+		s.isSyncing = true
+		s.host.syncing = append(s.host.syncing, s)
+	}
+}
+
+func (s *seat) releaseHeld() {
+	for len(s.held) > 0 && s.held[0].ticket <= s.host.synced {
+		next := s.held[0]
+		s.held[0] = heldMessages{}
+		s.held, s.durable = s.held[1:], next.last
+		s.deliver(next.messages)
+	}
+}
+
+func (s *seat) deliver(messages []*pb.Message) {
+	for _, m := range messages {
+		if m.GetTo() != uint64(s.id) {
+			s.sendRaft(m)
+			continue
+		}
+		_ = s.raft.Step(m) // fails only if this seat has just been removed
+		s.touch()
+	}
+}
+
+func (s *seat) sendRaft(m *pb.Message) {
+	to := cluster.SeatID(m.GetTo())
+	if m.GetType() == pb.MsgSnap {
+		s.send(to, Message{Kind: KindExcerpt, Excerpt: &Excerpt{Snapshot: s.log.Snapshot()}})
+		// If it is lost, the next probe is rejected and brings another.
+		s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		return
+	}
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	kind := KindRaft
+	if m.GetType() == pb.MsgApp {
+		kind = KindAppend
+	}
+	s.send(to, Message{Kind: kind, Data: data})
+}

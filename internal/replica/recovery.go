@@ -1,0 +1,275 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// Nothing on a disk can show that it is current, and one restored disk is
+// enough to lose a write: A, B and C acknowledge it, C is restored, and C, D and
+// E elect a leader without it. So no seat runs Raft until it has been cleared,
+// in one of two ways, which may race:
+//
+//   - Rejoin. The leader commits an entry that names a nonce drawn at this start.
+//     It commits without this seat, so the log through it holds all that the seat
+//     can ever have acknowledged. The seat copies that log and resumes.
+//   - Survey, when there is no leader. See survey.go.
+//
+// A new seat is cleared the same way, as if its disk had been wiped.
+type recovery struct {
+	nonce    uint64
+	began    time.Duration
+	resendAt time.Duration
+	survey   survey
+	goal     *goal
+}
+
+// goal is the log that the seat must hold before it may resume.
+type goal struct {
+	source cluster.Seat
+	last   cluster.Position
+	commit uint64
+	term   uint64
+	// tail holds the fetched entries above commit, which are installed in one write.
+	tail      []wal.Entry
+	expiresAt time.Duration
+}
+
+// admission is a committed rejoin entry.
+type admission struct {
+	nonce uint64
+	at    cluster.Position
+}
+
+// fetchPatience is how long a source may be silent before recovery starts again.
+const fetchPatience = 10 * resendAfter
+
+func (s *seat) beginRecovery() {
+	s.recovery = &recovery{nonce: s.host.Rand.Uint64() | 1, began: s.host.now}
+	s.recovery.survey.restart(s.host.Rand.Uint64())
+}
+
+func (s *seat) tickRecovery() {
+	r, now := s.recovery, s.host.now
+	if r.goal != nil && now >= r.goal.expiresAt {
+		s.abandonGoal()
+	}
+	if now < r.resendAt {
+		return
+	}
+	if r.goal != nil {
+		s.pursueGoal()
+		return
+	}
+	// The first attempts often go out before the peers have met this start.
+	r.resendAt = now + min(resendAfter, max(TickInterval, now-r.began))
+	route := s.route()
+	s.broadcast(Message{Kind: KindRejoin, Nonce: r.nonce, Route: &route})
+	if now-r.began >= resendAfter {
+		s.askSurvey()
+	}
+}
+
+func (s *seat) answerRejoin(sender cluster.Seat, nonce uint64) {
+	if known := s.admissions[sender.ID]; known.nonce == nonce {
+		s.sendTo(sender, Message{Kind: KindAdmitted, Nonce: nonce, Position: known.at})
+		return
+	}
+	if s.leader == nil || !s.hasLiveMajority() {
+		return
+	}
+	if _, seated := s.state.Descriptor.Seat(sender.ID); seated {
+		progress := s.leader.progressOf(sender.ID)
+		progress.report, progress.activeAt = nil, s.host.now
+		if progress.rejoining != nonce && s.propose(&rangestate.Change{Action: rangestate.Rejoin, Seat: sender, Number: nonce}) {
+			progress.rejoining = nonce
+		}
+	}
+}
+
+func (s *seat) noteAdmission(c *rangestate.Change, at cluster.Position) {
+	for id := range s.admissions {
+		if _, seated := s.state.Descriptor.Seat(id); !seated {
+			delete(s.admissions, id)
+		}
+	}
+	s.admissions[c.Seat.ID] = admission{nonce: c.Number, at: at}
+	if s.leader != nil {
+		s.sendTo(c.Seat, Message{Kind: KindAdmitted, Nonce: c.Number, Position: at})
+	}
+}
+
+func (s *seat) admitted(sender cluster.Seat, nonce uint64, at cluster.Position) {
+	if r := s.recovery; r != nil && r.nonce == nonce && r.goal == nil {
+		s.setGoal(&goal{source: sender, last: at, commit: at.Index, term: at.Term})
+	}
+}
+
+func (s *seat) setGoal(g *goal) {
+	g.expiresAt = s.host.now + fetchPatience
+	s.recovery.goal = g
+	s.pursueGoal()
+}
+
+func (s *seat) abandonGoal() {
+	s.recovery.goal = nil
+	s.recovery.survey.restart(s.host.Rand.Uint64())
+}
+
+// nextWanted returns the first index that the seat has yet to fetch.
+func (s *seat) nextWanted() uint64 {
+	if tail := s.recovery.goal.tail; len(tail) > 0 {
+		return tail[len(tail)-1].Index + 1
+	}
+	return s.log.HardState().Commit + 1
+}
+
+func (s *seat) pursueGoal() {
+	g := s.recovery.goal
+	if s.holds(g.last) || s.nextWanted() > g.last.Index {
+		s.reachGoal()
+		return
+	}
+	s.recovery.resendAt = s.host.now + TickInterval
+	if !s.host.backlogged() {
+		s.recovery.resendAt = s.host.now + 3*resendAfter
+		s.sendTo(g.source, Message{Kind: KindFetch, Nonce: s.nextWanted(), Position: g.last})
+	}
+}
+
+// reachGoal makes the last change to the log and takes the goal's term, with a
+// vote for itself in case an earlier start voted in it. All is one durable write.
+func (s *seat) reachGoal() {
+	g := s.recovery.goal
+	s.appendMissing(g.tail)
+	hard := s.log.HardState()
+	s.log.SetHardState(wal.HardState{
+		Term:   max(hard.Term, g.term, s.log.Last().Term),
+		Vote:   uint64(s.id),
+		Commit: max(hard.Commit, min(g.commit, g.last.Index)),
+	})
+	if s.applyCommitted(); s.retired {
+		return
+	}
+	if s.feed(0); s.store != nil && s.fed > s.log.Last().Index {
+		s.logger.Error("dropping points from log entries that the range has written off")
+		s.host.Stores.Drop(s.rangeID)
+		s.store = nil
+	}
+	s.run()
+}
+
+// run marks the seat as cleared, and starts its Raft node.
+func (s *seat) run() {
+	s.recovery, s.clearedAt = nil, s.log.Last().Index
+	if s.meta.Suspect {
+		s.meta.Suspect, s.wasSuspect = false, true
+		s.saveMeta()
+	}
+	s.startRaft()
+	s.postponeCampaign() // a leader, if there is one, is about to be heard
+}
+
+// appendMissing adds entries as a follower would: what matches stays, and so
+// does what follows it; from the first conflict on, the log is replaced.
+func (s *seat) appendMissing(entries []wal.Entry) {
+	commit := s.log.HardState().Commit
+	first := slices.IndexFunc(entries, func(e wal.Entry) bool {
+		return e.Index > commit && !s.holds(cluster.Position{Term: e.Term, Index: e.Index})
+	})
+	if first >= 0 {
+		s.log.Append(entries[first:])
+	}
+}
+
+func (s *seat) answerFetch(sender cluster.Seat, from uint64, last cluster.Position) {
+	if s.leader != nil {
+		s.leader.progressOf(sender.ID).activeAt = s.host.now
+	}
+	var excerpt Excerpt
+	switch {
+	case s.state != nil && from <= s.log.Base().Index:
+		excerpt.Snapshot = s.log.Snapshot()
+	case !s.holds(last) || from > last.Index:
+		excerpt.Missing = true
+	default:
+		for _, e := range s.entries(from, last.Index+1, s.host.Tuning.MessageBytes) {
+			excerpt.Entries = append(excerpt.Entries, Entry(e))
+		}
+	}
+	s.sendTo(sender, Message{Kind: KindExcerpt, Nonce: from, Position: last, Excerpt: &excerpt})
+}
+
+func (s *seat) takeExcerpt(m *Message) {
+	if m.Excerpt == nil {
+		return
+	}
+	if m.Nonce == 0 {
+		if s.raft != nil {
+			s.takeSnapshot(m.Excerpt.Snapshot)
+		}
+		return
+	}
+	if s.recovery == nil || s.recovery.goal == nil || s.recovery.goal.last != m.Position || s.nextWanted() != m.Nonce {
+		return
+	}
+	g := s.recovery.goal
+	g.expiresAt = s.host.now + fetchPatience
+	switch {
+	case m.Excerpt.Missing:
+		s.abandonGoal()
+		return
+	case len(m.Excerpt.Snapshot) > 0:
+		g.tail = nil
+		s.takeSnapshot(m.Excerpt.Snapshot)
+	default:
+		s.takeEntries(g, m.Excerpt.Entries)
+	}
+	if !s.retired {
+		s.pursueGoal()
+	}
+}
+
+// takeEntries stores committed entries at once, which is always safe, so that a
+// long log needs no memory and survives an interruption.
+func (s *seat) takeEntries(g *goal, entries []Entry) {
+	var committed []wal.Entry
+	for _, e := range entries {
+		if e.Index <= g.commit {
+			committed = append(committed, wal.Entry(e))
+		} else {
+			g.tail = append(g.tail, wal.Entry(e))
+		}
+	}
+	if len(committed) > 0 {
+		last := committed[len(committed)-1]
+		s.changeLog(func() {
+			s.appendMissing(committed)
+			s.raiseCommit(cluster.Position{Term: last.Term, Index: last.Index})
+		})
+		s.raiseBarrier()
+	}
+}
+
+// takeSnapshot catches up to another seat's base.
+func (s *seat) takeSnapshot(snapshot []byte) {
+	state, err := rangestate.Restore(snapshot)
+	if err != nil {
+		s.logger.Error("ignoring a snapshot", "error", err)
+		return
+	}
+	if state.Applied.Index <= s.log.HardState().Commit {
+		return
+	}
+	s.changeLog(func() {
+		if s.holds(state.Applied) {
+			s.raiseCommit(state.Applied)
+		} else {
+			s.install(state)
+		}
+	})
+}

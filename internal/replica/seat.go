@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// seat is this machine's place in one range. It is either recovering or, once
+// cleared, running a Raft node.
+type seat struct {
+	host    *Host
+	rangeID cluster.RangeID
+	id      cluster.SeatID
+	meta    seatMeta
+	log     *wal.Group
+	logger  *slog.Logger
+
+	// state is nil until an empty seat has fetched a snapshot.
+	state *rangestate.State
+	// checkpoints are the states above the log's base that it may be trimmed to.
+	checkpoints []checkpoint
+	changedAt   time.Duration
+	// contacts are seats that have written to this one and that its descriptor does not list.
+	contacts []cluster.Seat
+
+	recovery *recovery // nil when running
+	// clearedAt is the last index when the seat was cleared. An earlier start
+	// may have applied entries up to it, and none after.
+	clearedAt  uint64
+	wasSuspect bool
+	acceptLoss bool
+	admissions map[cluster.SeatID]admission
+
+	raft *raft.RawNode // nil when recovering
+	durability
+	follower
+	leader *leader // nil unless leading
+	keeper
+	reads readChecks
+	usage usage
+
+	isDirty, retired bool
+}
+
+func (h *Host) addSeat(meta seatMeta) *seat {
+	id := meta.Known.ID
+	s := &seat{
+		host: h, rangeID: id, id: meta.ID, meta: meta, log: h.Log.Group(id),
+		logger:     h.Logger.With("range", id.String()),
+		changedAt:  h.now,
+		admissions: map[cluster.SeatID]admission{},
+		usage:      usage{Reads: new(ReadCounter), sampledAt: h.now, checkpointedAt: h.now},
+	}
+	s.beginRecovery()
+	s.saveMeta()
+	h.seats[id] = s
+	delete(h.tombstones, id)
+	at, _ := slices.BinarySearchFunc(h.ordered, id, func(s *seat, id cluster.RangeID) int { return cmp.Compare(s.rangeID, id) })
+	h.ordered = slices.Insert(h.ordered, at, s)
+	h.Index.Changed(id)
+	return s
+}
+
+func (s *seat) saveMeta() { s.log.SetMeta(s.meta.encode()) }
+
+func (s *seat) touch() {
+	if !s.isDirty {
+		s.isDirty = true
+		s.host.dirty = append(s.host.dirty, s)
+	}
+}
+
+// known returns the newest descriptor heard of. It serves to find the other
+// seats; only the applied descriptor decides anything.
+func (s *seat) known() *cluster.Descriptor {
+	if s.state != nil && s.state.Descriptor.Generation() >= s.meta.Known.Generation() {
+		return &s.state.Descriptor
+	}
+	return &s.meta.Known.Descriptor
+}
+
+func (s *seat) route() cluster.Route {
+	route := cluster.Route{Descriptor: *s.known(), Floor: s.meta.Known.Floor}
+	if s.state != nil {
+		route.Floor = max(route.Floor, s.state.Floor)
+	}
+	if s.hasLiveLeader() {
+		route.Leader = s.lead
+	}
+	return route
+}
+
+func (s *seat) fault(code protocol.Code, message string) protocol.Fault {
+	return protocol.Fault{
+		Code:    code,
+		Message: "range " + s.rangeID.String() + " on node " + s.host.Self.Name + ": " + message,
+		Routes:  []cluster.Route{s.route()},
+	}
+}
+
+func (s *seat) nodeOf(id cluster.SeatID) (cluster.Node, bool) {
+	if other, ok := s.known().Seat(id); ok {
+		return other.Node, true
+	}
+	if s.state != nil {
+		if other, ok := s.state.Descriptor.Seat(id); ok {
+			return other.Node, true
+		}
+	}
+	for _, other := range s.contacts {
+		if other.ID == id {
+			return other.Node, true
+		}
+	}
+	return cluster.Node{}, false
+}
+
+// noteContact lets a seat that is behind answer a leader that joined after it.
+func (s *seat) noteContact(id cluster.SeatID, node cluster.Node) {
+	if _, listed := s.nodeOf(id); !listed {
+		s.contacts = append(s.contacts[max(0, len(s.contacts)+1-cluster.Voters):], cluster.Seat{ID: id, Node: node})
+	}
+}
+
+func (s *seat) send(to cluster.SeatID, m Message) {
+	if node, ok := s.nodeOf(to); ok {
+		s.sendTo(cluster.Seat{ID: to, Node: node}, m)
+	}
+}
+
+func (s *seat) sendTo(to cluster.Seat, m Message) {
+	m.Range, m.From, m.To = s.rangeID, s.id, to.ID
+	if s.state != nil {
+		m.Version = s.state.Descriptor.Changed
+	}
+	s.host.send(to.Node, m)
+}
+
+func (s *seat) broadcast(m Message) {
+	for _, other := range s.known().Seats {
+		if other.ID != s.id {
+			s.sendTo(other, m)
+		}
+	}
+}
+
+// step takes a message addressed to this seat.
+func (s *seat) step(from cluster.Node, m *Message) {
+	sender := cluster.Seat{ID: m.From, Node: from}
+	if !s.admit(sender, m) {
+		return
+	}
+	s.touch()
+	switch m.Kind {
+	case KindRaft, KindAppend:
+		s.stepRaft(sender, m.Data)
+	case KindReadAsk:
+		s.answerRead(sender, m.Nonce)
+	case KindReadAnswer:
+		s.readAnswered(m.From, m.Nonce, m.Position)
+	case KindReport:
+		s.takeReport(sender, m.Report)
+	case KindNoSeat:
+		s.sendNews(sender)
+	case KindRejoin:
+		s.answerRejoin(sender, m.Nonce)
+	case KindAdmitted:
+		s.admitted(sender, m.Nonce, m.Position)
+	case KindHolding:
+		s.takeHolding(sender, m.Nonce, m.Holding)
+	case KindFetch:
+		s.answerFetch(sender, m.Nonce, m.Position)
+	case KindExcerpt:
+		s.takeExcerpt(m)
+	case KindFenced:
+		s.fenced()
+	}
+}
+
+func (s *seat) tick() {
+	s.sampleUsage()
+	s.commitOnHearsay()
+	switch {
+	case s.retired:
+		return
+	case s.recovery != nil:
+		s.tickRecovery()
+	case s.leader != nil:
+		s.tickLeader()
+	default:
+		s.tickFollower()
+	}
+	s.tickReads()
+	s.audit()
+	s.trim()
+	if s.raft != nil {
+		s.reportIfDue()
+	}
+	if s.behindOnFeed() {
+		s.touch()
+	}
+}
+
+// process does the work that the inputs since the last Flush have made due.
+func (s *seat) process() {
+	s.proposeWrites()
+	for s.raft != nil && s.raft.HasReady() {
+		s.handleReady()
+		s.proposeWrites()
+	}
+	if !s.retired {
+		s.feed(feedBudget)
+		s.advanceReads()
+	}
+}
+
+// stop ends the Raft node and all that waits on it.
+func (s *seat) stop() {
+	s.dropRaft()
+	s.failReads(s.fault(protocol.Unavailable, "the seat has stopped"))
+}

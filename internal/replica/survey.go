@@ -1,0 +1,220 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/replica/rangestate"
+)
+
+// maxLostDisks is how many of a range's disks may be old or empty at once. Any
+// committed entry is on three, so one of the rest still has it.
+const maxLostDisks = cluster.Quorum - 1
+
+// survey clears a seat without a leader. The seat asks every voter named by the
+// best log that it has heard of, and installs that log.
+//
+// A report counts only if its round began after every voter's incarnation was
+// known, and none has changed. Otherwise a node could report, acknowledge an
+// entry, and lose it in a restart, while the others reported before they got it.
+type survey struct {
+	round    uint64
+	starts   map[string]peers.Incarnation
+	holdings map[string]*Holding
+	// unsettled means that this round met a new node or a new incarnation.
+	unsettled bool
+	// pointer is the best log of any round, which says whom to ask.
+	pointer *Holding
+	// refusal is why the last settled round could not clear the seat.
+	refusal string
+}
+
+func (v *survey) restart(round uint64) {
+	v.round, v.holdings, v.unsettled = round, map[string]*Holding{}, false
+	if v.starts == nil {
+		v.starts = map[string]peers.Incarnation{}
+	}
+}
+
+func (s *seat) holding() *Holding {
+	hard := s.log.HardState()
+	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Suspect}
+	if s.state == nil {
+		return held
+	}
+	held.Last = s.log.Last()
+	held.Route = &cluster.Route{Descriptor: s.state.Descriptor, Floor: s.state.Floor}
+	held.Voters = voters(&s.state.Descriptor)
+	for next := s.state.Applied.Index + 1; next <= held.Last.Index; {
+		for _, e := range s.entries(next, held.Last.Index+1, feedBudget) {
+			if command, _ := decodeEntry(e); command.Change != nil && command.Change.Action == rangestate.EnterJoint {
+				held.Voters = append(held.Voters, command.Change.Seat)
+			}
+			next++
+		}
+	}
+	return held
+}
+
+func voters(d *cluster.Descriptor) []cluster.Seat {
+	return slices.DeleteFunc(slices.Clone(d.Seats), func(s cluster.Seat) bool { return s.Standing == cluster.Learner })
+}
+
+func (h *Host) answerSurvey(from cluster.Node, m *Message) {
+	if m.Route == nil {
+		return
+	}
+	held := &Holding{Suspect: true}
+	if s := h.seats[m.Range]; s != nil {
+		s.unforget(m.From)
+		s.forget(m.Forgotten, m.AcceptLoss)
+		held = s.holding()
+	} else if tombstone, buried := h.tombstones[m.Range]; buried {
+		d := &tombstone.Known.Descriptor
+		held = &Holding{
+			Term: h.Log.Group(m.Range).HardState().Term, Last: d.Changed,
+			Voters: voters(d), Route: &tombstone.Known, Tombstone: true,
+		}
+	} else if h.awaitsSplit(&m.Route.Descriptor) {
+		return // this disk is not empty, only late
+	}
+	h.reply(from, m, Message{Kind: KindHolding, Nonce: m.Nonce, Holding: held, Route: held.Route})
+}
+
+// better orders logs as an election does. Of two that end alike, the one that
+// has applied more names fewer seats that have left.
+func better(a, b *Holding) bool {
+	if a.Last != b.Last {
+		return b.Last.Less(a.Last)
+	}
+	if a.Tombstone != b.Tombstone {
+		return b.Tombstone
+	}
+	return a.Commit > b.Commit
+}
+
+// surveyed returns the voters to ask.
+func (s *seat) surveyed() []cluster.Seat {
+	best := s.holding()
+	if p := s.recovery.survey.pointer; p != nil && better(p, best) {
+		best = p
+	}
+	// A descriptor is committed, so a log that ends before it is not the best.
+	if known := s.known(); best.Last.Less(known.Changed) {
+		return voters(known)
+	}
+	return best.Voters
+}
+
+// unheard returns the voters that have yet to report in this round.
+func (s *seat) unheard() []cluster.Seat {
+	return slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool {
+		return other.Node.Name == s.host.Self.Name || s.recovery.survey.holdings[other.Node.Name] != nil ||
+			slices.Contains(s.meta.Forgotten, other.ID)
+	})
+}
+
+func (s *seat) askSurvey() {
+	if len(s.unheard()) == 0 && s.concludeSurvey() {
+		return
+	}
+	route := s.route()
+	for _, other := range s.unheard() {
+		s.noteContact(other.ID, other.Node)
+		s.sendTo(other, Message{
+			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route,
+			Forgotten: s.meta.Forgotten, AcceptLoss: s.acceptLoss,
+		})
+	}
+}
+
+func (s *seat) takeHolding(sender cluster.Seat, round uint64, held *Holding) {
+	if s.recovery == nil || s.recovery.goal != nil || held == nil || round != s.recovery.survey.round {
+		return
+	}
+	v, name := &s.recovery.survey, sender.Node.Name
+	if start := s.host.Peers.Incarnation(name); v.starts[name] != start {
+		v.starts[name], v.unsettled = start, true
+	}
+	v.holdings[name] = held
+	if v.pointer == nil || better(held, v.pointer) {
+		v.pointer = held
+	}
+	if len(s.unheard()) == 0 && (v.unsettled || s.recovery.survey.refusal == "") {
+		s.askSurvey()
+	}
+}
+
+// concludeSurvey ends a round that all have answered. It sets the goal, or
+// starts another round and returns false.
+func (s *seat) concludeSurvey() bool {
+	v := &s.recovery.survey
+	if v.unsettled {
+		v.restart(v.round + 1)
+		return false
+	}
+	own := s.holding()
+	best, g := own, &goal{last: own.Last, term: own.Term, commit: own.Commit}
+	var lost []string
+	for _, other := range s.surveyed() {
+		held := v.holdings[other.Node.Name]
+		if other.Node.Name == s.host.Self.Name {
+			held = own
+		}
+		if held == nil || held.Suspect {
+			lost = append(lost, other.Node.Name)
+		}
+		if held == nil {
+			continue
+		}
+		g.term, g.commit = max(g.term, held.Term), max(g.commit, held.Commit)
+		if better(held, best) {
+			best, g.source, g.last = held, other, held.Last
+		}
+	}
+	switch {
+	case len(lost) > maxLostDisks && !s.acceptLoss:
+		v.refusal = fmt.Sprintf("nodes %s have lost their disks or been forgotten, so acknowledged writes may be gone; "+
+			"bring one back with its data, or run `meterline node forget --accept-loss %s`", strings.Join(lost, ", "), lost[0])
+	case best.Tombstone || best.Route == nil || best.Last.Less(s.known().Changed):
+		v.refusal = "no seat holds the range's log"
+	case v.pointer != nil && v.pointer.Last != best.Last && better(v.pointer, best):
+		v.pointer = nil // that log has since been overwritten or lost
+	case !s.survivorsCanVote():
+		if v.refusal = "too few seats are left to elect a leader; waiting for spare nodes"; s.reseat(own, best, g) {
+			return true
+		}
+	default:
+		s.setGoal(g)
+		return true
+	}
+	v.restart(v.round + 1)
+	return false
+}
+
+// recoveryProblem says what a recovering seat waits for.
+func (s *seat) recoveryProblem() string {
+	if s.recovery.goal != nil {
+		return "catching up after a restart"
+	}
+	silent := slices.DeleteFunc(s.unheard(), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
+	if len(silent) > 0 {
+		return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`",
+			nodeNames(silent), silent[0].Node.Name)
+	}
+	if refusal := s.recovery.survey.refusal; refusal != "" {
+		return refusal
+	}
+	return "recovering after a restart"
+}
+
+func nodeNames(seats []cluster.Seat) string {
+	names := make([]string, len(seats))
+	for i, other := range seats {
+		names[i] = other.Node.Name
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,65 @@
+package replica
+
+import "time"
+
+// Tuning holds the sizes and intervals that the simulator shrinks. None bears on safety.
+type Tuning struct {
+	// CheckpointBytes of log, or CheckpointAge with any write, make the keepers flush.
+	CheckpointBytes int64
+	CheckpointAge   time.Duration
+	// MaxLogBytes bounds a range's log above the floor. Beyond it, point writes are refused.
+	MaxLogBytes int64
+	// MaxHeadBytes bounds a machine's unflushed points. At half of it the largest heads are flushed.
+	MaxHeadBytes int64
+	// MaxUnsyncedBytes bounds the log that waits for a machine's disk.
+	MaxUnsyncedBytes int64
+	// MessageBytes is the size at which entries and messages stop being merged.
+	MessageBytes int
+	// RetryWriters bounds a founding range's retry table.
+	RetryWriters int
+}
+
+// DefaultTuning is what nodes run with.
+func DefaultTuning() Tuning {
+	return Tuning{
+		CheckpointBytes:  32 << 20,
+		CheckpointAge:    time.Hour,
+		MaxLogBytes:      512 << 20,
+		MaxHeadBytes:     2 << 30,
+		MaxUnsyncedBytes: 64 << 20,
+		MessageBytes:     512 << 10,
+		RetryWriters:     8192,
+	}
+}
+
+// TickInterval is how often the caller should call Tick.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	// A leader sends Raft heartbeats every busyBeat while a follower lags, and
+	// every idleBeat otherwise. Dead machines are noticed by package peers; the
+	// idle beat only catches a live machine that has stopped leading.
+	busyBeat     = 100 * time.Millisecond
+	idleBeat     = 2 * time.Second
+	leaderExpiry = 3 * idleBeat
+
+	// resendAfter is the wait for an answer in recovery, and between elections.
+	resendAfter = 300 * time.Millisecond
+	// auditAfter is how long a seat goes without a leader before it searches
+	// the tree to learn whether it has been replaced.
+	auditAfter = 3 * time.Second
+	// readPatience bounds a read check, after which the client tries another keeper.
+	readPatience = time.Second
+	// learnerPatience bounds a move whose target makes no progress.
+	learnerPatience = 10 * time.Second
+
+	// maxQueuedBytes bounds the writes that wait at a leader for one range.
+	maxQueuedBytes = 16 << 20
+	// maxUncommittedBytes bounds what a leader has proposed and not committed.
+	maxUncommittedBytes = 8 << 20
+	// maxWaitingReads bounds the reads that wait for one range's check.
+	maxWaitingReads = 8192
+	// feedBudget bounds the log fed to one store in one step, so that a new
+	// keeper's backlog does not hold up the other seats.
+	feedBudget = 4 << 20
+)

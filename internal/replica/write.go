@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+)
+
+// Write is one validated piece of a client's write.
+type Write struct {
+	Range cluster.RangeID
+	rangestate.Write
+	// Unregistered lists the series whose directory entries nobody has vouched for.
+	Unregistered []uint32
+	// Deadline is when the client gives up. After it, the piece is not proposed.
+	Deadline time.Duration
+	// Done is called exactly once. The Host does not use Batch after that.
+	Done func(protocol.WriteResult)
+}
+
+// writeQueue merges a range's writes into few entries: while one entry is on
+// its way to the disks, the next one fills.
+type writeQueue struct {
+	queued      []Write
+	queuedBytes int
+	// proposed holds the entries that are not yet applied, oldest first.
+	proposed []proposal
+}
+
+type proposal struct {
+	id     uint64
+	writes []Write
+}
+
+// Write offers a piece to its range's leader.
+func (h *Host) Write(now time.Duration, w Write) {
+	h.now = now
+	s := h.seats[w.Range]
+	if s == nil {
+		w.Done(protocol.WriteResult{Fault: h.noSeat(w.Range)})
+		return
+	}
+	if result, settled := s.screen(&w); settled {
+		w.Done(result)
+		return
+	}
+	q := &s.leader.writeQueue
+	q.queued, q.queuedBytes = append(q.queued, w), q.queuedBytes+len(w.Batch)
+	s.touch()
+}
+
+// screen settles the writes that need no log entry, or can have none.
+func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
+	h := s.host
+	refuse := func(code protocol.Code, message string) (protocol.WriteResult, bool) {
+		return protocol.WriteResult{Fault: s.fault(code, message)}, true
+	}
+	if s.recovery != nil {
+		return refuse(protocol.Unavailable, s.recoveryProblem())
+	}
+	// What is applied is committed, so any seat can give these verdicts.
+	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten) {
+		return s.result(verdict), true
+	}
+	switch {
+	case !s.hasLiveMajority():
+		return refuse(protocol.Unavailable, s.majorityProblem())
+	case s.leader == nil:
+		return refuse(protocol.NotLeader, "this seat does not lead")
+	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor() != 0:
+		return refuse(protocol.NotLeader, "this witness is handing over the lead")
+	case h.diskFull || !s.known().Majority(s.hasRoom):
+		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
+	case s.log.Bytes() > h.Tuning.MaxLogBytes:
+		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
+	case s.leader.queuedBytes > maxQueuedBytes || h.backlogged():
+		return refuse(protocol.Overloaded, "writes are arriving faster than the disk takes them")
+	case len(w.Unregistered) > 0:
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: w.Unregistered}, true
+	}
+	return protocol.WriteResult{}, false
+}
+
+func (s *seat) hasRoom(other cluster.Seat) bool {
+	machine, _ := s.host.Peers.Machine(other.Node.Name)
+	return !machine.Full
+}
+
+// backlogged reports whether the machine must take no more entries for now.
+func (h *Host) backlogged() bool {
+	return h.Log.Unsynced() > h.Tuning.MaxUnsyncedBytes || h.Stores.HeadBytes() > h.Tuning.MaxHeadBytes
+}
+
+func (s *seat) result(verdict rangestate.Verdict) protocol.WriteResult {
+	result := protocol.WriteResult{Index: s.state.Applied.Index}
+	switch verdict {
+	case rangestate.Outside:
+		result.Fault = s.fault(protocol.Moved, "the keys are outside the range")
+	case rangestate.Forgotten:
+		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
+	case rangestate.Superseded:
+		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
+	}
+	return result
+}
+
+func (s *seat) proposeWrites() {
+	if s.leader == nil {
+		return
+	}
+	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
+	for len(q.queued) > 0 && (len(q.proposed) == 0 || q.queuedBytes >= limit) {
+		s.dropLateWrites()
+		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
+		bytes := 0
+		for _, w := range q.queued {
+			if bytes >= limit {
+				break
+			}
+			command.Writes, bytes = append(command.Writes, w.Write), bytes+len(w.Batch)
+		}
+		// Raft declines during a transfer of the lead, or with too much uncommitted.
+		if bytes == 0 || s.raft.Propose(command.Encode()) != nil {
+			return
+		}
+		taken := len(command.Writes)
+		q.proposed = append(q.proposed, proposal{id: command.Proposal, writes: q.queued[:taken:taken]})
+		q.queued, q.queuedBytes = q.queued[taken:], q.queuedBytes-bytes
+	}
+}
+
+func (s *seat) dropLateWrites() {
+	q := &s.leader.writeQueue
+	q.queued = slices.DeleteFunc(q.queued, func(w Write) bool {
+		late := s.host.now >= w.Deadline
+		if late {
+			q.queuedBytes -= len(w.Batch)
+			w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "the write waited past its deadline")})
+		}
+		return late
+	})
+}
+
+func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
+	q := &s.leader.writeQueue
+	at := slices.IndexFunc(q.proposed, func(p proposal) bool { return p.id == id })
+	if at < 0 {
+		return
+	}
+	for i, w := range q.proposed[at].writes {
+		w.Done(s.result(verdicts[i]))
+	}
+	clear(q.proposed[at].writes)
+	q.proposed = slices.Delete(q.proposed, at, at+1)
+}
+
+// abandonWrites answers all waiting writes when the seat can no longer see them through.
+func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
+	for _, w := range q.queued {
+		w.Done(protocol.WriteResult{Fault: refusal})
+	}
+	unknown := refusal
+	unknown.Code = protocol.Unknown
+	for _, p := range q.proposed {
+		for _, w := range p.writes {
+			w.Done(protocol.WriteResult{Fault: unknown})
+		}
+	}
+	*q = writeQueue{}
+}
+
+func (s *seat) majorityProblem() string {
+	silent := s.silentSeats()
+	return fmt.Sprintf("no majority: %d of its %d seats do not answer (%s); start those nodes or mend the network",
+		len(silent), len(s.known().Seats), nodeNames(silent))
+}
+
+func (s *seat) silentSeats() []cluster.Seat {
+	return slices.DeleteFunc(slices.Clone(s.known().Seats), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
+)
+
+// handle answers one call of a client or a peer.
+func (s *server) handle(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+	r := s.current.Load()
+	if r == nil || !r.calls.TryRLock() {
+		return errStopped
+	}
+	defer r.calls.RUnlock()
+	switch method {
+	case protocol.MethodScan:
+		return r.scan(ctx, request, reply)
+	case protocol.MethodCopy:
+		return r.copy(request, reply)
+	case protocol.MethodWrite:
+		return r.write(ctx, request, reply)
+	default:
+		answer, err := r.control(ctx, method, request)
+		if err != nil {
+			return err
+		}
+		return finish(reply, answer)
+	}
+}
+
+func finish(reply *transport.Reply, answer msgp.Marshaler) error {
+	encoded, err := answer.MarshalMsg(nil)
+	if err != nil {
+		return err
+	}
+	return reply.Finish(encoded)
+}
+
+// control answers the calls that move no points.
+func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.Marshaler, error) {
+	n := r.node
+	var request msgp.Unmarshaler
+	var run func(now time.Duration, deliver func(msgp.Marshaler))
+	switch method {
+	case protocol.MethodHello:
+		run = func(_ time.Duration, deliver func(msgp.Marshaler)) {
+			deliver(&protocol.HelloReply{Node: n.Self, Settings: n.Settings(), Version: r.Version})
+		}
+	case protocol.MethodLocate:
+		r.metrics.searches.Inc()
+		locate := new(protocol.LocateRequest)
+		request, run = locate, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Locate(locate.Key))) }
+	case protocol.MethodStatus:
+		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Status())) }
+	case protocol.MethodLeave:
+		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Leave())) }
+	case protocol.MethodInit:
+		found := new(protocol.InitRequest)
+		request, run = found, func(now time.Duration, deliver func(msgp.Marshaler)) {
+			n.Init(now, *found, func(outcome protocol.Fault) { deliver(&outcome) })
+		}
+	case protocol.MethodForget:
+		forget := new(protocol.ForgetRequest)
+		request, run = forget, func(now time.Duration, deliver func(msgp.Marshaler)) {
+			n.Seats.Forget(now, forget)
+			deliver(new(protocol.Fault))
+		}
+	default:
+		return nil, fmt.Errorf("unknown call %d; upgrade this node", method)
+	}
+	if request != nil {
+		if _, err := request.UnmarshalMsg(data); err != nil {
+			return nil, err
+		}
+	}
+	return await(ctx, r, run)
+}

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"meterline/internal/vfs"
+)
+
+const (
+	// spaceRetry is the wait before a write that met a full disk is tried again.
+	spaceRetry = 250 * time.Millisecond
+	// scrubEvery paces the scrub, which reads one bounded piece at a time.
+	scrubEvery = time.Second
+	hintsEvery = 10 * time.Second
+)
+
+// persist repeats a disk step for as long as it fails only for lack of space.
+func (r *runner) persist(ctx context.Context, what string, step func() error) error {
+	for {
+		err := step()
+		if !errors.Is(err, syscall.ENOSPC) {
+			if err != nil {
+				err = fmt.Errorf("%s: %w", what, err)
+			}
+			return err
+		}
+		if !r.ballast.release() && !sleep(ctx, spaceRetry) {
+			return nil
+		}
+	}
+}
+
+func (r *runner) syncLog(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.syncWanted:
+		}
+		began := r.clock()
+		r.syncBegan.Store(int64(began))
+		var ticket uint64
+		err := r.persist(ctx, "syncing the log", func() (err error) {
+			ticket, err = r.node.Log.Sync()
+			return err
+		})
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		r.syncBegan.Store(0)
+		r.metrics.syncSeconds.Observe((r.clock() - began).Seconds())
+		r.post(func(now time.Duration) { r.node.Seats.Synced(now, ticket) })
+	}
+}
+
+// drain runs a background step until it has no more to do.
+func (r *runner) drain(ctx context.Context, what string, step func() (bool, error)) (err error) {
+	for more := true; more && err == nil && ctx.Err() == nil; {
+		err = r.persist(ctx, what, func() (err error) {
+			more, err = step()
+			return err
+		})
+	}
+	return err
+}
+
+func (r *runner) flush(ctx context.Context) error {
+	for {
+		if err := r.drain(ctx, "flushing points", r.node.Stores.Flush); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.node.Stores.Wake():
+		}
+	}
+}
+
+func every(ctx context.Context, interval time.Duration, step func() error) error {
+	for sleep(ctx, interval) {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) compact(ctx context.Context) error {
+	return every(ctx, 500*time.Millisecond, func() error {
+		return r.drain(ctx, "compacting", func() (bool, error) {
+			more, err := r.node.Stores.Compact()
+			if errors.Is(err, syscall.ENOSPC) {
+				return false, nil // it can wait, and must not use up the ballast
+			}
+			return more, err
+		})
+	})
+}
+
+func (r *runner) scrub(ctx context.Context) error {
+	return every(ctx, scrubEvery, func() error {
+		return r.persist(ctx, "scrubbing", func() error {
+			_, err := r.node.Stores.Scrub()
+			return err
+		})
+	})
+}
+
+// tidy deletes dead log files, and keeps the hints and the ballast in place.
+func (r *runner) tidy(ctx context.Context) error {
+	var hints []byte
+	var hintsAt time.Duration
+	return every(ctx, time.Second, func() error {
+		if now := r.clock(); now >= hintsAt && r.ready.Load() {
+			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
+			r.ballast.restore()
+		}
+		return r.persist(ctx, "deleting old log files", r.node.Log.Clean)
+	})
+}
+
+// saveHints stores the tree's hints if they differ from those last stored, and returns what is stored.
+func (r *runner) saveHints(ctx context.Context, stored []byte) []byte {
+	hints, err := ask(ctx, r, r.node.Hints)
+	r.hintsLock.Lock()
+	defer r.hintsLock.Unlock()
+	if err != nil || bytes.Equal(hints, stored) || r.node.SaveHints(hints) != nil {
+		return stored
+	}
+	return hints
+}
+
+const (
+	ballastFile  = "ballast"
+	ballastBytes = 4 << 20
+)
+
+// ballast is a file that is deleted when something else fills the disk, so that
+// the log has room to finish its writes and to record the moves that free space.
+type ballast struct {
+	disk    vfs.FS
+	lock    sync.Mutex
+	present bool
+}
+
+func (b *ballast) release() bool {
+	b.lock.Lock()
+	defer b.lock.Unlock()
+	b.present = false
+	return b.disk.Remove(ballastFile) == nil
+}
+
+func (b *ballast) restore() {
+	b.lock.Lock()
+	defer b.lock.Unlock()
+	if free, _, err := b.disk.Space(); b.present || err != nil || free < 4*ballastBytes {
+		return
+	}
+	file, err := b.disk.Create(ballastFile)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	page := make([]byte, 64<<10)
+	for at := 0; at < ballastBytes && err == nil; at += len(page) {
+		_, err = file.WriteAt(page, int64(at))
+	}
+	b.present = err == nil
+}

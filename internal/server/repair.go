@@ -1,0 +1,107 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/transport"
+)
+
+const (
+	// DefaultRepairRate is the bytes a second that a node copies at most.
+	DefaultRepairRate = 64 << 20
+	// maxRepairs is how many ranges a node copies at once, each from a source of its own.
+	maxRepairs  = 4
+	repairEvery = 200 * time.Millisecond
+	// copyPatience is how long a source may be silent before another is tried.
+	copyPatience = 5 * time.Second
+)
+
+// repair copies missing history from other keepers, for the worst-off ranges first.
+func (r *runner) repair(ctx context.Context) error {
+	throttle := rate.NewLimiter(rate.Limit(cmp.Or(r.RepairRate, DefaultRepairRate)), transport.MaxFrameBytes)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	// busyUntil is when each range may next be tried; a running one has the zero time.
+	busyUntil, running := map[cluster.RangeID]time.Time{}, 0
+	type outcome struct {
+		id  cluster.RangeID
+		err error
+	}
+	finished := make(chan outcome, maxRepairs)
+	ticker := time.NewTicker(repairEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case done := <-finished:
+			running--
+			if delete(busyUntil, done.id); done.err != nil {
+				busyUntil[done.id] = time.Now().Add(2 * repairEvery)
+				r.Logger.Debug("copying history", "range", done.id.String(), "error", done.err)
+			}
+		}
+		repairs, _ := ask(ctx, r, r.node.Seats.Repairs)
+		for _, next := range repairs {
+			if until, busy := busyUntil[next.Range]; running == maxRepairs || busy && (until.IsZero() || time.Now().Before(until)) {
+				continue
+			}
+			busyUntil[next.Range] = time.Time{}
+			running++
+			workers.Go(func() { finished <- outcome{next.Range, r.fill(ctx, &next, throttle)} })
+		}
+	}
+}
+
+func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rate.Limiter) error {
+	if repair.WrittenOff {
+		return node.WriteOff(repair)
+	}
+	err := errors.New("no keeper is alive")
+	for _, source := range repair.Sources {
+		mend := node.StartMending(repair)
+		err = errors.Join(r.copyFrom(ctx, source, mend, throttle), mend.Close())
+		if mend.Progressed() {
+			break // the hole has changed
+		}
+	}
+	return err
+}
+
+func (r *runner) copyFrom(ctx context.Context, source cluster.Node, mend *node.Mending, throttle *rate.Limiter) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(copyPatience, cancel)
+	defer watchdog.Stop()
+	stream, err := r.pool.Call(ctx, source.Addr, protocol.MethodCopy, mend.Request())
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		watchdog.Stop()
+		r.metrics.bytesCopied.Add(float64(len(frame)))
+		if done, err := mend.Take(frame); done || err != nil {
+			return err
+		}
+		if err := throttle.WaitN(ctx, len(frame)); err != nil {
+			return err
+		}
+		watchdog.Reset(copyPatience)
+	}
+}

@@ -1,0 +1,184 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meterline/internal/balance"
+	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/replica"
+	"meterline/internal/transport"
+)
+
+// maxEvents bounds the loop's queue, and how many events share one Flush.
+const maxEvents = 1024
+
+// event runs on the node's loop.
+type event func(now time.Duration)
+
+// runner is one start of the node: its loop, and the goroutines that do its disk work.
+type runner struct {
+	*server
+	node   *node.Node
+	epoch  time.Time
+	events chan event
+	// stopped is closed when the loop takes no more events.
+	stopped chan struct{}
+	// calls is held for reading by each call, which must end before the files are closed.
+	calls sync.RWMutex
+	ready atomic.Bool
+
+	syncWanted chan struct{}
+	// syncBegan is the clock when the running sync began, or zero.
+	syncBegan atomic.Int64
+	ballast   ballast
+	hintsLock sync.Mutex
+}
+
+func (s *server) open() (r *runner, err error) {
+	defer catchDiskError(&err)
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	policy := balance.DefaultPolicy()
+	policy.RepairAfter, policy.SplitBytes = cmp.Or(s.RepairAfter, policy.RepairAfter), cmp.Or(s.SplitBytes, policy.SplitBytes)
+	r = &runner{
+		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
+		events: make(chan event, maxEvents), stopped: make(chan struct{}), syncWanted: make(chan struct{}, 1),
+	}
+	defer func() {
+		if err != nil {
+			r.ballast.release() // in case it was for lack of space
+			r = nil
+		}
+	}()
+	r.node, err = node.Open(node.Config{
+		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
+		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
+		Tuning: replica.DefaultTuning(), Policy: policy, Logger: s.Logger,
+	}, r.clock())
+	if err == nil {
+		s.current.Store(r)
+	}
+	return r, err
+}
+
+func catchDiskError(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case replica.DiskError:
+		*err = value
+	default:
+		panic(value)
+	}
+}
+
+func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
+
+// run returns when ctx ends or the disk fails.
+func (r *runner) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, work := range []func(context.Context) error{r.loop, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.gauge, r.repair} {
+		group.Go(func() error { return work(ctx) })
+	}
+	err := group.Wait()
+	r.calls.Lock() // for good: later calls fail to take it, and are refused
+	return errors.Join(err, r.node.Close())
+}
+
+func (r *runner) loop(ctx context.Context) (err error) {
+	defer close(r.stopped)
+	defer catchDiskError(&err)
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			r.node.Seats.Close()
+			return nil
+		case <-ticker.C:
+			r.node.Tick(r.clock())
+			r.ready.Store(r.node.Ready())
+			if r.node.Log.ReadFailed() {
+				return errors.New("the log could not be read back")
+			}
+		case next := <-r.events:
+			next(r.clock())
+		}
+		for range min(len(r.events), maxEvents) {
+			(<-r.events)(r.clock())
+		}
+		r.dispatch()
+	}
+}
+
+func (r *runner) dispatch() {
+	packets := r.node.Flush(r.clock())
+	if _, needed := r.node.Seats.NeedsSync(); needed {
+		select {
+		case r.syncWanted <- struct{}{}:
+		default:
+		}
+	}
+	for _, packet := range packets {
+		lane := transport.LaneControl
+		if packet.Bulk {
+			lane = transport.LaneBulk
+		}
+		r.mesh.Send(packet.Addr, lane, packet.Data)
+	}
+	r.metrics.packets.Add(float64(len(packets)))
+}
+
+// post queues an event, which is dropped if the loop stops first.
+func (r *runner) post(e event) {
+	select {
+	case r.events <- e:
+	case <-r.stopped:
+	}
+}
+
+var errStopped = errors.New("the node has stopped")
+
+// await runs start on the loop, and waits for it to deliver a result, then or later.
+func await[T any](ctx context.Context, r *runner, start func(now time.Duration, deliver func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	r.post(func(now time.Duration) { start(now, func(value T) { results <- value }) })
+	select {
+	case result = <-results:
+	case <-r.stopped:
+		err = errStopped
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	return result, err
+}
+
+// ask runs a question on the loop.
+func ask[T any](ctx context.Context, r *runner, question func() T) (T, error) {
+	return await(ctx, r, func(_ time.Duration, deliver func(T)) { deliver(question()) })
+}
+
+// handOver passes on the node's leaderships, so that a planned stop costs no election.
+func (r *runner) handOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownPatience)
+	defer cancel()
+	for {
+		leads, err := ask(ctx, r, func() int {
+			r.node.Seats.SetDraining(true)
+			return len(r.node.Seats.Led(r.clock()))
+		})
+		if err != nil || leads == 0 || !sleep(ctx, replica.TickInterval/2) {
+			break
+		}
+	}
+	r.saveHints(ctx, nil)
+}

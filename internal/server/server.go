@@ -1,0 +1,207 @@
+// Package server runs a node on real sockets, disks and clocks. It owns the
+// goroutines; the decisions are all in package node.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meterline/client"
+	"meterline/internal/auth"
+	"meterline/internal/node"
+	"meterline/internal/transport"
+	"meterline/internal/vfs"
+)
+
+// Config describes one node. Zero values are defaults.
+type Config struct {
+	Dir, Listen, Advertise, Name, Zone string
+	// Credentials is the folder that lets the node listen beyond loopback.
+	Credentials string
+	Join        []string
+	RepairAfter time.Duration
+	// RepairRate bounds the bytes a second that the node copies from its peers.
+	RepairRate int64
+	SplitBytes int64
+	Heartbeat  time.Duration
+	Version    string
+	Logger     *slog.Logger
+	// HTTP builds the handler for all that is not the node's own protocol.
+	HTTP func(Gateway) http.Handler
+}
+
+// Gateway is what the HTTP interface is built on.
+type Gateway struct {
+	Client  *client.Client
+	Ready   func() bool
+	Metrics *prometheus.Registry
+	Guard   *auth.Guard
+}
+
+const (
+	// shutdownPatience bounds each of: handing over leadership, and finishing HTTP requests.
+	shutdownPatience = 3 * time.Second
+	// reopenAfter spaces out fresh starts on a failing disk.
+	reopenAfter = 2 * time.Second
+)
+
+// server outlives the starts of its node: after a disk error the node starts
+// afresh, like one that was restarted, behind the same socket.
+type server struct {
+	Config
+	disk    vfs.FS
+	mesh    *transport.Mesh
+	pool    *transport.Pool
+	metrics *metrics
+	scans   chan struct{}
+	current atomic.Pointer[runner]
+}
+
+// Run serves until ctx ends, and hands over leadership before it returns.
+func Run(ctx context.Context, config Config) error {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if err := auth.CheckListen(config.Listen, config.Credentials); err != nil {
+		return err
+	}
+	security, guard, err := auth.ForNode(config.Credentials)
+	if err != nil {
+		return err
+	}
+	disk, err := vfs.OpenDir(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.Advertise, err = advertised(config, listener.Addr()); err != nil {
+		return err
+	}
+	gateway, err := client.New(client.Config{Addrs: []string{config.Advertise}, Credentials: config.Credentials})
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+
+	s := &server{Config: config, disk: disk, pool: transport.NewPool(security), scans: make(chan struct{}, maxScans)}
+	defer s.pool.Close()
+	s.mesh = transport.NewMesh(security, s.peerDown)
+	defer s.mesh.Close()
+	s.metrics = newMetrics(s)
+	first, err := s.open()
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", config.Dir, err)
+	}
+
+	served := transport.ServerConfig{Security: security, Calls: s.handle, Messages: s.receive, Logger: s.Logger}
+	if config.HTTP != nil {
+		served.HTTP = config.HTTP(Gateway{Client: gateway, Ready: s.ready, Metrics: s.metrics.registry, Guard: guard})
+	}
+	s.Logger.Info("listening", "node", first.node.Self.Name, "address", config.Advertise, "version", config.Version)
+	return s.serve(ctx, transport.NewServer(served), listener, first)
+}
+
+func advertised(config Config, bound net.Addr) (string, error) {
+	if config.Advertise != "" {
+		return config.Advertise, nil
+	}
+	host, _, _ := net.SplitHostPort(config.Listen)
+	if ip := net.ParseIP(host); host == "" || ip != nil && ip.IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot dial %s; give --advertise HOST:PORT", config.Listen)
+	}
+	_, port, _ := net.SplitHostPort(bound.String())
+	return net.JoinHostPort(host, port), nil
+}
+
+func (s *server) serve(ctx context.Context, port *transport.Server, listener net.Listener, first *runner) error {
+	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopNode()
+	supervised := make(chan struct{})
+	go func() {
+		defer close(supervised)
+		s.supervise(nodeCtx, first)
+	}()
+	failed := make(chan error, 1)
+	go func() { failed <- port.Serve(listener) }()
+
+	var err error
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+		if r := s.current.Load(); r != nil {
+			r.handOver()
+		}
+	}
+	patience, cancel := context.WithTimeout(nodeCtx, shutdownPatience)
+	defer cancel()
+	if shutdownErr := port.Shutdown(patience); !errors.Is(shutdownErr, context.DeadlineExceeded) {
+		err = errors.Join(err, shutdownErr)
+	}
+	stopNode()
+	<-supervised
+	return err
+}
+
+// supervise starts the node afresh whenever its disk fails it. What the disk
+// holds after that is treated like any other old disk.
+func (s *server) supervise(ctx context.Context, r *runner) {
+	for {
+		err := r.run(ctx)
+		s.current.Store(nil)
+		for r = nil; r == nil; r, err = s.open() {
+			if ctx.Err() != nil {
+				return
+			}
+			s.metrics.diskFailures.Inc()
+			s.Logger.Error("the disk failed; this node's seats are out until it works again", "error", err)
+			if !sleep(ctx, reopenAfter) {
+				return
+			}
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *server) ready() bool {
+	r := s.current.Load()
+	return r != nil && r.ready.Load()
+}
+
+func (s *server) receive(message []byte) {
+	envelope, err := node.DecodeEnvelope(message)
+	if err != nil {
+		s.metrics.badMessage.Do(func() { s.Logger.Error("dropping a message", "error", err) })
+		return
+	}
+	if r := s.current.Load(); r != nil {
+		r.post(func(now time.Duration) { r.node.Receive(now, envelope) })
+	}
+}
+
+func (s *server) peerDown(addr string) {
+	if r := s.current.Load(); r != nil {
+		r.post(func(now time.Duration) { r.node.Down(now, addr) })
+	}
+}
