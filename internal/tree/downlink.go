@@ -10,7 +10,7 @@ import (
 const (
 	// Past fanIn downlinks, a newcomer is sent on to one of them that outranks
 	// it. If none does it is let in, and past maxFanIn the lowest makes way.
-	fanIn    = 8
+	fanIn    = 12
 	maxFanIn = 2 * fanIn
 
 	downlinkBeats = uplinkBeats + 1
@@ -21,6 +21,7 @@ type downlink struct {
 	Peer
 	summary *Summary
 	light   []sighting
+	topHeld []uint32
 	expires time.Duration
 }
 
@@ -32,45 +33,73 @@ func (t *Tree) onReport(from cluster.Node, report *Report) {
 	r := &t.relay
 	before := len(r.down)
 	r.down = slices.DeleteFunc(r.down, func(d *downlink) bool { return d.Node.Name == from.Name })
-	if report.Goodbye {
-		return
-	}
-	reply := &Reply{Rank: t.rank(), Path: slices.Clone(r.path)}
-	// Downlinks are kept by rank, so those from place on outrank the sender.
+	newcomer := len(r.down) == before
+	// Those from place on outrank the sender.
 	place, _ := slices.BinarySearchFunc(r.down, report.Rank, func(d *downlink, rank Rank) int { return d.Rank.compare(rank) })
-	switch {
-	case !reply.Rank.above(report.Rank):
-		if r.seeking && report.Rank.above(reply.Rank) {
+	switch rank := t.rank(); {
+	case report.Goodbye:
+	case !rank.above(report.Rank):
+		t.refuse(from, nil)
+		if r.seeking && report.Rank.above(rank) {
 			r.knocked = slices.DeleteFunc(r.knocked, func(addr string) bool { return addr == from.Addr })
 			t.knock(from)
 		}
-	case len(r.down) == before && before >= fanIn && place < before:
+	case newcomer && before >= fanIn && place < before:
 		// The nearest in rank, so that the overflow forms a search tree and stays shallow.
-		reply.Instead = &r.down[place].Node
+		t.refuse(from, &r.down[place].Node)
+	case report.Summary == nil:
+		t.send(from, &Message{Reply: t.welcome()})
 	default:
-		reply.Welcome, reply.Overview = true, t.audit.overview
-		if report.Summary != nil {
-			t.admit(from, report, place, reply)
+		d := &downlink{
+			Peer: Peer{Node: from, Rank: report.Rank}, summary: report.Summary,
+			light: t.sightings(report.Light), topHeld: report.TopHeld,
+			expires: t.now + downlinkBeats*min(max(report.Beat, t.beat()), maxBeat),
+		}
+		r.down = slices.Insert(r.down, place, d)
+		if newcomer {
+			t.reply(d, *t.welcome())
+		}
+		if len(r.down) > maxFanIn {
+			t.refuse(r.down[0].Node, &r.down[1].Node)
+			r.down = slices.Delete(r.down, 0, 1)
 		}
 	}
-	t.send(from, &Message{Reply: reply})
 }
 
-func (t *Tree) admit(from cluster.Node, report *Report, place int, reply *Reply) {
+func (t *Tree) refuse(to cluster.Node, instead *cluster.Node) {
+	t.send(to, &Message{Reply: &Reply{Rank: t.rank(), Path: slices.Clone(t.relay.path), Instead: instead}})
+}
+
+func (t *Tree) welcome() *Reply {
 	r := &t.relay
-	reply.Light = t.lightFor()
-	reply.TopDigest, reply.Top = t.top.digest, t.top.differences(report.TopHeld)
-	r.down = slices.Insert(r.down, place, &downlink{
-		Peer:    Peer{Node: from, Rank: report.Rank},
-		summary: report.Summary,
-		light:   t.sightings(report.Light),
-		expires: t.now + downlinkBeats*min(max(report.Beat, t.beat()), maxBeat),
-	})
-	if len(r.down) > maxFanIn {
-		t.send(r.down[0].Node, &Message{Reply: &Reply{Rank: reply.Rank, Instead: &r.down[1].Node}})
-		r.down = slices.Delete(r.down, 0, 1)
-	}
-	if !r.attached() {
+	reply := &Reply{Rank: t.rank(), Welcome: true, Path: slices.Clone(r.path), Overview: t.audit.overview}
+	if !r.attached() && len(r.down) > 0 {
 		reply.Instead = &r.down[len(r.down)-1].Node // the next summit
+	}
+	return reply
+}
+
+// reply adds to a welcome the parts that differ from one downlink to the next.
+func (t *Tree) reply(d *downlink, reply Reply) {
+	reply.Light = t.lightFor()
+	reply.TopDigest, reply.Top = t.top.digest, t.top.differences(d.topHeld)
+	d.topHeld = nil
+	t.send(d.Node, &Message{Reply: &reply})
+}
+
+// passDown sends the wave on, unless one has only just gone.
+func (t *Tree) passDown() {
+	r := &t.relay
+	if t.now-r.lastWave < t.beat()/4 {
+		return
+	}
+	r.lastWave = t.now
+	if len(r.down) == 0 {
+		return
+	}
+	wave := t.welcome()
+	wave.Wave = true
+	for _, d := range r.down {
+		t.reply(d, *wave)
 	}
 }

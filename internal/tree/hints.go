@@ -29,7 +29,10 @@ func (t *Tree) Hints() []byte {
 		}
 	}
 	slices.Sort(peers)
-	stored := storedHints{Routes: firstN(t.table.routes, maxStoredRoutes), Top: t.top.entries, Peers: peers, Census: t.audit.census}
+	stored := storedHints{Top: t.top.entries, Peers: peers, Census: t.audit.census}
+	for _, r := range firstN(t.table.rows, maxStoredRoutes) {
+		stored.Routes = append(stored.Routes, r.route)
+	}
 	b, err := stored.MarshalMsg(append([]byte(hintsMagic), hintsVersion))
 	if err != nil {
 		panic(fmt.Sprintf("tree: encoding hints: %v", err))
@@ -57,7 +60,7 @@ func (t *Tree) restore(b []byte) error {
 		return fmt.Errorf("stored hints: %w", err)
 	}
 	t.learnAll(stored.Routes)
-	t.table.swept = len(t.table.routes)
+	t.table.swept = len(t.table.rows)
 	t.setTop(stored.Top)
 	t.audit.census = stored.Census
 	for _, addr := range firstN(stored.Peers, maxStoredPeers) {

@@ -200,13 +200,11 @@ func (t *Tree) probe(s *seat, chosen func(*link) bool) {
 }
 
 // probeBereaved checks on adjacent ranges whose last seat known to be up is no longer so.
-func (t *Tree) probeBereaved(s *seat, partnersBefore []cluster.Node) {
+func (t *Tree) probeBereaved(s *seat, lost []cluster.Node) {
 	t.probe(s, func(l *link) bool {
-		return l.relation&(isLeft|isRight) != 0 && !t.anyLive(l.route) &&
-			slices.ContainsFunc(l.route.Seats, func(seat cluster.Seat) bool {
-				_, was := findNode(partnersBefore, seat.Node.Name)
-				return was
-			})
+		return l.relation&(isLeft|isRight) != 0 &&
+			slices.ContainsFunc(l.route.Seats, func(seat cluster.Seat) bool { return hasNode(lost, seat.Node.Name) }) &&
+			!t.anyLive(l.route)
 	})
 }
 

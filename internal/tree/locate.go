@@ -32,12 +32,12 @@ func (t *Tree) locate(key keys.Key) *Answer {
 		}
 	}
 	addAt := func(i int) {
-		if i >= 0 && i < len(t.table.routes) {
-			add(t.table.routes[i])
+		if i >= 0 && i < len(t.table.rows) {
+			add(t.table.rows[i].route)
 		}
 	}
-	if at >= 0 && t.table.routes[at].Span.Contains(key) {
-		if s := t.heldSeat(t.table.routes[at]); s != nil && s.route.Span.Contains(key) {
+	if at >= 0 && t.table.rows[at].route.Span.Contains(key) {
+		if s := t.heldSeat(t.table.rows[at].route); s != nil && s.route.Span.Contains(key) {
 			a.Owner, a.Leading = true, s.leading
 			add(s.route)
 		}

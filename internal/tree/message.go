@@ -82,10 +82,12 @@ type Report struct {
 	Goodbye bool `msg:"g,omitempty"`
 }
 
-// Reply answers a Report.
+// Reply goes down, once a beat, and in answer to a newcomer's Report.
 type Reply struct {
 	Rank    Rank `msg:"r"`
 	Welcome bool `msg:"w,omitempty"`
+	// Wave is set when it goes to all who report to the sender, and not in answer to one.
+	Wave bool `msg:"v,omitempty"`
 	// Path is the machines above the sender, nearest first.
 	Path []Peer `msg:"p,omitempty"`
 	// Instead is where to report: now if not Welcome, else should the sender fail.

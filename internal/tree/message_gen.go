@@ -1159,36 +1159,40 @@ func (z Rank) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Welcome == false {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Path == nil {
+	if z.Wave == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Instead == nil {
+	if z.Path == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Overview == nil {
+	if z.Instead == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Light == nil {
+	if z.Overview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.TopDigest == 0 {
+	if z.Light == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Top == nil {
+	if z.TopDigest == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Top == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1207,6 +1211,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Welcome)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendBool(o, z.Wave)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
@@ -1218,7 +1227,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "i"
 			o = append(o, 0xa1, 0x69)
 			if z.Instead == nil {
@@ -1231,7 +1240,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			if z.Overview == nil {
@@ -1244,7 +1253,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Light)))
@@ -1259,12 +1268,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendDuration(o, z.Light[za0002].Age)
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "d"
 			o = append(o, 0xa1, 0x64)
 			o = msgp.AppendUint32(o, z.TopDigest)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Top)))
@@ -1329,6 +1338,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Welcome, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Welcome")
+				return
+			}
+		case "v":
+			z.Wave, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wave")
 				return
 			}
 		case "p":
@@ -1501,7 +1516,7 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reply) Msgsize() (s int) {
-	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + 1 + msgp.Uint8Size + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Path {
 		s += z.Path[za0001].Msgsize()
 	}

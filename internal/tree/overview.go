@@ -81,7 +81,7 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 
 // conclude is a summit's beat. Until it is sure that it is one, it only watches.
 func (t *Tree) conclude(sum *Summary, sure bool) {
-	settle := time.Duration(sum.Totals.Relays+1) * t.beat()
+	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
 	missing := t.audit.watch(sum, t.now, settle)
 	if !sure {
 		return

@@ -30,6 +30,7 @@ type Local struct {
 type seat struct {
 	route   *cluster.Route // the seat's own view, which may be older than the table's
 	leading bool
+	leader  cluster.Node // zero when unknown
 	stats   cluster.RangeStats
 	depth   uint8 // 1 for the root, 0 when unknown
 
@@ -67,7 +68,8 @@ func (t *Tree) Hold(l Local) {
 		return
 	}
 	route := l.Route
-	s.route, s.leading = &route, l.Leading
+	leader, _ := route.Seat(route.Leader)
+	s.route, s.leading, s.leader = &route, l.Leading, leader.Node
 	t.learn(s.route, firsthand)
 	if _, knowsNext := t.table.search(route.Span.End); old != nil && !l.Leading &&
 		(old.Leader != route.Leader && route.Leader != 0 || old.Span != route.Span && !knowsNext) {
@@ -117,8 +119,7 @@ func (t *Tree) current(s *seat) bool {
 
 // liveLeader returns the other node that leads the seat's range, if it is up.
 func (t *Tree) liveLeader(s *seat) (cluster.Node, bool) {
-	leader, ok := s.route.Seat(s.route.Leader)
-	return leader.Node, ok && leader.Node.Name != t.self.Name && t.live(leader.Node.Name)
+	return s.leader, s.leader.Name != t.self.Name && hasNode(t.partners, s.leader.Name)
 }
 
 // review works out whether the seat has a leader, and so who speaks.
@@ -143,7 +144,7 @@ func (t *Tree) review(s *seat) {
 
 func (t *Tree) setSpeaking(s *seat, speaking bool) {
 	if s.speaking != speaking {
-		s.speaking, s.speech = speaking, speech{}
+		s.speaking, s.speech = speaking, speech{sharedDepth: s.depth}
 		t.wake(s)
 	}
 }

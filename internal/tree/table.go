@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,9 +25,23 @@ const (
 // table is all the routes that a machine knows, one for each start key, in
 // key order. Routes are never modified, so they are shared freely.
 type table struct {
-	routes []*cluster.Route
+	rows []row
 	// swept is its length after the last sweep.
 	swept int
+}
+
+// row repeats what searches and walks need, which saves them a cache miss a route.
+type row struct {
+	prefix uint64
+	level  uint8
+	route  *cluster.Route
+}
+
+// prefixOf orders keys as far as their first eight bytes can.
+func prefixOf(k keys.Key) uint64 {
+	var b [8]byte
+	copy(b[:], k.Series)
+	return binary.BigEndian.Uint64(b[:])
 }
 
 // forward is a forwarding note: it keeps a range that was given up in the table.
@@ -47,7 +63,13 @@ func usable(r *cluster.Route) bool {
 }
 
 func (tb *table) search(start keys.Key) (int, bool) {
-	return slices.BinarySearchFunc(tb.routes, start, func(r *cluster.Route, k keys.Key) int { return r.Span.Start.Compare(k) })
+	prefix := prefixOf(start)
+	return slices.BinarySearchFunc(tb.rows, start, func(r row, k keys.Key) int {
+		if r.prefix != prefix {
+			return cmp.Compare(r.prefix, prefix)
+		}
+		return r.route.Span.Start.Compare(k)
+	})
 }
 
 // floor returns the index of the last route that starts at or before key, or -1.
@@ -61,8 +83,8 @@ func (tb *table) floor(key keys.Key) int {
 
 // newest returns the table's version of a range if that is newer than r.
 func (tb *table) newest(r *cluster.Route) *cluster.Route {
-	if i, ok := tb.search(r.Span.Start); ok && tb.routes[i].Generation() >= r.Generation() {
-		return tb.routes[i]
+	if i, ok := tb.search(r.Span.Start); ok && tb.rows[i].route.Generation() >= r.Generation() {
+		return tb.rows[i].route
 	}
 	return r
 }
@@ -71,13 +93,13 @@ func (tb *table) newest(r *cluster.Route) *cluster.Route {
 func (tb *table) put(r *cluster.Route, from source) bool {
 	i, ok := tb.search(r.Span.Start)
 	if !ok {
-		tb.routes = slices.Insert(tb.routes, i, r)
+		tb.rows = slices.Insert(tb.rows, i, row{prefixOf(r.Span.Start), r.Level, r})
 		return true
 	}
-	old := tb.routes[i]
+	old := tb.rows[i].route
 	newer := r.Generation() > old.Generation()
 	if newer || r.Generation() == old.Generation() && r.Leader != 0 && (from == firsthand || old.Leader == 0) {
-		tb.routes[i] = r
+		tb.rows[i].level, tb.rows[i].route = r.Level, r
 	}
 	return newer
 }
@@ -102,27 +124,27 @@ func (tb *table) links(of *cluster.Route, visit func(*cluster.Route, relation)) 
 
 	var passed levelCounts
 	for i := at - 1; i >= 0 && (passed[level] < Neighbours || passed[level+1] == 0); i-- {
-		r := tb.routes[i]
-		rel := when(passed[0] == 0, isLeft) | when(r.Level > level && passed[level+1] == 0, isParent)
-		if rel != 0 || passed[min(r.Level, level)] < Neighbours {
-			visit(r, rel)
+		r := tb.rows[i]
+		rel := when(passed[0] == 0, isLeft) | when(r.level > level && passed[level+1] == 0, isParent)
+		if rel != 0 || passed[min(r.level, level)] < Neighbours {
+			visit(r.route, rel)
 		}
-		passed.add(r.Level)
+		passed.add(r.level)
 	}
 
 	if present {
 		at++
 	}
 	passed = levelCounts{}
-	for i := at; i < len(tb.routes) && passed[level] < Neighbours; i++ {
-		r := tb.routes[i]
+	for i := at; i < len(tb.rows) && passed[level] < Neighbours; i++ {
+		r := tb.rows[i]
 		rel := when(passed[0] == 0, isRight) |
-			when(r.Level < level && passed[r.Level+1] == 0, isChild) |
-			when(r.Level >= level && passed[level] == 0, isBeyond)
-		if rel != 0 || passed[min(r.Level, level)] < Neighbours {
-			visit(r, rel)
+			when(r.level < level && passed[r.level+1] == 0, isChild) |
+			when(r.level >= level && passed[level] == 0, isBeyond)
+		if rel != 0 || passed[min(r.level, level)] < Neighbours {
+			visit(r.route, rel)
 		}
-		passed.add(r.Level)
+		passed.add(r.level)
 	}
 }
 
@@ -146,12 +168,12 @@ func when(holds bool, rel relation) relation {
 // higher level than the last, until visit returns false. Leftward, these are
 // a range and its ancestors.
 func (tb *table) stairs(i, direction int, visit func(*cluster.Route) bool) {
-	for level := -1; i >= 0 && i < len(tb.routes); i += direction {
-		if r := tb.routes[i]; int(r.Level) > level {
-			if !visit(r) {
+	for level := -1; i >= 0 && i < len(tb.rows); i += direction {
+		if r := tb.rows[i]; int(r.level) > level {
+			if !visit(r.route) {
 				return
 			}
-			level = int(r.Level)
+			level = int(r.level)
 		}
 	}
 }
@@ -192,7 +214,7 @@ func (t *Tree) learnAll(routes []*cluster.Route) {
 
 // tickSweep keeps only the seats' ranges and links, the top and the forwarding notes.
 func (t *Tree) tickSweep() {
-	if t.now < t.nextSweep && len(t.table.routes) < t.table.swept+sweepSlack {
+	if t.now < t.nextSweep && len(t.table.rows) < t.table.swept+sweepSlack {
 		return
 	}
 	t.nextSweep = t.now + t.jitter(sweepEvery)
@@ -200,8 +222,8 @@ func (t *Tree) tickSweep() {
 
 	keep := make(map[*cluster.Route]bool, t.table.swept)
 	keepAt := func(start keys.Key) {
-		if i, ok := t.table.search(start); ok {
-			keep[t.table.routes[i]] = true
+		if r := t.RouteAt(start); r != nil {
+			keep[r] = true
 		}
 	}
 	for _, s := range t.seats {
@@ -216,13 +238,23 @@ func (t *Tree) tickSweep() {
 	}
 	if len(keep) == 0 {
 		// With no seat and no top yet, any route is better than none.
-		t.table.routes = firstN(t.table.routes, t.top.size)
+		t.table.rows = firstN(t.table.rows, t.top.size)
 	} else {
-		t.table.routes = slices.DeleteFunc(t.table.routes, func(r *cluster.Route) bool { return !keep[r] })
+		t.table.rows = slices.DeleteFunc(t.table.rows, func(r row) bool { return !keep[r.route] })
 	}
-	t.table.swept = len(t.table.routes)
+	t.table.swept = len(t.table.rows)
 }
 
-// Routes returns all that the machine knows, in key order, for inspection. The
-// result must not be modified, and is valid until the next call on t.
-func (t *Tree) Routes() []*cluster.Route { return t.table.routes }
+// Known returns how many ranges the machine has a route to.
+func (t *Tree) Known() int { return len(t.table.rows) }
+
+// RouteAt returns the machine's route to the range that begins at start, or
+// nil. It must not be modified.
+func (t *Tree) RouteAt(start keys.Key) *cluster.Route {
+	if i, ok := t.table.search(start); ok {
+		return t.table.rows[i].route
+	}
+	return nil
+}
+
+func (t *Tree) anyRoute() *cluster.Route { return t.table.rows[t.rand.IntN(len(t.table.rows))].route }

@@ -119,7 +119,7 @@ func DrawLevel(r *rand.Rand) uint8 {
 }
 
 // Ready reports whether the machine knows a range, and so can route.
-func (t *Tree) Ready() bool { return len(t.table.routes) > 0 }
+func (t *Tree) Ready() bool { return len(t.table.rows) > 0 }
 
 // Learn takes in a route heard elsewhere.
 func (t *Tree) Learn(route cluster.Route) { t.learn(&route, hearsay) }
@@ -137,12 +137,25 @@ func (t *Tree) SetPartners(live []cluster.Node) {
 	if slices.Equal(live, t.partners) {
 		return
 	}
-	before := t.partners
+	lost, gained := without(t.partners, live), without(live, t.partners)
 	t.partners = live
 	for _, s := range t.seats {
-		t.review(s)
-		t.probeBereaved(s, before)
+		if hasNode(lost, s.leader.Name) || hasNode(gained, s.leader.Name) {
+			t.review(s)
+		}
+		if len(lost) > 0 {
+			t.probeBereaved(s, lost)
+		}
 	}
+}
+
+func without(nodes, byName []cluster.Node) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return hasNode(byName, n.Name) })
+}
+
+func hasNode(byName []cluster.Node, name string) bool {
+	_, ok := findNode(byName, name)
+	return ok
 }
 
 func findNode(byName []cluster.Node, name string) (cluster.Node, bool) {
@@ -154,10 +167,7 @@ func findNode(byName []cluster.Node, name string) (cluster.Node, bool) {
 }
 
 // live reports whether a node is known to be up.
-func (t *Tree) live(name string) bool {
-	_, ok := findNode(t.partners, name)
-	return ok || name == t.self.Name
-}
+func (t *Tree) live(name string) bool { return name == t.self.Name || hasNode(t.partners, name) }
 
 func (t *Tree) isSelf(n cluster.Node) bool {
 	return n.Name == t.self.Name || n.Addr == t.self.Addr

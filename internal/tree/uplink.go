@@ -14,6 +14,10 @@ import (
 // That is normally a seat of the root, but any machine will do, so a dead root
 // hides nothing. Summits keep knocking on other machines, and when two meet the
 // lower reports to the higher, which is how a partition heals.
+//
+// Each beat is one wave. The summit's overview is passed down at once, and each
+// machine times its next report to arrive just before its uplink's leaves. So
+// news goes up and down in about a beat, whatever the depth, at two messages a machine.
 
 const (
 	// The beat slows from minBeat to maxBeat as the cluster grows to 100 nodes.
@@ -29,6 +33,9 @@ const (
 	// lookoutBeats is how often a summit knocks on a few other machines.
 	lookoutBeats = 4
 
+	// reportLead is how long before its uplink a machine reports. It exceeds a tick.
+	reportLead = 110 * time.Millisecond
+
 	maxPath      = 32
 	maxKnocks    = 48
 	climbAtMost  = 30 * time.Second
@@ -41,6 +48,7 @@ type relay struct {
 	path      []Peer
 	standby   *cluster.Node
 	lastReply time.Duration
+	lastBeat  time.Duration
 	nextBeat  time.Duration
 	nextClimb time.Duration
 
@@ -51,7 +59,9 @@ type relay struct {
 	knocked    []string
 	nextKnock  time.Duration
 
-	down []*downlink
+	down []*downlink // by rank
+	// lastWave is when they were last replied to.
+	lastWave time.Duration
 }
 
 func (r *relay) attached() bool { return len(r.path) > 0 }
@@ -98,15 +108,19 @@ func (t *Tree) tickRelay() {
 	if r.seeking && t.now >= r.nextKnock {
 		t.knockOn(1 + min(3*len(r.knocked), 11))
 	}
+	if t.now-r.lastWave > t.beat()*3/2 {
+		t.passDown() // the wave is late, and those below must not take us for dead
+	}
 	if t.now < r.nextBeat {
 		return
 	}
-	r.nextBeat = max(r.nextBeat+t.beat(), t.now+t.beat()/2)
+	r.lastBeat, r.nextBeat = t.now, max(r.nextBeat+t.beat(), t.now+t.beat()/2)
 	t.expireDownlinks()
 	if r.attached() {
 		t.report()
 	} else {
 		t.conclude(t.summarize(), t.now-r.aloneSince >= summitBeats*t.beat())
+		t.passDown()
 	}
 }
 
@@ -141,7 +155,7 @@ func (t *Tree) seekUplink() {
 func (t *Tree) seatsAbove() []cluster.Node {
 	var above []*cluster.Route
 	if s := t.anchor(); s == nil {
-		under := t.table.routes[t.rand.IntN(len(t.table.routes))]
+		under := t.anyRoute()
 		above = append([]*cluster.Route{under}, t.table.ancestors(under)...)
 	} else if above = t.table.ancestors(s.route); len(above) == 0 {
 		above = []*cluster.Route{t.table.newest(s.route)}
@@ -169,7 +183,7 @@ func (t *Tree) strangers(n int) []cluster.Node {
 				nodes = append(nodes, cluster.Node{Addr: addrs[t.rand.IntN(len(addrs))]})
 			}
 		}
-		nodes = append(nodes, t.seatsOf(t.table.routes[t.rand.IntN(len(t.table.routes))])[0])
+		nodes = append(nodes, t.seatsOf(t.anyRoute())[0])
 	}
 	return nodes
 }
@@ -221,13 +235,18 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 	}
 	if !fromUplink {
 		r.seeking, r.knocks, r.knocked = false, nil, nil
-		r.nextBeat = t.now + t.beat()
+		r.lastBeat, r.nextBeat = t.now, t.now+t.beat()
 		t.top.stale = true
 		t.report()
 		return
 	}
 	t.hearLight(reply.Light)
 	t.copyTop(reply)
+	if reply.Wave {
+		lead := time.Duration(len(r.path)) * reportLead % t.beat()
+		r.nextBeat = min(t.now+t.beat()-lead, r.lastBeat+t.beat()*3/2)
+		t.passDown()
+	}
 	// Machines stay with an uplink for as long as it will do, so chains can form.
 	if len(r.path) == t.depthLimit()+1 && t.now >= r.nextClimb {
 		r.nextClimb = t.now + t.jitter(climbAtMost)
@@ -235,7 +254,7 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 	}
 }
 
-func (t *Tree) depthLimit() int { return 2 + bits.Len(uint(t.totals().Nodes))/2 }
+func (t *Tree) depthLimit() int { return 2 + bits.Len(uint(t.totals().Nodes))/3 }
 
 // followRefusal knocks where a refusal points: down to a machine with room, or
 // up to one of higher rank. Failing those it knocks on the other tree's summit,

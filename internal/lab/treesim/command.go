@@ -66,7 +66,9 @@ func Command() *cobra.Command {
 	flags.IntVar(&config.TopSize, "top", tree.DefaultTopSize, "ranges that every machine knows; 1 is the plain tree")
 	flags.Float64Var(&config.Loss, "loss", 0, "share of tree messages to drop")
 	flags.Uint64Var(&config.Seed, "seed", 1, "random seed")
-	flags.IntVar(&parallel, "parallel", 2, "clusters to run at once, one core each")
+	flags.BoolVar(&config.SearchesOnly, "searches-only", false, "leave out joins, leaves, outages, the partition and the blackout")
+	flags.IntVar(&config.Cores, "cores", 2, "cores for each cluster")
+	flags.IntVar(&parallel, "parallel", 2, "clusters to run at once")
 	flags.BoolVar(&asJSON, "json", false, "print one line of JSON a cluster, for the report command")
 	cmd.AddCommand(reportCommand())
 	return cmd

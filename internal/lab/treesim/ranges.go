@@ -126,7 +126,8 @@ func (w *world) split(left *span, place int) *span {
 	}
 	for _, m := range right.on {
 		if w.inStep(left, m) && (m == left.leader || w.rand.Float64() >= lateSplit) {
-			m.tree.Split(w.view(left, m).Route, w.view(right, m).Route)
+			l, r := w.view(left, m).Route, w.view(right, m).Route
+			w.tell(m, func(t *tree.Tree) { t.Split(l, r) })
 		}
 	}
 	w.publish(left)
@@ -180,10 +181,8 @@ func (w *world) move(s *span, from *machine, choose func() *machine, then func()
 			return
 		}
 		w.reseat(s, slices.DeleteFunc(slices.Clone(s.on), func(m *machine) bool { return m == from }))
-		if from.tree != nil {
-			from.tree.Release(s.ID, w.view(s, s.on[0]).Route)
-			w.drain(from)
-		}
+		successor := w.view(s, s.on[0]).Route
+		w.tell(from, func(t *tree.Tree) { t.Release(successor.ID, successor) })
 		if then != nil {
 			w.after(moveStep, then)
 		}
@@ -291,7 +290,8 @@ func (w *world) view(s *span, m *machine) tree.Local {
 func (w *world) publish(s *span) {
 	for _, m := range s.on {
 		if m.tree != nil && (!w.led(s) || w.inStep(s, m) || s.Changed == s.beforeCut) {
-			m.tree.Hold(w.view(s, m))
+			local := w.view(s, m)
+			w.tell(m, func(t *tree.Tree) { t.Hold(local) })
 		}
 	}
 }

@@ -93,10 +93,6 @@ func (r *Result) rows() [][2]string {
 	row("  seen by the busiest machine", percent(r.SkipGraph.Busiest))
 	row("routes a machine", r.Idle.Routes)
 	row("routes a machine, skip graph", r.SkipGraphRoutes)
-	row("join: hops", Searches{Hops: r.Join.Hops, Failed: r.Join.Failed})
-	row("join: messages", r.Join.Messages)
-	row("handover: seats / hops", fmt.Sprintf("%.0f / %d", seats, hops))
-	row("handover: messages / machines", fmt.Sprintf("%.0f / %.0f", messages, machines))
 	row("idle: messages a second", r.Idle.Messages)
 	row("idle: bytes a second", r.Idle.Bytes)
 	row("idle: peers in 30 s", r.Idle.Peers)
@@ -104,16 +100,24 @@ func (r *Result) rows() [][2]string {
 	row("idle, two ranges: messages a second", r.Seatless.Messages)
 	row("idle, two ranges: peers in 30 s", r.Seatless.Peers)
 	row("hops under a dead high range", r.AroundHigh)
+	row("s to right links / status: growth", r.Grown)
+	row("  churn", r.Churned)
+	measured := len(rows)
+	row("join: hops", Searches{Hops: r.Join.Hops, Failed: r.Join.Failed})
+	row("join: messages", r.Join.Messages)
+	row("handover: seats / hops", fmt.Sprintf("%.0f / %d", seats, hops))
+	row("handover: messages / machines", fmt.Sprintf("%.0f / %.0f", messages, machines))
 	row("hops, root dead", r.RootLost.Searches)
 	row("  s until counted / named", seconds(r.RootLost.Counted), " / ", seconds(r.RootLost.Named))
 	row("hops, largest subtree's top dead", r.HighLost.Searches)
 	row("  s until counted / named", seconds(r.HighLost.Counted), " / ", seconds(r.HighLost.Named))
-	row("s to right links / status: growth", r.Grown)
-	row("  churn", r.Churned)
-	row("  root's return", r.RootLost.Healing)
-	row("  high range's return", r.HighLost.Healing)
+	row("s to right links / status: root back", r.RootLost.Healing)
+	row("  high range back", r.HighLost.Healing)
 	row("  partition", r.Partition)
 	row("  blackout", r.Blackout)
+	for i := measured; i < len(rows) && r.Config.SearchesOnly; i++ {
+		rows[i][1] = "-"
+	}
 	return rows
 }
 

@@ -95,6 +95,10 @@ func Run(c Config, progress func(step string)) (Result, error) {
 	r.SkipGraph, r.SkipGraphRoutes = w.skipGraphSearches(burstClients)
 	r.AroundHigh = w.searchAroundEach(100, 100)
 
+	if c.SearchesOnly {
+		return r, nil
+	}
+
 	progress("joins and leaves")
 	for range 3 {
 		r.Handovers = append(r.Handovers, w.measureHandover())

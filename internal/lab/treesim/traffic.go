@@ -41,7 +41,7 @@ func (w *world) measureIdle() Idle {
 		Messages: each(func(m *machine) float64 { return messages[m] }),
 		Bytes:    each(func(m *machine) float64 { return bytes[m] }),
 		Peers:    peers.spread(w.running()),
-		Routes:   each(func(m *machine) float64 { return float64(len(m.tree.Routes())) }),
+		Routes:   each(func(m *machine) float64 { return float64(m.tree.Known()) }),
 	}
 }
 

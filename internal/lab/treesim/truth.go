@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
@@ -63,14 +62,13 @@ func (w *world) badLinks() int {
 }
 
 func knows(m *machine, s *span) bool {
-	routes := m.tree.Routes()
-	i, ok := slices.BinarySearchFunc(routes, s.Span.Start, func(r *cluster.Route, k keys.Key) int { return r.Span.Start.Compare(k) })
-	if !ok {
+	route := m.tree.RouteAt(s.Span.Start)
+	if route == nil {
 		return false
 	}
 	right := 0
 	for _, m := range s.on {
-		if _, seated := routes[i].SeatOn(m.node.Name); seated {
+		if _, seated := route.SeatOn(m.node.Name); seated {
 			right++
 		}
 	}

@@ -31,6 +31,10 @@ type Config struct {
 	TopSize int `json:"top_size"`
 	// Loss is the share of tree messages that vanish.
 	Loss float64 `json:"loss,omitempty"`
+	// Cores is how many to use. It does not change the results.
+	Cores int `json:"-"`
+	// SearchesOnly leaves out joins, leaves and faults other than churn.
+	SearchesOnly bool `json:"searches_only,omitempty"`
 	// Wire passes every message through its encoding, which is slow.
 	Wire bool `json:"-"`
 }
@@ -53,6 +57,12 @@ type machine struct {
 	// shared counts the ranges in common with each other machine.
 	shared  map[*machine]int
 	changed bool // its partners or seat count
+
+	// What it has to do in this step, and what came of that.
+	busy, ticking bool
+	calls         []func(*tree.Tree)
+	inbox         []packet
+	outbox        []tree.Outgoing
 }
 
 type packet struct {
@@ -73,8 +83,9 @@ type world struct {
 	unsplit []int // the places still empty, in the order to fill them
 	count   int
 
-	inFlight, arriving []packet
-	timers             map[time.Duration][]func()
+	busy     []*machine
+	inFlight []packet
+	timers   map[time.Duration][]func()
 	// watch, if set, sees every message as it is sent.
 	watch func(packet)
 	// partitionedAt is when the sides last changed.
@@ -130,32 +141,6 @@ func (w *world) after(d time.Duration, do func()) {
 
 func (w *world) within(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
 
-func (w *world) run(d time.Duration) {
-	for end := w.now + d; w.now < end; {
-		w.now += latency
-		w.arriving, w.inFlight = w.inFlight, w.arriving[:0]
-		for _, p := range w.arriving {
-			if p.to.tree != nil && p.to.side == p.from.side {
-				p.to.tree.Step(w.now, p.from.node, p.message)
-				w.drain(p.to)
-			}
-		}
-		for _, do := range w.timers[w.now] {
-			do()
-		}
-		delete(w.timers, w.now)
-		for i := int(w.now/latency) % tickSlots; i < len(w.machines); i += tickSlots {
-			if m := w.machines[i]; m.tree != nil {
-				if m.changed {
-					w.describe(m)
-				}
-				m.tree.Tick(w.now)
-				w.drain(m)
-			}
-		}
-	}
-}
-
 // runUntil returns how long it took for done to hold, looking at the given interval.
 func (w *world) runUntil(limit, interval time.Duration, done func() bool) (time.Duration, bool) {
 	start := w.now
@@ -166,24 +151,6 @@ func (w *world) runUntil(limit, interval time.Duration, done func() bool) (time.
 		w.run(interval)
 	}
 	return w.now - start, true
-}
-
-func (w *world) drain(from *machine) {
-	for _, out := range from.tree.Drain() {
-		p := packet{from: from, to: w.byAddr[out.To.Addr], message: out.Message}
-		if w.watch != nil {
-			w.watch(p)
-		}
-		if w.Loss > 0 && w.rand.Float64() < w.Loss {
-			continue
-		}
-		if w.Wire {
-			p.message = &tree.Message{}
-			_, err := p.message.UnmarshalMsg(encode(out.Message))
-			must(err)
-		}
-		w.inFlight = append(w.inFlight, p)
-	}
 }
 
 func encode(m *tree.Message) []byte {
