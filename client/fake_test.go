@@ -1,0 +1,153 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"meterline/client"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+	"meterline/internal/transport"
+)
+
+// fake serves a model cluster on real loopback sockets.
+type fake struct {
+	*routetest.Cluster
+	addrs   []string
+	servers []*transport.Server
+	handler atomic.Pointer[handler]
+}
+
+// call is a request as a node sees it.
+type call struct {
+	ctx     context.Context
+	node    int
+	method  protocol.Method
+	request []byte
+}
+
+// handler returns the frames to send, and then an error to end with.
+type handler func(call) ([][]byte, error)
+
+var plain transport.Security
+
+func newFake(t testing.TB, nodes int, security transport.Security) *fake {
+	f := new(fake)
+	var listeners []net.Listener
+	for range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners, f.addrs = append(listeners, listener), append(f.addrs, listener.Addr().String())
+	}
+	f.Cluster = routetest.New(1, f.addrs)
+	f.handle(f.honest)
+	for node, listener := range listeners {
+		server := transport.NewServer(transport.ServerConfig{
+			Security: security,
+			Calls: func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+				frames, err := (*f.handler.Load())(call{ctx, node, method, request})
+				for i, frame := range frames {
+					if i == len(frames)-1 && err == nil {
+						return reply.Finish(frame)
+					} else if err := reply.Send(frame); err != nil {
+						return err
+					}
+				}
+				if errors.Is(err, errStall) {
+					<-ctx.Done()
+				}
+				return err
+			},
+		})
+		f.servers = append(f.servers, server)
+		go server.Serve(listener) //nolint:errcheck // it ends with Close
+		t.Cleanup(func() { f.kill(node) })
+	}
+	t.Cleanup(func() {
+		if faults := f.Faults(); len(faults) > 0 {
+			t.Error(faults)
+		}
+	})
+	return f
+}
+
+// errStall makes a node fall silent until its caller hangs up.
+var errStall = errors.New("stalled")
+
+func (f *fake) handle(h handler) { f.handler.Store(&h) }
+
+func (f *fake) honest(c call) ([][]byte, error) {
+	return f.Handle(f.addrs[c.node], c.method, c.request), nil
+}
+
+// on answers one method with h, and the others honestly.
+func (f *fake) on(method protocol.Method, h handler) {
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == method {
+			return h(c)
+		}
+		return f.honest(c)
+	})
+}
+
+func (f *fake) kill(nodes ...int) {
+	for _, node := range nodes {
+		_ = f.servers[node].Close()
+	}
+}
+
+func (f *fake) client(t testing.TB, config client.Config) *client.Client {
+	if config.Addrs == nil {
+		config.Addrs = f.addrs[:2]
+	}
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func start(t testing.TB, nodes int) (*fake, *client.Client) {
+	f := newFake(t, nodes, plain)
+	return f, f.client(t, client.Config{})
+}
+
+func read(ctx context.Context, c *client.Client, q client.Query) ([]routetest.Row, error) {
+	rows := c.Query(ctx, q)
+	defer rows.Close()
+	var all []routetest.Row
+	for rows.Next() {
+		all = routetest.AppendRows(all, (*route.Columns)(rows.Columns()))
+	}
+	return all, rows.Err()
+}
+
+func wantError(t *testing.T, err error, kinds ...error) {
+	t.Helper()
+	if slices.ContainsFunc(kinds, func(kind error) bool { return !errors.Is(err, kind) }) {
+		t.Fatalf("got %v, want %v", err, kinds)
+	}
+}
+
+func wantMention(t *testing.T, text, word string) {
+	t.Helper()
+	if !strings.Contains(text, word) {
+		t.Errorf("%q does not mention %q", text, word)
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
