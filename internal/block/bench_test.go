@@ -6,70 +6,28 @@ import (
 	"time"
 
 	"meterline/internal/block/kernel"
-	"meterline/internal/meters"
+	"meterline/internal/block/samples"
 )
 
-// A series is made-up readings of several meters, cut into blocks.
-type series struct {
-	times  [][]int64
-	values [][]float64
-	points int
-}
-
-type fleetKind struct {
-	name    string
-	channel meters.Channel
-	clock   meters.Clock
-	headEnd meters.HeadEnd
-}
-
-var fleetKinds = []fleetKind{
-	{"mixed", meters.Power, meters.MixedClocks, meters.MixedHeadEnds},
-	{"grid", meters.Power, meters.GridClock, meters.ExactHeadEnd},
-	{"jitter", meters.Power, meters.JitterClock, meters.ExactHeadEnd},
-	{"arrival", meters.Power, meters.ArrivalClock, meters.ExactHeadEnd},
-	{"float32", meters.Power, meters.GridClock, meters.Float32HeadEnd},
-	{"noisy", meters.Power, meters.GridClock, meters.NoisyHeadEnd},
-	{"voltage", meters.Voltage, meters.GridClock, meters.ExactHeadEnd},
-	{"energy", meters.Energy, meters.GridClock, meters.ExactHeadEnd},
-}
-
-var start = time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC)
-
-// series returns one block of the given length from each of count meters.
-func (k fleetKind) series(tb testing.TB, count, slots int) (s series) {
-	fleet, err := meters.New(meters.Config{Seed: 1, Meters: count, Now: start, Clock: k.clock, HeadEnd: k.headEnd})
-	if err != nil {
-		tb.Fatal(err)
-	}
-	for i := range count {
-		m, from := fleet.Meter(i), meters.SlotOf(start.UnixNano())+meters.Slot(i*977)
-		if times, values := m.Append(nil, nil, k.channel, from, from+meters.Slot(slots)); len(times) > 0 {
-			s.times, s.values, s.points = append(s.times, times), append(s.values, values), s.points+len(times)
-		}
-	}
-	return s
-}
-
-func (s series) encode(dst []byte) []byte {
-	for i := range s.times {
-		dst = Append(dst, s.times[i], s.values[i])
+func encodeAll(dst []byte, s samples.Set) []byte {
+	for _, run := range s {
+		dst = Append(dst, run.Times, run.Values)
 	}
 	return dst
 }
 
 // eachShape runs about as many points as a meter's 90 days, a feeder's hour and a feeder's five minutes.
-func eachShape(b *testing.B, run func(b *testing.B, s series, encoded []byte)) {
+func eachShape(b *testing.B, run func(b *testing.B, s samples.Set, encoded []byte)) {
 	for _, shape := range [][2]int{{190, MaxPoints}, {1500, 360}, {1500, 30}, {1500, 1}} {
-		for _, kind := range fleetKinds {
+		for _, kind := range samples.Fleets {
 			kernel.EachLevel(func(level kernel.Level) {
-				b.Run(fmt.Sprintf("%d/%s/%v", shape[1], kind.name, level), func(b *testing.B) {
-					s := kind.series(b, shape[0], shape[1])
-					encoded := s.encode(nil)
+				b.Run(fmt.Sprintf("%d/%s/%v", shape[1], kind.Name, level), func(b *testing.B) {
+					s := kind.Runs(shape[0], shape[1])
+					encoded := encodeAll(nil, s)
 					b.ReportAllocs()
 					run(b, s, encoded)
-					b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.points), "ns/point")
-					b.ReportMetric(float64(len(encoded))/float64(s.points), "B/point")
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.Points()), "ns/point")
+					b.ReportMetric(float64(len(encoded))/float64(s.Points()), "B/point")
 				})
 			})
 		}
@@ -90,16 +48,16 @@ func eachBlock(b *testing.B, encoded []byte, use func(Block) error) {
 }
 
 func BenchmarkAppend(b *testing.B) {
-	eachShape(b, func(b *testing.B, s series, encoded []byte) {
+	eachShape(b, func(b *testing.B, s samples.Set, encoded []byte) {
 		for b.Loop() {
-			s.encode(encoded[:0])
+			encodeAll(encoded[:0], s)
 		}
 	})
 }
 
 // BenchmarkDecode reuses one block's worth of columns, as the client does.
 func BenchmarkDecode(b *testing.B) {
-	eachShape(b, func(b *testing.B, _ series, encoded []byte) {
+	eachShape(b, func(b *testing.B, _ samples.Set, encoded []byte) {
 		var times []int64
 		var values []float64
 		for b.Loop() {
@@ -113,8 +71,8 @@ func BenchmarkDecode(b *testing.B) {
 
 // BenchmarkDecodeAll keeps every point, so it also pays for memory beyond the cache.
 func BenchmarkDecodeAll(b *testing.B) {
-	eachShape(b, func(b *testing.B, s series, encoded []byte) {
-		times, values := make([]int64, s.points), make([]float64, s.points)
+	eachShape(b, func(b *testing.B, s samples.Set, encoded []byte) {
+		times, values := make([]int64, s.Points()), make([]float64, s.Points())
 		for b.Loop() {
 			times, values = times[:0], values[:0]
 			eachBlock(b, encoded, func(blk Block) (err error) {
@@ -126,10 +84,10 @@ func BenchmarkDecodeAll(b *testing.B) {
 }
 
 func BenchmarkSummarizeByHour(b *testing.B) {
-	eachShape(b, func(b *testing.B, _ series, encoded []byte) {
+	eachShape(b, func(b *testing.B, _ samples.Set, encoded []byte) {
 		edges := make([]int64, 200*24)
 		for i := range edges {
-			edges[i] = start.UnixNano() + int64(i)*int64(time.Hour)
+			edges[i] = samples.Start.UnixNano() + int64(i)*int64(time.Hour)
 		}
 		buckets := make([]Summary, len(edges)-1)
 		for b.Loop() {

@@ -39,6 +39,8 @@ var spreads = func() (table [MaxWidth + 1]struct {
 }()
 
 // expansions[mask] sends consecutive lanes to those set in mask, which AVX2 has no instruction for.
+//
+//nolint:unused // the assembly reads it
 var expansions = func() (table [256][8]byte) {
 	for mask := range table {
 		for lane := range 8 {
@@ -48,6 +50,7 @@ var expansions = func() (table [256][8]byte) {
 	return table
 }()
 
+//nolint:unused // the assembly reads it
 var laneNumbers = [16]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
 func unpackVector(numbers, next []uint32, packed []byte, t Tier) int {
