@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/chunk"
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/meters"
 	"meterline/internal/protocol"
@@ -40,49 +42,109 @@ func loadFeeder(b *testing.B, f *fake, count int, slots meters.Slot) {
 	}
 }
 
-// BenchmarkQuery reports the wait from the call to the last point decoded.
+var (
+	oneMeter  = client.Query{Meters: []string{"0"}}
+	oneFeeder = client.Query{Feeders: []client.FeederSpan{client.Feeder("14")}}
+)
+
+func drain(b *testing.B, rows *client.Rows) *client.Rows {
+	for rows.Next() {
+		continue
+	}
+	must(b, rows.Err())
+	return rows
+}
+
+// timeQueries reports the wait from each call to its last point decoded.
+func timeQueries(b *testing.B, query func() *client.Rows) {
+	e := drain(b, query()).Explain()
+	waits := make([]time.Duration, 0, 1<<20)
+	b.ReportAllocs()
+	for b.Loop() {
+		began := time.Now()
+		drain(b, query())
+		waits = append(waits, time.Since(began))
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
+	b.ReportMetric(float64(e.Points), "points")
+}
+
 func BenchmarkQuery(b *testing.B) {
-	meter, feeder := client.Query{Meters: []string{"0"}}, client.Query{Feeders: []client.FeederSpan{client.Feeder("14")}}
 	for _, shape := range []struct {
 		name   string
 		query  client.Query
 		meters int
 		slots  meters.Slot
 	}{
-		{name: "meter-90-days", query: meter, meters: 1, slots: 777_600},
-		{name: "feeder-hour", query: feeder, meters: 1000, slots: 360},
-		{name: "meter-hour", query: meter, meters: 1, slots: 360},
-		{name: "meter-hour-feeder-given", query: feeder, meters: 1, slots: 360},
+		{"meter-90-days", oneMeter, 1, 777_600},
+		{"feeder-hour", oneFeeder, 1000, 360},
 	} {
+		f, c := start(b, 5)
+		loadFeeder(b, f, shape.meters, shape.slots)
+		replay(f)
 		b.Run(shape.name, func(b *testing.B) {
-			f, c := start(b, 5)
-			loadFeeder(b, f, shape.meters, shape.slots)
-			replay(f)
-			run := func() client.Explanation {
-				rows := c.Query(b.Context(), shape.query)
-				for rows.Next() {
-					continue
-				}
-				must(b, rows.Err())
-				return rows.Explain()
-			}
-			e := run()
-			waits := make([]time.Duration, 0, 1<<20)
-			b.ReportAllocs()
+			timeQueries(b, func() *client.Rows { return c.Query(b.Context(), shape.query) })
+		})
+		request := protocol.ScanRequest{Range: cluster.RootRange, Selection: keys.All(keys.Feeders("14", "14"))}
+		frames := f.Handle(f.addrs[0], protocol.MethodScan, routetest.Encode(&request))
+		b.Run(shape.name+"-decoding-alone", func(b *testing.B) {
+			var times []int64
+			var values []float64
 			for b.Loop() {
-				began := time.Now()
-				rows := c.Query(b.Context(), shape.query)
-				for rows.Next() {
-					continue
+				for _, frame := range frames {
+					body, _ := new(protocol.ScanFrame).UnmarshalMsg(frame)
+					for r := chunk.NewReader(body); r.Next(); {
+						times, values, _ = r.Block().Decode(times[:0], values[:0])
+					}
 				}
-				waits = append(waits, time.Since(began))
-				must(b, rows.Err())
 			}
-			slices.Sort(waits)
-			b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
-			b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
-			b.ReportMetric(float64(e.Points), "points")
-			b.ReportMetric(float64(e.Bytes), "wire-B")
+		})
+	}
+}
+
+// BenchmarkDirectory reads one meter's hour, finding its feeder in three ways.
+func BenchmarkDirectory(b *testing.B) {
+	const count = 2000
+	f, c := start(b, 5)
+	loadFeeder(b, f, count, 360)
+	replay(f)
+	for i := range count {
+		drain(b, c.Query(b.Context(), client.Query{Meters: []string{fmt.Sprint(i)}}))
+	}
+	b.Run("guess-alongside", func(b *testing.B) {
+		timeQueries(b, func() *client.Rows { return c.Query(b.Context(), oneMeter) })
+	})
+	b.Run("directory-first", func(b *testing.B) {
+		var fresh *client.Client // has no guesses
+		i := -1
+		timeQueries(b, func() *client.Rows {
+			if i++; i%count == 0 {
+				fresh = f.client(b, client.Config{})
+			}
+			return fresh.Query(b.Context(), client.Query{Meters: []string{fmt.Sprint(i % count)}})
+		})
+	})
+	b.Run("no-directory", func(b *testing.B) {
+		f, c := start(b, 5)
+		loadFeeder(b, f, 1, 360)
+		replay(f)
+		timeQueries(b, func() *client.Rows { return c.Query(b.Context(), oneFeeder) })
+	})
+}
+
+// BenchmarkFanOut reads a feeder's hour from more and more ranges, as keys that began with the meter would have it.
+func BenchmarkFanOut(b *testing.B) {
+	for _, ranges := range []int{1, 10, 100, 1000} {
+		b.Run(fmt.Sprint(ranges, "-ranges"), func(b *testing.B) {
+			f, c := start(b, 5)
+			loadFeeder(b, f, 1000, 360)
+			for i := 1; i < ranges; i++ {
+				f.Split(keys.Meter("14", fmt.Sprint(i*1000/ranges)).Start)
+			}
+			replay(f)
+			timeQueries(b, func() *client.Rows { return c.Query(b.Context(), oneFeeder) })
 		})
 	}
 }

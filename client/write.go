@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +26,8 @@ type Point struct {
 // The zero value is ready to use. Of points with the same key, the last added wins.
 type Batch struct {
 	points batch.Builder
-	series []byte
+	// series is the key of the point last added, and the rest are its names.
+	series, feeder, meter, channel []byte
 }
 
 // Add adds a point, or returns ErrInvalid and leaves the batch as it was.
@@ -39,15 +39,32 @@ func (b *Batch) AddBytes(feeder, meter, channel []byte, time int64, value float6
 }
 
 func add[T keys.Text](b *Batch, feeder, meter, channel T, time int64, value float64) error {
-	err := cmp.Or(
-		keys.CheckName("feeder", feeder, keys.MaxIDLength),
-		checkMeter(meter),
-		keys.CheckName("channel", channel, keys.MaxChannelLength),
-		checkTime(time))
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	if time == keys.MaxTime {
+		return fmt.Errorf("%w: time %d is too late to store", ErrInvalid, time)
 	}
-	b.series = keys.AppendSeries(b.series[:0], feeder, meter, channel)
+	// Points come a feeder, a series or a channel at a time, so most names need no second look.
+	known := len(b.series) > 0
+	sameFeeder, sameChannel := known && string(feeder) == string(b.feeder), known && string(channel) == string(b.channel)
+	if !sameFeeder || !sameChannel || string(meter) != string(b.meter) {
+		err := checkMeter(meter)
+		if err == nil && !sameFeeder {
+			err = keys.CheckName("feeder", feeder, keys.MaxIDLength)
+		}
+		if err == nil && !sameChannel {
+			err = keys.CheckName("channel", channel, keys.MaxChannelLength)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if !sameFeeder {
+			b.feeder = append(b.feeder[:0], feeder...)
+		}
+		if !sameChannel {
+			b.channel = append(b.channel[:0], channel...)
+		}
+		b.meter = append(b.meter[:0], meter...)
+		b.series = keys.AppendSeries(b.series[:0], feeder, meter, channel)
+	}
 	b.points.Add(b.series, time, value)
 	return nil
 }
@@ -57,13 +74,6 @@ func checkMeter[T keys.Text](meter T) error {
 		return errors.New("the meter is empty")
 	}
 	return keys.CheckName("meter", meter, keys.MaxIDLength)
-}
-
-func checkTime(time int64) error {
-	if time == keys.MaxTime {
-		return fmt.Errorf("time %d is too late to store", time)
-	}
-	return nil
 }
 
 // Len returns the number of points. A write may lower it, by dropping points that later ones replace.
@@ -81,10 +91,7 @@ func (c *Client) Write(ctx context.Context, points []Point) error {
 	b.Reset()
 	for i := range points {
 		p := &points[i]
-		// History comes a series at a time, and its names need checking only once.
-		if i > 0 && p.Meter == points[i-1].Meter && p.Channel == points[i-1].Channel && p.Feeder == points[i-1].Feeder && checkTime(p.Time) == nil {
-			b.points.Add(b.series, p.Time, p.Value)
-		} else if err := b.Add(*p); err != nil {
+		if err := add(b, p.Feeder, p.Meter, p.Channel, p.Time, p.Value); err != nil {
 			return fmt.Errorf("%w: point %d: %w", ErrRefused, i, err)
 		}
 	}

@@ -70,10 +70,12 @@ func (c *cursor) decode(b *clipped) error {
 	}
 	c.Times, c.Values = times[first:end], values[first:end]
 	if !bytes.Equal(b.series, c.series) {
-		c.series = append(c.series[:0], b.series...)
 		feeder, meter, channel, _ := keys.Cut(b.series)
 		var text [keys.MaxIDLength]byte
-		c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
+		if !bytes.HasPrefix(c.series, b.series[:1+len(feeder)]) {
+			c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
+		}
+		c.series = append(c.series[:0], b.series...)
 		c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
 		c.rename(&c.Channel, channel)
 	}
