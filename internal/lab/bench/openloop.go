@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meterline/internal/lab/bench/report"
+	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/meters"
 )
@@ -87,14 +89,18 @@ func (s *schedule) periodAt(due time.Duration) *report.Period {
 
 // markPeriods reads the servers' use at each bound, and sets off the fault.
 func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) error {
+	var ownBefore time.Duration
 	for i, bound := range s.bounds {
 		if err := sleep(ctx, bound-s.elapsed()); err != nil {
 			return err
 		}
-		used := s.monitor.Cut(ctx)
+		own, used := usage.OwnCPU(), s.monitor.Cut(ctx)
 		if i > 0 {
-			s.report.Periods[i-1].Server = used
+			ended := s.report.Periods[i-1]
+			ended.Server = used
+			s.report.Driver.Busy = max(s.report.Driver.Busy, (own-ownBefore).Seconds()/ended.Seconds/float64(runtime.GOMAXPROCS(0)))
 		}
+		ownBefore = own
 		if bound < s.end() && s.report.Periods[i].Name == failure {
 			streams.Go(func() error { return s.inflictFault(ctx, used) })
 		}

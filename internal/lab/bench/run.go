@@ -77,9 +77,7 @@ func (r *run) drive(ctx context.Context) (*report.Report, error) {
 	}
 	r.report.Settings = r.describe()
 
-	if err := r.measure(ctx); ctx.Err() != nil {
-		return nil, ctx.Err()
-	} else if err != nil {
+	if err := r.measure(ctx); err != nil {
 		return nil, err
 	}
 	err := r.conclude(ctx)

@@ -37,7 +37,7 @@ type tickKey struct {
 }
 
 // samplesOfEach keeps a flood of one error from hiding another, or a wrong answer.
-const samplesOfEach = 3
+const samplesOfEach = 2
 
 // NewRecorder starts a report. The caller may fill in the fields that the recorder has no method for.
 func NewRecorder(r *Report) *Recorder {

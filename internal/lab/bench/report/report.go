@@ -96,7 +96,12 @@ type Driver struct {
 	// Dropped requests were not sent, because too many were outstanding.
 	Dropped    int64   `json:"dropped"`
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// Busy is the share of its cores that a driver used, in the worst period of an open-loop run.
+	Busy float64 `json:"busy"`
 }
+
+// maxBusy is where answers start to queue in the driver, even if requests still leave on time.
+const maxBusy = 0.9
 
 // Storage is the store's size after the run. Zero means unknown.
 type Storage struct {
@@ -123,6 +128,8 @@ func (r *Report) Void() string {
 		return fmt.Sprintf("only %d of %d shards were merged", len(r.Shards), r.OfShards)
 	case r.Driver.Dropped > 0:
 		return fmt.Sprintf("the driver dropped %d requests", r.Driver.Dropped)
+	case r.Driver.Busy > maxBusy:
+		return fmt.Sprintf("the driver used %.0f%% of its cores", 100*r.Driver.Busy)
 	case late > r.Driver.MaxLateness:
 		return fmt.Sprintf("the driver fell behind: its p99 lateness is %.1f ms, over the limit of %g", late, r.Driver.MaxLateness)
 	}
@@ -196,6 +203,7 @@ func (r *Report) Merge(other *Report) error {
 	r.Driver.Lateness.merge(other.Driver.Lateness)
 	r.Driver.Dropped += other.Driver.Dropped
 	r.Driver.CPUSeconds += other.Driver.CPUSeconds
+	r.Driver.Busy = max(r.Driver.Busy, other.Driver.Busy)
 	r.Storage = cmp.Or(r.Storage, other.Storage)
 	if a, b := r.Audit, other.Audit; a != nil && b != nil {
 		r.Audit = &Audit{a.Queries + b.Queries, a.Points + b.Points, a.Wrong + b.Wrong, a.Unanswered + b.Unanswered}

@@ -91,7 +91,7 @@ func (x *rowSyntax) decode(body io.Reader, sink workload.Sink) error {
 	if line, err := s.in.ReadSlice('\n'); err != nil {
 		return err
 	} else if string(line) != x.header {
-		return garbled("the first line is %q", line)
+		return orBroken(garbled("the first line is %q", line), s.in)
 	}
 	var series workload.Series
 	flush := func() {
