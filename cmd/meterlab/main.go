@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meterline/internal/lab/bench"
+	"meterline/internal/lab/sim"
 )
 
 func main() {
@@ -23,6 +24,7 @@ func main() {
 	}
 	root.AddCommand(
 		bench.Command(),
+		sim.Command(),
 	)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

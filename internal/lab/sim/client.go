@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+const (
+	feeders       = 6
+	metersEach    = 6
+	writeTimeout  = 3 * time.Second
+	queryPatience = 2 * time.Second
+)
+
+// client does one thing after another. It alone writes its meters, with rising
+// values, so the ledger knows the order of the writes to every key.
+type client struct {
+	w      *world
+	number int
+	router *route.Router
+	// latest is the time of its newest readings.
+	latest int64
+	busy   bool
+	// op is the running operation, which ends at deadline.
+	op       route.Operation
+	deadline time.Duration
+	poll     func()
+	wakeAt   time.Duration
+}
+
+func (w *world) newClient() *client {
+	router := route.New(route.Config{Seeds: w.seeds(), Rand: w.fork(), Patience: queryPatience})
+	return &client{w: w, number: len(w.clients), router: router}
+}
+
+// Start implements route.Network.
+func (c *client) Start(call *route.Call) route.Stream {
+	w, op := c.w, c.op
+	x := &exchange{w: w, method: call.Method, request: call.Request, deadline: c.deadline}
+	x.deliver = func(frame []byte) {
+		call.Deliver(w.now, frame)
+		c.step(op)
+	}
+	x.fail = func(failure route.Failure) {
+		call.Fail(failure, errConnection)
+		c.step(op)
+	}
+	w.call(call.Addr, x)
+	return x
+}
+
+// run drives an operation. poll is called after each step; done when it has ended.
+func (c *client) run(op route.Operation, limit time.Duration, poll, done func()) {
+	for _, addr := range c.router.Probes() {
+		m := c.w.byAddr[addr]
+		c.router.Reached(c.w.now, addr, m.process != nil && !m.paused)
+	}
+	c.op, c.deadline, c.busy = op, c.w.now+limit, true
+	c.poll = func() {
+		if poll(); op.Done() {
+			c.op, c.busy = nil, false
+			done()
+			op.Close(nil)
+		}
+	}
+	c.wakeAt = 0
+	c.step(op)
+}
+
+func (c *client) step(op route.Operation) {
+	if c.op != op {
+		return
+	}
+	w := c.w
+	if w.now > c.deadline+time.Second {
+		op.Close(route.ErrTimeout)
+	} else {
+		op.Step(w.now)
+	}
+	if c.poll(); c.op == op && (c.wakeAt <= w.now || op.Wake() < c.wakeAt) {
+		c.wakeAt = max(op.Wake(), w.now+time.Microsecond)
+		w.after(c.wakeAt-w.now, func() { c.step(op) })
+	}
+}
+
+// work keeps the client writing and reading for as long as active says.
+func (c *client) work(active *bool) {
+	w := c.w
+	if !*active {
+		return
+	}
+	next := func(error) { w.after(w.upTo(w.shape.think), func() { c.work(active) }) }
+	if w.chance(0.5) {
+		c.write(c.drawPoints(), next)
+	} else {
+		c.query(c.drawQuery(), next)
+	}
+}
+
+func (c *client) meter(i int) (meter string, home int) {
+	number := c.number*metersEach + i
+	return strconv.Itoa(100 + number), number % feeders
+}
+
+func (c *client) drawPoints() []point {
+	w := c.w
+	c.latest++
+	points := make([]point, 1+w.rand.IntN(pick(w, 2, 20)))
+	for i := range points {
+		meter, feeder := c.meter(w.rand.IntN(metersEach))
+		at := c.latest - w.rand.Int64N(min(c.latest, pick[int64](w, 1, 3, 1000)))
+		// Meters change feeder now and then, so new directory entries never stop.
+		if w.chance(0.05) {
+			feeder = w.rand.IntN(feeders)
+		}
+		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(w, "kw", "kw", "v")}, at * int64(10*time.Minute)}
+	}
+	return points
+}
+
+func (c *client) write(points []point, then func(error)) {
+	w := c.w
+	attempt := w.ledger.begin(points)
+	var builder batch.Builder
+	for i, p := range attempt.points {
+		builder.Add([]byte(p.Key()), p.time, attempt.values[i])
+	}
+	write := c.router.Write(c, &builder, writeTimeout)
+	c.run(write, writeTimeout, func() {}, func() {
+		err := write.Err()
+		w.logf("client %d wrote %v from %v: %v", c.number, attempt.points, attempt.values[0], err)
+		switch {
+		case err == nil:
+			w.counts["writes saved"]++
+			w.ledger.acknowledge(attempt)
+		case errors.Is(err, route.ErrRefused):
+			w.counts["writes refused"]++
+			w.complain(w.ledger.refuse(attempt))
+		default:
+			w.counts["writes unknown"]++
+		}
+		then(err)
+	})
+}
+
+func (c *client) drawQuery() route.Request {
+	w := c.w
+	request := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: w.chance(0.2)}
+	if w.chance(0.3) {
+		request.From = w.rand.Int64N(c.latest+1) * int64(10*time.Minute)
+	}
+	if w.chance(0.5) {
+		meter, _ := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+		request.Meters = []string{meter}
+	} else {
+		first := w.rand.IntN(feeders)
+		request.Spans = []keys.Span{keys.Feeders(strconv.Itoa(first), strconv.Itoa(first+pick(w, 0, 0, 3)))}
+	}
+	return request
+}
+
+func (c *client) query(request route.Request, then func(error)) {
+	w := c.w
+	owed := w.ledger.owed(&request)
+	var answer []reading
+	query := c.router.Query(c, request)
+	collect := func() {
+		for query.Next() {
+			run := query.Columns()
+			for i, at := range run.Times {
+				series := keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}
+				answer = append(answer, reading{point{series, at}, run.Values[i]})
+			}
+		}
+	}
+	c.run(query, math.MaxInt64/2, collect, func() {
+		err := query.Err()
+		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
+		w.complain(w.ledger.see(&request, answer))
+		switch {
+		case err != nil:
+			w.counts["queries failed"]++
+		case len(query.Gaps()) > 0:
+			w.counts["queries partial"]++
+		default:
+			w.counts["queries whole"]++
+		}
+		if err == nil {
+			w.complain(checkComplete(&request, owed, answer, query.Gaps()))
+		}
+		then(err)
+	})
+}
+
+func (w *world) complain(err error) {
+	if err != nil {
+		w.failf("%v", err)
+	}
+}

@@ -1,0 +1,321 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/vfs"
+)
+
+// maxLostDisks is the most that the promises cover.
+const maxLostDisks = 2
+
+var allFaults = []func(*world){
+	crashOne, crashOne, crashSeveral, crashInDiskStep, pause, partition, badWeather,
+	takeImage, oldDisk, rollBackNewest, corruptSegment, corruptLog, fillDisk, stallDisk,
+	join, leave, destroy, stirRanges, stirRanges, newClient,
+}
+
+// victim returns a running machine, often a leader, or nil.
+func (w *world) victim() *machine {
+	candidates := w.running()
+	if len(candidates) == 0 {
+		return nil
+	}
+	m := pick(w, candidates...)
+	if m.node.Machine().Leads == 0 {
+		m = pick(w, candidates...)
+	}
+	return m
+}
+
+func (w *world) outage() time.Duration {
+	return w.upTo(pick(w, 100*time.Millisecond, 2*time.Second, 8*time.Second))
+}
+
+// crash stops a machine, lets meanwhile change its disk, and starts it again later.
+func (w *world) crash(m *machine, meanwhile func()) {
+	m.stop(w.chance(0.7))
+	if meanwhile != nil {
+		meanwhile()
+	}
+	w.after(w.outage(), m.start)
+}
+
+func crashOne(w *world) {
+	if m := w.victim(); m != nil {
+		w.note("crash", m)
+		w.crash(m, nil)
+	}
+}
+
+func crashSeveral(w *world) {
+	share := pick(w, 0.4, 1)
+	w.note("blackout")
+	for _, m := range w.running() {
+		if w.chance(share) {
+			w.crash(m, nil)
+		}
+	}
+}
+
+// crashInDiskStep fails the disk in the middle of a sync, flush, compaction or copy.
+func crashInDiskStep(w *world) {
+	m := w.victim()
+	if m == nil {
+		return
+	}
+	w.note("disk error", m)
+	countdown := w.rand.IntN(30)
+	m.disk.SetHook(func(op vfs.Op, _ string) error {
+		if !op.Mutates() {
+			return nil
+		}
+		if countdown--; countdown < 0 {
+			return errInjected
+		}
+		return nil
+	})
+}
+
+func pause(w *world) {
+	if m := w.victim(); m != nil {
+		w.note("pause", m)
+		m.paused = true
+		w.after(w.outage(), m.resume)
+	}
+}
+
+func partition(w *world) {
+	cut := map[[2]*machine]bool{}
+	kind := pick(w, "partition", "one-way partition", "bridged partition", "scattered cuts")
+	bridge, share := pick(w, w.machines...), pick(w, 0.2, 0.5)
+	apart := slices.DeleteFunc(slices.Clone(w.machines), func(*machine) bool { return !w.chance(share) })
+	for _, a := range w.machines {
+		for _, b := range w.machines {
+			across := slices.Contains(apart, a) != slices.Contains(apart, b)
+			switch kind {
+			case "one-way partition":
+				across = across && slices.Contains(apart, a) == (share < 0.5)
+			case "bridged partition":
+				across = across && a != bridge && b != bridge
+			case "scattered cuts":
+				across = w.chance(share / 2)
+			}
+			cut[[2]*machine{a, b}] = across
+		}
+	}
+	w.note(kind, apart...)
+	w.weather.cut = cut
+	w.after(w.outage(), func() { clear(cut) })
+}
+
+func badWeather(w *world) {
+	w.note("bad weather")
+	w.weather.loss, w.weather.duplication, w.weather.straggling = pick(w, 0, 0.02, 0.2), pick(w, 0, 0.05, 0.3), pick(w, 0, 0.02, 0.2)
+}
+
+func takeImage(w *world) {
+	for _, m := range w.machines {
+		m.images = append(m.images, m.disk.Clone())
+	}
+}
+
+// mayLose reports whether the machine's disk may be lost, and counts it as lost if so.
+func (w *world) mayLose(m *machine) bool {
+	if m == nil || !m.lost && w.lostDisks() >= maxLostDisks {
+		return false
+	}
+	m.lost = true
+	return true
+}
+
+// forgiveLosses renews the allowance of lost disks once the cluster has made up for them.
+func (w *world) forgiveLosses() {
+	if w.lostDisks() > 0 && w.trouble() == "" {
+		for _, m := range w.machines {
+			if m.lost && !m.unscrubbed && (m.gone || m.process != nil) {
+				w.logf("%s is made up for", m)
+				m.lost = false
+			}
+		}
+	}
+}
+
+func oldDisk(w *world) { w.rollBack(w.victim()) }
+
+func (w *world) rollBack(m *machine) {
+	if !w.mayLose(m) {
+		return
+	}
+	w.crash(m, func() {
+		if len(m.images) == 0 || w.chance(0.3) {
+			w.note("empty disk", m)
+			m.disk = vfs.NewMemory()
+			return
+		}
+		w.note("old disk", m)
+		m.disk = pick(w, m.images...).Clone()
+		m.disk.Crash(w.rand)
+		m.disk.SetCapacity(1 << 40)
+	})
+}
+
+// rollBackNewest takes the disks that a range can least spare, and cuts off the next.
+func rollBackNewest(w *world) {
+	routes := w.newestRoutes()
+	if len(routes) == 0 {
+		return
+	}
+	id := pick(w, routes...).ID
+	holders := slices.DeleteFunc(w.running(), func(m *machine) bool { return m.node.Log.Lookup(id) == nil })
+	w.rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	slices.SortStableFunc(holders, func(a, b *machine) int {
+		return int(b.node.Log.Group(id).Last().Index - a.node.Log.Group(id).Last().Index)
+	})
+	for i, m := range holders[:min(len(holders), cluster.Quorum)] {
+		if i < maxLostDisks {
+			w.rollBack(m)
+		} else {
+			m.paused = true
+			w.after(w.outage(), m.resume)
+		}
+	}
+}
+
+func (m *machine) corrupt(folder string) {
+	files := slices.DeleteFunc(m.disk.Files(), func(name string) bool { return !strings.HasPrefix(name, folder) })
+	if len(files) == 0 {
+		return
+	}
+	name := pick(m.w, files...)
+	if data, _ := vfs.ReadFile(m.disk, name); len(data) > 0 && m.disk.Corrupt(name, m.w.rand.Int64N(int64(len(data)))) == nil {
+		m.w.note("corrupt "+folder, m)
+	}
+}
+
+func corruptSegment(w *world) {
+	if m := w.victim(); w.mayLose(m) {
+		m.corrupt("points/")
+		m.unscrubbed = true
+	}
+}
+
+func corruptLog(w *world) {
+	if m := w.victim(); w.mayLose(m) {
+		if m.corrupt("log/"); w.chance(0.5) {
+			w.crash(m, nil)
+		}
+		m.unscrubbed = true
+	}
+}
+
+func fillDisk(w *world) {
+	if m := w.victim(); m != nil {
+		w.note("full disk", m)
+		free, total, _ := m.disk.Space()
+		m.disk.SetCapacity(total - free + w.rand.Int64N(4096))
+		w.after(w.outage(), func() { m.disk.SetCapacity(1 << 40) })
+	}
+}
+
+func stallDisk(w *world) {
+	if m := w.victim(); m != nil {
+		w.note("stalled disk", m)
+		m.stalledUntil = w.now + w.outage()
+	}
+}
+
+const maxMachines = 14
+
+func join(w *world) {
+	if len(w.machines) < maxMachines {
+		m := w.addMachine()
+		w.note("join", m)
+		m.start()
+	}
+}
+
+// replaceable returns a machine that may go for good, once another has been added in its stead.
+func (w *world) replaceable() *machine {
+	m := w.victim()
+	if m == nil || m.leaving || len(w.machines) >= maxMachines {
+		return nil
+	}
+	return m
+}
+
+func leave(w *world) {
+	if m := w.replaceable(); m != nil {
+		w.note("leave", m)
+		m.leaving = true
+		join(w)
+	}
+}
+
+func destroy(w *world) {
+	if m := w.replaceable(); w.mayLose(m) {
+		w.destroy(m)
+		w.after(w.outage(), func() { w.forget(m, false) })
+	}
+}
+
+func (w *world) destroy(m *machine) {
+	w.note("destroy", m)
+	m.stop(true)
+	m.gone, m.disk, m.stores = true, vfs.NewMemory(), nil
+	join(w)
+}
+
+// forget does what `node forget` does, again and again as an operator would while status asks for it.
+func (w *world) forget(gone *machine, acceptLoss bool) {
+	for _, m := range w.running() {
+		request := protocol.ForgetRequest{AcceptLoss: acceptLoss}
+		for _, id := range m.node.Seats.Ranges() {
+			route, _ := m.node.Seats.Route(id)
+			if seat, seated := route.SeatOn(gone.self.Name); seated {
+				request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: id, Seat: seat.ID})
+			}
+		}
+		m.after(w.latency(), func() { m.node.Seats.Forget(m.clock(), &request) })
+	}
+	w.after(2*time.Second, func() { w.forget(gone, acceptLoss) })
+}
+
+// stirRanges makes changes that no policy would, as far as the replication layer allows them.
+func stirRanges(w *world) {
+	m := w.victim()
+	if m == nil {
+		return
+	}
+	m.after(0, func() {
+		for _, r := range m.node.Seats.Led(m.clock()) {
+			seat, to := pick(w, r.Descriptor.Seats...), pick(w, w.machines...)
+			switch w.rand.IntN(5) {
+			case 0, 1:
+				if len(w.newestRoutes()) < 12 && r.Split(w.chance(0.5), uint8(w.rand.IntN(3))) {
+					w.note("forced split", m)
+				}
+			case 2:
+				if !to.gone && r.Replace(seat.ID, to.self, w.chance(0.5)) {
+					w.note("forced move", m, to)
+				}
+			case 3:
+				if r.SetKeeper(seat.ID, !seat.Keeper) {
+					w.note("forced role", m)
+				}
+			case 4:
+				r.Transfer(seat.ID)
+			}
+		}
+	})
+}
+
+// newClient reads from an empty cache. It writes nothing, so that each key keeps one writer.
+func newClient(w *world) {
+	c := w.newClient()
+	c.query(c.drawQuery(), func(error) {})
+}

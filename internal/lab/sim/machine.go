@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+	"meterline/internal/vfs"
+)
+
+// machine stands in for package server: it drives one node, and does its disk work after delays.
+type machine struct {
+	w    *world
+	self cluster.Node
+	disk *vfs.Memory
+	// images are earlier states of the disk, which an operator may restore.
+	images []*vfs.Memory
+	*process
+
+	// lost means that the disk has lost data, and the cluster has yet to make up for it.
+	lost bool
+	// unscrubbed means that it has damage which the node may not have found.
+	unscrubbed bool
+	gone       bool
+	leaving    bool
+	// stores is what its disk held when it was last looked at.
+	stores       []store.Status
+	stalledUntil time.Duration
+}
+
+// process is one start of a machine. It is nil while the machine is down.
+type process struct {
+	node       *node.Node
+	began      time.Duration
+	clockRate  float64
+	paused     bool
+	backlog    []func()
+	syncBegan  time.Duration
+	flushing   bool
+	mending    map[cluster.RangeID]bool
+	onStop     []func()
+	ticks      int
+	dispatched bool
+}
+
+func (m *machine) String() string { return m.self.Name }
+
+func (w *world) addMachine() *machine {
+	name := fmt.Sprintf("m%d", len(w.machines))
+	m := &machine{w: w, self: cluster.Node{Name: name, Addr: name + ":1"}, disk: vfs.NewMemory()}
+	if w.shape.zones > 0 {
+		m.self.Zone = fmt.Sprintf("z%d", len(w.machines)%w.shape.zones)
+	}
+	w.machines, w.byAddr[m.self.Addr] = append(w.machines, m), m
+	return m
+}
+
+func (w *world) seeds() []string {
+	var addrs []string
+	for _, m := range w.machines {
+		if !m.gone && len(addrs) < 3 {
+			addrs = append(addrs, m.self.Addr)
+		}
+	}
+	return addrs
+}
+
+func (m *machine) clock() time.Duration {
+	return time.Second + time.Duration(float64(m.w.now-m.began)*m.clockRate)
+}
+
+func (m *machine) start() {
+	w := m.w
+	if m.process != nil || m.gone {
+		return
+	}
+	w.logf("start %s", m)
+	m.process = &process{began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), mending: map[cluster.RangeID]bool{}}
+	var err error
+	m.node, err = node.Open(node.Config{
+		Self: m.self, Seeds: w.seeds(), Disk: m.disk, Rand: w.fork(), Heartbeat: node.DefaultHeartbeat,
+		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: w.logger(m.self.Name),
+	}, m.clock())
+	if err != nil {
+		m.process = nil
+		m.diskFailed(err)
+		return
+	}
+	m.after(w.upTo(replica.TickInterval), m.tick)
+}
+
+// stop ends the process. Without power loss, what it had not synced is still in the page cache.
+func (m *machine) stop(powerLoss bool) {
+	if p := m.process; p != nil {
+		m.lookAtStores()
+		m.process = nil
+		for _, notify := range p.onStop {
+			notify()
+		}
+	}
+	m.disk.SetHook(nil)
+	if powerLoss {
+		m.disk.Crash(m.w.rand)
+	} else {
+		m.disk.Kill()
+	}
+}
+
+var errInjected = errors.New("injected disk error")
+
+func (m *machine) diskFailed(err error) {
+	if !errors.Is(err, errInjected) && !errors.Is(err, syscall.ENOSPC) && !m.lost {
+		m.w.failf("%s: a healthy disk gave an error: %v", m, err)
+	}
+	m.w.logf("%s stops: %v", m, err)
+	m.stop(m.w.chance(0.7))
+	m.w.after(m.w.upTo(2*time.Second), m.start)
+}
+
+// after runs work in this process, if it is still running then. A paused process runs it on waking.
+func (m *machine) after(delay time.Duration, work func()) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	m.w.after(delay, func() {
+		switch {
+		case m.process != p:
+		case p.paused:
+			p.backlog = append(p.backlog, work)
+		default:
+			m.do(work)
+		}
+	})
+}
+
+func (m *machine) do(work func()) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case replica.DiskError:
+			m.diskFailed(value)
+		default:
+			panic(value)
+		}
+	}()
+	p := m.process
+	work()
+	switch {
+	case m.process != p || p.dispatched:
+	case m.w.chance(0.2):
+		// Let some inputs share a Flush, as they do on a busy machine.
+		p.dispatched = true
+		m.after(m.w.upTo(time.Millisecond), func() { p.dispatched = false })
+	default:
+		m.dispatch()
+	}
+}
+
+func (m *machine) resume() {
+	if m.process == nil || !m.paused {
+		return
+	}
+	backlog := m.backlog
+	m.paused, m.backlog = false, nil
+	for _, work := range backlog {
+		m.after(0, work)
+	}
+}
+
+func (m *machine) dispatch() {
+	w := m.w
+	for _, packet := range m.node.Flush(m.clock()) {
+		w.carry(m, packet)
+	}
+	if _, needed := m.node.Seats.NeedsSync(); needed && m.syncBegan == 0 {
+		m.syncBegan = w.now
+		m.after(m.diskDelay(w.shape.slowDisk), m.sync)
+	}
+	select {
+	case <-m.node.Stores.Wake():
+		if !m.flushing {
+			m.flushing = true
+			m.after(m.diskDelay(w.shape.slowFlush), m.flush)
+		}
+	default:
+	}
+}
+
+func (m *machine) diskDelay(usual time.Duration) time.Duration {
+	return max(0, m.stalledUntil-m.w.now) + m.w.upTo(usual)
+}
+
+// diskStep reports whether a step went well. After a full disk it runs retry later.
+func (m *machine) diskStep(err error, retry func()) bool {
+	if errors.Is(err, syscall.ENOSPC) {
+		m.after(250*time.Millisecond, retry)
+	} else if err != nil {
+		m.diskFailed(err)
+	}
+	return err == nil
+}
+
+func (m *machine) sync() {
+	if ticket, err := m.node.Log.Sync(); m.diskStep(err, m.sync) {
+		m.after(m.w.upTo(m.w.shape.slowDisk/4), func() {
+			m.syncBegan = 0
+			m.node.Seats.Synced(m.clock(), ticket)
+		})
+	}
+}
+
+func (m *machine) flush() {
+	if more, err := m.node.Stores.Flush(); m.diskStep(err, m.flush) {
+		if m.flushing = more; more {
+			m.after(m.diskDelay(m.w.shape.slowFlush/8), m.flush)
+		}
+	}
+}
+
+func (m *machine) tick() {
+	n, w := m.node, m.w
+	m.after(time.Duration(float64(replica.TickInterval)/m.clockRate), m.tick)
+	n.Tick(m.clock())
+	if m.ticks++; m.ticks%5 != 1 {
+		return
+	}
+	free, total, _ := m.disk.Space()
+	n.SetGauges(node.Gauges{Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
+	if m.leaving && n.Leave().Done {
+		w.note("left", m)
+		m.gone = true
+		m.stop(true)
+		return
+	}
+	m.startRepairs()
+	var err error
+	switch w.rand.IntN(16) {
+	case 0:
+		_ = n.SaveHints(n.Hints()) // only hints
+	case 1, 2:
+		err = n.Log.Clean()
+	case 3:
+		_, err = n.Stores.Scrub()
+	case 4, 5, 6, 7:
+		_, err = n.Stores.Compact()
+	}
+	if n.Log.ReadFailed() {
+		err = errInjected
+	}
+	m.diskStep(err, func() {})
+}
+
+func (m *machine) lookAtStores() {
+	m.stores = m.stores[:0]
+	for _, st := range m.node.Stores.Stores() {
+		m.stores = append(m.stores, st.Status())
+	}
+}

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/route"
+)
+
+// weather is the state of the network.
+type weather struct {
+	loss, duplication, straggling float64
+	// cut holds the links that drop all that goes from the first machine to the second.
+	cut map[[2]*machine]bool
+}
+
+func (w *world) latency() time.Duration {
+	if w.chance(w.weather.straggling) {
+		return w.upTo(pick(w, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second))
+	}
+	return 100*time.Microsecond + w.upTo(time.Millisecond)
+}
+
+// carry delivers a packet to whichever process is at its address when it arrives.
+func (w *world) carry(from *machine, packet node.Packet) {
+	to := w.byAddr[packet.Addr]
+	if w.weather.cut[[2]*machine{from, to}] || w.chance(w.weather.loss) {
+		return
+	}
+	if to.process == nil && w.chance(0.1) {
+		from.after(w.latency(), func() { from.node.Down(from.clock(), packet.Addr) })
+	}
+	for again := true; again; again = w.chance(w.weather.duplication) {
+		w.after(w.latency(), func() {
+			to.after(0, func() {
+				envelope, err := node.DecodeEnvelope(packet.Data)
+				if err != nil {
+					w.failf("%s cannot decode a packet: %v", to, err)
+				}
+				to.node.Receive(to.clock(), envelope)
+			})
+		})
+	}
+}
+
+var errConnection = errors.New("connection failed")
+
+// exchange is one call from a client or a repairing keeper.
+type exchange struct {
+	w       *world
+	method  protocol.Method
+	request []byte
+	// deadline is when the caller gives up, on the world's clock.
+	deadline time.Duration
+	deliver  func(frame []byte)
+	fail     func(route.Failure)
+	closed   bool
+	// arrives keeps the frames in order.
+	arrives time.Duration
+}
+
+func (x *exchange) Release([]byte) {}
+func (x *exchange) Close()         { x.closed = true }
+
+func (x *exchange) later(then func()) {
+	x.arrives = max(x.arrives, x.w.now+x.w.latency())
+	x.w.after(x.arrives-x.w.now, func() {
+		if !x.closed {
+			then()
+		}
+	})
+}
+
+func (x *exchange) broken(failure route.Failure) {
+	x.later(func() {
+		x.closed = true
+		x.fail(failure)
+	})
+}
+
+func (x *exchange) send(frame []byte) {
+	if x.w.chance(x.w.weather.loss / 4) {
+		x.broken(route.Broken)
+	}
+	x.later(func() { x.deliver(frame) })
+}
+
+func (x *exchange) answer(reply msgp.Marshaler) {
+	frame, _ := reply.MarshalMsg(nil)
+	x.send(frame)
+}
+
+func (w *world) call(addr string, x *exchange) {
+	to := w.byAddr[addr]
+	w.after(w.latency(), func() {
+		if to.process == nil {
+			x.broken(route.NotSent)
+			return
+		}
+		if w.chance(w.weather.loss / 4) {
+			return // a connection that has silently died
+		}
+		to.onStop = append(to.onStop, func() { x.broken(route.Broken) })
+		to.after(0, func() { to.serve(x) })
+	})
+}
+
+func (m *machine) serve(x *exchange) {
+	w, n := m.w, m.node
+	decode := func(request msgp.Unmarshaler) {
+		if _, err := request.UnmarshalMsg(x.request); err != nil {
+			w.failf("%s cannot decode a request: %v", m, err)
+		}
+	}
+	switch x.method {
+	case protocol.MethodLocate:
+		var request protocol.LocateRequest
+		decode(&request)
+		x.answer(new(n.Locate(request.Key)))
+	case protocol.MethodWrite:
+		var request protocol.WriteRequest
+		decode(&request)
+		call := n.PrepareWrite(&request, m.clock()+x.deadline-w.now)
+		call.Submit(m.clock(), func(reply *protocol.WriteReply) {
+			w.checkCopies(m, &request, reply)
+			x.answer(reply)
+			m.replayLater(x, reply)
+		})
+	case protocol.MethodScan:
+		var request protocol.ScanRequest
+		decode(&request)
+		n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
+			m.after(w.upTo(time.Millisecond), func() { m.stream(x, n.OpenScan(&request, &grant), 5*time.Millisecond) })
+		})
+	case protocol.MethodCopy:
+		var request protocol.CopyRequest
+		decode(&request)
+		m.stream(x, n.OpenCopy(&request), w.shape.slowFlush/4)
+	default:
+		panic(fmt.Sprint("unexpected call ", x.method))
+	}
+}
+
+// replayLater sends a copy of a saved write again, long after, as a delayed retry would arrive.
+func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
+	w := m.w
+	for _, result := range reply.Results {
+		if result.Fault.Code != protocol.OK {
+			return
+		}
+	}
+	if w.chance(w.weather.duplication) {
+		w.after(w.upTo(2*time.Second), func() {
+			w.counts["late retries"]++
+			w.call(m.self.Addr, &exchange{w: w, method: x.method, request: x.request, deadline: w.now + time.Second, closed: true})
+		})
+	}
+}
+
+// stream sends frames with pauses, during which the store may split, compact or be dropped.
+func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) {
+	parts, last := frames.Next()
+	x.send(bytes.Join(parts, nil))
+	if last || x.closed {
+		frames.Close()
+		return
+	}
+	m.after(m.w.upTo(pause), func() { m.stream(x, frames, pause) })
+}
+
+func (m *machine) startRepairs() {
+	for _, repair := range m.node.Seats.Repairs() {
+		switch {
+		case m.mending[repair.Range]:
+		case repair.WrittenOff:
+			_ = node.WriteOff(&repair) // tried again while the hole remains
+		case len(repair.Sources) > 0:
+			m.mend(&repair, pick(m.w, repair.Sources...).Addr)
+		}
+	}
+}
+
+func (m *machine) mend(repair *replica.Repair, source string) {
+	w, p := m.w, m.process
+	if w.weather.cut[[2]*machine{w.byAddr[source], m}] {
+		return
+	}
+	p.mending[repair.Range] = true
+	mending, ended := node.StartMending(repair), false
+	x := &exchange{w: w, method: protocol.MethodCopy, request: mending.Request()}
+	end := func() {
+		if !ended {
+			ended, x.closed = true, true
+			delete(p.mending, repair.Range)
+			if mending.Close() == nil && mending.Progressed() {
+				w.counts["copies"]++
+			}
+		}
+	}
+	inProcess := func(work func()) {
+		if m.process == p {
+			m.after(0, work)
+		}
+	}
+	x.fail = func(route.Failure) { inProcess(end) }
+	x.deliver = func(frame []byte) {
+		inProcess(func() {
+			if ended {
+				return
+			}
+			if last, err := mending.Take(frame); last || err != nil {
+				end()
+			}
+		})
+	}
+	m.after(5*time.Second, end)
+	w.call(source, x)
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"time"
+
+	"meterline/internal/balance"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+	"meterline/internal/wal"
+)
+
+// shape is all that varies between runs but stays fixed within one. Sizes are
+// tiny, so that seconds of light load bring many flushes, trims, splits and moves.
+type shape struct {
+	machines, zones, clients int
+	tuning                   replica.Tuning
+	policy                   balance.Policy
+	log                      wal.Options
+	store                    store.Options
+	// slowDisk bounds the usual delay of a sync, and slowFlush that of a flush or a copied frame.
+	slowDisk, slowFlush time.Duration
+	think               time.Duration
+	faultGap, faultsFor time.Duration
+	// faults has each kind of fault as often as its weight in this run.
+	faults []func(*world)
+}
+
+func drawShape(w *world) shape {
+	s := shape{
+		machines: pick(w, 5, 6, 7, 8, 9), zones: pick(w, 0, 0, 3), clients: pick(w, 2, 3, 5),
+		tuning: replica.Tuning{
+			CheckpointBytes:  pick[int64](w, 200, 2000, 1<<20),
+			CheckpointAge:    pick(w, time.Second, time.Hour),
+			MaxLogBytes:      pick[int64](w, 16<<10, 1<<20),
+			MaxHeadBytes:     pick[int64](w, 512<<10, 1<<30),
+			MaxUnsyncedBytes: pick[int64](w, 16<<10, 1<<20),
+			MessageBytes:     pick(w, 100, 4096),
+			RetryWriters:     pick(w, 2, 100),
+		},
+		policy: balance.Policy{
+			RepairAfter: pick(w, time.Second, 3*time.Second, time.Hour),
+			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 2000, 8000, 1<<30),
+		},
+		log:       wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1},
+		store:     store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
+		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
+		slowFlush: pick(w, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond),
+		think:     pick(w, 50*time.Millisecond, 200*time.Millisecond),
+		faultGap:  pick(w, 300*time.Millisecond, time.Second, 3*time.Second),
+		faultsFor: pick(w, 5*time.Second, 15*time.Second),
+	}
+	for _, fault := range allFaults {
+		for range pick(w, 0, 1, 1, 4) {
+			s.faults = append(s.faults, fault)
+		}
+	}
+	return s
+}

@@ -1,0 +1,133 @@
+// Package sim runs whole clusters, and their clients, on a virtual clock,
+// network and disk. The nodes and the clients' routing are the product's own
+// code. A seed decides everything, so any failure can be replayed.
+//
+// A run founds a cluster and puts it under load and faults, checking safety
+// throughout. Then it heals the faults and requires service, first with all
+// machines and then with two of them dead.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+)
+
+// violation is the value of the panic that ends a failed run.
+type violation string
+
+type event struct {
+	at    time.Duration
+	order uint64
+	run   func()
+}
+
+type agenda []event
+
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)   { *a = append(*a, e.(event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+// world is one run.
+type world struct {
+	rand   *rand.Rand
+	now    time.Duration
+	agenda agenda
+	events uint64
+	trace  io.Writer
+
+	shape    shape
+	machines []*machine
+	byAddr   map[string]*machine
+	weather  weather
+	clients  []*client
+	ledger   ledger
+	counts   Counts
+	// lossAccepted lifts the checks that need three copies.
+	lossAccepted bool
+}
+
+// Counts says how often each kind of thing happened.
+type Counts map[string]int
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{
+		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{},
+	}
+	w.shape = drawShape(w)
+	return w
+}
+
+func (w *world) after(delay time.Duration, run func()) {
+	w.events++
+	heap.Push(&w.agenda, event{at: w.now + max(delay, 0), order: w.events, run: run})
+}
+
+// runUntil advances until done, which it asks every so often, or until limit has passed.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	const askEvery = 100 * time.Millisecond
+	for end := w.now + limit; w.now < end; {
+		next := w.now + askEvery
+		for len(w.agenda) > 0 && w.agenda[0].at <= next {
+			e := heap.Pop(&w.agenda).(event)
+			w.now = e.at
+			e.run()
+		}
+		w.now = next
+		if w.checkFloors(); done() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) runFor(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+func (w *world) failf(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// note counts and traces one thing that happened.
+func (w *world) note(what string, to ...*machine) {
+	w.counts[what]++
+	w.logf("%s %v", what, to)
+}
+
+func (w *world) logger(name string) *slog.Logger {
+	if w.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	virtualTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.String("t", fmt.Sprintf("%.4f", w.now.Seconds()))
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(w.trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: virtualTime})).With("node", name)
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *world) fork() *rand.Rand { return rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())) }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
