@@ -3,12 +3,10 @@ package csvimport
 import (
 	"bufio"
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"strings"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
@@ -16,14 +14,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-const (
-	// headBytes is how much of a file its layout is worked out from.
-	headBytes = 512 << 10
-	// maxRowBytes keeps an unclosed quote from pulling a whole file into memory.
-	maxRowBytes = 4 << 20
-)
-
-var errQuoting = errors.New("a quotation mark is misplaced or never closed")
+// headBytes is how much of a file its layout is worked out from.
+const headBytes = 256 << 10
 
 // file is the input as UTF-8, with its head at hand.
 type file struct {
@@ -106,74 +98,5 @@ func (f *file) lookAhead(separator rune, visit func(row) (more bool)) {
 	stopped := newRows(bytes.NewReader(f.head), separator).visit(visit)
 	if again, ok := f.raw.(io.ReaderAt); ok && !stopped && !f.complete {
 		newRows(f.decode(io.NewSectionReader(again, 0, math.MaxInt64)), separator).visit(visit)
-	}
-}
-
-// row is one record, with its cells trimmed.
-type row struct {
-	line  int
-	cells []string
-}
-
-func (r row) blank() bool { return r.width() == 0 }
-
-// width leaves out empty cells at the end.
-func (r row) width() int {
-	n := len(r.cells)
-	for n > 0 && r.cells[n-1] == "" {
-		n--
-	}
-	return n
-}
-
-type rows struct {
-	csv   *csv.Reader
-	limit io.LimitedReader
-	line  int
-}
-
-func newRows(text io.Reader, separator rune) *rows {
-	r := &rows{limit: io.LimitedReader{R: text}}
-	r.csv = csv.NewReader(bufio.NewReaderSize(&r.limit, 64<<10))
-	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separator, -1, true
-	// Trimming joins runs of spaces, as wanted, but would swallow empty cells between tabs.
-	r.csv.TrimLeadingSpace = separator != '\t'
-	return r
-}
-
-// next returns a row that is valid until the next call.
-func (r *rows) next() (row, error) {
-	r.limit.N = maxRowBytes
-	cells, err := r.csv.Read()
-	if r.limit.N == 0 {
-		return row{}, fmt.Errorf("the row after line %d is over %d MiB long; is a quotation mark not closed?", r.line, maxRowBytes>>20)
-	}
-	if err != nil {
-		syntax, ok := errors.AsType[*csv.ParseError](err)
-		if !ok {
-			return row{}, err
-		}
-		if syntax.Line > syntax.StartLine {
-			return row{line: syntax.StartLine}, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, syntax.Line)}
-		}
-		return row{line: syntax.StartLine}, errQuoting
-	}
-	for i, cell := range cells {
-		cells[i] = strings.TrimSpace(cell)
-	}
-	r.line, _ = r.csv.FieldPos(0)
-	return row{r.line, cells}, nil
-}
-
-// visit passes over errors, which the real reading will meet and report.
-func (r *rows) visit(visit func(row) (more bool)) (stopped bool) {
-	for {
-		row, err := r.next()
-		if err != nil && !errors.Is(err, errQuoting) {
-			return false
-		}
-		if !row.blank() && !visit(row) {
-			return true
-		}
 	}
 }

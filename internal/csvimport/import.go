@@ -61,6 +61,7 @@ const maxBadRowNotes = 20
 
 // Read gives sink every point of a file. If in is also an io.ReaderAt, Read may
 // look through the whole file first to settle the order of day and month.
+// After an error, a goroutine may go on reading in for a moment.
 func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	file, err := openFile(in, o.Encoding)
 	if err != nil {
@@ -102,11 +103,8 @@ type ambiguity struct{ error }
 func (a ambiguity) Unwrap() error { return a.error }
 
 func (r *reader) readAll(rows *rows) error {
-	for {
-		row, err := rows.next()
+	for row, err := range rows.readAhead {
 		switch {
-		case errors.Is(err, io.EOF):
-			return r.clock.finish()
 		case err != nil && !errors.Is(err, errQuoting):
 			return err
 		case row.line < r.firstLine || err == nil && row.blank():
@@ -126,6 +124,7 @@ func (r *reader) readAll(rows *rows) error {
 			return err
 		}
 	}
+	return r.clock.finish()
 }
 
 // reject decides whether a row that gave no points ends the import.
@@ -159,7 +158,7 @@ func (r *reader) isTotals(cells []string) bool {
 // parse checks a whole row, and leaves its values in r.readings.
 func (r *reader) parse(cells []string) (moment, error) {
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
-		return moment{}, fmt.Errorf("the row has %d cells, but the table has %d columns", len(cells), len(r.names))
+		return moment{}, fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
 	stamp, err := r.times.parse(r.timeText(cells))
 	if err != nil {
@@ -174,8 +173,10 @@ func (r *reader) parse(cells []string) (moment, error) {
 		Meter:   nameIn(cells, r.meterColumn, r.options.Meter),
 		Channel: nameIn(cells, r.channelColumn, ""),
 	}
-	if err := checkNames(series, r.channelColumn != none); err != nil {
-		return moment{}, err
+	if series != r.source || r.report.Rows == 0 {
+		if err := checkNames(series, r.channelColumn != none); err != nil {
+			return moment{}, err
+		}
 	}
 	r.source, r.readings = series, r.readings[:0]
 	for _, column := range r.values {

@@ -187,8 +187,8 @@ func (l *layout) findValues(o *Options) error {
 	if l.channelColumn != none {
 		if value := l.takeNamed("value"); value != none {
 			for _, i := range l.free() {
-				if len(l.cellsOf(i)) > 0 {
-					o.notef("%s is not part of the long form, and was left out", l.describe(i))
+				if err := l.leaveOut(i, "is not part of the long form", o); err != nil {
+					return err
 				}
 			}
 			l.values = []valueColumn{{index: value}}
@@ -204,13 +204,36 @@ func (l *layout) findValues(o *Options) error {
 				l.names = l.names[:i]
 			}
 		case len(cells) > 0 && !slices.ContainsFunc(cells, isNumber) && !l.mostly(i, isQuantity):
-			o.notef("%s holds text, and was left out", l.describe(i))
+			if err := l.leaveOut(i, "holds text", o); err != nil {
+				return err
+			}
 		default:
 			l.use(i)
 			l.values = append(l.values, valueColumn{i, safetext.FromCell(l.names[i])})
 		}
 	}
 	return l.nameChannels(o)
+}
+
+// leaveOut refuses to drop a column without which rows would replace one another.
+func (l *layout) leaveOut(column int, reason string, o *Options) error {
+	type key struct{ feeder, meter, channel, time string }
+	seen := map[key]row{}
+	for _, r := range l.sample {
+		if len(r.cells) < max(l.minWidth, column+1) {
+			continue
+		}
+		k := key{nameIn(r.cells, l.feederColumn, ""), nameIn(r.cells, l.meterColumn, ""), nameIn(r.cells, l.channelColumn, ""), l.timeText(r.cells)}
+		if earlier, ok := seen[k]; ok && earlier.cells[column] != r.cells[column] {
+			return fmt.Errorf("%s is all that tells lines %d and %d apart; name it meter or channel with --columns, or pass --ignore-column %d",
+				l.describe(column), earlier.line, r.line, column+1)
+		}
+		seen[k] = r
+	}
+	if len(l.cellsOf(column)) > 0 {
+		o.notef("%s %s, and was left out", l.describe(column), reason)
+	}
+	return nil
 }
 
 func (l *layout) nameChannels(o *Options) error {

@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -116,8 +117,10 @@ func parseLong(cell string, mark byte) (float64, error) {
 		}, cell)
 	}
 	value, err := strconv.ParseFloat(plain, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%.40q is not a number that a float64 holds", cell)
+	if errors.Is(err, strconv.ErrRange) {
+		return 0, fmt.Errorf("%.40q is too large for a float64", cell)
+	} else if err != nil {
+		return 0, fmt.Errorf("%.40q is not a number", cell)
 	}
 	if size := math.Abs(value); size >= 1<<53 && !strings.ContainsAny(plain, ".eE") {
 		digits := strings.TrimLeft(plain, "+-0")

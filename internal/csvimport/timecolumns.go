@@ -122,7 +122,8 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 	if isDigits(cells[0]) && len(cells[0]) == len("YYYYMMDDHH") && !slices.ContainsFunc(cells, func(cell string) bool { return !isCompactDate(cell) }) && len(cells) > 3 {
 		return fmt.Errorf("%s: %s could be Unix seconds or YYYYMMDDHH; pass --time-format s or --time-format ymd", l.describe(l.timeColumn), cells[0])
 	}
-	if l.times.format = numericFormat(cells[0]); l.times.format != "" || !needsOrder(cells[0]) {
+	first := cells[max(0, slices.IndexFunc(cells, looksLikeTime))]
+	if l.times.format = numericFormat(first); l.times.format != "" || !needsOrder(first) {
 		return nil
 	}
 	f.lookAhead(l.separator, func(r row) bool {
@@ -152,17 +153,20 @@ func (l *layout) checkAgreement(others []int, o *Options) error {
 				continue
 			}
 			a, okA := place(l.times, l.timeText(r.cells))
-			b, okB := place(timeParser{format: numericFormat(r.cells[other])}, r.cells[other])
-			if !okA || !okB {
+			if !okA {
 				continue
 			}
-			if compared++; a.early != b.early && a.late != b.late {
+			agrees := func(format TimeFormat) bool {
+				b, ok := place(timeParser{format: format}, r.cells[other])
+				return ok && (a.early == b.early || a.late == b.late)
+			}
+			if compared++; !slices.ContainsFunc(TimeFormats, agrees) && !isMissing(r.cells[other]) {
 				compared = 0
 				break
 			}
 		}
 		if compared == 0 {
-			return fmt.Errorf("both %s and %s could be the time, and they differ; choose with --time-column", l.describe(l.timeColumn), l.describe(other))
+			return fmt.Errorf("both %s and %s could be the time, and they do not agree; choose with --time-column", l.describe(l.timeColumn), l.describe(other))
 		}
 		l.taken[other] = true
 	}

@@ -50,9 +50,12 @@ type timeParser struct {
 	format TimeFormat
 	// given means that the user chose the format, so unlikely years are believed.
 	given bool
+	// date is the last date read, up to its time of day, and midnight its start.
+	date     string
+	midnight int64
 }
 
-func (p timeParser) parse(text string) (stamp, error) {
+func (p *timeParser) parse(text string) (stamp, error) {
 	if unit := p.format.unit(); unit != 0 {
 		nanos, ok := parseUnix(text, unit)
 		if !ok {
@@ -66,10 +69,20 @@ func (p timeParser) parse(text string) (stamp, error) {
 	if p.format == excelDays {
 		return parseExcel(text)
 	}
+	if clock, sameDay := strings.CutPrefix(text, p.date); sameDay && p.date != "" {
+		var w written
+		if s := (scanner{text: clock}); s.clock(&w) && s.done() {
+			return stamp{p.midnight + int64(w.clock-w.offset), !w.zoned}, nil
+		}
+	}
 	w, ok := scanWritten(text)
 	switch {
 	case ok:
-		return w.stamp(text, p.format)
+		at, err := w.stamp(text, p.format)
+		if err == nil {
+			p.date, p.midnight = text[:w.clockAt], at.nanos-int64(w.clock-w.offset)
+		}
+		return at, err
 	case text == "":
 		return stamp{}, errors.New("the time is empty")
 	case p.format == "" && isNumber(text):
@@ -127,7 +140,7 @@ func isCompactDate(cell string) bool {
 	if !slices.Contains([]int{8, 10, 12, 14}, len(cell)) || !isDigits(cell) {
 		return false
 	}
-	at, err := timeParser{format: yearFirst}.parse(cell)
+	at, err := (&timeParser{format: yearFirst}).parse(cell)
 	return err == nil && isLikely(at.nanos)
 }
 

@@ -14,9 +14,11 @@ type written struct {
 	order     TimeFormat
 	dotted    bool
 	shortYear bool
-	clock     time.Duration
-	offset    time.Duration
-	zoned     bool
+	// clockAt is where the time of day begins, or zero if none stands apart.
+	clockAt int
+	clock   time.Duration
+	offset  time.Duration
+	zoned   bool
 }
 
 // scanWritten reads dates such as 2024-01-31, 31.01.2024, 1/31/24, 31 Jan 2024,
@@ -32,7 +34,9 @@ func scanWritten(text string) (w written, ok bool) {
 	if !s.skip("T ,_") {
 		return w, false
 	}
-	return w, s.clock(&w) && s.done()
+	w.clockAt = s.at
+	ok = s.clock(&w) && s.done()
+	return w, ok
 }
 
 func needsOrder(cell string) bool {

@@ -54,6 +54,9 @@ func Append(dst []byte, v float64) []byte {
 	if !(size < 1e8) || size == 0 {
 		return appendGeneral(dst, v)
 	}
+	if thousandths := int64(size*1e3 + 0.5); thousandths < 1e8 && float64(thousandths)/1e3 == size {
+		return appendThousandths(appendSign(dst, v), thousandths)
+	}
 	whole := int64(size)
 	var millionths int64
 	if float64(whole) != size {
@@ -63,17 +66,30 @@ func Append(dst []byte, v float64) []byte {
 		}
 		millionths = scaled - whole*1e6
 	}
-	if v < 0 {
-		dst = append(dst, '-')
-	}
 	digits := eightDigits(uint64(whole))
 	leadingZeros := min(bits.TrailingZeros64(digits)/8, 7)
-	dst = appendDigits(dst, digits>>(8*leadingZeros), 8-leadingZeros)
+	dst = appendDigits(appendSign(dst, v), digits>>(8*leadingZeros), 8-leadingZeros)
 	if millionths == 0 {
 		return dst
 	}
 	digits = eightDigits(uint64(millionths) * 100)
 	return appendDigits(append(dst, '.'), digits, 8-bits.LeadingZeros64(digits)/8)
+}
+
+func appendSign(dst []byte, v float64) []byte {
+	if v < 0 {
+		return append(dst, '-')
+	}
+	return dst
+}
+
+// appendThousandths covers most readings with one conversion: five digits before the point and three after.
+func appendThousandths(dst []byte, n int64) []byte {
+	digits := eightDigits(uint64(n))
+	leadingZeros := min(bits.TrailingZeros64(digits)/8, 4)
+	dst = appendDigits(dst, digits>>(8*leadingZeros), 5-leadingZeros)
+	fraction := uint32(digits>>40) << 8
+	return binary.LittleEndian.AppendUint32(dst, fraction|0x303030<<8|'.')[:len(dst)+(bits.Len32(fraction)+7)/8]
 }
 
 // eightDigits spreads n < 1e8 over eight bytes, most significant digit in the

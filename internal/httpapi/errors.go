@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/lineproto"
@@ -34,6 +35,7 @@ func newErrorBody(status int, message string) errorBody {
 }
 
 func sendJSON[T any](w http.ResponseWriter, status int, body T) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(defaultLimits.slowPeer))
 	w.Header().Set("Content-Type", "application/json; charset=utf-8")
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")

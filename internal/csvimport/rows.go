@@ -1,0 +1,140 @@
+package csvimport
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+)
+
+const (
+	// maxRowBytes keeps an unclosed quote from pulling a whole file into memory.
+	maxRowBytes = 4 << 20
+	// blockBytes is how much text is split into cells ahead of its use.
+	blockBytes = 128 << 10
+)
+
+var errQuoting = errors.New("a quotation mark is misplaced or never closed")
+
+// row is one record, with its cells trimmed.
+type row struct {
+	line  int
+	cells []string
+}
+
+func (r row) blank() bool { return r.width() == 0 }
+
+// width leaves out empty cells at the end.
+func (r row) width() int {
+	n := len(r.cells)
+	for n > 0 && r.cells[n-1] == "" {
+		n--
+	}
+	return n
+}
+
+type rows struct {
+	csv   *csv.Reader
+	limit io.LimitedReader
+	line  int
+}
+
+func newRows(text io.Reader, separator rune) *rows {
+	r := &rows{limit: io.LimitedReader{R: text}}
+	r.csv = csv.NewReader(bufio.NewReaderSize(&r.limit, 64<<10))
+	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separator, -1, true
+	// Trimming joins runs of spaces, as wanted, but would swallow empty cells between tabs.
+	r.csv.TrimLeadingSpace = separator != '\t'
+	return r
+}
+
+// next returns a row that is valid until the next call.
+func (r *rows) next() (row, error) {
+	r.limit.N = maxRowBytes
+	cells, err := r.csv.Read()
+	if r.limit.N == 0 {
+		return row{}, fmt.Errorf("the row after line %d is over %d MiB long; is a quotation mark not closed?", r.line, maxRowBytes>>20)
+	}
+	if err != nil {
+		syntax, ok := errors.AsType[*csv.ParseError](err)
+		if !ok {
+			return row{}, err
+		}
+		if syntax.Line > syntax.StartLine {
+			return row{line: syntax.StartLine}, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, syntax.Line)}
+		}
+		return row{line: syntax.StartLine}, errQuoting
+	}
+	for i, cell := range cells {
+		cells[i] = strings.TrimSpace(cell)
+	}
+	r.line, _ = r.csv.FieldPos(0)
+	return row{r.line, cells}, nil
+}
+
+// visit passes over errors, which the real reading will meet and report.
+func (r *rows) visit(visit func(row) (more bool)) (stopped bool) {
+	for {
+		row, err := r.next()
+		if err != nil && !errors.Is(err, errQuoting) {
+			return false
+		}
+		if !row.blank() && !visit(row) {
+			return true
+		}
+	}
+}
+
+// block is consecutive rows, and the error that followed them.
+type block struct {
+	rows    []row
+	cells   []string
+	err     error
+	errLine int
+}
+
+func (r *rows) fill(b *block) {
+	b.rows, b.cells, b.err = b.rows[:0], b.cells[:0], nil
+	for end := r.csv.InputOffset() + blockBytes; r.csv.InputOffset() < end; {
+		next, err := r.next()
+		if err != nil {
+			b.err, b.errLine = err, next.line
+			return
+		}
+		start := len(b.cells)
+		b.cells = append(b.cells, next.cells...)
+		b.rows = append(b.rows, row{next.line, b.cells[start:]})
+	}
+}
+
+// readAhead yields every row, while a second goroutine splits the next block into cells.
+func (r *rows) readAhead(yield func(row, error) bool) {
+	const blocks = 3
+	empty, full := make(chan *block, blocks), make(chan *block, blocks)
+	defer close(empty)
+	for range blocks {
+		empty <- new(block)
+	}
+	go func() {
+		for b := range empty {
+			r.fill(b)
+			last := b.err != nil && !errors.Is(b.err, errQuoting)
+			if full <- b; last {
+				return
+			}
+		}
+	}()
+	for b := range full {
+		for _, next := range b.rows {
+			if !yield(next, nil) {
+				return
+			}
+		}
+		if b.err != nil && (errors.Is(b.err, io.EOF) || !yield(row{line: b.errLine}, b.err) || !errors.Is(b.err, errQuoting)) {
+			return
+		}
+		empty <- b
+	}
+}

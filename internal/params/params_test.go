@@ -1,0 +1,60 @@
+package params
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestSelection(t *testing.T) {
+	now := time.Date(2026, 4, 1, 12, 0, 0, 0, time.UTC)
+	one := []string{"1"}
+	for _, c := range []struct {
+		selection Selection
+		want      string
+	}{
+		{Selection{Meters: []string{"8812, 007", `a\,b,c\d\ `, ""}}, `["8812" "007" "a,b" "c\\d "]`},
+		{Selection{Feeders: []string{`9..10,"",a\..b`}}, `[{"9" "10"} {"" ""} {"a..b" "a..b"}]`},
+		{Selection{Meters: one, Feeders: []string{""}, Channels: []string{"p.kw,phase=a", ""}}, `["1"] [] ["p.kw,phase=a"]`},
+		{Selection{Meters: one, From: "2026-01-01", To: "2026-01-01T03:00:00.5 01:00"}, "2026-01-01T00:00:00Z to 2026-01-01T02:00:00.5Z"},
+		{Selection{Meters: one, From: "now-90d", To: "now 1h"}, "2026-01-01T12:00:00Z to 2026-04-01T13:00:00Z"},
+		{Selection{Meters: one, Last: "1w1d12h", To: "2026-01-10 12:00Z"}, "2026-01-02T00:00:00Z to"},
+		{Selection{}, "give a meter or a feeder"},
+		{Selection{Meters: []string{"1,"}}, "meter: the list has an empty item"},
+		{Selection{Feeders: []string{"10..9"}}, "feeder: the span"},
+		{Selection{Feeders: []string{"10.."}}, "is not a span"},
+		{Selection{Meters: one, From: "2026-01-01T02:00:00"}, "from: "},
+		{Selection{Meters: one, To: "now-999999w"}, "to: "},
+		{Selection{Meters: one, Last: "90"}, "last: "},
+		{Selection{Meters: one, Last: "1d", From: "now"}, "not both"},
+		{Selection{Meters: one, From: "now", To: "now-1s"}, "is after to"},
+	} {
+		q, err := c.selection.Query(now)
+		got := fmt.Sprintf("%q %q %q %s to %s", q.Meters, q.Feeders, q.Channels, q.From.UTC().Format(time.RFC3339Nano), q.To.UTC().Format(time.RFC3339Nano))
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%+v: got %s, want %s", c.selection, got, c.want)
+		}
+	}
+}
+
+func TestBytes(t *testing.T) {
+	for text, want := range map[string]int64{"4096": 4096, "64MiB": 64 << 20, "2 GB": 2e9, "0": 0, "-1": 0, "1M": 0, "": 0, "99999999TiB": 0} {
+		if got, err := Bytes(text); got != want || (err != nil) != (want == 0) {
+			t.Errorf("%q: got %d, %v", text, got, err)
+		}
+	}
+}
+
+func FuzzSelection(f *testing.F) {
+	f.Add(`a\,b,""`, "1..2", "now-1d", "2026-01-01 00:00Z")
+	f.Fuzz(func(t *testing.T, meters, feeders, from, to string) {
+		q, err := Selection{Meters: []string{meters}, Feeders: []string{feeders}, From: from, To: to}.Query(time.Unix(1e9, 0))
+		if err == nil && (q.From.IsZero() != (from == "") || q.To.IsZero() != (to == "")) {
+			t.Fatalf("%q to %q became %v to %v", from, to, q.From, q.To)
+		}
+	})
+}
