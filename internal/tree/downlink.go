@@ -21,6 +21,7 @@ type downlink struct {
 	Peer
 	summary *Summary
 	light   []sighting
+	// topHeld is its copy of the top, if all that was sent has arrived.
 	topHeld []uint32
 	expires time.Duration
 }
@@ -31,9 +32,15 @@ func (t *Tree) expireDownlinks() {
 
 func (t *Tree) onReport(from cluster.Node, report *Report) {
 	r := &t.relay
-	before := len(r.down)
-	r.down = slices.DeleteFunc(r.down, func(d *downlink) bool { return d.Node.Name == from.Name })
-	newcomer := len(r.down) == before
+	topHeld := report.TopHeld
+	was := slices.IndexFunc(r.down, func(d *downlink) bool { return d.Node.Name == from.Name })
+	newcomer := was < 0
+	if !newcomer {
+		if topHeld == nil {
+			topHeld = r.down[was].topHeld
+		}
+		r.down = slices.Delete(r.down, was, was+1)
+	}
 	// Those from place on outrank the sender.
 	place, _ := slices.BinarySearchFunc(r.down, report.Rank, func(d *downlink, rank Rank) int { return d.Rank.compare(rank) })
 	switch rank := t.rank(); {
@@ -44,15 +51,15 @@ func (t *Tree) onReport(from cluster.Node, report *Report) {
 			r.knocked = slices.DeleteFunc(r.knocked, func(addr string) bool { return addr == from.Addr })
 			t.knock(from)
 		}
-	case newcomer && before >= fanIn && place < before:
+	case newcomer && len(r.down) >= fanIn && place < len(r.down):
 		// The nearest in rank, so that the overflow forms a search tree and stays shallow.
 		t.refuse(from, &r.down[place].Node)
 	case report.Summary == nil:
-		t.send(from, &Message{Reply: t.welcome()})
+		t.send(from, &Message{Reply: &Reply{Rank: rank, Welcome: true, Path: r.path}})
 	default:
 		d := &downlink{
 			Peer: Peer{Node: from, Rank: report.Rank}, summary: report.Summary,
-			light: t.sightings(report.Light), topHeld: report.TopHeld,
+			light: t.sightings(report.Light), topHeld: topHeld,
 			expires: t.now + downlinkBeats*min(max(report.Beat, t.beat()), maxBeat),
 		}
 		r.down = slices.Insert(r.down, place, d)
@@ -67,12 +74,12 @@ func (t *Tree) onReport(from cluster.Node, report *Report) {
 }
 
 func (t *Tree) refuse(to cluster.Node, instead *cluster.Node) {
-	t.send(to, &Message{Reply: &Reply{Rank: t.rank(), Path: slices.Clone(t.relay.path), Instead: instead}})
+	t.send(to, &Message{Reply: &Reply{Rank: t.rank(), Path: t.relay.path, Instead: instead}})
 }
 
 func (t *Tree) welcome() *Reply {
 	r := &t.relay
-	reply := &Reply{Rank: t.rank(), Welcome: true, Path: slices.Clone(r.path), Overview: t.audit.overview}
+	reply := &Reply{Rank: t.rank(), Welcome: true, Path: r.path, Overview: t.audit.overview}
 	if !r.attached() && len(r.down) > 0 {
 		reply.Instead = &r.down[len(r.down)-1].Node // the next summit
 	}
@@ -83,7 +90,9 @@ func (t *Tree) welcome() *Reply {
 func (t *Tree) reply(d *downlink, reply Reply) {
 	reply.Light = t.lightFor()
 	reply.TopDigest, reply.Top = t.top.digest, t.top.differences(d.topHeld)
-	d.topHeld = nil
+	if len(reply.Top) > 0 {
+		d.topHeld = slices.Clone(t.top.buckets[:])
+	}
 	t.send(d.Node, &Message{Reply: &reply})
 }
 

@@ -33,6 +33,9 @@ const (
 type speech struct {
 	links       []link
 	sharedDepth uint8
+	// owing names a fellow once for each Share that it has not confirmed.
+	owing     []string
+	nextDoubt time.Duration
 	// nextSeek limits searches for a right neighbour that is missing.
 	nextSeek time.Duration
 }
@@ -43,7 +46,8 @@ type link struct {
 	// told is the version of our range that the link has; nil if it must be told.
 	told *cluster.Route
 	// sent is the version in the first announcement that awaits an answer.
-	sent *cluster.Route
+	sent   *cluster.Route
+	sentTo cluster.SeatID
 	// shared is the version of the link that our fellow seats have.
 	shared *cluster.Route
 	// tries counts announcements since the last acknowledgement.
@@ -134,14 +138,11 @@ func (t *Tree) tendLinks(s *seat) {
 		}
 		t.wakeAt(s, l.retryAt)
 	}
-	if len(news) > 0 || s.sharedDepth != s.depth {
-		s.sharedDepth = s.depth
-		t.tellFellows(s.route, Note{Kind: Share, From: s.route.ID, To: s.route.ID, Depth: s.depth, Links: news})
-	}
+	t.share(s, news)
 	if _, known := t.table.search(s.route.Span.End); !known && s.route.Span.End != keys.Everything.End {
 		if s.nextSeek <= t.now {
 			s.nextSeek = t.now + askEvery
-			t.startSearch(s.route.Span.End)
+			t.seek(s.route.Span.End)
 		}
 		t.wakeAt(s, s.nextSeek)
 	}
@@ -149,15 +150,19 @@ func (t *Tree) tendLinks(s *seat) {
 
 func (t *Tree) announce(s *seat, l *link, n Note) {
 	if l.tries == 0 {
-		l.sent = s.route
-		t.sendNote(t.nearestSeat(l.route), n)
+		to, led := l.route.Seat(l.route.Leader)
+		if !led {
+			to = l.route.Seats[t.rand.IntN(len(l.route.Seats))]
+		}
+		l.sent, l.sentTo = s.route, to.ID
+		t.sendNote(to.Node, n)
 	} else {
 		for _, seat := range l.route.Seats {
 			t.sendNote(seat.Node, n)
 		}
 	}
 	if l.tries >= silentAfterTries {
-		t.startSearch(l.route.Span.Start) // all its seats may have moved
+		t.seek(l.route.Span.Start) // all its seats may have moved
 		if !l.silent {
 			// Neighbours often share machines, so others may have gone with it.
 			l.silent = true
@@ -166,23 +171,6 @@ func (t *Tree) announce(s *seat, l *link, n Note) {
 	}
 	l.retryAt = t.now + min(t.jitter(patience<<l.tries), maxRetryWait)
 	l.tries = min(l.tries+1, 8)
-}
-
-// nearestSeat picks a seat to write to, over a connection that exists if it can.
-func (t *Tree) nearestSeat(r *cluster.Route) cluster.Node {
-	leader, led := r.Seat(r.Leader)
-	if led && t.live(leader.Node.Name) {
-		return leader.Node
-	}
-	for _, s := range r.Seats {
-		if t.live(s.Node.Name) {
-			return s.Node
-		}
-	}
-	if led {
-		return leader.Node
-	}
-	return r.Seats[t.rand.IntN(len(r.Seats))].Node
 }
 
 func (t *Tree) anyLive(r *cluster.Route) bool {
@@ -208,26 +196,6 @@ func (t *Tree) probeBereaved(s *seat, lost []cluster.Node) {
 	})
 }
 
-// tendSync gets a seat its links from a fellow.
-func (t *Tree) tendSync(s *seat) {
-	if s.synced {
-		return
-	}
-	if s.nextAsk <= t.now {
-		fellow, led := t.liveLeader(s)
-		if !led || s.nextAsk != 0 {
-			others := slices.DeleteFunc(t.seatsOf(t.table.newest(s.route)), t.isSelf)
-			if len(others) == 0 {
-				return
-			}
-			fellow = others[0]
-		}
-		t.sendNote(fellow, Note{Kind: Ask, From: s.route.ID, To: s.route.ID, Known: t.fingerprints(s)})
-		s.nextAsk = t.now + t.jitter(askEvery)
-	}
-	t.wakeAt(s, s.nextAsk)
-}
-
 func (t *Tree) tickRefresh() {
 	if t.now < t.nextRefresh || len(t.seats) == 0 {
 		return
@@ -241,13 +209,12 @@ func (t *Tree) tickRefresh() {
 	if s.speaking {
 		t.probe(s, func(l *link) bool { return l.relation&(isParent|isLeft) != 0 })
 	} else {
-		s.synced, s.nextAsk = false, 0
-		t.wake(s)
+		t.doubt(s)
 	}
 }
 
 func (t *Tree) note(kind NoteKind, from *seat, to cluster.RangeID) Note {
-	return Note{Kind: kind, From: from.route.ID, To: to, Route: from.route, Depth: from.depth}
+	return Note{Kind: kind, From: from.route.ID, To: to, Route: from.route, Depth: from.depth, Speaker: from.speaking}
 }
 
 func (t *Tree) fingerprints(s *seat) []uint32 {
@@ -270,40 +237,24 @@ func (t *Tree) onNote(from cluster.Node, n *Note) {
 	hasRoute := usable(n.Route)
 	t.learn(n.Route, firsthand)
 	t.learnAll(n.Links)
-	s := t.seatByID[n.To]
-	switch {
+	switch s := t.seatByID[n.To]; {
 	case n.Kind == Announce && hasRoute:
 		t.onAnnounce(from, s, n)
 	case n.Kind == Claim && hasRoute:
 		t.onClaim(from, s, n)
 	case s == nil:
 	case n.Kind == Acknowledge && hasRoute:
-		t.heardFrom(s, n, true)
-	case n.Kind == Relay && hasRoute:
-		t.heardFrom(s, n, false)
-	case n.Kind == Ask:
-		t.sendNote(from, Note{Kind: Share, From: n.To, To: n.To, Depth: s.depth, Links: t.linksExcept(s.route, n.Known)})
-	case n.Kind == Share:
-		s.synced = s.synced || s.nextAsk != 0
-		if n.Depth != 0 && (!s.speaking || s.depth == 0) {
-			t.setDepth(s, n.Depth)
-		}
-	case n.Kind == Hush:
-		t.hush(s)
+		t.heardFrom(s, n)
+	default:
+		t.onFellowNote(from, s, n)
 	}
 }
 
 func (t *Tree) onAnnounce(from cluster.Node, s *seat, n *Note) {
 	ack := Note{Kind: Acknowledge, From: n.To, To: n.From}
 	if s != nil && t.current(s) {
-		t.heardFrom(s, n, true)
+		t.heardFrom(s, n)
 		ack = t.note(Acknowledge, s, n.From)
-		relay := Note{Kind: Relay, From: n.From, To: n.To, Route: n.Route, Depth: n.Depth}
-		if leader, led := t.liveLeader(s); led {
-			t.sendNote(leader, relay)
-		} else if !s.speaking {
-			t.tellFellows(s.route, relay)
-		}
 	}
 	ack.Links = slices.DeleteFunc(t.linksExcept(n.Route, n.Known), func(r *cluster.Route) bool {
 		return ack.Route != nil && r.ID == ack.Route.ID
@@ -311,8 +262,8 @@ func (t *Tree) onAnnounce(from cluster.Node, s *seat, n *Note) {
 	t.sendNote(from, ack)
 }
 
-// heardFrom notes that a link is alive and, if exchanged, that it has our route.
-func (t *Tree) heardFrom(s *seat, n *Note, exchanged bool) {
+// heardFrom takes in a link's announcement or acknowledgement.
+func (t *Tree) heardFrom(s *seat, n *Note) {
 	if !s.speaking {
 		return
 	}
@@ -323,23 +274,21 @@ func (t *Tree) heardFrom(s *seat, n *Note, exchanged bool) {
 	if l == nil {
 		return
 	}
-	switch {
-	case !exchanged:
-		if l.silent {
-			l.tries, l.retryAt = 0, 0
-		}
-		if l.relation&isChild != 0 && n.Depth != s.depth+1 {
-			l.told = nil
-		}
-		t.wake(s)
-	case n.Kind == Announce:
-		l.told, l.tries, l.retryAt = s.route, 0, 0
-	case l.tries > 0:
-		l.told, l.tries, l.retryAt = l.sent, 0, 0
-		t.wake(s)
-	}
 	l.silent = false
-	if l.relation&isParent != 0 && n.Depth != 0 {
+	switch {
+	case n.Kind == Announce:
+		l.told, l.tries, l.retryAt = s.route, 0, 0 // by our acknowledgement
+	case l.tries == 0:
+	case n.Speaker:
+		l.told, l.tries, l.retryAt = l.sent, 0, 0
+	case l.tries == 1 && t.table.newest(l.route).Leader != l.sentTo && t.table.newest(l.route).Leader != 0:
+		// Only a speaker passes news on to its fellows, so go where this follower points.
+		l.tries, l.retryAt = 0, 0
+	default:
+		l.tries = 1
+	}
+	t.wake(s)
+	if l.relation&isParent != 0 && n.Depth != 0 && n.Speaker {
 		t.setDepth(s, min(n.Depth, cluster.RootLevel)+1)
 	}
 }
@@ -359,7 +308,7 @@ func (t *Tree) setDepth(s *seat, depth uint8) {
 // subtree estimates a speaker's subtree from its children's levels. It is not
 // settled while the links are still being found.
 func (s *seat) subtree() (entry TopEntry, settled bool) {
-	entry, settled = TopEntry{Route: s.route, Reach: keys.Everything.End}, s.links != nil
+	entry, settled = TopEntry{Route: s.route, Reach: keys.Everything.End}, true
 	weight := 1.0
 	for _, l := range s.links {
 		if l.relation&isChild != 0 {

@@ -19,7 +19,7 @@ const (
 	lightPerReply  = 4
 	maxHeard       = 24
 	maxOffers      = 16
-	maxCandidates  = 16
+	maxCandidates  = 10
 	maxHeavy       = 4
 
 	offerLife = 5 * time.Second
@@ -72,8 +72,10 @@ var byChance = []measure{func(_, _ *cluster.Machine) int { return 0 }}
 func (t *Tree) Candidates() []cluster.Machine {
 	t.market.offers = slices.DeleteFunc(t.market.offers, func(s sighting) bool { return t.now-s.at > offerLife })
 	others := slices.DeleteFunc(append(t.below(), t.market.heard...), func(s sighting) bool { return t.isSelf(s.machine.Node) })
+	// Drawing by chance from twice as many keeps leaders from agreeing on the lightest.
+	drawn := t.pick(t.pick(others, 2*maxCandidates, lightness), maxCandidates, byChance)
 	var machines []cluster.Machine
-	for _, s := range newestOfEach(slices.Concat(t.market.offers, t.pick(others, maxCandidates, lightness))) {
+	for _, s := range newestOfEach(slices.Concat(t.market.offers, drawn)) {
 		machines = append(machines, s.machine)
 	}
 	return machines

@@ -25,19 +25,21 @@ type Message struct {
 // NoteKind says what a Note is for.
 type NoteKind uint8
 
-// The first three pass between linked ranges, the rest between seats of one range.
+// The first two pass between linked ranges, the rest between seats of one range.
 const (
 	// Announce tells a linked range where the sender is.
 	Announce NoteKind = iota + 1
 	// Acknowledge answers it, with the links that the announcer lacks. Route is
 	// nil if the machine has no seat in the range that was addressed.
 	Acknowledge
-	// Relay passes an announcement from a follower to its leader.
-	Relay
-	// Ask requests the links that the sender lacks.
+	// Ask requests the links that the sender lacks, and Supply gives them.
 	Ask
-	// Share gives links to a fellow seat.
+	Supply
+	// Share gives a fellow seat news of links, and Receipt confirms it.
 	Share
+	Receipt
+	// Doubt tells a fellow that has not confirmed a Share to Ask.
+	Doubt
 	// Claim says that the sender, having no leader, means to speak for the range.
 	Claim
 	// Hush answers a Claim: the sender has the better right.
@@ -51,6 +53,8 @@ type Note struct {
 	// Route and Depth are those of range From. Depth is 0 when unknown.
 	Route *cluster.Route
 	Depth uint8
+	// Speaker is whether the sender speaks for range From.
+	Speaker bool
 	// Known has a fingerprint of each link that the sender holds.
 	Known []uint32
 	Links []*cluster.Route

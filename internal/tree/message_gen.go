@@ -502,8 +502,8 @@ func (z *Message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -525,6 +525,7 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.Depth)
+	o = msgp.AppendBool(o, z.Speaker)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
 	for za0001 := range z.Known {
 		o = msgp.AppendUint32(o, z.Known[za0001])
@@ -552,8 +553,8 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -594,6 +595,11 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Depth, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Depth")
+		return
+	}
+	z.Speaker, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Speaker")
 		return
 	}
 	var zb0003 uint32
@@ -663,7 +669,7 @@ func (z *Note) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Known) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	s += msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Known) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Links {
 		if z.Links[za0002] == nil {
 			s += msgp.NilSize

@@ -42,10 +42,14 @@ type audit struct {
 	since   [len(Seams{})]time.Duration // when each bucket took its value
 	torn    uint32
 	missing int
+
+	nodes                  int
+	nodesSince, lastSteady time.Duration
 }
 
 func (a *audit) restart(now time.Duration) {
 	a.seams, a.torn, a.missing = Seams{}, 0, 0
+	a.nodes, a.lastSteady = 0, now
 	for i := range a.since {
 		a.since[i] = now
 	}
@@ -79,11 +83,25 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 	return max(a.missing, len(sum.Lost))
 }
 
+// steady reports whether a count of machines can be believed. One that changes
+// its uplink is missed, or counted twice, for a beat or two, with all below it.
+func (a *audit) steady(nodes int, now, settle time.Duration) bool {
+	if nodes != a.nodes {
+		a.nodes, a.nodesSince = nodes, now
+	}
+	steady := a.overview == nil || nodes == a.overview.Totals.Nodes ||
+		now-a.nodesSince >= settle || now-a.lastSteady >= 2*settle
+	if steady {
+		a.lastSteady = now
+	}
+	return steady
+}
+
 // conclude is a summit's beat. Until it is sure that it is one, it only watches.
 func (t *Tree) conclude(sum *Summary, sure bool) {
 	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
 	missing := t.audit.watch(sum, t.now, settle)
-	if !sure {
+	if steady := t.audit.steady(sum.Totals.Nodes, t.now, settle); !sure || !steady {
 		return
 	}
 	t.electTop(sum.Nominees)
@@ -95,13 +113,34 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	if missing > 0 {
 		o.Totals.Unavailable += missing
 		o.Totals.UnderReplicated += missing
-		o.Problems = sampleProblems(slices.Concat(sum.Lost, sum.Problems))
-		if unnamed := missing - len(sum.Lost); unnamed > 0 {
+		lost := sampleProblems(append(t.lostBySeams(), sum.Lost...))
+		o.Problems = sampleProblems(slices.Concat(lost, sum.Problems))
+		if missing > len(lost) {
 			o.Problems = append(o.Problems, Problem{Grave: true, Text: fmt.Sprintf(
 				"no seat reports for %d of the ranges; bring back the nodes that are down or cut off", missing)})
 		}
 	}
 	t.adopt(o)
+}
+
+// lostBySeams names missing ranges without waiting for their neighbours, where
+// the summit's own table allows. A bucket that holds just the hash of a key
+// shows that a range ends there and none begins.
+func (t *Tree) lostBySeams() []Problem {
+	a := &t.audit
+	var lost []Problem
+	var runsOn *keys.Key // the end of the last lost range, if the next is lost too
+	for _, row := range t.table.rows {
+		r := row.route
+		bucket, value := seam(r.Span.Start)
+		if len(lost) < a.missing && (a.torn&(1<<bucket) != 0 && a.seams[bucket] == value || runsOn != nil && *runsOn == r.Span.Start) {
+			lost, runsOn = append(lost, lostRange(r)), nil
+			if bucket, _ := seam(r.Span.End); a.seams[bucket] == 0 {
+				runsOn = &r.Span.End
+			}
+		}
+	}
+	return lost
 }
 
 // adopt takes an overview as the current one, and looks into its tears.

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	maxSearches     = 256
-	maxSearchAsks   = 64
-	maxSearchRoutes = 32
+	maxSearches = 256
+	// A machine that is cut off finds all its links silent, so repairs get few of those.
+	maxRepairSearches = 8
+	maxSearchAsks     = 64
+	maxSearchRoutes   = 32
 	// searchRest is how long a failed search blocks another for the same key.
 	searchRest = 500 * time.Millisecond
 )
@@ -63,6 +65,13 @@ func (t *Tree) searchFor(key keys.Key) *search {
 		}
 	}
 	return nil
+}
+
+// seek searches for key only to fill the table.
+func (t *Tree) seek(key keys.Key) {
+	if len(t.searches) < maxRepairSearches {
+		t.startSearch(key)
+	}
 }
 
 // startSearch returns the search for key, or nil if too many are running.

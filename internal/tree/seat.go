@@ -73,7 +73,7 @@ func (t *Tree) Hold(l Local) {
 	t.learn(s.route, firsthand)
 	if _, knowsNext := t.table.search(route.Span.End); old != nil && !l.Leading &&
 		(old.Leader != route.Leader && route.Leader != 0 || old.Span != route.Span && !knowsNext) {
-		s.synced, s.nextAsk = false, 0
+		t.doubt(s)
 	}
 	t.review(s)
 	t.wake(s)
@@ -133,8 +133,7 @@ func (t *Tree) review(s *seat) {
 		t.wake(s)
 	}
 	if s.leaderless && !leaderless && !s.leading {
-		s.synced, s.nextAsk = false, 0 // it may have missed shares while cut off
-		t.wake(s)
+		t.doubt(s) // it may have missed shares while cut off
 	}
 	s.leaderless = leaderless
 	if !leaderless {
@@ -145,6 +144,9 @@ func (t *Tree) review(s *seat) {
 func (t *Tree) setSpeaking(s *seat, speaking bool) {
 	if s.speaking != speaking {
 		s.speaking, s.speech = speaking, speech{sharedDepth: s.depth}
+		if speaking {
+			t.relink(s)
+		}
 		t.wake(s)
 	}
 }
@@ -196,7 +198,7 @@ func (t *Tree) onClaim(from cluster.Node, s *seat, n *Note) {
 	if s == nil || n.Route.Generation() < s.route.Generation() {
 		// Tell a seat that is behind the times where its range has gone.
 		if newest := t.table.newest(n.Route); newest.Generation() > n.Route.Generation() {
-			t.sendNote(from, Note{Kind: Share, From: n.To, To: n.To, Links: []*cluster.Route{newest}})
+			t.sendNote(from, Note{Kind: Supply, From: n.To, To: n.To, Links: []*cluster.Route{newest}})
 		}
 	}
 	if s == nil || !s.leading && !s.leaderless {

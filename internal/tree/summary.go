@@ -59,9 +59,7 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 	}
 	for _, l := range s.links {
 		if l.silent {
-			sum.Lost = append(sum.Lost, Problem{Range: l.route.ID, Grave: true, Text: fmt.Sprintf(
-				"range %s %s is unavailable: none of its seats answers; bring back %s",
-				l.route.ID, l.route.Span, strings.Join(nodeNames(l.route), ", "))})
+			sum.Lost = append(sum.Lost, lostRange(l.route))
 		}
 	}
 	if s.route.Level > 0 {
@@ -85,6 +83,11 @@ func (t *Tree) completeStats(s *seat) cluster.RangeStats {
 		}
 	}
 	return stats
+}
+
+func lostRange(r *cluster.Route) Problem {
+	return Problem{Range: r.ID, Grave: true, Text: fmt.Sprintf(
+		"range %s %s is unavailable: none of its seats answers; bring back %s", r.ID, r.Span, strings.Join(nodeNames(r), ", "))}
 }
 
 func nodeNames(r *cluster.Route) []string {

@@ -138,6 +138,5 @@ func (t *Tree) copyTop(reply *Reply) {
 		}
 		t.setTop(entries)
 	}
-	// While the top keeps changing, asking ahead saves a beat at each machine.
-	t.top.stale = reply.TopDigest != t.top.digest || len(reply.Top) > 0
+	t.top.stale = reply.TopDigest != t.top.digest
 }

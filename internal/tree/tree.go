@@ -205,7 +205,7 @@ func (t *Tree) Tick(now time.Duration) {
 	t.advance(now)
 	t.tickSearches()
 	if !t.Ready() {
-		t.startSearch(keys.Everything.Start)
+		t.seek(keys.Everything.Start)
 		return
 	}
 	t.tickRefresh()

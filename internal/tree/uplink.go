@@ -36,6 +36,8 @@ const (
 	// reportLead is how long before its uplink a machine reports. It exceeds a tick.
 	reportLead = 110 * time.Millisecond
 
+	welcomeWait = 20 * time.Millisecond
+
 	maxPath      = 32
 	maxKnocks    = 48
 	climbAtMost  = 30 * time.Second
@@ -44,7 +46,8 @@ const (
 
 // relay is a machine's place in the tree of machines.
 type relay struct {
-	// path is the uplink and those above it. It is empty when there is no uplink.
+	// path is the uplink and those above it. It is empty when there is no
+	// uplink, and is replaced rather than modified, since messages share it.
 	path      []Peer
 	standby   *cluster.Node
 	lastReply time.Duration
@@ -58,6 +61,9 @@ type relay struct {
 	knocks     []cluster.Node // to try, best first
 	knocked    []string
 	nextKnock  time.Duration
+	// welcomed is the path through the best machine that has answered so far.
+	welcomed   []Peer
+	welcomedAt time.Duration
 
 	down []*downlink // by rank
 	// lastWave is when they were last replied to.
@@ -102,10 +108,20 @@ func (t *Tree) beat() time.Duration {
 
 func (t *Tree) tickRelay() {
 	r := &t.relay
-	if r.attached() && t.now-r.lastReply > uplinkBeats*t.beat() || !r.attached() && !r.seeking {
+	if r.attached() && t.now-r.lastReply > uplinkBeats*t.beat() {
+		t.seekUplink()
+		// Others may have died with it, so ask many at once.
+		t.knockOn(2 * cluster.Voters)
+		for _, partner := range firstN(shuffled(t.rand, t.partners), maxFanIn) {
+			t.knock(partner)
+		}
+	} else if !r.attached() && !r.seeking {
 		t.seekUplink()
 	}
-	if r.seeking && t.now >= r.nextKnock {
+	if r.welcomed != nil && t.now-r.welcomedAt >= welcomeWait {
+		t.attach()
+	}
+	if r.seeking && r.welcomed == nil && t.now >= r.nextKnock {
 		t.knockOn(1 + min(3*len(r.knocked), 11))
 	}
 	if t.now-r.lastWave > t.beat()*3/2 {
@@ -119,9 +135,22 @@ func (t *Tree) tickRelay() {
 	if r.attached() {
 		t.report()
 	} else {
-		t.conclude(t.summarize(), t.now-r.aloneSince >= summitBeats*t.beat())
+		sum, alone := t.summarize(), t.now-r.aloneSince
+		// With more live partners than machines below it, it has not found the others yet.
+		t.conclude(sum, alone >= summitBeats*t.beat() && sum.Totals.Nodes > len(t.partners) || alone >= 4*summitBeats*t.beat())
 		t.passDown()
 	}
+}
+
+// attach takes the highest of the machines that would have us. Taking the
+// first to answer would string the orphans of a dead summit into a chain.
+func (t *Tree) attach() {
+	r := &t.relay
+	r.path, r.welcomed, r.lastReply = r.welcomed, nil, t.now
+	r.seeking, r.knocks, r.knocked = false, nil, nil
+	r.lastBeat, r.nextBeat = t.now, t.now+t.beat()
+	t.top.stale = true
+	t.report()
 }
 
 func (t *Tree) report() {
@@ -193,7 +222,7 @@ func (t *Tree) knockOn(width int) {
 	r := &t.relay
 	if len(r.knocks) == 0 {
 		r.knocks, r.knocked = append(t.seatsAbove(), t.strangers(lookoutWidth)...), nil
-		r.nextKnock = t.now + t.jitter(lookoutBeats*t.beat())
+		r.nextKnock = t.now + t.jitter(min((t.now-r.aloneSince)/4, lookoutBeats*t.beat()))
 		return
 	}
 	r.nextKnock = t.now + patience
@@ -228,17 +257,20 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 		t.followRefusal(reply)
 		return
 	}
-	r.path = append(append(r.path[:0], Peer{Node: from, Rank: reply.Rank}), firstN(reply.Path, maxPath)...)
+	path := append([]Peer{{Node: from, Rank: reply.Rank}}, firstN(reply.Path, maxPath)...)
+	if !fromUplink {
+		if r.welcomed == nil {
+			r.welcomedAt = t.now
+		}
+		if r.welcomed == nil || reply.Rank.above(r.welcomed[0].Rank) {
+			r.welcomed = path
+		}
+		return
+	}
+	r.path = path
 	r.standby, r.lastReply = reply.Instead, t.now
 	if reply.Overview != nil {
 		t.adopt(reply.Overview)
-	}
-	if !fromUplink {
-		r.seeking, r.knocks, r.knocked = false, nil, nil
-		r.lastBeat, r.nextBeat = t.now, t.now+t.beat()
-		t.top.stale = true
-		t.report()
-		return
 	}
 	t.hearLight(reply.Light)
 	t.copyTop(reply)
@@ -254,7 +286,7 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 	}
 }
 
-func (t *Tree) depthLimit() int { return 2 + bits.Len(uint(t.totals().Nodes))/3 }
+func (t *Tree) depthLimit() int { return 3 + bits.Len(uint(t.totals().Nodes))/2 }
 
 // followRefusal knocks where a refusal points: down to a machine with room, or
 // up to one of higher rank. Failing those it knocks on the other tree's summit,

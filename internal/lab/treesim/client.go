@@ -80,6 +80,8 @@ type Searches struct {
 	Hops Spread `json:"hops"`
 	// Failed counts those that no seat of the right range answered.
 	Failed int `json:"failed"`
+	// Avoidable counts those that went on although their first hop was to a running seat of the range.
+	Avoidable int `json:"avoidable"`
 	// OneHop and Busiest are shares of all searches: those that took one hop,
 	// and those seen by the machine that saw most.
 	OneHop  float64 `json:"one_hop"`
@@ -87,9 +89,9 @@ type Searches struct {
 }
 
 type tally struct {
-	hops   []float64
-	failed int
-	seen   map[*machine]int
+	hops              []float64
+	failed, avoidable int
+	seen              map[*machine]int
 }
 
 func (t *tally) add(hops int, ok bool, asked []*machine) {
@@ -108,10 +110,13 @@ func (t *tally) add(hops int, ok bool, asked []*machine) {
 func (t *tally) search(c *client, s *span) {
 	hops, ok := c.find(s)
 	t.add(hops, ok, c.asked)
+	if hops > 1 && c.asked[0].tree != nil && slices.Contains(s.on, c.asked[0]) {
+		t.avoidable++
+	}
 }
 
 func (t *tally) result() Searches {
-	r := Searches{Hops: spreadOf(t.hops), Failed: t.failed}
+	r := Searches{Hops: spreadOf(t.hops), Failed: t.failed, Avoidable: t.avoidable}
 	n := float64(len(t.hops))
 	for _, hops := range t.hops {
 		if hops == 1 {

@@ -84,6 +84,7 @@ func (r *Result) rows() [][2]string {
 	row("key order / top / seed", r.Config.KeyOrder, " / ", r.Config.TopSize, " / ", r.Config.Seed)
 	row("height: true / in status", r.Height, " / ", r.StatusHeight)
 	row("hops, new client, while growing", r.Growing)
+	row("  false alarms in 50 looks at status", r.FalseAlarms)
 	row("hops, new client, churn", r.Cold)
 	row("hops, warm client, churn", r.Warm)
 	row("warm searches of one hop", percent(r.Warm.OneHop))

@@ -12,7 +12,9 @@ type Result struct {
 	Seatless Idle `json:"seatless"`
 	// Growing are searches by new clients while ranges split and move at full speed.
 	Growing Searches `json:"growing"`
-	Grown   Healing  `json:"grown"`
+	// FalseAlarms counts the moments, of 50 during growth, at which status called a range unavailable.
+	FalseAlarms int     `json:"false_alarms"`
+	Grown       Healing `json:"grown"`
 	// Height is the true height, and StatusHeight the one that status gives.
 	Height       int `json:"height"`
 	StatusHeight int `json:"status_height"`
@@ -76,7 +78,10 @@ func Run(c Config, progress func(step string)) (Result, error) {
 
 	progress("growth")
 	w.grow(len(w.unsplit)-2*late, growTime)
-	r.Growing = w.searchDuring(growTime, burstClients, nil)
+	r.Growing = w.searchDuring(growTime, burstClients, func(int) {
+		status, _ := w.anyRunning().tree.Status()
+		r.FalseAlarms += min(status.RangesUnavailable, 1)
+	})
 	w.finishMoves()
 	r.Grown = w.measureHealing(1000)
 
@@ -125,9 +130,7 @@ func (w *world) searchDuring(d time.Duration, n int, also func(searches int)) Se
 	for range rounds {
 		w.run(d / rounds)
 		w.coldSearches(&t, w.sample(n/rounds))
-		if also != nil {
-			also(n / rounds)
-		}
+		also(n / rounds)
 	}
 	return t.result()
 }
