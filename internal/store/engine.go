@@ -35,6 +35,7 @@ var (
 type Engine struct {
 	options Options
 	files   *fileSet
+	heads   *head.Family
 	wake    chan struct{}
 	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure atomic.Pointer[error]
@@ -87,7 +88,7 @@ func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
 	return s
 }
 
-func (e *Engine) newHead() *head.Head { return head.New(e.options.BlockPoints) }
+func (e *Engine) newHead() *head.Head { return e.heads.New() }
 
 func (e *Engine) add(id cluster.RangeID, v *view) *Store {
 	s := &Store{engine: e, id: id}

@@ -34,28 +34,39 @@ func (e *Engine) flushOldest() (bool, error) {
 	}
 	h := e.frozen[0]
 	var span keys.Span
-	var now clock
-	used := false
+	var owner *view
 	for _, s := range e.Stores() {
 		v := s.view.Load()
-		if at := indexOfHead(v, h); at >= 0 && used {
+		if at := indexOfHead(v, h); at >= 0 && owner != nil {
 			span = hull(span, v.layers[at].span)
 		} else if at >= 0 {
-			span, now, used = v.layers[at].span, v.clock, true
+			span, owner = v.layers[at].span, v
 		}
 	}
 	e.mu.Unlock()
 
 	var files []*file
-	if used {
+	if owner != nil {
 		var err error
-		if files, err = e.writeHead(h, span, now); err != nil {
+		if files, err = e.writeHead(h, span, owner.clock); err != nil {
 			return false, err
 		}
 		defer releaseFiles(files)
+		for _, f := range files {
+			first, last := f.index.Span.Start, f.index.Span.End
+			last.Time--
+			f.repeats = e.stored(owner, first) && e.stored(owner, last)
+		}
 	}
 	e.replaceHead(h, files)
 	return true, nil
+}
+
+// stored reports whether one of v's files has a point at key.
+func (e *Engine) stored(v *view, key keys.Key) bool {
+	sel := keys.Selection{Span: keys.Span{Start: key, End: key.Next()}, From: key.Time, To: key.Time + 1}
+	var r reader
+	return slices.ContainsFunc(v.layers, func(l *layer) bool { return l.file != nil && l.meets(&sel) && r.finds(e, l, sel) })
 }
 
 func indexOfHead(v *view, h *head.Head) int {

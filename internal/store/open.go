@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"meterline/internal/store/head"
 	"meterline/internal/store/manifest"
 	"meterline/internal/vfs"
 )
@@ -22,7 +23,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{options: o, wake: make(chan struct{}, 1)}
+	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
 	e.files = &fileSet{fs: fs, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal}
 	e.stores.Store(new([]*Store))
 	if e.manifest, err = manifest.Open(fs, dir); err != nil {

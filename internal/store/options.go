@@ -46,7 +46,7 @@ var defaultTiers = []Tier{
 
 func (o Options) withDefaults() (Options, error) {
 	o.BlockPoints = cmp.Or(o.BlockPoints, 2048)
-	o.PageBytes = cmp.Or(o.PageBytes, 8<<10)
+	o.PageBytes = cmp.Or(o.PageBytes, 4<<10)
 	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
 	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
 	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)

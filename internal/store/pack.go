@@ -127,6 +127,9 @@ func (p *packer) drain() error {
 	return nil
 }
 
+// pause copies what is waiting out of its file, which may go bad before the next add.
+func (p *packer) pause() { p.series, p.lone = bytes.Clone(p.series), bytes.Clone(p.lone) }
+
 // moveTo makes the series and the output for time current.
 func (p *packer) moveTo(series []byte, time int64) error {
 	inWindow := p.current != nil && p.current.contains(time)

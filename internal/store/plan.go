@@ -86,7 +86,9 @@ func (g group) choose(v *view) []*layer {
 	for _, l := range g.layers {
 		bytes, waste = bytes+l.bytes, waste+l.file.waste.Load()
 	}
-	if len(g.layers) > 1 && waste > mergeCost+bytes/mergeBytesPerPoint {
+	if len(g.layers) == 1 {
+		g.layers[0].file.waste.Store(0) // no merge could have saved any of it
+	} else if waste > mergeCost+bytes/mergeBytesPerPoint {
 		return g.layers
 	}
 	busy := g.busy(v)
@@ -111,7 +113,8 @@ func (g group) choose(v *view) []*layer {
 func (g group) busy(v *view) bool {
 	newest := g.layers[len(g.layers)-1]
 	x := newest.file.index
-	return g.contains(v.clock.now) || newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series
+	loading := newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series
+	return (loading || g.contains(v.clock.now)) && !newest.file.repeats
 }
 
 // mostlyDead reports whether splits have left much of the file to no store on this machine.
@@ -123,7 +126,7 @@ func (s *Store) chargeWaste(r *reader) {
 		if l.file == nil {
 			continue
 		}
-		spent := int64(seekWaste + r.merger.Decoded(rank))
+		spent := int64(seekWaste + r.merger.Work(rank))
 		// Planning again after every scan would cost more than it could save.
 		const replanEvery = mergeCost / 4
 		if total := l.file.waste.Add(spent); total/replanEvery != (total-spent)/replanEvery {

@@ -12,7 +12,8 @@ import (
 	"meterline/internal/store/segment"
 )
 
-var errFault = errors.New("reading a mapped segment file failed")
+// errFault reports a failed read whose extent is unknown. The next read will find the damage, if it lasts.
+var errFault = errors.New("a segment file failed or changed while it was being read")
 
 // reader merges some layers over a selection. It can be used again after close.
 type reader struct {
@@ -62,6 +63,12 @@ func (r *reader) guard(work func() error) (err error) {
 		if err := r.start(); err != nil {
 			return err
 		}
+		return work()
+	}
+	for i := range r.segments {
+		if !r.segments[i].Unchanged() {
+			return errFault
+		}
 	}
 	return work()
 }
@@ -101,7 +108,7 @@ func (r *reader) start() error {
 func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 	if l.head != nil {
 		if r.nHeads == len(r.heads) {
-			r.heads = append(r.heads, new(head.Cursor))
+			r.heads = append(r.heads, &head.Cursor{Encode: true})
 		}
 		cursor := r.heads[r.nHeads]
 		r.nHeads++
@@ -119,6 +126,16 @@ func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 	cursor := &r.segments[len(r.segments)-1]
 	cursor.Reset(l.file.index, data, sel)
 	return cursor, nil
+}
+
+// finds reports whether l has a readable block that meets sel. The reader must be idle.
+func (r *reader) finds(e *Engine, l *layer, sel keys.Selection) (found bool) {
+	r.engine, r.sel = e, sel
+	defer r.close()
+	return r.hold(l) && r.guard(func() error {
+		found = r.runs.Next() != nil
+		return r.runs.Err()
+	}) == nil && found
 }
 
 func (r *reader) close() {

@@ -59,7 +59,7 @@ func (s *Store) holdsPair(v *view, pair string, r *reader) bool {
 				return true
 			}
 		case straysShare*l.file.index.Series >= int64(v.series):
-			if s.hasPoint(l, sel, r) {
+			if r.finds(s.engine, l, sel) {
 				return true
 			}
 			if lookups++; lookups == maxPairLookups {
@@ -68,13 +68,4 @@ func (s *Store) holdsPair(v *view, pair string, r *reader) bool {
 		}
 	}
 	return false
-}
-
-func (s *Store) hasPoint(l *layer, sel keys.Selection, r *reader) (found bool) {
-	r.engine, r.sel = s.engine, sel
-	defer r.close()
-	return r.hold(l) && r.guard(func() error {
-		found = r.runs.Next() != nil
-		return r.runs.Err()
-	}) == nil && found
 }

@@ -11,6 +11,9 @@ import (
 // at least what was applied before Reset. It copies a few streams at a time
 // under the lock, and decodes them outside it.
 type Cursor struct {
+	// Encode asks for every run as a block, which later cursors may then reuse.
+	Encode bool
+
 	head *Head
 	sel  keys.Selection
 
@@ -20,16 +23,18 @@ type Cursor struct {
 	next   int
 	arena  arena
 
-	room   run.Points
-	runs   []run.Run // of the current series
-	chains []run.Slice
-	inputs []run.Cursor
-	merger run.Merger
-	series run.Cursor // over the current series, or nil
+	room    run.Points
+	encoded []byte
+	runs    []run.Run // of the current series
+	chains  []run.Slice
+	inputs  []run.Cursor
+	merger  run.Merger
+	series  run.Cursor // over the current series, or nil
 }
 
 type copiedStream struct {
 	name []byte
+	id   id
 	stream
 }
 
@@ -86,7 +91,7 @@ func (c *Cursor) copyStreams() {
 			return
 		}
 		if s := h.stream(i); s != nil && !s.empty() {
-			c.copied = append(c.copied, copiedStream{t.name(i), *s})
+			c.copied = append(c.copied, copiedStream{t.name(i), i, *s})
 		}
 	}
 }
@@ -106,15 +111,27 @@ func (c *Cursor) openSeries(s *copiedStream) {
 	}
 	slices.Reverse(c.runs)
 	if s.count > 0 && s.newest >= from {
-		if c.room.Times == nil {
-			c.room = looseRoom()
+		var tail run.Run
+		if c.Encode {
+			tail = c.cachedTail(s, from)
+		} else {
+			tail = c.looseTail(s, from)
 		}
-		loose := s.decode(&c.arena, from, c.room)
-		if loose = loose.Between(from, to); len(loose.Times) > 0 {
-			c.runs = append(c.runs, run.OfPoints(s.name, loose.Times, loose.Values))
+		if tail.First < to {
+			c.runs = append(c.runs, tail)
 		}
 	}
 	c.chainRuns(from, to)
+}
+
+// looseTail returns the loose points from a time on. There must be some.
+func (c *Cursor) looseTail(s *copiedStream, from int64) run.Run {
+	if c.room.Times == nil {
+		c.room = looseRoom()
+	}
+	loose := s.decode(&c.arena, from, c.room)
+	loose = loose.Between(from, keys.MaxTime)
+	return run.OfPoints(s.name, loose.Times, loose.Values)
 }
 
 // chainRuns cuts the runs, which are in order of arrival, into ascending

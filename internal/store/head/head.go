@@ -31,9 +31,10 @@ const (
 
 // Head has one writer and any number of readers.
 type Head struct {
-	table       *table
-	blockPoints int
-	inherited   int64 // the table's size when this head began
+	table     *table
+	family    *Family
+	serial    uint64
+	inherited int64 // the table's size when this head began
 
 	// Guarded by table.mu.
 	pages            []*[pageStreams]stream // by id
@@ -55,20 +56,23 @@ type sample struct {
 	time   int64
 }
 
-// New returns an empty head that seals blocks of up to blockPoints.
-func New(blockPoints int) *Head { return newHead(newTable(), blockPoints) }
+// New returns an empty head.
+func (f *Family) New() *Head { return f.over(newTable()) }
 
-func newHead(t *table, blockPoints int) *Head {
-	return &Head{table: t, blockPoints: blockPoints, inherited: t.bytes(), minTime: keys.MaxTime, maxTime: keys.MinTime, sampleGap: 1}
+func (f *Family) over(t *table) *Head {
+	return &Head{
+		table: t, family: f, serial: f.serial.Add(1), inherited: t.bytes(),
+		minTime: keys.MaxTime, maxTime: keys.MinTime, sampleGap: 1,
+	}
 }
 
 // Successor returns the head that takes writes after h, which takes no more.
 // It knows h's series, unless most of those have fallen silent.
 func (h *Head) Successor() *Head {
 	if 2*h.Series() <= len(h.table.rows) || h.table.name(0)[0] == keys.SpaceDirectory {
-		return New(h.blockPoints)
+		return h.family.New()
 	}
-	return newHead(h.table, h.blockPoints)
+	return h.family.over(h.table)
 }
 
 // Series counts the series that have points in h.
@@ -183,7 +187,7 @@ func looseRoom() run.Points {
 
 func (h *Head) addBlocks(s *stream, times []int64, values []float64) {
 	for len(times) > 0 {
-		n := run.EvenCut(len(times), h.blockPoints)
+		n := run.EvenCut(len(times), h.family.blockPoints)
 		h.encoded = block.Append(h.encoded[:0], times[:n], values[:n])
 		h.addBlock(s, h.encoded)
 		times, values = times[n:], values[n:]

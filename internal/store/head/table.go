@@ -15,6 +15,8 @@ type id = uint32
 const (
 	none    = ^id(0)
 	maxLeaf = 512
+	// maxGuesses lets find step over a meter that has not reported.
+	maxGuesses = 2
 )
 
 // table names series. It only grows, and successive heads share it so that a
@@ -37,9 +39,11 @@ type table struct {
 
 type row struct {
 	name ref
-	// next is the series that followed this one in the last batch that held it.
+	// next is the series that usually follows this one in a batch. It changes
+	// only when wrong twice running, so one missing or late reading does not spoil it.
 	next   id
 	length uint16
+	missed bool
 }
 
 // place is a position in table.leaves, valid while the lock is held.
@@ -58,8 +62,8 @@ func (t *table) bytes() int64 {
 
 // find returns the id of series, or none. Previous is the series before it in the batch, or none.
 func (t *table) find(series []byte, previous id) id {
-	if previous != none {
-		if guess := t.rows[previous].next; guess != none && bytes.Equal(t.name(guess), series) {
+	for guess, tries := previous, 0; guess != none && tries < maxGuesses; tries++ {
+		if guess = t.rows[guess].next; guess != none && bytes.Equal(t.name(guess), series) {
 			return guess
 		}
 	}
@@ -84,7 +88,11 @@ func (t *table) intern(series []byte, previous id) id {
 		i = t.add(series)
 	}
 	if previous != none {
-		t.rows[previous].next = i
+		r := &t.rows[previous]
+		if r.missed || r.next == none {
+			r.next = i
+		}
+		r.missed = r.next != i
 	}
 	return i
 }

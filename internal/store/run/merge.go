@@ -19,8 +19,8 @@ type Merger struct {
 	// Only times in [from, to) matter. Others may be dropped or be out of date.
 	from, to int64
 
-	queue   []input // by the key of their current run
-	decoded []int   // by rank
+	queue []input // by the key of their current run
+	work  []int   // by rank
 	// The run of queue[0] has been given out or absorbed. The input moves on
 	// only at the next call, so that the caller may use the run until then.
 	spent bool
@@ -50,7 +50,7 @@ func (m *Merger) Reset(cursors []Cursor, from, to int64) {
 	m.from, m.to, m.queue, m.spent, m.err = from, to, m.queue[:0], false, nil
 	m.series, m.out, m.given = nil, Run{}, 0
 	m.pending.reset()
-	m.decoded = append(m.decoded[:0], make([]int, len(cursors))...)
+	m.work = append(m.work[:0], make([]int, len(cursors))...)
 	for rank, c := range cursors {
 		if r := c.Next(); r != nil {
 			m.queue = append(m.queue, input{c, r, int32(rank)})
@@ -74,8 +74,11 @@ func compare(a, b *Run) int {
 	return 0
 }
 
-// Decoded returns how many of an input's points had to be merged one by one.
-func (m *Merger) Decoded(rank int) int { return m.decoded[rank] }
+// runWork is what it costs to handle one more run, in points decoded and encoded again.
+const runWork = 4
+
+// Work returns what an input has cost so far, in points decoded and encoded again.
+func (m *Merger) Work(rank int) int { return m.work[rank] }
 
 // Err implements Cursor.
 func (m *Merger) Err() error { return m.err }
@@ -118,6 +121,7 @@ func (m *Merger) advance() {
 	m.spent = false
 	queue := m.queue
 	front := queue[0]
+	m.work[front.rank] += runWork
 	if front.run = front.cursor.Next(); front.run == nil {
 		m.err = front.cursor.Err()
 		m.queue = slices.Delete(queue, 0, 1)
@@ -146,8 +150,11 @@ func (m *Merger) absorb(in input) {
 	if m.err = m.scratch.Append(in.run); m.err != nil {
 		return
 	}
-	m.decoded[in.rank] += len(m.scratch.Times)
-	m.series = in.run.Series
+	m.work[in.rank] += len(m.scratch.Times)
+	// A copy, since pending points may outlast the page that their name was checked with.
+	if !bytes.Equal(m.series, in.run.Series) {
+		m.series = bytes.Clone(in.run.Series)
+	}
 	old, out := &m.pending, &m.spare
 	out.reset()
 	i := m.given

@@ -18,9 +18,11 @@ type Cursor struct {
 	start keys.Key
 
 	leaf           table
+	leafBytes      []byte
 	nextLeaf, next int // in the root, and the next page in leaf
 
 	page    []byte
+	pageSum uint32 // as it was when the page was opened
 	records chunk.Reader
 	suspect bool // the page failed its checksum, and only its sound blocks count
 	inside  bool // the page's series all lie strictly inside the selection
@@ -50,6 +52,13 @@ func (c *Cursor) Fault() *DamageError {
 	}
 	// The leaf table may be what faults, so only the root is safe to ask.
 	return &DamageError{c.index, c.index.root.span(c.nextLeaf - 1)}
+}
+
+// Unchanged reports whether the bytes that c is in the middle of are still
+// those that it checked. During a pause the system may have dropped them from
+// memory, to read them again from a disk that has since gone bad.
+func (c *Cursor) Unchanged() bool {
+	return c.done || c.page == nil || checksum(c.page) == c.pageSum && checksum(c.leafBytes) == c.index.root.sum(c.nextLeaf-1)
 }
 
 // Next implements run.Cursor.
@@ -137,7 +146,7 @@ func (c *Cursor) openLeaf() {
 		c.damaged(root.span(i))
 		return
 	}
-	c.leaf, c.next = leaf, 0
+	c.leaf, c.leafBytes, c.next = leaf, encoded, 0
 	if root.before(i, c.start) {
 		c.next = leaf.search(c.start)
 	}
@@ -149,7 +158,8 @@ func (c *Cursor) openPage(i int) {
 	c.inside = len(c.sel.Channels) == 0 &&
 		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
 	c.from, c.to = c.sel.From, c.sel.To
-	if c.suspect = c.page == nil || checksum(c.page) != c.leaf.sum(i); !c.suspect {
+	c.pageSum = checksum(c.page)
+	if c.suspect = c.page == nil || c.pageSum != c.leaf.sum(i); !c.suspect {
 		return
 	}
 	for _, span := range diagnose(c.page, c.leaf.span(i), uint32(c.leaf.extra(i))) {

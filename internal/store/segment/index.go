@@ -9,7 +9,7 @@ import (
 )
 
 // Index is the part of a file that stays in memory: a row for about every
-// 256 KB. Its methods never touch the disk.
+// 200 KB. Its methods never touch the disk.
 type Index struct {
 	// Size is the file's length, and Sum tells it from any other file.
 	Size int64

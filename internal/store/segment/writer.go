@@ -15,7 +15,7 @@ const (
 	maxPageRecords = 64
 	// A leaf table lists up to maxLeafPages pages, and fewer where that would
 	// leave the root with under minRootEntries keys to choose a split from.
-	maxLeafPages   = 32
+	maxLeafPages   = 48
 	minRootEntries = 16
 	writeBytes     = 128 << 10
 )

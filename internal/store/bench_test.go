@@ -1,0 +1,262 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/meters"
+	"meterline/internal/vfs"
+)
+
+const (
+	slotsPerHour = 360
+	feederMeters = 1500
+)
+
+// bench is one store on a real disk, fed by realistic meters.
+type bench struct {
+	*testing.B
+	engine *Engine
+	store  *Store
+	fleet  *meters.Fleet
+	series [][]byte
+	index  uint64
+	now    meters.Slot
+}
+
+func newBench(b *testing.B, size int) *bench {
+	disk, err := vfs.OpenDir(b.TempDir())
+	must(b, err)
+	e, err := Open(disk, storeDir, Options{})
+	must(b, err)
+	b.Cleanup(func() { must(b, e.Close()); must(b, disk.Close()) })
+	fleet, err := meters.New(meters.Config{Seed: 1, Meters: size, Now: time.Unix(0, epoch)})
+	must(b, err)
+	w := &bench{B: b, engine: e, store: e.Create(1, keys.Everything), fleet: fleet, now: meters.SlotOf(epoch + 12*hour)}
+	for i := range size {
+		w.series = append(w.series, []byte(seriesKey(i/feederMeters, 10_000_000+i, "power.kw")))
+	}
+	return w
+}
+
+// batch holds the given meters' readings of the slots from <= s < to.
+func (w *bench) batch(members []int, from, to meters.Slot) batch.Batch {
+	var builder batch.Builder
+	var times []int64
+	var values []float64
+	for _, i := range members {
+		m := w.fleet.Meter(i)
+		times, values = m.Append(times[:0], values[:0], meters.Power, from, to)
+		for j, t := range times {
+			builder.Add(w.series[i], t, values[j])
+		}
+	}
+	builder.Sort()
+	out, _ := builder.Encode(nil, 0, builder.Len(), math.MaxInt32)
+	return out
+}
+
+func (w *bench) apply(b batch.Batch) {
+	w.index++
+	w.store.Apply(w.index, b)
+	w.store.Advance(w.index)
+}
+
+func (w *bench) checkpoint() {
+	w.index++
+	w.store.Checkpoint(w.index)
+}
+
+func count(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+func (w *bench) measure(name string, selection func(i int) keys.Selection) {
+	selections := make([]keys.Selection, 16)
+	for i := range selections {
+		selections[i] = selection(i)
+	}
+	w.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		var points, parts, bytes int
+		for i := 0; b.Loop(); i++ {
+			sc, err := w.store.Scan(selections[i%len(selections)])
+			for piece := (Piece{}); err == nil && !piece.Last; {
+				piece, err = sc.Next()
+				points, parts = points+piece.Points, parts+len(piece.Parts)
+				for _, part := range piece.Parts {
+					bytes += len(part)
+				}
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			sc.Close()
+		}
+		b.ReportMetric(float64(points/b.N), "points")
+		b.ReportMetric(float64(parts/b.N), "parts")
+		b.ReportMetric(float64(bytes)/float64(points), "B/point")
+	})
+}
+
+func (w *bench) meterQuery(slots meters.Slot) func(int) keys.Selection {
+	return func(i int) keys.Selection {
+		return keys.Selection{Span: keys.Meter("0", fmt.Sprint(10_000_000+i)), From: (w.now - slots).Start(), To: keys.MaxTime}
+	}
+}
+
+func feederQuery(from, to meters.Slot) func(int) keys.Selection {
+	return func(int) keys.Selection {
+		return keys.Selection{Span: keys.Feeders("0", "0"), From: from.Start(), To: to.Start()}
+	}
+}
+
+func BenchmarkScanFiles(b *testing.B) {
+	const history, recent = 90 * 24 * slotsPerHour, 4 * slotsPerHour
+	w := newBench(b, feederMeters)
+	for i := range 16 {
+		w.apply(w.batch([]int{i}, w.now-history, w.now-recent))
+	}
+	for from := w.now - recent; from < w.now; from += slotsPerHour {
+		w.checkpoint()
+		w.apply(w.batch(count(feederMeters), from, from+slotsPerHour))
+	}
+	w.checkpoint()
+	settle(b, w.engine)
+	w.measure("meter90days", w.meterQuery(history))
+	w.measure("meterHour", w.meterQuery(slotsPerHour))
+	w.measure("feederHour", feederQuery(w.now-2*slotsPerHour, w.now-slotsPerHour))
+	w.measure("feederHourUnaligned", feederQuery(w.now-2*slotsPerHour-100, w.now-slotsPerHour-100))
+}
+
+func BenchmarkScanHead(b *testing.B) {
+	w := newBench(b, feederMeters)
+	for slot := w.now - slotsPerHour; slot < w.now; slot++ {
+		w.apply(w.batch(count(feederMeters), slot, slot+1))
+	}
+	w.measure("meterHour", w.meterQuery(slotsPerHour))
+	w.measure("feeder5min", feederQuery(w.now-30, w.now))
+	w.measure("feederHour", feederQuery(w.now-slotsPerHour, w.now))
+	// A new reading for each meter makes the next scan encode them all again.
+	b.Run("feeder5minAfterWrite", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			w.apply(w.batch(count(feederMeters), w.now, w.now+1))
+			w.now++
+			b.StartTimer()
+			sc, err := w.store.Scan(feederQuery(w.now-30, w.now)(0))
+			for piece := (Piece{}); err == nil && !piece.Last; {
+				piece, err = sc.Next()
+			}
+			must(b, err)
+			sc.Close()
+		}
+	})
+}
+
+// BenchmarkLiveHour takes a little over an hour of readings, 1% of them late, and
+// times each stage. Flush and compaction include their waits for the disk.
+func BenchmarkLiveHour(b *testing.B) {
+	for _, c := range []struct {
+		name               string
+		series, flushEvery int
+		scattered          bool
+	}{
+		{"district/flush360", 30_000, 360, false},
+		{"district/flush30", 100_000, 30, false},
+		{"scattered/flush30", 100_000, 30, true},
+		{"district/flush5", 30_000, 5, false},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				newBench(b, c.series).liveHour(c.flushEvery, c.scattered)
+			}
+		})
+	}
+}
+
+func (w *bench) liveHour(flushEvery int, scattered bool) {
+	const collectorMeters, slots = 5000, slotsPerHour + 60
+	rng := rand.New(rand.NewPCG(1, 1))
+	order := count(len(w.series))
+	if scattered {
+		order = rng.Perm(len(order))
+	}
+	var applying, asking, flushing, compacting time.Duration
+	timed := func(total *time.Duration, work func()) {
+		start := time.Now()
+		work()
+		*total += time.Since(start)
+	}
+	points := 0
+	var late [12][]int
+	for i := range slots {
+		slot := w.now + meters.Slot(i)
+		var batches []batch.Batch
+		if overdue := late[i%len(late)]; len(overdue) > 0 {
+			batches = append(batches, w.batch(overdue, slot-meters.Slot(len(late)), slot-meters.Slot(len(late))+1))
+		}
+		late[i%len(late)] = nil
+		for lo := 0; lo < len(order); lo += collectorMeters {
+			var prompt []int
+			for _, meter := range order[lo : lo+collectorMeters] {
+				if rng.IntN(100) == 0 {
+					late[i%len(late)] = append(late[i%len(late)], meter)
+				} else {
+					prompt = append(prompt, meter)
+				}
+			}
+			batches = append(batches, w.batch(prompt, slot, slot+1))
+		}
+		for _, b := range batches {
+			points += b.Len()
+			timed(&applying, func() { w.apply(b) })
+		}
+		for _, b := range batches {
+			timed(&asking, func() { w.store.Unregistered(b) })
+		}
+		if (i+1)%flushEvery == 0 || i == slots-1 {
+			w.checkpoint()
+			timed(&flushing, func() { drain(w, w.engine.Flush) })
+			timed(&compacting, func() { drain(w, w.engine.Compact) })
+		}
+	}
+	w.ReportMetric(float64(applying)/float64(points), "apply-ns/point")
+	w.ReportMetric(float64(asking)/float64(points), "unregistered-ns/point")
+	w.ReportMetric(float64(flushing)/float64(points), "flush-ns/point")
+	w.ReportMetric(float64(compacting)/float64(points), "compact-ns/point")
+	w.ReportMetric(float64(w.engine.DiskBytes())/float64(points), "disk-B/point")
+}
+
+func BenchmarkHeadMemory(b *testing.B) {
+	const series = 200_000
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	for b.Loop() {
+		w := newBench(b, series)
+		empty := heap()
+		w.apply(w.batch(count(series), w.now, w.now+2))
+		first := heap()
+		for slot := w.now + 2; slot < w.now+182; slot += 10 {
+			w.apply(w.batch(count(series), slot, slot+10))
+		}
+		b.ReportMetric((first-empty)/series, "B/series")
+		b.ReportMetric((heap()-first)/series/180, "B/point")
+		runtime.KeepAlive(w)
+	}
+}

@@ -1,0 +1,119 @@
+package head
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+type model map[keys.Key]uint64
+
+func (m model) apply(h *Head, points model) {
+	var b batch.Builder
+	for key, bits := range points {
+		b.Add([]byte(key.Series), key.Time, math.Float64frombits(bits))
+		m[key] = bits
+	}
+	b.Sort()
+	encoded, _ := b.Encode(nil, 0, b.Len(), math.MaxInt32)
+	h.Apply(encoded, func([]byte, []int64) {})
+}
+
+func (m model) check(t rapid.TB, h *Head, sel keys.Selection, encode bool) {
+	want := maps.Clone(m)
+	maps.DeleteFunc(want, func(key keys.Key, _ uint64) bool {
+		from, to := sel.Window([]byte(key.Series))
+		return key.Time < from || key.Time >= to
+	})
+	c := Cursor{Encode: encode}
+	c.Reset(h, sel)
+	got := model{}
+	var order []keys.Key
+	for r := c.Next(); r != nil; r = c.Next() {
+		var all run.Points
+		if err := all.Append(r); err != nil || all.Times[0] != r.First || all.Times[len(all.Times)-1] != r.Last {
+			t.Fatalf("run from %d to %d has times %v: %v", r.First, r.Last, all.Times, err)
+		}
+		inside := all.Between(sel.Window(r.Series))
+		for i, time := range inside.Times {
+			key := keys.Key{Series: string(r.Series), Time: time}
+			order, got[key] = append(order, key), math.Float64bits(inside.Values[i])
+		}
+	}
+	if c.Err() != nil || len(order) != len(got) || !slices.IsSortedFunc(order, keys.Key.Compare) || !maps.Equal(got, want) {
+		t.Fatalf("got %d points, want %d in order and bit for bit (%v)", len(order), len(want), c.Err())
+	}
+}
+
+func series(meter int) string {
+	return keys.Series{Feeder: "1", Meter: strconv.Itoa(meter), Channel: "kw"}.Key()
+}
+
+func TestAnyPointsComeBackBitForBit(t *testing.T) {
+	odd := []float64{math.Copysign(0, -1), math.Inf(1), 1.8e19, -1 << 63, 1 << 62, 5e-324, 0.45399999999999996, math.Float64frombits(0x7ff8000000000123)}
+	rapid.Check(t, func(t *rapid.T) {
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		oddOneIn := rapid.IntRange(1, 60).Draw(t, "oddOneIn")
+		h, m := NewFamily(100).New(), model{}
+		now, level := int64(1767225600e9), 0
+		for range rapid.SampledFrom([]int{1, 10, 100, 900}).Draw(t, "batches") {
+			points := model{}
+			for range 1 + 70*(rng.IntN(500)/499) {
+				now, level = now+10e9, level+rng.IntN(1<<rng.IntN(14))-1000
+				time, value := now, float64(level)/1000
+				if rng.IntN(oddOneIn) == 0 {
+					time = []int64{now + 1e9, now - 3e6, now + 1, now - rng.Int64N(50)*10e9, keys.MinTime, keys.MaxTime - 1, rng.Int64()}[rng.IntN(7)]
+				}
+				if rng.IntN(oddOneIn) == 0 {
+					value = append(odd, rng.NormFloat64(), float64(level))[rng.IntN(len(odd)+2)]
+				}
+				points[keys.Key{Series: series(1), Time: time}] = math.Float64bits(value)
+			}
+			if m.apply(h, points); rng.IntN(100) == 0 {
+				m.check(t, h, keys.Selection{Span: keys.Everything, From: now - rng.Int64N(100)*10e9, To: keys.MaxTime}, true)
+			}
+		}
+		for _, encode := range []bool{false, true, true} {
+			from := now - rng.Int64N(200)*10e9
+			m.check(t, h, keys.Selection{Span: keys.Everything, From: from, To: from + rng.Int64N(200)*10e9}, encode)
+			m.check(t, h, keys.All(keys.Everything), encode)
+		}
+	})
+}
+
+func TestSeriesStayInOrderAcrossCheckpoints(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	h := NewFamily(100).New()
+	var heads []*Head
+	var models []model
+	for generation := range 4 {
+		m := model{}
+		for range 40 {
+			points, first, stride := model{}, rng.IntN(2000), 1+rng.IntN(3)*rng.IntN(10)
+			for i := range 200 {
+				points[keys.Key{Series: series(first + i*stride), Time: rng.Int64N(3)}] = math.Float64bits(float64(generation))
+			}
+			m.apply(h, points)
+		}
+		heads, models, h = append(heads, h), append(models, m), h.Successor()
+	}
+	if heads[0].table != heads[1].table {
+		t.Fatal("a busy head did not pass on its series")
+	}
+	for i, m := range models {
+		m.check(t, heads[i], keys.All(keys.Everything), true)
+		m.check(t, heads[i], keys.All(keys.Span{Start: keys.First(series(700)), End: keys.Key{Series: series(1500), Time: 1}}), true)
+	}
+	if h.Bytes() != 0 || h.Successor().table == h.table {
+		t.Fatal("an idle head still counts or keeps its series")
+	}
+}

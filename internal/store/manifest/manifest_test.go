@@ -1,0 +1,140 @@
+package manifest
+
+import (
+	"errors"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"testing"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/vfs"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, disk vfs.FS) *Manifest {
+	t.Helper()
+	m, err := Open(disk, ".")
+	must(t, err)
+	return m
+}
+
+func edit(n uint64) *Edit {
+	span := keys.Feeders("1", "2")
+	return &Edit{
+		Dropped: []cluster.RangeID{cluster.RangeID((n + 2) % 5)},
+		Stores: []Store{{
+			ID: cluster.RangeID(n % 5), Span: span, Flushed: n, Clock: -1, Voters: 3,
+			Layers: []Layer{{n, 7, span, 0, n}}, Holes: []Hole{{span, 1, 2}},
+		}},
+	}
+}
+
+// sample returns a file of four edits, and the state that it holds.
+func sample(t testing.TB) ([]byte, []Store) {
+	disk := vfs.NewMemory()
+	m := open(t, disk)
+	for n := range uint64(4) {
+		must(t, m.Commit(edit(n)))
+	}
+	file, err := vfs.ReadFile(disk, Name)
+	must(t, err)
+	return file, m.Stores()
+}
+
+func diskWith(t testing.TB, file []byte) *vfs.Memory {
+	disk := vfs.NewMemory()
+	must(t, vfs.WriteAtomic(disk, Name, file))
+	return disk
+}
+
+func TestCrashLeavesTheOldStateOrTheNew(t *testing.T) {
+	disk, rng := vfs.NewMemory(), rand.New(rand.NewPCG(1, 1))
+	m := open(t, disk)
+	var crashes []*vfs.Memory
+	disk.SetHook(func(vfs.Op, string) error {
+		crashes = append(crashes, disk.Clone())
+		return nil
+	})
+	for n := range uint64(400) {
+		before := m.Stores()
+		must(t, m.Commit(edit(n)))
+		for i, crashed := range append(crashes, disk.Clone()) {
+			crashed.Crash(rng)
+			got := open(t, crashed)
+			if got.Damaged() || !reflect.DeepEqual(got.Stores(), m.Stores()) && (i == len(crashes) || !reflect.DeepEqual(got.Stores(), before)) {
+				t.Fatalf("edit %d, crash %d: %v", n, i, got.Stores())
+			}
+		}
+		crashes = nil
+	}
+	if m.sequence == 400 {
+		t.Fatal("the file was never rewritten")
+	}
+}
+
+func TestOneBadByteCostsNothing(t *testing.T) {
+	file, want := sample(t)
+	for offset := range int64(len(file)) {
+		disk := diskWith(t, file)
+		must(t, disk.Corrupt(Name, offset))
+		if m := open(t, disk); m.Damaged() || !reflect.DeepEqual(m.Stores(), want) {
+			t.Fatalf("byte %d: %v", offset, m.Stores())
+		}
+	}
+}
+
+func TestALostEditGivesTheStateBeforeIt(t *testing.T) {
+	file, _ := sample(t)
+	start := 2 * len(cutFrame(file))
+	clear(file[start : start+2*len(cutFrame(file[start:]))])
+	if m := open(t, diskWith(t, file)); !m.Damaged() || !reflect.DeepEqual(m.Stores(), edit(0).Stores) {
+		t.Fatalf("got %v", m.Stores())
+	}
+	if m := open(t, diskWith(t, []byte("not a manifest"))); !m.Damaged() || len(m.Stores()) > 0 {
+		t.Fatalf("got %v", m.Stores())
+	}
+}
+
+func TestVersion1StaysReadable(t *testing.T) {
+	file, err := os.ReadFile("testdata/version1.manifest")
+	must(t, err)
+	if _, want := sample(t); !reflect.DeepEqual(open(t, diskWith(t, file)).Stores(), want) {
+		t.Fatal("the stores differ")
+	}
+}
+
+func reseal(frame []byte) { order.PutUint32(frame[8:], crc32.Checksum(frame[12:], castagnoli)) }
+
+func TestNewerVersionIsRefused(t *testing.T) {
+	file, _ := sample(t)
+	frame := cutFrame(file)
+	order.PutUint32(frame[12:], version+1)
+	reseal(frame)
+	if _, err := Open(diskWith(t, file), "."); !errors.Is(err, ErrNewerVersion) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func FuzzReplay(f *testing.F) {
+	file, _ := sample(f)
+	f.Add(cutFrame(file))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		frame := append([]byte(nil), input...)
+		if len(frame) >= headerSize {
+			order.PutUint32(frame[24:], uint32(len(frame)-headerSize))
+			reseal(frame)
+		}
+		if _, err := replay(append(frame, input...), func(*Edit) {}); err != nil && !errors.Is(err, ErrNewerVersion) {
+			t.Fatal(err)
+		}
+	})
+}

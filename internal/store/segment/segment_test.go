@@ -1,0 +1,153 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"meterline/internal/block"
+	"meterline/internal/keys"
+)
+
+type memoryFile []byte
+
+func (m *memoryFile) WriteAt(b []byte, offset int64) (int, error) {
+	*m = append((*m)[:offset], b...)
+	return len(b), nil
+}
+
+// sample returns a file and its keys. Each point's value is its time.
+func sample(t testing.TB) (file []byte, all []keys.Key) {
+	var out memoryFile
+	w := NewWriter(&out, 80)
+	for meter := range 40 {
+		series := keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}.Key()
+		for first := int64(0); first <= int64(meter%5)*10; first += 10 {
+			all = append(all, keys.Key{Series: series, Time: first}, keys.Key{Series: series, Time: first + 5})
+			if err := w.Add([]byte(series), block.Append(nil, []int64{first, first + 5}, []float64{float64(first), float64(first + 5)})); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if _, err := w.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	return out, all
+}
+
+func readIndex(file []byte) (*Index, error) {
+	return ReadIndex(bytes.NewReader(file), int64(len(file)))
+}
+
+// readAround reads all that it can, going round damage as a store does.
+func readAround(x *Index, file []byte, span keys.Span) (found []keys.Key, lost []keys.Span, err error) {
+	if span.Empty() {
+		return nil, nil, nil
+	}
+	var c Cursor
+	c.Reset(x, file, keys.All(span))
+	for r := c.Next(); r != nil; r = c.Next() {
+		times, values, err := r.Block.Decode(nil, nil)
+		for i, time := range times {
+			if key := (keys.Key{Series: string(r.Series), Time: time}); values[i] != float64(time) {
+				err = fmt.Errorf("%s has value %v", key, values[i])
+			} else if span.Contains(key) {
+				found = append(found, key)
+			}
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	damage, ok := errors.AsType[*DamageError](c.Err())
+	if !ok || !damage.Span.Overlaps(span) {
+		return found, nil, c.Err()
+	}
+	left, lostLeft, errLeft := readAround(x, file, keys.Span{Start: span.Start, End: damage.Span.Start})
+	right, lostRight, errRight := readAround(x, file, keys.Span{Start: damage.Span.End, End: span.End})
+	return append(left, right...), slices.Concat(lostLeft, lostRight, []keys.Span{damage.Span}), errors.Join(errLeft, errRight)
+}
+
+func TestEveryBadByteIsFoundAndCostsLittle(t *testing.T) {
+	file, all := sample(t)
+	oneBlock := 0
+	for offset := range file {
+		bad := slices.Clone(file)
+		bad[offset] ^= 1 << (offset % 8)
+		x, err := readIndex(bad)
+		if errors.Is(err, ErrCorrupt) {
+			continue
+		} else if err != nil {
+			t.Fatalf("byte %d: %v", offset, err)
+		}
+		found, lost, err := readAround(x, bad, keys.Everything)
+		if err != nil || len(lost) != 1 {
+			t.Fatalf("byte %d: lost %v: %v", offset, lost, err)
+		}
+		if want := slices.DeleteFunc(slices.Clone(all), lost[0].Contains); !slices.Equal(found, want) || len(found) < len(all)*9/10 {
+			t.Fatalf("byte %d: found %d of %d points outside %s", offset, len(found), len(want), lost[0])
+		}
+		if len(found) == len(all)-2 {
+			oneBlock++
+		}
+	}
+	if oneBlock == 0 {
+		t.Fatal("no damage was narrowed to one block")
+	}
+}
+
+func TestVersion1StaysReadable(t *testing.T) {
+	file, err := os.ReadFile("testdata/version1.seg")
+	if err != nil {
+		t.Fatal(err)
+	}
+	x, err := readIndex(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, all := sample(t)
+	if found, _, err := readAround(x, file, keys.Everything); err != nil || !slices.Equal(found, all) || x.Points != int64(len(all)) || x.Series != 40 {
+		t.Fatalf("read %d of %d points: %v", len(found), len(all), err)
+	}
+}
+
+func TestNewerVersionIsRefused(t *testing.T) {
+	file, _ := sample(t)
+	end := file[len(file)-footerSize:]
+	order.PutUint32(end[40:], version+1)
+	order.PutUint32(end[44:], checksum(end[:44]))
+	if _, err := readIndex(file); !errors.Is(err, ErrNewerVersion) || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// FuzzRead repairs the outer checksums, so that bad tables get past them.
+func FuzzRead(f *testing.F) {
+	file, _ := sample(f)
+	f.Add(file)
+	f.Fuzz(func(_ *testing.T, file []byte) {
+		file = slices.Clone(file)
+		if end := len(file) - footerSize; end > 0 {
+			if start := end - int(order.Uint32(file[end+16:])); start >= 0 {
+				root, ok := parseTable(file[start:end])
+				for i := 0; ok && i < root.len(); i++ {
+					order.PutUint32(root.entries[i*entrySize+40:], checksum(root.extent(i, file)))
+				}
+				order.PutUint32(file[end+20:], checksum(file[start:end]))
+				order.PutUint32(file[end+44:], checksum(file[end:end+44]))
+			}
+		}
+		x, err := readIndex(file)
+		if err != nil {
+			return
+		}
+		x.Share(keys.Feeders("1", "1"))
+		var c Cursor
+		for c.Reset(x, file, keys.All(keys.Everything)); c.Next() != nil; {
+			c.Unchanged()
+		}
+	})
+}
