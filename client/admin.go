@@ -103,7 +103,7 @@ func (c *Client) Leave(ctx context.Context, name string, progress func(LeaveProg
 			return err
 		}
 		if err := pause(ctx, err); err != nil {
-			return err
+			return fmt.Errorf("node %q is not yet safe to switch off (seats: %d, stores: %d): %w", name, last.Seats, last.Stores, err)
 		}
 	}
 }

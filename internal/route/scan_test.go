@@ -119,6 +119,19 @@ func TestStalledStreamResumesByKeyElsewhere(t *testing.T) {
 	}
 }
 
+// A reply pinned before a split covers both halves, although the query has since asked the right half for its part.
+func TestSplitLearntDuringAReplyDoublesNothing(t *testing.T) {
+	w := warmWorld(t)
+	w.serve = func(call *route.Call) reply {
+		pinned, quick := w.honest(call), w.delay
+		w.cluster.Split(keys.Key{Series: row(2, 22, 0, 0).Key(), Time: 305})
+		w.serve, w.delay = nil, func(string) time.Duration { w.delay = quick; return ms }
+		w.startQuery(feeders(2, 2))
+		return pinned
+	}
+	w.expect(feeders(2, 2))
+}
+
 func TestBadRepliesAreNeverBelieved(t *testing.T) {
 	asked := feeders(2, 2).Spans[0]
 	record := func(meter string, times ...int64) []byte {
@@ -131,6 +144,8 @@ func TestBadRepliesAreNeverBelieved(t *testing.T) {
 	covering := func(start, end keys.Key) []byte {
 		return routetest.Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: end}, Last: true})
 	}
+	flipped := whole(record("20", 1, 5))
+	flipped[len(flipped)-1] ^= 1
 	for name, frame := range map[string][]byte{
 		"not mine":           routetest.Encode(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Moved}}),
 		"starts late":        covering(asked.Start.Next(), asked.End),
@@ -139,6 +154,7 @@ func TestBadRepliesAreNeverBelieved(t *testing.T) {
 		"covers nothing":     covering(asked.Start, asked.Start),
 		"series descend":     whole(record("21", 1), record("20", 1)),
 		"blocks overlap":     whole(record("20", 1, 5), record("20", 5, 9)),
+		"checksum is wrong":  flipped,
 		"block is cut":       whole(record("20", 1, 5)[:12]),
 		"series is no key":   whole(block.Append(chunk.AppendHeader(nil, []byte("?")), []int64{1}, []float64{1})),
 		"not a frame at all": []byte("hello"),

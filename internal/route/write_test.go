@@ -137,6 +137,22 @@ func TestIndexOfOneHalfIsNotUsedInTheOther(t *testing.T) {
 	}
 }
 
+// The cache parts two pieces at a bound that the range they both come to does not have.
+func TestTwoPiecesNeverMeetInOneRange(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.cluster.Split(feederKey(2))
+	w.expect(feeders(0, 2))
+	w.cluster = routetest.New(2, w.addrs)
+	rows := []routetest.Row{row(0, 1, 1, 101), row(2, 2, 1, 102)}
+	for _, r := range rows {
+		w.cluster.Load(r.Series, []int64{0}, []float64{0})
+	}
+	w.startQuery(feeders(2, 2)) // gives up first, and so empties the cache
+	if err := w.write(rows...).op.Err(); err == nil && w.cluster.Saves(102) == 0 {
+		t.Error("the second piece was taken for a repeat of the first, and lost")
+	}
+}
+
 func TestWritesResumeSoonAfterAPausedLeaderIsReplaced(t *testing.T) {
 	w := warmWorld(t)
 	w.paused[w.addrs[5]] = true

@@ -67,8 +67,7 @@ func (c *Cluster) Rows() []Row {
 	var rows []Row
 	for _, s := range c.series {
 		if s.key[0] == keys.SpacePoints {
-			feeder, meter, channel, _ := keys.Cut(s.key)
-			name := keys.Series{Feeder: string(keys.AppendIDText(nil, feeder)), Meter: string(keys.AppendIDText(nil, meter)), Channel: channel}
+			name, _ := keys.ParseSeries(s.key)
 			for i, time := range s.times {
 				rows = append(rows, Row{name, time, s.values[i]})
 			}
