@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -230,4 +231,19 @@ func FuzzValidate(f *testing.F) {
 		f.Add([]byte(encodeAll(randomWrite(rand.New(rand.NewPCG(seed, 3)), 1+int(seed*seed/10))...)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) { checkAnyBytes(t, data) })
+}
+
+// Batches stay in logs across upgrades. This is the example in docs/formats/batch.md.
+func TestVersion1StaysReadable(t *testing.T) {
+	at := func(meter, channel string, time int64, value float64) reading {
+		return reading{keys.Key{Series: keys.Series{Feeder: "14", Meter: meter, Channel: channel}.Key(), Time: time}, math.Float64bits(value)}
+	}
+	want := []reading{
+		at("8812", "kw", 1767225600e9, 1.25), at("8812", "kw", 1767225610e9, 0), at("8812", "v", 1767225610e9, 230.1),
+		at("8813", "kw", 1767225603250e6, -0.3),
+	}
+	stored, _ := hex.DecodeString("01ece3ad950d5f21000620020e04226cff026b777d40e19816ff0176fd0891236dc233e20480d297dc6220020e04226d6b770e00")
+	if err := Batch(stored).Validate(); err != nil || !slices.Equal(readValid(t, stored), want) {
+		t.Fatalf("%v; they are now written as %x", err, encodeAll(want...))
+	}
 }

@@ -18,7 +18,7 @@ import (
 	"slices"
 )
 
-// MaxPoints bounds the points in one block. It keeps decoding within the first-level cache.
+// MaxPoints bounds the points in one block. A full block unpacks within the first-level cache.
 const MaxPoints = 4096
 
 var (

@@ -152,19 +152,20 @@ func (d *decoder) wideColumn(dst []int64, first, unit int64) {
 	}
 }
 
-// accumulate turns a list that was read into d.codes into a column's steps.
-func (d *decoder) accumulate(deltas *list, buffer *[room]int32) []int32 {
+// accumulate turns a list that was read into buffer[stepsLead+1:] into a
+// column's steps. Working in place spares the first-level cache.
+func (d *decoder) accumulate(deltas *list, buffer *listRoom) []int32 {
 	steps := buffer[stepsLead : stepsLead+d.header.count]
 	steps[0] = 0
-	kernel.Accumulate(steps[1:], deltas.spread(&d.codes, len(steps)-1), deltas.fold)
-	return steps
+	kernel.Accumulate(signed(steps[1:]), deltas.spread(steps[1:], len(steps)-1), deltas.fold)
+	return signed(steps)
 }
 
 // valueColumn reads all of c but its first integer.
 func (d *decoder) valueColumn(c *column) {
 	n := d.header.count
 	if n == 1 {
-		c.unit, c.steps = 1, append(d.valueSteps[:0], 0)
+		c.unit, c.steps = 1, signed(append(d.valueSteps[:0], 0))
 		return
 	}
 	var l layout
@@ -175,7 +176,7 @@ func (d *decoder) valueColumn(c *column) {
 	}
 	d.require(l != offsetLayout)
 	var deltas list
-	d.list(&deltas, &d.codes, n-1)
+	d.list(&deltas, d.valueSteps[stepsLead+1:], n-1)
 	if c.steps = d.accumulate(&deltas, &d.valueSteps); l == trendLayout {
 		kernel.Accumulate(c.steps[1:], unsigned(c.steps[1:]), kernel.Fold{})
 	}

@@ -92,13 +92,13 @@ type list struct {
 }
 
 // list reads n > 0 numbers. What it holds is valid until the next list is read.
-func (d *decoder) list(l *list, buffer *listRoom, n int) {
+func (d *decoder) list(l *list, buffer []uint32, n int) {
 	head, fold := d.listHead()
 	l.fold, l.sparse = fold, head&listSparse != 0 || head&listTiers == 0
 	switch {
 	case head&listSparse != 0:
-		l.places = d.placeList(&d.places, n)
-		l.codes = d.plainList(&d.sparse, len(l.places))
+		l.places = d.placeList(d.places[:], n)
+		l.codes = d.plainList(d.sparse[:], len(l.places))
 	case l.sparse:
 		l.places, l.codes = nil, nil
 	default:
@@ -108,7 +108,7 @@ func (d *decoder) list(l *list, buffer *listRoom, n int) {
 }
 
 // spread returns all n codes, given the buffer that the list was read with.
-func (l *list) spread(buffer *listRoom, n int) []uint32 {
+func (l *list) spread(buffer []uint32, n int) []uint32 {
 	if l.sparse {
 		clear(buffer[:n])
 		for i, place := range l.places {
@@ -128,7 +128,7 @@ func (d *decoder) listHead() (head byte, fold kernel.Fold) {
 }
 
 // placeList reads ascending places below limit.
-func (d *decoder) placeList(buffer *listRoom, limit int) []uint32 {
+func (d *decoder) placeList(buffer []uint32, limit int) []uint32 {
 	runs, least := d.denseList(buffer, d.count(limit))
 	// With no run above the limit the sums cannot wrap, so checking the last checks all.
 	shortest, longest, _ := kernel.Reduce(signed(runs))
@@ -143,7 +143,7 @@ func (d *decoder) placeList(buffer *listRoom, limit int) []uint32 {
 	return runs
 }
 
-func (d *decoder) plainList(buffer *listRoom, n int) []uint32 {
+func (d *decoder) plainList(buffer []uint32, n int) []uint32 {
 	numbers, least := d.denseList(buffer, n)
 	if least != 0 {
 		kernel.Codes(numbers, signed(numbers), kernel.Fold{Center: -int32(least)})
@@ -152,7 +152,7 @@ func (d *decoder) plainList(buffer *listRoom, n int) []uint32 {
 }
 
 // denseList reads a list whose numbers are its codes plus least.
-func (d *decoder) denseList(buffer *listRoom, n int) (codes []uint32, least uint32) {
+func (d *decoder) denseList(buffer []uint32, n int) (codes []uint32, least uint32) {
 	head, fold := d.listHead()
 	d.require(n > 0 && head&(listSparse|listZigzag) == 0)
 	d.dense(buffer[:n], head)
@@ -211,10 +211,10 @@ func (e *encoder) wideList(codes []int64) {
 // wideList reads len(codes) > 0 codes.
 func (d *decoder) wideList(codes []int64) {
 	var l list
-	d.list(&l, &d.codes, len(codes))
-	low, lowFold := l.spread(&d.codes, len(codes)), l.fold
-	d.list(&l, &d.high, len(codes))
-	high, highFold := l.spread(&d.high, len(codes)), l.fold
+	d.list(&l, d.codes[:], len(codes))
+	low, lowFold := l.spread(d.codes[:], len(codes)), l.fold
+	d.list(&l, d.high[:], len(codes))
+	high, highFold := l.spread(d.high[:], len(codes)), l.fold
 	d.require(lowFold.Zigzag|highFold.Zigzag == 0)
 	low, high = low[:len(codes)], high[:len(codes)]
 	for i := range codes {

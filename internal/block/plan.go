@@ -167,8 +167,9 @@ func (p *planner) bestTier(floor uint64, shift, greatest uint32, overhead int64)
 				continue
 			}
 			left, entropy := p.tail(nextFloor)
-			// Later tiers will miss the entropy by a little, and spend at least a bit a code.
-			rest := max(entropy+left*(one/8-int64(nextShift)*one), left*one)
+			// Later tiers spend at least a bit a code. Half a bit is added for missing
+			// the entropy and for the time that they take to unpack.
+			rest := max(entropy+left*(one/2-int64(nextShift)*one), left*one)
 			if cost := count*int64(tier.Width)*one + rest + overhead; cost < least {
 				best, least, found = tier, cost, true
 			}

@@ -31,7 +31,7 @@ type encoder struct {
 // A decoder is the working memory for reading one block.
 type decoder struct {
 	codes, high, places, sparse, patched listRoom
-	valueSteps, timeSteps                [room]int32
+	valueSteps, timeSteps                listRoom
 	wide                                 [room]int64
 	plain                                [MaxPoints]float64
 	padded                               [2*MaxPoints + kernel.Slack]byte

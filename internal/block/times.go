@@ -141,7 +141,7 @@ func (d *decoder) timeColumn(dst []int64) {
 	}
 	d.require(l != trendLayout)
 	var moves, offsets list
-	d.list(&moves, &d.codes, n-1)
+	d.list(&moves, d.timeSteps[stepsLead+1:], n-1)
 	if moves.sparse && len(moves.places)*minRun <= n {
 		moves.ramps(dst, first, unit)
 	} else {
@@ -150,14 +150,14 @@ func (d *decoder) timeColumn(dst []int64) {
 	if l != offsetLayout {
 		return
 	}
-	d.list(&offsets, &d.codes, n-1)
+	d.list(&offsets, d.timeSteps[:], n-1)
 	if rest := dst[1:]; offsets.sparse && offsets.fold.Center == 0 {
 		codes := offsets.codes[:len(offsets.places)]
 		for i, place := range offsets.places {
 			rest[place] += unit * int64(offsets.fold.Number(codes[i]))
 		}
 	} else {
-		kernel.Offset(rest, offsets.spread(&d.codes, n-1), offsets.fold, unit)
+		kernel.Offset(rest, offsets.spread(d.timeSteps[:], n-1), offsets.fold, unit)
 	}
 }
 

@@ -126,7 +126,7 @@ func (d *decoder) floats(v *valueColumn, dst []float64) {
 	if !v.patched {
 		return
 	}
-	if places := d.placeList(&d.patched, len(dst)); !d.bad {
+	if places := d.placeList(d.patched[:], len(dst)); !d.bad {
 		patches := d.wide[:len(places)]
 		d.wideList(patches)
 		for i, place := range places {

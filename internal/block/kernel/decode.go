@@ -77,13 +77,12 @@ func Floats(dst []float64, steps []int32, first, unit int64, d Decimal) {
 	}
 }
 
-// Reduce returns the least, the greatest and the sum of numbers.
+// Reduce returns the least, the greatest and the sum of up to 65,535 numbers.
 func Reduce(numbers []int32) (least, greatest int32, sum int64) {
-	least, greatest = math.MaxInt32, math.MinInt32
-	if whole := len(numbers) &^ 7; whole > 0 && level > Plain {
-		least, greatest, sum = reduceVector(numbers[:whole])
-		numbers = numbers[whole:]
+	if len(numbers) >= 8 && level > Plain {
+		return reduceVector(numbers)
 	}
+	least, greatest = math.MaxInt32, math.MinInt32
 	for _, number := range numbers {
 		least, greatest, sum = min(least, number), max(greatest, number), sum+int64(number)
 	}

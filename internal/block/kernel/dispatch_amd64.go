@@ -53,6 +53,11 @@ var expansions = func() (table [256][8]byte) {
 //nolint:unused // the assembly reads it
 var laneNumbers = [16]uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
+// Sixteen lanes from lastLanes[n] mask the last n.
+//
+//nolint:unused // the assembly reads it
+var lastLanes = [32]int32{16: -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1}
+
 func unpackVector(numbers, next []uint32, packed []byte, t Tier) int {
 	unpack := unpackAVX2
 	if level == AVX512 {
@@ -124,7 +129,14 @@ func floatsVector(dst []float64, steps []int32, first, unit int64, d Decimal) (d
 }
 
 func reduceVector(numbers []int32) (least, greatest int32, sum int64) {
-	return reduceAVX2(&numbers[0], len(numbers))
+	var wrapped uint32
+	var upper int32
+	if level == AVX512 && len(numbers) >= 16 {
+		least, greatest, wrapped, upper = reduceAVX512(&numbers[0], len(numbers))
+	} else {
+		least, greatest, wrapped, upper = reduceAVX2(&numbers[0], len(numbers))
+	}
+	return least, greatest, int64(upper)<<16 + int64(wrapped-uint32(upper)<<16)
 }
 
 // whole returns how many of n elements the AVX-512 encoding loops take.

@@ -23,6 +23,9 @@ func widenAVX2(dst *int64, steps *int32, n int, first int64, odd uint64, shift u
 func floatsAVX2(dst *float64, steps *int32, n int, first float64, unit float64, high float64, low float64, single bool)
 
 //go:noescape
+func reduceAVX2(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
+
+//go:noescape
 func unpackAVX512(numbers *uint32, next *uint32, packed *byte, spread *byte, n int, width uint32, keep uint32, escape uint32) int
 
 //go:noescape
@@ -41,7 +44,7 @@ func widenAVX512(dst *int64, steps *int32, n int, first int64, odd uint64, shift
 func floatsAVX512(dst *float64, steps *int32, n int, first float64, unit float64, high float64, low float64, single bool)
 
 //go:noescape
-func reduceAVX2(numbers *int32, n int) (least int32, greatest int32, sum int64)
+func reduceAVX512(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
 
 //go:noescape
 func quantizeAVX512(digits *int64, misses *uint32, values *float64, n int, power float64, limit float64, high float64, low float64, single bool) int

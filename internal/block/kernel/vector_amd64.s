@@ -30,26 +30,65 @@ TEXT ·unpackAVX2(SB), NOSPLIT, $0-64
 	VPSUBD       Y5, Y4, Y4
 	XORQ         BX, BX
 	XORQ         R11, R11
+	LEAQ         -16(SI), R12
+	JMP          enough
 
-group:
+several:
 	VBROADCASTI128 (DX), Y5
 	VPSHUFB        Y0, Y5, Y5
+	ADDQ           DI, DX
+	VBROADCASTI128 (DX), Y6
+	VPSHUFB        Y0, Y6, Y6
+	ADDQ           DI, DX
+	VPSRLVD        Y1, Y5, Y5
+	VPSRLVD        Y1, Y6, Y6
+	VANDPS         Y2, Y5, Y5
+	VANDPS         Y2, Y6, Y6
+	VPCMPGTD       Y4, Y5, Y9
+	VPCMPGTD       Y4, Y6, Y10
+	VMOVMSKPS      Y9, R9
+	VPMOVZXBD      (R8)(R9*8), Y7
+	VPERMD         (CX)(BX*4), Y7, Y7
+	POPCNTQ        R9, R10
+	ADDQ           R10, BX
+	VMOVMSKPS      Y10, R9
+	VPMOVZXBD      (R8)(R9*8), Y8
+	VPERMD         (CX)(BX*4), Y8, Y8
+	POPCNTQ        R9, R10
+	ADDQ           R10, BX
+	VANDPS         Y9, Y7, Y7
+	VANDPS         Y10, Y8, Y8
+	VPSLLVD        Y3, Y7, Y7
+	VPSLLVD        Y3, Y8, Y8
+	VPADDD         Y7, Y5, Y5
+	VPADDD         Y8, Y6, Y6
+	VMOVUPS        Y5, (AX)(R11*4)
+	VMOVUPS        Y6, 32(AX)(R11*4)
+	ADDQ           $0x10, R11
+
+enough:
+	CMPQ R11, R12
+	JL   several
+
+one:
+	VBROADCASTI128 (DX), Y5
+	VPSHUFB        Y0, Y5, Y5
+	ADDQ           DI, DX
 	VPSRLVD        Y1, Y5, Y5
 	VANDPS         Y2, Y5, Y5
 	VPCMPGTD       Y4, Y5, Y7
 	VMOVMSKPS      Y7, R9
 	VPMOVZXBD      (R8)(R9*8), Y6
 	VPERMD         (CX)(BX*4), Y6, Y6
+	POPCNTQ        R9, R10
+	ADDQ           R10, BX
 	VANDPS         Y7, Y6, Y6
 	VPSLLVD        Y3, Y6, Y6
 	VPADDD         Y6, Y5, Y5
 	VMOVUPS        Y5, (AX)(R11*4)
-	POPCNTQ        R9, R10
-	ADDQ           R10, BX
-	ADDQ           DI, DX
 	ADDQ           $0x08, R11
 	CMPQ           R11, SI
-	JL             group
+	JL             one
 
 	// Lanes past the end held no escapes.
 	DECQ    SI
@@ -70,19 +109,64 @@ TEXT ·accumulateAVX2(SB), NOSPLIT, $0-32
 	VBROADCASTSS zigzag+28(FP), Y1
 	VXORPS       Y2, Y2, Y2
 	MOVQ         sums+0(FP), CX
-	MOVQ         n+16(FP), DX
 	VXORPS       Y3, Y3, Y3
 	VXORPS       Y3, Y3, Y3
-	MOVL         $0x00000007, BX
-	VMOVD        BX, X4
+	MOVL         $0x00000007, DX
+	VMOVD        DX, X4
 	VPBROADCASTD X4, Y4
+	MOVQ         n+16(FP), DX
 	XORQ         BX, BX
+	LEAQ         -16(DX), SI
+	JMP          enough
 
-group:
+several:
+	VMOVUPS    (AX)(BX*4), Y5
+	VMOVUPS    32(AX)(BX*4), Y6
+	VANDPS     Y1, Y5, Y7
+	VPSRLVD    Y1, Y5, Y5
+	VANDPS     Y1, Y6, Y8
+	VPSRLVD    Y1, Y6, Y6
+	VPSUBD     Y7, Y2, Y7
+	VPSUBD     Y8, Y2, Y8
+	VXORPS     Y7, Y5, Y5
+	VXORPS     Y8, Y6, Y6
+	VPADDD     Y0, Y5, Y5
+	VPADDD     Y0, Y6, Y6
+	VPSLLDQ    $0x04, Y5, Y7
+	VPSLLDQ    $0x04, Y6, Y8
+	VPADDD     Y7, Y5, Y5
+	VPADDD     Y8, Y6, Y6
+	VPSLLDQ    $0x08, Y5, Y7
+	VPSLLDQ    $0x08, Y6, Y8
+	VPADDD     Y7, Y5, Y5
+	VPADDD     Y8, Y6, Y6
+	VPSHUFD    $0xff, Y5, Y7
+	VPERM2I128 $0x08, Y7, Y7, Y7
+	VPSHUFD    $0xff, Y6, Y8
+	VPERM2I128 $0x08, Y8, Y8, Y8
+	VPADDD     Y7, Y5, Y5
+	VPADDD     Y8, Y6, Y6
+
+	// The next vector waits for one addition only.
+	VPERMD  Y5, Y4, Y7
+	VPERMD  Y6, Y4, Y8
+	VPADDD  Y3, Y5, Y5
+	VPADDD  Y7, Y3, Y3
+	VMOVUPS Y5, (CX)(BX*4)
+	VPADDD  Y3, Y6, Y6
+	VPADDD  Y8, Y3, Y3
+	VMOVUPS Y6, 32(CX)(BX*4)
+	ADDQ    $0x10, BX
+
+enough:
+	CMPQ BX, SI
+	JL   several
+
+one:
 	VMOVUPS    (AX)(BX*4), Y5
 	VANDPS     Y1, Y5, Y6
-	VPSUBD     Y6, Y2, Y6
 	VPSRLVD    Y1, Y5, Y5
+	VPSUBD     Y6, Y2, Y6
 	VXORPS     Y6, Y5, Y5
 	VPADDD     Y0, Y5, Y5
 	VPSLLDQ    $0x04, Y5, Y6
@@ -93,14 +177,14 @@ group:
 	VPERM2I128 $0x08, Y6, Y6, Y6
 	VPADDD     Y6, Y5, Y5
 
-	// The next group waits for one addition only.
+	// The next vector waits for one addition only.
 	VPERMD  Y5, Y4, Y6
 	VPADDD  Y3, Y5, Y5
 	VPADDD  Y6, Y3, Y3
 	VMOVUPS Y5, (CX)(BX*4)
 	ADDQ    $0x08, BX
 	CMPQ    BX, DX
-	JL      group
+	JL      one
 	VZEROUPPER
 	RET
 
@@ -180,8 +264,8 @@ TEXT ·offsetAVX2(SB), NOSPLIT, $0-48
 group:
 	VMOVUPS      (AX)(BX*4), Y5
 	VANDPS       Y1, Y5, Y6
-	VPSUBD       Y6, Y2, Y6
 	VPSRLVD      Y1, Y5, Y5
+	VPSUBD       Y6, Y2, Y6
 	VXORPS       Y6, Y5, Y5
 	VPADDD       Y0, Y5, Y5
 	VEXTRACTI128 $0x00, Y5, X6
@@ -288,6 +372,68 @@ with_single:
 	VZEROUPPER
 	RET
 
+// func reduceAVX2(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
+// Requires: AVX, AVX2
+TEXT ·reduceAVX2(SB), NOSPLIT, $0-32
+	MOVQ numbers+0(FP), AX
+	MOVQ n+8(FP), CX
+
+	// Start with the last vector, summing only its lanes beyond the whole ones.
+	VMOVUPS -32(AX)(CX*4), Y0
+	VMOVUPS Y0, Y1
+	MOVQ    CX, DX
+	ANDQ    $0x07, DX
+	SUBQ    DX, CX
+	LEAQ    ·lastLanes+32(SB), BX
+	VANDPS  (BX)(DX*4), Y0, Y2
+	VPSRAD  $0x10, Y2, Y3
+	XORQ    DX, DX
+
+group:
+	VMOVUPS      (AX)(DX*4), Y4
+	VPMINSD      Y4, Y0, Y0
+	VPMAXSD      Y4, Y1, Y1
+	VPADDD       Y4, Y2, Y2
+	VPSRAD       $0x10, Y4, Y4
+	VPADDD       Y4, Y3, Y3
+	ADDQ         $0x08, DX
+	CMPQ         DX, CX
+	JL           group
+	VEXTRACTI128 $0x01, Y0, X4
+	VPMINSD      X4, X0, X0
+	VPSHUFD      $0x4e, X0, X4
+	VPMINSD      X4, X0, X0
+	VPSHUFD      $0xb1, X0, X4
+	VPMINSD      X4, X0, X0
+	VMOVD        X0, AX
+	MOVL         AX, least+16(FP)
+	VEXTRACTI128 $0x01, Y1, X0
+	VPMAXSD      X0, X1, X1
+	VPSHUFD      $0x4e, X1, X0
+	VPMAXSD      X0, X1, X1
+	VPSHUFD      $0xb1, X1, X0
+	VPMAXSD      X0, X1, X1
+	VMOVD        X1, AX
+	MOVL         AX, greatest+20(FP)
+	VEXTRACTI128 $0x01, Y2, X0
+	VPADDD       X0, X2, X2
+	VPSHUFD      $0x4e, X2, X0
+	VPADDD       X0, X2, X2
+	VPSHUFD      $0xb1, X2, X0
+	VPADDD       X0, X2, X2
+	VMOVD        X2, AX
+	MOVL         AX, wrapped+24(FP)
+	VEXTRACTI128 $0x01, Y3, X0
+	VPADDD       X0, X3, X3
+	VPSHUFD      $0x4e, X3, X0
+	VPADDD       X0, X3, X3
+	VPSHUFD      $0xb1, X3, X0
+	VPADDD       X0, X3, X3
+	VMOVD        X3, AX
+	MOVL         AX, upper+28(FP)
+	VZEROUPPER
+	RET
+
 // func unpackAVX512(numbers *uint32, next *uint32, packed *byte, spread *byte, n int, width uint32, keep uint32, escape uint32) int
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VBMI, BMI2, POPCNT
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-64
@@ -307,32 +453,97 @@ TEXT ·unpackAVX512(SB), NOSPLIT, $0-64
 	VPSLLVD      Z2, Z3, Z2
 	VPSUBD       Z3, Z2, Z2
 	VBROADCASTSS keep+44(FP), Z3
-	VBROADCASTSS escape+48(FP), Z5
+	VBROADCASTSS escape+48(FP), Z9
 	MOVL         $0x00000001, BX
-	VMOVD        BX, X6
-	VPBROADCASTD X6, Z6
-	VPSUBD       Z6, Z5, Z5
+	VMOVD        BX, X10
+	VPBROADCASTD X10, Z10
+	VPSUBD       Z10, Z9, Z9
 	XORQ         BX, BX
 	XORQ         R10, R10
+	LEAQ         -64(SI), R11
+	JMP          enough
 
-group:
+several:
 	VMOVDQU     (DX), Y4
 	VPERMB      Z4, Z0, Z4
+	ADDQ        DI, DX
+	VMOVDQU     (DX), Y5
+	VPERMB      Z5, Z0, Z5
+	ADDQ        DI, DX
+	VMOVDQU     (DX), Y6
+	VPERMB      Z6, Z0, Z6
+	ADDQ        DI, DX
+	VMOVDQU     (DX), Y7
+	VPERMB      Z7, Z0, Z7
+	ADDQ        DI, DX
 	VPSRLVD     Z1, Z4, Z4
+	VPSRLVD     Z1, Z5, Z5
+	VPSRLVD     Z1, Z6, Z6
+	VPSRLVD     Z1, Z7, Z7
 	VANDPS      Z2, Z4, Z4
-	VPCMPGTD    Z5, Z4, K1
+	VANDPS      Z2, Z5, Z5
+	VANDPS      Z2, Z6, Z6
+	VANDPS      Z2, Z7, Z7
+	VPCMPGTD    Z9, Z4, K1
+	VPCMPGTD    Z9, Z5, K2
+	VPCMPGTD    Z9, Z6, K3
+	VPCMPGTD    Z9, Z7, K4
 	KMOVW       K1, R8
-	VMOVUPS     (CX)(BX*4), Z6
-	VPEXPANDD.Z Z6, K1, Z6
-	VPSLLVD     Z3, Z6, Z6
-	VPADDD      Z6, Z4, Z4
-	VMOVUPS     Z4, (AX)(R10*4)
+	VMOVUPS     (CX)(BX*4), Z10
 	POPCNTQ     R8, R9
 	ADDQ        R9, BX
+	KMOVW       K2, R8
+	VMOVUPS     (CX)(BX*4), Z11
+	POPCNTQ     R8, R9
+	ADDQ        R9, BX
+	KMOVW       K3, R8
+	VMOVUPS     (CX)(BX*4), Z12
+	POPCNTQ     R8, R9
+	ADDQ        R9, BX
+	KMOVW       K4, R8
+	VMOVUPS     (CX)(BX*4), Z13
+	POPCNTQ     R8, R9
+	ADDQ        R9, BX
+	VPEXPANDD.Z Z10, K1, Z10
+	VPEXPANDD.Z Z11, K2, Z11
+	VPEXPANDD.Z Z12, K3, Z12
+	VPEXPANDD.Z Z13, K4, Z13
+	VPSLLVD     Z3, Z10, Z10
+	VPSLLVD     Z3, Z11, Z11
+	VPSLLVD     Z3, Z12, Z12
+	VPSLLVD     Z3, Z13, Z13
+	VPADDD      Z10, Z4, Z4
+	VPADDD      Z11, Z5, Z5
+	VPADDD      Z12, Z6, Z6
+	VPADDD      Z13, Z7, Z7
+	VMOVUPS     Z4, (AX)(R10*4)
+	VMOVUPS     Z5, 64(AX)(R10*4)
+	VMOVUPS     Z6, 128(AX)(R10*4)
+	VMOVUPS     Z7, 192(AX)(R10*4)
+	ADDQ        $0x40, R10
+
+enough:
+	CMPQ R10, R11
+	JL   several
+
+one:
+	VMOVDQU     (DX), Y8
+	VPERMB      Z8, Z0, Z8
 	ADDQ        DI, DX
+	VPSRLVD     Z1, Z8, Z8
+	VANDPS      Z2, Z8, Z8
+	VPCMPGTD    Z9, Z8, K1
+	KMOVW       K1, R8
+	VMOVUPS     (CX)(BX*4), Z4
+	POPCNTQ     R8, R9
+	ADDQ        R9, BX
+	VPEXPANDD.Z Z4, K1, Z4
+	VPSLLVD     Z3, Z4, Z4
+	VPADDD      Z4, Z8, Z8
+	VMOVUPS     Z8, (AX)(R10*4)
 	ADDQ        $0x10, R10
 	CMPQ        R10, SI
-	JL          group
+	JL          one
 
 	// Lanes past the end held no escapes.
 	DECQ    SI
@@ -353,19 +564,102 @@ TEXT ·accumulateAVX512(SB), NOSPLIT, $0-32
 	VBROADCASTSS zigzag+28(FP), Z1
 	VXORPS       Z2, Z2, Z2
 	MOVQ         sums+0(FP), CX
-	MOVQ         n+16(FP), DX
 	VXORPS       Z3, Z3, Z3
 	VXORPS       Z4, Z4, Z4
-	MOVL         $0x0000000f, BX
-	VMOVD        BX, X5
+	MOVL         $0x0000000f, DX
+	VMOVD        DX, X5
 	VPBROADCASTD X5, Z5
+	MOVQ         n+16(FP), DX
 	XORQ         BX, BX
+	LEAQ         -64(DX), SI
+	JMP          enough
 
-group:
+several:
+	VMOVUPS (AX)(BX*4), Z6
+	VMOVUPS 64(AX)(BX*4), Z7
+	VMOVUPS 128(AX)(BX*4), Z8
+	VMOVUPS 192(AX)(BX*4), Z9
+	VANDPS  Z1, Z6, Z10
+	VPSRLVD Z1, Z6, Z6
+	VANDPS  Z1, Z7, Z11
+	VPSRLVD Z1, Z7, Z7
+	VANDPS  Z1, Z8, Z12
+	VPSRLVD Z1, Z8, Z8
+	VANDPS  Z1, Z9, Z13
+	VPSRLVD Z1, Z9, Z9
+	VPSUBD  Z10, Z2, Z10
+	VPSUBD  Z11, Z2, Z11
+	VPSUBD  Z12, Z2, Z12
+	VPSUBD  Z13, Z2, Z13
+	VXORPS  Z10, Z6, Z6
+	VXORPS  Z11, Z7, Z7
+	VXORPS  Z12, Z8, Z8
+	VXORPS  Z13, Z9, Z9
+	VPADDD  Z0, Z6, Z6
+	VPADDD  Z0, Z7, Z7
+	VPADDD  Z0, Z8, Z8
+	VPADDD  Z0, Z9, Z9
+	VALIGND $0x0f, Z3, Z6, Z10
+	VALIGND $0x0f, Z3, Z7, Z11
+	VALIGND $0x0f, Z3, Z8, Z12
+	VALIGND $0x0f, Z3, Z9, Z13
+	VPADDD  Z10, Z6, Z6
+	VPADDD  Z11, Z7, Z7
+	VPADDD  Z12, Z8, Z8
+	VPADDD  Z13, Z9, Z9
+	VALIGND $0x0e, Z3, Z6, Z10
+	VALIGND $0x0e, Z3, Z7, Z11
+	VALIGND $0x0e, Z3, Z8, Z12
+	VALIGND $0x0e, Z3, Z9, Z13
+	VPADDD  Z10, Z6, Z6
+	VPADDD  Z11, Z7, Z7
+	VPADDD  Z12, Z8, Z8
+	VPADDD  Z13, Z9, Z9
+	VALIGND $0x0c, Z3, Z6, Z10
+	VALIGND $0x0c, Z3, Z7, Z11
+	VALIGND $0x0c, Z3, Z8, Z12
+	VALIGND $0x0c, Z3, Z9, Z13
+	VPADDD  Z10, Z6, Z6
+	VPADDD  Z11, Z7, Z7
+	VPADDD  Z12, Z8, Z8
+	VPADDD  Z13, Z9, Z9
+	VALIGND $0x08, Z3, Z6, Z10
+	VALIGND $0x08, Z3, Z7, Z11
+	VALIGND $0x08, Z3, Z8, Z12
+	VALIGND $0x08, Z3, Z9, Z13
+	VPADDD  Z10, Z6, Z6
+	VPADDD  Z11, Z7, Z7
+	VPADDD  Z12, Z8, Z8
+	VPADDD  Z13, Z9, Z9
+
+	// The next vector waits for one addition only.
+	VPERMD  Z6, Z5, Z10
+	VPERMD  Z7, Z5, Z11
+	VPERMD  Z8, Z5, Z12
+	VPERMD  Z9, Z5, Z13
+	VPADDD  Z4, Z6, Z6
+	VPADDD  Z10, Z4, Z4
+	VMOVUPS Z6, (CX)(BX*4)
+	VPADDD  Z4, Z7, Z7
+	VPADDD  Z11, Z4, Z4
+	VMOVUPS Z7, 64(CX)(BX*4)
+	VPADDD  Z4, Z8, Z8
+	VPADDD  Z12, Z4, Z4
+	VMOVUPS Z8, 128(CX)(BX*4)
+	VPADDD  Z4, Z9, Z9
+	VPADDD  Z13, Z4, Z4
+	VMOVUPS Z9, 192(CX)(BX*4)
+	ADDQ    $0x40, BX
+
+enough:
+	CMPQ BX, SI
+	JL   several
+
+one:
 	VMOVUPS (AX)(BX*4), Z6
 	VANDPS  Z1, Z6, Z7
-	VPSUBD  Z7, Z2, Z7
 	VPSRLVD Z1, Z6, Z6
+	VPSUBD  Z7, Z2, Z7
 	VXORPS  Z7, Z6, Z6
 	VPADDD  Z0, Z6, Z6
 	VALIGND $0x0f, Z3, Z6, Z7
@@ -377,14 +671,14 @@ group:
 	VALIGND $0x08, Z3, Z6, Z7
 	VPADDD  Z7, Z6, Z6
 
-	// The next group waits for one addition only.
+	// The next vector waits for one addition only.
 	VPERMD  Z6, Z5, Z7
 	VPADDD  Z4, Z6, Z6
 	VPADDD  Z7, Z4, Z4
 	VMOVUPS Z6, (CX)(BX*4)
 	ADDQ    $0x10, BX
 	CMPQ    BX, DX
-	JL      group
+	JL      one
 	VZEROUPPER
 	RET
 
@@ -464,8 +758,8 @@ TEXT ·offsetAVX512(SB), NOSPLIT, $0-48
 group:
 	VMOVUPS       (AX)(BX*4), Z5
 	VANDPS        Z1, Z5, Z6
-	VPSUBD        Z6, Z2, Z6
 	VPSRLVD       Z1, Z5, Z5
+	VPSUBD        Z6, Z2, Z6
 	VXORPS        Z6, Z5, Z5
 	VPADDD        Z0, Z5, Z5
 	VEXTRACTI64X4 $0x00, Z5, Y6
@@ -572,55 +866,73 @@ with_single:
 	VZEROUPPER
 	RET
 
-// func reduceAVX2(numbers *int32, n int) (least int32, greatest int32, sum int64)
-// Requires: AVX, AVX2
-TEXT ·reduceAVX2(SB), NOSPLIT, $0-32
-	MOVQ         numbers+0(FP), AX
-	MOVL         $0x7fffffff, CX
-	VMOVD        CX, X0
-	VPBROADCASTD X0, Y0
-	MOVL         $0x80000000, CX
-	VMOVD        CX, X1
-	VPBROADCASTD X1, Y1
-	VXORPS       Y2, Y2, Y2
-	VXORPS       Y3, Y3, Y3
-	MOVQ         n+8(FP), CX
-	XORQ         DX, DX
+// func reduceAVX512(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
+// Requires: AVX, AVX2, AVX512DQ, AVX512F
+TEXT ·reduceAVX512(SB), NOSPLIT, $0-32
+	MOVQ numbers+0(FP), AX
+	MOVQ n+8(FP), CX
+
+	// Start with the last vector, summing only its lanes beyond the whole ones.
+	VMOVUPS -64(AX)(CX*4), Z0
+	VMOVUPS Z0, Z1
+	MOVQ    CX, DX
+	ANDQ    $0x0f, DX
+	SUBQ    DX, CX
+	LEAQ    ·lastLanes+0(SB), BX
+	VANDPS  (BX)(DX*4), Z0, Z2
+	VPSRAD  $0x10, Z2, Z3
+	XORQ    DX, DX
 
 group:
-	VMOVUPS      (AX)(DX*4), Y4
-	VPMINSD      Y4, Y0, Y0
-	VPMAXSD      Y4, Y1, Y1
-	VPMOVSXDQ    (AX)(DX*4), Y4
-	VPADDQ       Y4, Y2, Y2
-	VPMOVSXDQ    16(AX)(DX*4), Y4
-	VPADDQ       Y4, Y3, Y3
-	ADDQ         $0x08, DX
-	CMPQ         DX, CX
-	JL           group
-	VEXTRACTI128 $0x01, Y0, X4
-	VPMINSD      X4, X0, X0
-	VPSHUFD      $0x4e, X0, X4
-	VPMINSD      X4, X0, X0
-	VPSHUFD      $0xb1, X0, X4
-	VPMINSD      X4, X0, X0
-	VMOVD        X0, AX
-	MOVL         AX, least+16(FP)
-	VEXTRACTI128 $0x01, Y1, X0
-	VPMAXSD      X0, X1, X1
-	VPSHUFD      $0x4e, X1, X0
-	VPMAXSD      X0, X1, X1
-	VPSHUFD      $0xb1, X1, X0
-	VPMAXSD      X0, X1, X1
-	VMOVD        X1, AX
-	MOVL         AX, greatest+20(FP)
-	VPADDQ       Y3, Y2, Y2
-	VEXTRACTI128 $0x01, Y2, X3
-	VPADDQ       X3, X2, X2
-	VPSHUFD      $0x4e, X2, X3
-	VPADDQ       X3, X2, X2
-	VMOVQ        X2, AX
-	MOVQ         AX, sum+24(FP)
+	VMOVUPS       (AX)(DX*4), Z4
+	VPMINSD       Z4, Z0, Z0
+	VPMAXSD       Z4, Z1, Z1
+	VPADDD        Z4, Z2, Z2
+	VPSRAD        $0x10, Z4, Z4
+	VPADDD        Z4, Z3, Z3
+	ADDQ          $0x10, DX
+	CMPQ          DX, CX
+	JL            group
+	VEXTRACTI64X4 $0x01, Z0, Y4
+	VPMINSD       Y4, Y0, Y0
+	VEXTRACTI128  $0x01, Y0, X4
+	VPMINSD       X4, X0, X0
+	VPSHUFD       $0x4e, X0, X4
+	VPMINSD       X4, X0, X0
+	VPSHUFD       $0xb1, X0, X4
+	VPMINSD       X4, X0, X0
+	VMOVD         X0, AX
+	MOVL          AX, least+16(FP)
+	VEXTRACTI64X4 $0x01, Z1, Y0
+	VPMAXSD       Y0, Y1, Y1
+	VEXTRACTI128  $0x01, Y1, X0
+	VPMAXSD       X0, X1, X1
+	VPSHUFD       $0x4e, X1, X0
+	VPMAXSD       X0, X1, X1
+	VPSHUFD       $0xb1, X1, X0
+	VPMAXSD       X0, X1, X1
+	VMOVD         X1, AX
+	MOVL          AX, greatest+20(FP)
+	VEXTRACTI64X4 $0x01, Z2, Y0
+	VPADDD        Y0, Y2, Y2
+	VEXTRACTI128  $0x01, Y2, X0
+	VPADDD        X0, X2, X2
+	VPSHUFD       $0x4e, X2, X0
+	VPADDD        X0, X2, X2
+	VPSHUFD       $0xb1, X2, X0
+	VPADDD        X0, X2, X2
+	VMOVD         X2, AX
+	MOVL          AX, wrapped+24(FP)
+	VEXTRACTI64X4 $0x01, Z3, Y0
+	VPADDD        Y0, Y3, Y3
+	VEXTRACTI128  $0x01, Y3, X0
+	VPADDD        X0, X3, X3
+	VPSHUFD       $0x4e, X3, X0
+	VPADDD        X0, X3, X3
+	VPSHUFD       $0xb1, X3, X0
+	VPADDD        X0, X3, X3
+	VMOVD         X3, AX
+	MOVL          AX, upper+28(FP)
 	VZEROUPPER
 	RET
 

@@ -25,36 +25,48 @@ func (v isa) unpack() {
 	VPSUBD(v.constant(1), plain, plain)
 
 	used, escapes, count := counter(), GP64(), GP64()
-	loop("group", n, v.lanes, func(i GPVirtual) {
-		codes, deeper := v.full(), v.full()
-		if v.wide() {
-			escaped := K()
-			VMOVDQU(Mem{Base: packed}, codes.AsY())
-			VPERMB(codes, bytes, codes)
-			VPSRLVD(shifts, codes, codes)
-			VANDPS(mask, codes, codes)
-			VPCMPGTD(plain, codes, escaped)
-			KMOVW(escaped, escapes.As32())
-			VMOVUPS(at(next, used, 4), deeper)
-			VPEXPANDD_Z(deeper, escaped, deeper)
-		} else {
-			escaped := v.full()
-			VBROADCASTI128(Mem{Base: packed}, codes)
-			VPSHUFB(bytes, codes, codes)
-			VPSRLVD(shifts, codes, codes)
-			VANDPS(mask, codes, codes)
-			VPCMPGTD(plain, codes, escaped)
-			VMOVMSKPS(escaped, escapes.As32())
-			VPMOVZXBD(at(table, escapes, 8), deeper)
-			VPERMD(at(next, used, 4), deeper, deeper)
-			VANDPS(escaped, deeper, deeper)
-		}
-		VPSLLVD(keep, deeper, deeper)
-		VPADDD(deeper, codes, codes)
-		VMOVUPS(codes, at(numbers, i, 4))
-		POPCNTQ(escapes, count)
-		ADDQ(count, used)
-		ADDQ(stride, packed)
+	v.interleaved(n, func(i GPVirtual, vectors int) {
+		codes, deeper := v.registers(vectors), v.registers(vectors)
+		escaped := make([]Register, vectors)
+		inTurn(vectors,
+			func(k int) {
+				if v.wide() {
+					VMOVDQU(Mem{Base: packed}, codes[k].AsY())
+					VPERMB(codes[k], bytes, codes[k])
+					escaped[k] = K()
+				} else {
+					VBROADCASTI128(Mem{Base: packed}, codes[k])
+					VPSHUFB(bytes, codes[k], codes[k])
+					escaped[k] = v.full()
+				}
+				ADDQ(stride, packed)
+			},
+			func(k int) { VPSRLVD(shifts, codes[k], codes[k]) },
+			func(k int) { VANDPS(mask, codes[k], codes[k]) },
+			func(k int) { VPCMPGTD(plain, codes[k], escaped[k]) },
+			func(k int) {
+				if v.wide() {
+					KMOVW(escaped[k], escapes.As32())
+					VMOVUPS(at(next, used, 4), deeper[k])
+				} else {
+					VMOVMSKPS(escaped[k], escapes.As32())
+					VPMOVZXBD(at(table, escapes, 8), deeper[k])
+					VPERMD(at(next, used, 4), deeper[k], deeper[k])
+				}
+				POPCNTQ(escapes, count)
+				ADDQ(count, used)
+			},
+			func(k int) {
+				if v.wide() {
+					VPEXPANDD_Z(deeper[k], escaped[k], deeper[k])
+				} else {
+					VANDPS(escaped[k], deeper[k], deeper[k])
+				}
+			},
+			func(k int) { VPSLLVD(keep, deeper[k], deeper[k]) },
+			func(k int) { VPADDD(deeper[k], codes[k], codes[k]) },
+			func(k int) { VMOVUPS(codes[k], at(numbers, i, 4).Offset(4*v.lanes*k)) },
+		)
 	})
 
 	Comment("Lanes past the end held no escapes.")
@@ -69,46 +81,52 @@ func (v isa) unpack() {
 }
 
 // unfolding starts a function over folded codes, and returns the loader of their numbers.
-func (v isa) unfolding(name, signature string) (load func(i GPVirtual) VecVirtual) {
+func (v isa) unfolding(name, signature string) (load func(i GPVirtual, vectors int) []VecVirtual) {
 	v.function(name, signature)
 	codes, center, zigzag, zero := argument("codes"), v.splat32("center"), v.splat32("zigzag"), v.constant(0)
-	return func(i GPVirtual) VecVirtual {
-		x, sign := v.full(), v.full()
-		VMOVUPS(at(codes, i, 4), x)
-		VANDPS(zigzag, x, sign)
-		VPSUBD(sign, zero, sign)
-		VPSRLVD(zigzag, x, x)
-		VXORPS(sign, x, x)
-		VPADDD(center, x, x)
+	return func(i GPVirtual, vectors int) []VecVirtual {
+		x, sign := v.registers(vectors), v.registers(vectors)
+		inTurn(vectors,
+			func(k int) { VMOVUPS(at(codes, i, 4).Offset(4*v.lanes*k), x[k]) },
+			func(k int) { VANDPS(zigzag, x[k], sign[k]); VPSRLVD(zigzag, x[k], x[k]) },
+			func(k int) { VPSUBD(sign[k], zero, sign[k]) },
+			func(k int) { VXORPS(sign[k], x[k], x[k]) },
+			func(k int) { VPADDD(center, x[k], x[k]) },
+		)
 		return x
 	}
 }
 
 func (v isa) accumulate() {
 	load := v.unfolding("accumulate", "func(sums *int32, codes *uint32, n int, center int32, zigzag uint32)")
-	sums, n := argument("sums"), argument("n")
-	zero, carry, top := v.constant(0), v.constant(0), v.constant(uint32(v.lanes-1))
-	loop("group", n, v.lanes, func(i GPVirtual) {
-		x, moved := load(i), v.full()
-		if v.wide() {
-			for distance := 1; distance < v.lanes; distance *= 2 {
-				VALIGND(U8(v.lanes-distance), zero, x, moved)
-				VPADDD(moved, x, x)
-			}
-		} else {
-			for _, distance := range []uint8{4, 8} {
-				VPSLLDQ(U8(distance), x, moved)
-				VPADDD(moved, x, x)
-			}
-			VPSHUFD(U8(0xff), x, moved)
-			VPERM2I128(U8(0x08), moved, moved, moved)
-			VPADDD(moved, x, x)
+	sums, zero, carry, top := argument("sums"), v.constant(0), v.constant(0), v.constant(uint32(v.lanes-1))
+	v.interleaved(argument("n"), func(i GPVirtual, vectors int) {
+		x, moved := load(i, vectors), v.registers(vectors)
+		for distance := 1; distance < v.lanes; distance *= 2 {
+			inTurn(vectors,
+				func(k int) {
+					switch {
+					case v.wide():
+						VALIGND(U8(v.lanes-distance), zero, x[k], moved[k])
+					case distance < 4:
+						VPSLLDQ(U8(4*distance), x[k], moved[k])
+					default:
+						VPSHUFD(U8(0xff), x[k], moved[k])
+						VPERM2I128(U8(0x08), moved[k], moved[k], moved[k])
+					}
+				},
+				func(k int) { VPADDD(moved[k], x[k], x[k]) },
+			)
 		}
-		Comment("The next group waits for one addition only.")
-		VPERMD(x, top, moved)
-		VPADDD(carry, x, x)
-		VPADDD(moved, carry, carry)
-		VMOVUPS(x, at(sums, i, 4))
+		Comment("The next vector waits for one addition only.")
+		inTurn(vectors,
+			func(k int) { VPERMD(x[k], top, moved[k]) },
+			func(k int) {
+				VPADDD(carry, x[k], x[k])
+				VPADDD(moved[k], carry, carry)
+				VMOVUPS(x[k], at(sums, i, 4).Offset(4*v.lanes*k))
+			},
+		)
 	})
 	finish()
 }
@@ -123,7 +141,7 @@ func (v isa) offset() {
 	load := v.unfolding("offset", "func(dst *int64, codes *uint32, n int, center int32, zigzag uint32, odd, shift uint64)")
 	dst, odd, shift := argument("dst"), v.splat64("odd"), v.splat64("shift")
 	loop("group", argument("n"), v.lanes, func(i GPVirtual) {
-		numbers, half := load(i), v.half()
+		numbers, half := load(i, 1)[0], v.half()
 		for upper := range 2 {
 			x, place := v.full(), at(dst, i, 8).Offset(4*v.lanes*upper)
 			if v.wide() {
@@ -231,30 +249,34 @@ func (v isa) floats() {
 	})
 }
 
+// reduce returns the sum modulo 2^32 and the sum of the upper 16 bits, from
+// which the whole sum follows. It needs a vector's worth of numbers.
 func (v isa) reduce() {
-	v.function("reduce", "func(numbers *int32, n int) (least, greatest int32, sum int64)")
-	numbers := argument("numbers")
-	least, greatest := v.constant(1<<31-1), v.constant(1<<31)
-	sums := []VecVirtual{v.constant(0), v.constant(0)}
-	loop("group", argument("n"), v.lanes, func(i GPVirtual) {
-		x := v.full()
+	v.function("reduce", "func(numbers *int32, n int) (least, greatest int32, wrapped uint32, upper int32)")
+	numbers, n := argument("numbers"), argument("n")
+	least, greatest, wrapped, upper, x := v.full(), v.full(), v.full(), v.full(), v.full()
+	Comment("Start with the last vector, summing only its lanes beyond the whole ones.")
+	VMOVUPS(at(numbers, n, 4).Offset(-4*v.lanes), least)
+	VMOVUPS(least, greatest)
+	spare := GP64()
+	MOVQ(n, spare)
+	ANDQ(U8(v.lanes-1), spare)
+	SUBQ(spare, n)
+	table := GP64()
+	LEAQ(NewDataAddr(Symbol{Name: "·lastLanes"}, 4*(16-v.lanes)), table)
+	VANDPS(at(table, spare, 4), least, wrapped)
+	VPSRAD(U8(16), wrapped, upper)
+	loop("group", n, v.lanes, func(i GPVirtual) {
 		VMOVUPS(at(numbers, i, 4), x)
 		VPMINSD(x, least, least)
 		VPMAXSD(x, greatest, greatest)
-		for half, sum := range sums {
-			VPMOVSXDQ(at(numbers, i, 4).Offset(16*half), x)
-			VPADDQ(x, sum, sum)
-		}
+		VPADDD(x, wrapped, wrapped)
+		VPSRAD(U8(16), x, x)
+		VPADDD(x, upper, upper)
 	})
-	Store(foldLanes(least, VPMINSD), Return("least"))
-	Store(foldLanes(greatest, VPMAXSD), Return("greatest"))
-	sum, other, total := sums[0].AsX(), sums[1].AsX(), GP64()
-	VPADDQ(sums[1], sums[0], sums[0])
-	VEXTRACTI128(U8(1), sums[0], other)
-	VPADDQ(other, sum, sum)
-	VPSHUFD(U8(0x4e), sum, other)
-	VPADDQ(other, sum, sum)
-	VMOVQ(sum, total)
-	Store(total, Return("sum"))
+	Store(v.foldLanes(least, VPMINSD), Return("least"))
+	Store(v.foldLanes(greatest, VPMAXSD), Return("greatest"))
+	Store(v.foldLanes(wrapped, VPADDD), Return("wrapped"))
+	Store(v.foldLanes(upper, VPADDD), Return("upper"))
 	finish()
 }

@@ -108,10 +108,7 @@ func (v isa) codes() {
 		VPTESTMD(x, x, set)
 		tally(set, nonzero)
 	})
-	upper := YMM()
-	VEXTRACTI64X4(U8(1), greatest, upper)
-	VPMAXUD(upper, greatest.AsY(), greatest.AsY())
-	Store(foldLanes(greatest, VPMAXUD), Return("greatest"))
+	Store(v.foldLanes(greatest, VPMAXUD), Return("greatest"))
 	Store(nonzero, Return("nonzero"))
 	finish()
 }

@@ -30,8 +30,8 @@ func main() {
 		v.offset()
 		v.widen()
 		v.floats()
+		v.reduce()
 	}
-	avx2.reduce()
 	avx512.quantize()
 	avx512.narrow()
 	avx512.differences()
@@ -118,6 +118,44 @@ func loop(name string, n Register, step int, body func(i GPVirtual)) {
 	JL(LabelRef(name))
 }
 
+// interleaved is a loop whose body takes several vectors at once while there are
+// enough, and then one. A vector's instructions form one long chain; the body
+// emits each link for all its vectors in turn, so that the processor need not
+// look far ahead to find work.
+func (v isa) interleaved(n Register, body func(i GPVirtual, vectors int)) {
+	vectors := v.lanes / 4
+	i, limit := counter(), GP64()
+	LEAQ(Mem{Base: n, Disp: -vectors * v.lanes}, limit)
+	JMP(LabelRef("enough"))
+	Label("several")
+	body(i, vectors)
+	ADDQ(U8(vectors*v.lanes), i)
+	Label("enough")
+	CMPQ(i, limit)
+	JL(LabelRef("several"))
+	Label("one")
+	body(i, 1)
+	ADDQ(U8(v.lanes), i)
+	CMPQ(i, n)
+	JL(LabelRef("one"))
+}
+
+// inTurn emits each stage for every vector before the next stage.
+func inTurn(vectors int, stages ...func(k int)) {
+	for _, stage := range stages {
+		for k := range vectors {
+			stage(k)
+		}
+	}
+}
+
+func (v isa) registers(count int) (registers []VecVirtual) {
+	for range count {
+		registers = append(registers, v.full())
+	}
+	return registers
+}
+
 // cover runs body over exactly n >= step elements: the last vector overlaps the one before.
 func cover(name string, n Register, step int, body func(i GPVirtual)) {
 	last := GP64()
@@ -135,9 +173,13 @@ func branch(name string, emit func(label string, set bool)) {
 	emit("with_"+name, true)
 }
 
-// foldLanes combines the four 32-bit lanes at each 128-bit half of a YMM register into one number.
-func foldLanes(r VecVirtual, combine func(...Op)) Register {
+// foldLanes combines all lanes into one number.
+func (v isa) foldLanes(r VecVirtual, combine func(...Op)) Register {
 	other, result := XMM(), GP32()
+	if v.wide() {
+		VEXTRACTI64X4(U8(1), r, other.AsY())
+		combine(other.AsY(), r.AsY(), r.AsY())
+	}
 	VEXTRACTI128(U8(1), r.AsY(), other)
 	combine(other, r.AsX(), r.AsX())
 	for _, order := range []uint8{0x4e, 0xb1} {

@@ -1,0 +1,100 @@
+package kernel
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// eachLength runs a check at every level, on lengths around each vector size.
+func eachLength(t *testing.T, check func(t *testing.T, r *rand.Rand, n int)) {
+	EachLevel(func(l Level) {
+		t.Run(l.String(), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(1, 1))
+			for n := 1; n < 150; n++ {
+				check(t, r, n)
+			}
+			check(t, r, 4096)
+		})
+	})
+}
+
+func anyNumbers(r *rand.Rand, n int) []int32 {
+	numbers, shift := make([]int32, n, n+Slack), r.IntN(2)*r.IntN(32)
+	for i := range numbers {
+		numbers[i] = int32(r.Uint32()) >> shift
+	}
+	return numbers
+}
+
+func TestUnpackUndoesPack(t *testing.T) {
+	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
+		for width := uint32(1); width <= MaxWidth; width++ {
+			tier := Tier{Width: width, Keep: r.Uint32N(width + 1)}
+			want := make([]uint32, n)
+			for i := range want {
+				want[i] = r.Uint32() >> r.IntN(33)
+			}
+			rest, packed := slices.Clone(want), make([]byte, tier.Size(n)+Slack)
+			deeper := Pack(packed, rest, tier)
+			got := make([]uint32, n, 2*n+Slack)
+			copy(got[n-deeper:], rest[:deeper])
+			for i := tier.Size(n); i < len(packed); i++ {
+				packed[i] = 0xff
+			}
+			if !Unpack(got, deeper, packed, tier) || !slices.Equal(got, want) {
+				t.Fatalf("%d codes in %+v came back changed", n, tier)
+			}
+			if Unpack(got, (deeper+1)%(n+1), packed, tier) {
+				t.Fatalf("%d codes in %+v: a wrong count of escapes passed", n, tier)
+			}
+		}
+	})
+}
+
+// The vector loops multiply by a reciprocal, and must round exactly as division does.
+func TestFloatsMatchDivision(t *testing.T) {
+	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
+		for kind := range 3 * (MaxExponent + 1) {
+			d := Decimal{uint8(kind / 3), Rounding(kind % 3)}
+			steps, first, unit := anyNumbers(r, n), r.Int64N(MaxDigits/2)>>r.IntN(50), 1+r.Int64N(100)
+			values := make([]float64, n)
+			Floats(values, steps, first, unit, d)
+			for i, step := range steps {
+				if want := d.Float(first + unit*int64(step)); math.Float64bits(values[i]) != math.Float64bits(want) {
+					t.Fatalf("%+v of %d is %v, want %v", d, first+unit*int64(step), values[i], want)
+				}
+			}
+		}
+	})
+}
+
+func TestReduce(t *testing.T) {
+	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
+		for _, numbers := range [][]int32{anyNumbers(r, n), slices.Repeat([]int32{math.MinInt32}, n), slices.Repeat([]int32{math.MaxInt32}, n)} {
+			var want int64
+			for _, number := range numbers {
+				want += int64(number)
+			}
+			if least, greatest, sum := Reduce(numbers); least != slices.Min(numbers) || greatest != slices.Max(numbers) || sum != want {
+				t.Fatalf("%d numbers gave %d, %d, %d", n, least, greatest, sum)
+			}
+		}
+	})
+}
+
+func TestRampStaysInBoundsAtEveryAlignment(t *testing.T) {
+	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
+		for lead := range 9 {
+			first, step := int64(r.Uint64()), int64(r.Uint64())
+			got, want := make([]int64, lead+n+9), make([]int64, lead+n+9)
+			for i := range n {
+				want[lead+i] = first + step*int64(i)
+			}
+			if Ramp(got[lead:lead+n], first, step); !slices.Equal(got, want) {
+				t.Fatalf("%d numbers from place %d", n, lead)
+			}
+		}
+	})
+}
