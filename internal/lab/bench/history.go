@@ -51,28 +51,17 @@ func (m *marks) Add(series workload.Series, times []int64, values []float64) {
 	}
 }
 
-type presence bool
-
-func (p *presence) Add(_ workload.Series, times []int64, _ []float64) { *p = *p || len(times) > 0 }
-
 // inspect refuses a store that holds anything but this benchmark's data: the run
 // would write made-up readings among real ones, and could not check its answers.
 func (r *run) inspect(ctx context.Context) (*marks, error) {
-	const emptyBytes = 1 << 20
 	// Data is sought before marks, because another shard writes its mark before its data.
-	size, err := r.store.size(ctx)
+	occupied, err := r.store.occupied(ctx)
 	if err != nil {
 		return nil, err
 	}
-	occupied, found := presence(size.CopyBytes > emptyBytes), &marks{config: &r.config}
-	if !occupied {
-		err = r.store.reader.Query(ctx, workload.FeederQuery(0, 0, endOfTime), &occupied)
-	}
-	if err == nil {
-		err = r.store.reader.Query(ctx, workload.Query{ByFeeder: true, ID: markFeeder, To: endOfTime}, found)
-	}
-	switch {
-	case errors.Is(err, target.ErrGarbled), err == nil && bool(occupied) && !found.any:
+	found := &marks{config: &r.config}
+	switch err = r.store.reader.Query(ctx, workload.Query{ByFeeder: true, ID: markFeeder, To: endOfTime}, found); {
+	case errors.Is(err, target.ErrGarbled), err == nil && occupied && !found.any:
 		return nil, errors.New("the store holds data that is not the benchmark's; give it an empty one")
 	case found.foreign:
 		return nil, errors.New("the store holds a benchmark's data of another shape; give it an empty one, or the same seed, fleet, history, shards and use of the outage mix")

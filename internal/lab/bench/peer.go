@@ -38,6 +38,10 @@ func (s *store) openPeer(ctx context.Context, c *Config) (err error) {
 		metrics, err := fetchMetrics(ctx, h, addr)
 		return report.Storage{CopyBytes: int64(metrics["vm_data_size_bytes"]), Copies: 1}, err
 	}
+	s.occupied = func(ctx context.Context) (bool, error) {
+		metrics, err := fetchMetrics(ctx, h, addr)
+		return metrics["vm_rows"] > 0, err
+	}
 	if peerIsAddress(c.Peer) {
 		return nil
 	}

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"meterline/client"
 	"meterline/internal/auth"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/usage"
@@ -26,6 +28,8 @@ type store struct {
 	writer target.Writer
 	// size returns the store's own idea of its size.
 	size func(context.Context) (report.Storage, error)
+	// occupied reports whether the store holds any point.
+	occupied func(context.Context) (bool, error)
 	// flush, if set, makes all that was written visible.
 	flush func(context.Context) error
 	// nodes says how many there are for probe to read.
@@ -82,6 +86,9 @@ func (s *store) folder(given string) (string, error) {
 	return dir, err
 }
 
+// lastID sorts after every other id.
+var lastID = strings.Repeat(string(utf8.MaxRune), keys.MaxIDLength/utf8.UTFMax)
+
 // connect sets up the interfaces to a Meterline cluster.
 func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP, error) {
 	security, err := auth.ForClient(c.Credentials, "", nil)
@@ -104,6 +111,11 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	s.size = func(ctx context.Context) (report.Storage, error) {
 		status, err := direct.Status(ctx)
 		return report.Storage{CopyBytes: status.Bytes, Ranges: status.Ranges, Copies: cluster.Copies}, err
+	}
+	s.occupied = func(ctx context.Context) (bool, error) {
+		rows := direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{{First: "", Last: lastID}}})
+		defer rows.Close()
+		return rows.Next(), rows.Err()
 	}
 	return direct, gateways, nil
 }

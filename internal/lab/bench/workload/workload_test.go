@@ -162,3 +162,19 @@ func TestMixWithoutItsHistoryIsRefused(t *testing.T) {
 		t.Error("90-day queries were accepted with no long history")
 	}
 }
+
+func BenchmarkFill(b *testing.B) {
+	d, err := NewDataset(Shape{Meters: 40_000_000, Channels: 1, LongDays: 1, PastHours: 1, Shards: 1}, testEpoch, 0)
+	if err != nil {
+		b.Fatal(err)
+	}
+	for name, scattered := range map[string]bool{"district": false, "scattered": true} {
+		b.Run(name, func(b *testing.B) {
+			feed, emitter, points := NewLive(d, 1000, 1, scattered), &Emitter{Dataset: d}, 0
+			for i := 0; b.Loop(); i++ {
+				points += feed.Fill(emitter, sinkFunc(func(Series, []int64, []float64) {}), i%feed.Batches())
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")
+		})
+	}
+}
