@@ -196,6 +196,16 @@ func (t *Tree) probeBereaved(s *seat, lost []cluster.Node) {
 	})
 }
 
+// retrySilent cuts the wait short when there is a sign that a fault has ended.
+func (t *Tree) retrySilent(s *seat) {
+	for i := range s.links {
+		if l := &s.links[i]; l.silent {
+			l.retryAt = min(l.retryAt, t.now+t.jitter(askEvery))
+			t.wakeAt(s, l.retryAt)
+		}
+	}
+}
+
 func (t *Tree) tickRefresh() {
 	if t.now < t.nextRefresh || len(t.seats) == 0 {
 		return

@@ -84,7 +84,23 @@ func (t *Tree) approaches(key keys.Key, at int) []*cluster.Route {
 	if len(left) > 0 {
 		ceiling = left[0].Level
 	}
+	// A local seat knows its parent. If that is not between it and the key, no
+	// higher range is, and the way is leftward along the seat's own levels.
+	var next *cluster.Route
+	if i := t.seatIndex(key.Next()); i < len(t.seats) {
+		next = t.seats[i].route
+	}
 	t.table.stairs(at+1, +1, func(r *cluster.Route) bool {
+		if next != nil && r.Level > next.Level && next.Span.Start.Less(r.Span.Start) {
+			return false
+		}
+		if t.heldSeat(r) != nil {
+			own = append(own, r)
+			return false
+		}
+		if next != nil && r.Level > next.Level {
+			next = nil
+		}
 		if len(right) == 0 || r.Level < ceiling {
 			right = append(right, r)
 		}

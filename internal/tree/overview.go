@@ -152,6 +152,11 @@ func (t *Tree) adopt(o *Overview) {
 	} else {
 		a.nextProbe = t.now + probeAgain
 	}
+	if o.Totals.Nodes > t.totals().Nodes {
+		for _, s := range t.seats {
+			t.retrySilent(s)
+		}
+	}
 	a.overview = o
 	if o.Census > 0 {
 		a.census = o.Census

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// Neighbours is how many ranges a range links to, each way on each of its levels.
-	Neighbours = 3
+	// Neighbours is how many ranges a range links to, each way on each of its tiers.
+	Neighbours  = 3
+	expressOdds = 4
 
 	// A table is swept of what no seat needs this often, or when it has grown by sweepSlack.
 	sweepEvery = 10 * time.Second
@@ -32,9 +33,13 @@ type table struct {
 
 // row repeats what searches and walks need, which saves them a cache miss a route.
 type row struct {
-	prefix uint64
-	level  uint8
-	route  *cluster.Route
+	prefix      uint64
+	level, tier uint8
+	route       *cluster.Route
+}
+
+func rowOf(r *cluster.Route) row {
+	return row{prefix: prefixOf(r.Span.Start), level: r.Level, tier: tierOf(r), route: r}
 }
 
 // prefixOf orders keys as far as their first eight bytes can.
@@ -93,13 +98,13 @@ func (tb *table) newest(r *cluster.Route) *cluster.Route {
 func (tb *table) put(r *cluster.Route, from source) bool {
 	i, ok := tb.search(r.Span.Start)
 	if !ok {
-		tb.rows = slices.Insert(tb.rows, i, row{prefixOf(r.Span.Start), r.Level, r})
+		tb.rows = slices.Insert(tb.rows, i, rowOf(r))
 		return true
 	}
 	old := tb.rows[i].route
 	newer := r.Generation() > old.Generation()
 	if newer || r.Generation() == old.Generation() && r.Leader != 0 && (from == firsthand || old.Leader == 0) {
-		tb.rows[i].level, tb.rows[i].route = r.Level, r
+		tb.rows[i] = rowOf(r)
 	}
 	return newer
 }
@@ -116,46 +121,57 @@ const (
 	isBeyond
 )
 
+// Sideways links are kept on tiers, two to a level: one range in expressOdds
+// is on the upper tier of its level. Only a search around a dead parent needs
+// them. It has to walk along the children, of which there can be over a hundred.
+func tierOf(r *cluster.Route) uint8 {
+	return lowerTier(r.Level) + uint8(count(mix(1, uint64(r.ID))%expressOdds == 0))
+}
+
+func lowerTier(level uint8) uint8 { return 2 * level }
+
 // links visits the links of a range, as far as the table can tell, nearest
 // first on each side. Being linked is mutual.
 func (tb *table) links(of *cluster.Route, visit func(*cluster.Route, relation)) {
 	at, present := tb.search(of.Span.Start)
-	level := of.Level
+	level, tier := of.Level, tierOf(of)
 
-	var passed levelCounts
-	for i := at - 1; i >= 0 && (passed[level] < Neighbours || passed[level+1] == 0); i-- {
+	var passed tierCounts
+	for i := at - 1; i >= 0 && (passed[tier] < Neighbours || passed.noneFrom(level+1)); i-- {
 		r := tb.rows[i]
-		rel := when(passed[0] == 0, isLeft) | when(r.level > level && passed[level+1] == 0, isParent)
-		if rel != 0 || passed[min(r.level, level)] < Neighbours {
+		rel := when(passed.noneFrom(0), isLeft) | when(r.level > level && passed.noneFrom(level+1), isParent)
+		if rel != 0 || passed[min(r.tier, tier)] < Neighbours {
 			visit(r.route, rel)
 		}
-		passed.add(r.level)
+		passed.add(r.tier)
 	}
 
 	if present {
 		at++
 	}
-	passed = levelCounts{}
-	for i := at; i < len(tb.rows) && passed[level] < Neighbours; i++ {
+	passed = tierCounts{}
+	for i := at; i < len(tb.rows) && passed[tier] < Neighbours; i++ {
 		r := tb.rows[i]
-		rel := when(passed[0] == 0, isRight) |
-			when(r.level < level && passed[r.level+1] == 0, isChild) |
-			when(r.level >= level && passed[level] == 0, isBeyond)
-		if rel != 0 || passed[min(r.level, level)] < Neighbours {
+		rel := when(passed.noneFrom(0), isRight) |
+			when(r.level < level && passed.noneFrom(r.level+1), isChild) |
+			when(r.level >= level && passed.noneFrom(level), isBeyond)
+		if rel != 0 || passed[min(r.tier, tier)] < Neighbours {
 			visit(r.route, rel)
 		}
-		passed.add(r.level)
+		passed.add(r.tier)
 	}
 }
 
-// levelCounts counts, for each level, the ranges of at least that level.
-type levelCounts [cluster.RootLevel + 2]int32
+// tierCounts counts, for each tier, the ranges of at least that tier.
+type tierCounts [2*cluster.RootLevel + 3]int32
 
-func (c *levelCounts) add(level uint8) {
-	for l := range level + 1 {
-		c[l]++
+func (c *tierCounts) add(tier uint8) {
+	for i := range tier + 1 {
+		c[i]++
 	}
 }
+
+func (c *tierCounts) noneFrom(level uint8) bool { return c[lowerTier(level)] == 0 }
 
 func when(holds bool, rel relation) relation {
 	if holds {

@@ -146,6 +146,9 @@ func (t *Tree) SetPartners(live []cluster.Node) {
 		if len(lost) > 0 {
 			t.probeBereaved(s, lost)
 		}
+		if len(gained) > 0 {
+			t.retrySilent(s)
+		}
 	}
 }
 
