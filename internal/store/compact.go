@@ -106,8 +106,7 @@ func (c *compaction) step(e *Engine) (finished bool, err error) {
 				return e.check(err)
 			}
 		}
-		c.packer.pause()
-		return nil
+		return e.check(c.packer.pause())
 	})
 	return finished, err
 }

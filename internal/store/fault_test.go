@@ -108,6 +108,21 @@ func TestScrubRewritesAFileWhoseRootWentBad(t *testing.T) {
 	expectAll(t, r.store, r.model)
 }
 
+func TestScrubSavesADeletedFileThatIsStillOpen(t *testing.T) {
+	r, _ := twins(t, Options{OpenFiles: 1})
+	expectAll(t, r.store, r.model)
+	must(t, r.disk.Remove(r.segments()[0]))
+	drain(t, r.engine.Scrub)
+	r.write(feederReadings(1, 1, epoch+hour, epoch+4*hour, minute)...)
+	r.store.Checkpoint(r.next())
+	drain(t, r.engine.Flush)
+	_, err := scan(r.store, keys.Selection{Span: keys.Everything, From: epoch + hour, To: keys.MaxTime})
+	must(t, err)
+	settle(t, r.engine)
+	r.crash()
+	expectAll(t, r.store, r.model)
+}
+
 func TestFullDiskKeepsServingAndRecoversByADrop(t *testing.T) {
 	r, _ := twins(t, Options{})
 	other := r.engine.Create(2, keys.Everything)

@@ -33,12 +33,13 @@ type file struct {
 	used atomic.Int64
 	// waste is what scans have spent on this file, in points decoded, that a merge would have saved.
 	waste atomic.Int64
-	// frail says that the index on disk is damaged, so the file would not survive a restart.
+	// frail says that the file's name or root is gone from the disk, so that it
+	// could not be opened again. It stays open until it has been rewritten.
 	frail atomic.Bool
 
 	mu      sync.Mutex
 	handle  vfs.File
-	data    []byte
+	data    segment.Mapping
 	readers int
 	recent  bool
 }
@@ -118,13 +119,13 @@ func (f *file) release() {
 }
 
 // borrow returns the bytes of a held file, valid until giveBack.
-func (f *file) borrow() ([]byte, error) {
+func (f *file) borrow() (segment.Mapping, error) {
 	f.mu.Lock()
 	opening := f.handle == nil
 	if opening {
 		if err := f.mapIn(); err != nil {
 			f.mu.Unlock()
-			return nil, err
+			return segment.Mapping{}, err
 		}
 	}
 	f.readers++
@@ -145,10 +146,14 @@ func (f *file) mapIn() error {
 	if err != nil {
 		return err
 	}
-	if f.data, err = handle.Map(); err != nil {
+	data, err := handle.Map()
+	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	f.handle = handle
+	f.handle, f.data = handle, segment.Mapping{Bytes: data}
+	if adviseRandom(handle, data) {
+		f.data.Prefetch = prefetch
+	}
 	return nil
 }
 
@@ -167,7 +172,7 @@ func (f *file) mapOut() {
 	defer f.mu.Unlock()
 	if f.handle != nil && f.readers == 0 {
 		_ = f.handle.Close() // Nothing was written through it.
-		f.handle, f.data = nil, nil
+		f.handle, f.data = nil, segment.Mapping{}
 	}
 }
 
@@ -184,11 +189,11 @@ func (s *fileSet) admit(f *file) {
 			s.open = append(s.open, oldest)
 			continue
 		}
-		if oldest.readers > 0 || oldest.recent {
+		if oldest.readers > 0 || oldest.recent || oldest.frail.Load() {
 			s.open, oldest.recent = append(s.open, oldest), false
 		} else if oldest.handle != nil {
 			victims = append(victims, oldest.handle)
-			oldest.handle, oldest.data = nil, nil
+			oldest.handle, oldest.data = nil, segment.Mapping{}
 		}
 		oldest.mu.Unlock()
 	}

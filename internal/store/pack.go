@@ -35,6 +35,7 @@ type output struct {
 	number uint64
 	handle vfs.File
 	writer *segment.Writer
+	synced int64
 	index  *segment.Index
 }
 
@@ -127,8 +128,22 @@ func (p *packer) drain() error {
 	return nil
 }
 
-// pause copies what is waiting out of its file, which may go bad before the next add.
-func (p *packer) pause() { p.series, p.lone = bytes.Clone(p.series), bytes.Clone(p.lone) }
+// maxUnsynced keeps a large merge from ending in one long fsync, which would hold up the log's.
+const maxUnsynced = 8 << 20
+
+// pause ends a step. It copies what is waiting out of its file, which may go bad before the next.
+func (p *packer) pause() error {
+	p.series, p.lone = bytes.Clone(p.series), bytes.Clone(p.lone)
+	for _, o := range p.outputs {
+		if size := o.writer.Size(); size-o.synced > maxUnsynced {
+			if err := o.handle.Sync(); err != nil {
+				return err
+			}
+			o.synced = size
+		}
+	}
+	return nil
+}
 
 // moveTo makes the series and the output for time current.
 func (p *packer) moveTo(series []byte, time int64) error {

@@ -254,11 +254,9 @@ func (w *world) checkReopened(k, reopened *keeper) {
 
 // withCrashes runs work, and checks the power failing before some of its disk steps.
 func (w *world) withCrashes(k *keeper, oneIn int, work func() error) {
-	var disks []*vfs.Memory
 	k.disk.SetHook(func(op vfs.Op, _ string) error {
 		if op.Mutates() && w.rng.IntN(oneIn) == 0 {
-			disks = append(disks, k.disk.Clone())
-			crashed := &keeper{disk: disks[len(disks)-1], harmed: k.harmed}
+			crashed := &keeper{disk: k.disk.Clone(), harmed: k.harmed}
 			crashed.disk.Crash(w.rng)
 			crashed.engine = w.open(crashed.disk)
 			w.checkReopened(k, crashed)

@@ -8,18 +8,34 @@ import (
 	"meterline/internal/store/run"
 )
 
+// Mapping is a whole file in memory.
+type Mapping struct {
+	Bytes []byte
+	// Prefetch, if set, is told of long stretches of Bytes before they are read.
+	Prefetch func(file []byte, from, to int64)
+}
+
+// Below minPrefetch, the call costs a warm read more than it saves a cold one.
+const (
+	minPrefetch = 12 << 10
+	maxPrefetch = 120 << 10
+)
+
 // Cursor is a run.Cursor over the blocks of one file that meet a selection.
 // It checks every table and page before it uses a byte of it. Blocks are whole,
 // so they may stick out of the selection.
 type Cursor struct {
 	index *Index
-	file  []byte
+	file  Mapping
 	sel   keys.Selection
 	start keys.Key
 
 	leaf           table
 	leafBytes      []byte
 	nextLeaf, next int // in the root, and the next page in leaf
+
+	// The leaf tables and the pages below these offsets have been prefetched.
+	leavesAhead, pagesAhead int64
 
 	page    []byte
 	pageSum uint32 // as it was when the page was opened
@@ -35,7 +51,7 @@ type Cursor struct {
 }
 
 // Reset starts a read of file, whose index is x.
-func (c *Cursor) Reset(x *Index, file []byte, sel keys.Selection) {
+func (c *Cursor) Reset(x *Index, file Mapping, sel keys.Selection) {
 	start := sel.Span.Start
 	start.Time = max(start.Time, sel.From)
 	*c = Cursor{index: x, file: file, sel: sel, start: start, nextLeaf: x.root.search(start)}
@@ -140,7 +156,8 @@ func (c *Cursor) openLeaf() {
 	if !c.wanted(root, i) {
 		return
 	}
-	encoded := root.extent(i, c.file)
+	c.prefetch(root, i, &c.leavesAhead)
+	encoded := root.extent(i, c.file.Bytes)
 	leaf, ok := parseTable(encoded)
 	if !ok || checksum(encoded) != root.sum(i) {
 		c.damaged(root.span(i))
@@ -152,8 +169,23 @@ func (c *Cursor) openLeaf() {
 	}
 }
 
+// prefetch announces the wanted extents of t that follow on from extent i.
+func (c *Cursor) prefetch(t *table, i int, ahead *int64) {
+	from := t.offset(i)
+	if c.file.Prefetch == nil || from < *ahead {
+		return
+	}
+	for i++; i < t.len() && t.offset(i)-from < maxPrefetch && t.before(i, c.sel.Span.End) && c.wanted(t, i); {
+		i++
+	}
+	if *ahead = t.offset(i); from >= 0 && *ahead-from >= minPrefetch && *ahead <= int64(len(c.file.Bytes)) {
+		c.file.Prefetch(c.file.Bytes, from, *ahead)
+	}
+}
+
 func (c *Cursor) openPage(i int) {
-	c.page = c.leaf.extent(i, c.file)
+	c.prefetch(&c.leaf, i, &c.pagesAhead)
+	c.page = c.leaf.extent(i, c.file.Bytes)
 	c.records = chunk.NewReader(c.page)
 	c.inside = len(c.sel.Channels) == 0 &&
 		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series

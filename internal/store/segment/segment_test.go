@@ -48,7 +48,7 @@ func readAround(x *Index, file []byte, span keys.Span) (found []keys.Key, lost [
 		return nil, nil, nil
 	}
 	var c Cursor
-	c.Reset(x, file, keys.All(span))
+	c.Reset(x, Mapping{Bytes: file}, keys.All(span))
 	for r := c.Next(); r != nil; r = c.Next() {
 		times, values, err := r.Block.Decode(nil, nil)
 		for i, time := range times {
@@ -146,7 +146,7 @@ func FuzzRead(f *testing.F) {
 		}
 		x.Share(keys.Feeders("1", "1"))
 		var c Cursor
-		for c.Reset(x, file, keys.All(keys.Everything)); c.Next() != nil; {
+		for c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything)); c.Next() != nil; {
 			c.Unchanged()
 		}
 	})

@@ -32,7 +32,9 @@ type Writer struct {
 	page        entry
 	pageSeries  []byte
 	pageRecords int
-	frames      []byte
+	// pageContinues says that the page began in the middle of a series.
+	pageContinues bool
+	frames        []byte
 
 	series         []byte // of the last block
 	last           int64
@@ -48,8 +50,14 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 func (w *Writer) Add(series []byte, b block.Block) error {
 	first, last := b.Times()
 	named := series
-	switch place := bytes.Compare(series, w.series); {
+	place := bytes.Compare(series, w.series)
+	switch {
 	case place > 0:
+		// A page with the end of one long series and the start of the next
+		// would span all of the file's time, and be read for every window.
+		if w.pageRecords > 0 && w.pageContinues {
+			w.closePage()
+		}
 		w.series = append(w.series[:0], series...)
 		w.nSeries++
 	case place < 0 || first <= w.last:
@@ -58,8 +66,8 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 		named = nil
 	}
 	if w.pageRecords == 0 {
-		w.page = entry{offset: w.size(), time: first, minTime: first, maxTime: last}
-		w.pageSeries = append(w.pageSeries[:0], series...)
+		w.page = entry{offset: w.Size(), time: first, minTime: first, maxTime: last}
+		w.pageSeries, w.pageContinues = append(w.pageSeries[:0], series...), place == 0
 	}
 	w.page.minTime, w.page.maxTime = min(w.page.minTime, first), max(w.page.maxTime, last)
 	start := len(w.buffer)
@@ -69,7 +77,7 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 	w.last = last
 	w.total += int64(b.Count())
 	w.pageRecords++
-	if w.pageRecords < maxPageRecords && w.size()-w.page.offset < int64(w.pageBytes) {
+	if w.pageRecords < maxPageRecords && w.Size()-w.page.offset < int64(w.pageBytes) {
 		return nil
 	}
 	w.closePage()
@@ -79,7 +87,8 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 	return w.write()
 }
 
-func (w *Writer) size() int64 { return w.written + int64(len(w.buffer)) }
+// Size returns the length of the file so far.
+func (w *Writer) Size() int64 { return w.written + int64(len(w.buffer)) }
 
 func (w *Writer) closePage() {
 	w.page.sum, w.page.extra = checksum(w.buffer[w.page.offset-w.written:]), uint64(checksum(w.frames))
@@ -89,7 +98,7 @@ func (w *Writer) closePage() {
 
 func (w *Writer) write() error {
 	_, err := w.out.WriteAt(w.buffer, w.written)
-	w.written, w.buffer = w.size(), w.buffer[:0]
+	w.written, w.buffer = w.Size(), w.buffer[:0]
 	return err
 }
 
@@ -98,7 +107,7 @@ func (w *Writer) Finish() (*Index, error) {
 	if w.pageRecords > 0 {
 		w.closePage()
 	}
-	dataBytes := w.size()
+	dataBytes := w.Size()
 	w.pages.add(w.series, entry{offset: dataBytes, time: w.last + 1})
 	count := w.pages.len()
 	perLeaf := min(max(count/minRootEntries, 1), maxLeafPages)
@@ -107,7 +116,7 @@ func (w *Writer) Finish() (*Index, error) {
 	for lo := 0; lo < count; lo += perLeaf {
 		hi := min(lo+perLeaf, count)
 		row := w.pages.entry(lo)
-		row.offset, row.extra = w.size(), uint64(row.offset)
+		row.offset, row.extra = w.Size(), uint64(row.offset)
 		leaf.entries, leaf.names = leaf.entries[:0], leaf.names[:0]
 		for i := lo; i < hi; i++ {
 			page := w.pages.entry(i)
@@ -120,7 +129,7 @@ func (w *Writer) Finish() (*Index, error) {
 		row.sum = checksum(w.buffer[start:])
 		root.add(w.pages.series(lo), row)
 	}
-	root.add(w.series, entry{offset: w.size(), time: w.last + 1, extra: uint64(dataBytes)})
+	root.add(w.series, entry{offset: w.Size(), time: w.last + 1, extra: uint64(dataBytes)})
 
 	tail := root.appendTo(nil)
 	tail = footer{points: w.total, series: w.nSeries, rootBytes: uint32(len(tail)), rootSum: checksum(tail)}.appendTo(tail)
