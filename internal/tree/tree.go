@@ -228,7 +228,12 @@ func (t *Tree) advance(now time.Duration) {
 			s.leaderlessSince, s.refreshed = now, now
 		}
 	}
+	paused := now-t.now > uplinkBeats*t.beat()
 	t.now = max(t.now, now)
+	if paused && t.relay.seeking {
+		// Those below have gone elsewhere, so this summit's view is not the cluster's.
+		t.seekUplink()
+	}
 }
 
 // Drain returns the messages to send, and forgets them.

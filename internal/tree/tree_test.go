@@ -111,6 +111,23 @@ func TestUnfoundedMachineOnlyAsksItsSeeds(t *testing.T) {
 	}
 }
 
+func TestPausedSummitDoesNotCallTheOthersDead(t *testing.T) {
+	tr, _ := busyTree()
+	for range 20 {
+		tr.Step(tr.now, node(1), &Message{Report: &Report{Summary: &Summary{Totals: Totals{Nodes: 9}}}})
+		runFor(tr, minBeat)
+	}
+	tr.Tick(tr.now + 30*time.Second)
+	runFor(tr, 2*minBeat)
+	if status, _ := tr.Status(); status.Nodes != 10 {
+		t.Errorf("%d nodes just after the pause, want 10", status.Nodes)
+	}
+	runFor(tr, 3*time.Second)
+	if status, _ := tr.Status(); status.Nodes != 1 {
+		t.Errorf("%d nodes after 3 s alone, want 1", status.Nodes)
+	}
+}
+
 // busyTree leads the root and a leaf, and has lost touch with everyone.
 func busyTree() (*Tree, []Outgoing) {
 	tr := newTree(0, nil)
