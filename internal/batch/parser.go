@@ -52,8 +52,8 @@ func (r *parser) start(b Batch) {
 
 func (r *parser) series() []byte { return r.key[keyLead:r.keyEnd:r.keyEnd] }
 
-// next reads a series. It takes the usual record, one reading of the next meter,
-// without a branch that depends on the reading.
+// next reads a series. It takes the usual record, one reading of the next meter or
+// channel, without a branch that depends on the reading.
 func (r *parser) next() bool {
 	if r.at >= r.end || r.at+usualRoom > len(r.data) {
 		return r.nextAny()
@@ -62,7 +62,9 @@ func (r *parser) next() bool {
 	word := binary.LittleEndian.Uint64(record[:])
 	size, code, form := word&pairMask, word>>timeShift&timeMask, word>>formShift&15
 	tail := r.tail ^ (r.tail^word>>16)&lowBytes(int(size))
-	if word&keyMask >= pairLiteral || code == timeSame || code > timeMillis || form >= formZero || tail <= r.tail || int(size) > r.pairEnd-keyLead {
+	how := uint(word >> channelShift & 3)
+	if size == pairLiteral || how == channelNamed || code == timeSame || code > timeMillis || form >= formZero ||
+		tail <= r.tail && size > 0 || int(size) > r.pairEnd-keyLead {
 		return r.nextAny()
 	}
 	binary.BigEndian.PutUint64(r.key[r.pairEnd-8:], tail)
@@ -73,6 +75,9 @@ func (r *parser) next() bool {
 	r.value[0] = valueOf(form, binary.LittleEndian.Uint32(record[at&15:]), digitsSize)
 	r.time[0], r.tail, r.control, r.times = r.base+int64(offset), tail, uint(word&0xffff), r.times[:0]
 	r.at, r.left = r.at+int(at+digitsSize), r.left-1
+	if how != channelSame {
+		r.readChannel(how)
+	}
 	return r.finishSeries()
 }
 

@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -101,6 +102,7 @@ type failer interface {
 func checkRoundTrip(t failer, times []int64, values []float64) Block {
 	t.Helper()
 	var blk Block
+	var summary string
 	kernel.EachLevel(func(level kernel.Level) {
 		encoded := Append([]byte("before"), times, values)[len("before"):]
 		if blk != nil && !bytes.Equal(blk, encoded) {
@@ -124,7 +126,12 @@ func checkRoundTrip(t failer, times []int64, values []float64) Block {
 		if timeRoom[0] != 7 || timeRoom[n+1] != 7 || valueRoom[2] != 7 || valueRoom[n+3] != 7 {
 			t.Fatalf("%v: Decode wrote outside what it appended", level)
 		}
-		checkSummary(t, blk.Summary(), values)
+		if level == kernel.Plain {
+			checkSummary(t, blk.Summary(), values)
+			summary = fmt.Sprint(blk.Summary())
+		} else if got := fmt.Sprint(blk.Summary()); got != summary {
+			t.Fatalf("%v summarizes as %s, plain Go as %s", level, got, summary)
+		}
 	})
 	return blk
 }
@@ -278,9 +285,9 @@ func checkAnyBytes(t failer, blk Block) {
 		if err == nil && (len(times) != blk.Count() || len(values) != len(times)) || err != nil && len(times)+len(values) > 0 {
 			t.Fatalf("%d times and %d values, with error %v", len(times), len(values), err)
 		}
-		if level == kernel.Plain {
-			want, wantErr = times, err
-		} else if !slices.Equal(times, want) || (err == nil) != (wantErr == nil) {
+		if got := append(times, bitsOf(values)...); level == kernel.Plain {
+			want, wantErr = got, err
+		} else if !slices.Equal(got, want) || (err == nil) != (wantErr == nil) {
 			t.Fatalf("%v disagrees with plain Go on %x", level, blk)
 		}
 		first, last := blk.Times()

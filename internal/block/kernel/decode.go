@@ -69,7 +69,7 @@ func Widen(dst []int64, steps []int32, first, unit int64) {
 	}
 }
 
-// Floats sets dst[i] to d.Float(first + unit*steps[i]), for digits within MaxDigits.
+// Floats sets dst[i] to d.Float(first + unit*steps[i]).
 func Floats(dst []float64, steps []int32, first, unit int64, d Decimal) {
 	dst = dst[:len(steps)]
 	for i := floatsVector(dst, steps, first, unit, d); i < len(steps); i++ {

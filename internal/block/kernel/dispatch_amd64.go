@@ -116,7 +116,8 @@ func widenVector(dst []int64, steps []int32, first, unit int64) (done int) {
 }
 
 func floatsVector(dst []float64, steps []int32, first, unit int64, d Decimal) (done int) {
-	if level == Plain || len(steps) < 8 {
+	// Within these bounds any step gives exact digits, so even a forged block decodes alike everywhere.
+	if level == Plain || len(steps) < 8 || uint64(unit) > 1<<21 || first > MaxDigits || first < -MaxDigits {
 		return 0
 	}
 	r := d.reciprocal()
