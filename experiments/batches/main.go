@@ -80,7 +80,7 @@ func main() {
 		}},
 		{"rows: write", func() { rows = appendRows(rows[:0], sorted); out = rows }},
 		{"rows: read", func() { sum = sumRows(rows) }},
-		{"s2: compress", func() { out = s2.Encode(nil, rows) }},
+		{"s2: compress", func() { out = s2.Encode(nil, rows) }}, //nolint:staticcheck // deprecated, but it is what was measured
 		{"s2: read", func() { plain = must(s2.Decode(plain, out)); sum = sumRows(plain) }},
 		{"zstd: compress", func() { out = encoder.EncodeAll(rows, out[:0]) }},
 		{"zstd: read", func() { plain = must(decoder.DecodeAll(out, plain[:0])); sum = sumRows(plain) }},
