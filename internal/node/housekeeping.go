@@ -12,6 +12,8 @@ import (
 const (
 	describeEvery = 500 * time.Millisecond
 	balanceEvery  = 250 * time.Millisecond
+	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
+	leaveQuiet = 2 * time.Second
 )
 
 // Gauges are the measurements that only the node's driver can make.
@@ -31,6 +33,8 @@ type housekeeping struct {
 	partnersStale bool
 
 	describeAt, balanceAt time.Duration
+	// neededAt is when a leaving node was last found to be of use.
+	neededAt time.Duration
 }
 
 // SetGauges gives new measurements.
@@ -60,8 +64,16 @@ func (n *Node) Leave() protocol.LeaveReply {
 		reply.Stores++
 		reply.Bytes += st.Status().Bytes
 	}
-	reply.Done = reply.Seats == 0 && reply.Stores == 0
-	if nodes := n.Status().Status.Nodes; !reply.Done && nodes > 0 && nodes <= cluster.Voters && len(n.Seats.Partners()) > 0 {
+	// Holding nothing is not enough: a wiped node has seats that it has yet to
+	// hear of, and a range that has just dropped it may not have synced that.
+	status := n.Status()
+	sure := status.Fault.Code == protocol.OK && status.Status.RangesUnavailable == 0 &&
+		!slices.Contains(status.Status.SilentNodes, n.Self.Name)
+	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || n.neededAt == 0 {
+		n.neededAt = n.now
+	}
+	reply.Done = n.now-n.neededAt >= leaveQuiet
+	if nodes := status.Status.Nodes; reply.Seats > 0 && nodes > 0 && nodes <= cluster.Voters {
 		reply.Fault = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
 	}
 	return reply

@@ -255,6 +255,12 @@ func (t *Table) Watched(name string) bool {
 	return p != nil && p.watched
 }
 
+// Wanted reports whether any node has lately asked for heartbeats, as those do
+// whose descriptors give this node a seat.
+func (t *Table) Wanted() bool {
+	return slices.ContainsFunc(t.sorted, func(p *peer) bool { return t.now < p.watchesUntil })
+}
+
 // Silence returns how long a watched node has not been Alive.
 func (t *Table) Silence(name string) time.Duration {
 	if p := t.byName[name]; p != nil && !p.answers {

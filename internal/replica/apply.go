@@ -94,6 +94,7 @@ func (s *seat) apply(e wal.Entry) {
 func (s *seat) descriptorChanged() {
 	d := &s.state.Descriptor
 	s.changedAt = s.host.now
+	s.host.syncSoon = true // until it is synced, a recovery would wait for seats that have left
 	s.contacts = slices.DeleteFunc(s.contacts, func(c cluster.Seat) bool { return c.ID != s.lead })
 	s.host.Index.Changed(s.rangeID)
 	// A new seat replays descriptors from before it was added.
@@ -118,7 +119,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 	fresh := s.raft != nil && right.Applied.Index > s.clearedAt
 	half := h.addSeat(seatMeta{
 		ID: s.id, Known: route, FedAs: s.meta.FedAs, Forgotten: slices.Clone(s.meta.Forgotten),
-		Suspect: !fresh && (s.meta.Suspect || s.wasSuspect),
+		Intact: h.intactSpan(s.id, &right.Descriptor),
 	})
 	half.install(right)
 	half.touch()

@@ -56,14 +56,15 @@ func (s *seat) noteSibling(route *cluster.Route) {
 
 func (s *seat) checkpointIfDue() {
 	tuning, u := &s.host.Tuning, &s.usage
-	if u.sinceCheckpoint == 0 && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
+	long := s.log.Bytes() > tuning.MaxLogBytes/4
+	if u.sinceCheckpoint == 0 && !long && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
 		return
 	}
-	// While the floor is stuck, a checkpoint frees no log, so only size calls for one.
-	pressed := s.state.Floor >= s.state.Checkpoint && slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
+	// While the floor is stuck, a checkpoint frees no log, so only the head's size calls for one.
+	pressed := s.log.Base().Index >= s.state.Checkpoint && (long || slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
 		report := s.reportOf(other)
 		return report != nil && report.Pressed
-	})
+	}))
 	if pressed || u.sinceCheckpoint >= tuning.CheckpointBytes || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}

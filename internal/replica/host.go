@@ -57,11 +57,11 @@ type Host struct {
 	tombstones map[cluster.RangeID]seatMeta
 	orphans    map[cluster.RangeID]*orphanAudit
 
-	dirty   []*seat // have input that Flush must process
-	syncing []*seat // hold messages until a sync
-	synced  uint64  // the log's latest durable ticket
-	sealed  uint64
-	needed  uint64 // the latest ticket that must be synced without delay
+	dirty    []*seat // have input that Flush must process
+	syncing  []*seat // hold messages until a sync
+	synced   uint64  // the log's latest durable ticket
+	needed   uint64  // the latest ticket that must be synced without delay
+	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
 	early  []earlyMessage
 	outbox []Outgoing
@@ -103,11 +103,13 @@ func (h *Host) load(group *wal.Group) error {
 	if err != nil {
 		return err
 	}
-	if meta.ID == 0 {
+	if h.Log.Damaged() {
+		meta.Intact = keys.Span{}
+	}
+	if meta.Tombstone {
 		h.tombstones[group.ID()] = meta
 		return nil
 	}
-	meta.Suspect = meta.Suspect || h.Log.Damaged()
 	s := h.addSeat(meta)
 	if len(group.Snapshot()) > 0 {
 		return s.restore(group.Snapshot())
@@ -146,7 +148,7 @@ func (h *Host) Tick(now time.Duration) {
 		h.maintainAt = now + time.Second
 		h.relievePressure()
 		h.auditOrphans()
-		h.needed = h.seal() // commit indexes and trims are synced lazily
+		h.syncSoon = true // commit indexes and trims are synced lazily
 	}
 }
 
@@ -161,12 +163,9 @@ func (h *Host) Flush() {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
-	h.seal()
-}
-
-func (h *Host) seal() uint64 {
-	h.sealed = h.Log.Seal()
-	return h.sealed
+	if ticket := h.Log.Seal(); h.syncSoon {
+		h.needed, h.syncSoon = ticket, false
+	}
 }
 
 // NeedsSync returns the log ticket that is waited for, if it is not yet durable.
@@ -217,8 +216,8 @@ func (h *Host) Partners() []cluster.Node {
 		for _, other := range s.known().Seats {
 			nodes = append(nodes, other.Node)
 		}
-		for _, other := range s.contacts {
-			nodes = append(nodes, other.Node)
+		if leader, known := s.nodeOf(s.lead); known {
+			nodes = append(nodes, leader)
 		}
 	}
 	return nodes

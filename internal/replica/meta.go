@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
 )
 
@@ -15,17 +16,27 @@ const metaVersion = 1
 
 // seatMeta is what a node stores about a seat, beside its log.
 type seatMeta struct {
-	// ID is zero in a tombstone, which is kept for good.
+	// ID is shared with the right halves of the range's splits.
 	ID cluster.SeatID
+	// Tombstone marks a seat that has been given up. It is kept for good.
+	Tombstone bool
 	// Known is the descriptor that told of the seat, or a later one. In a
 	// tombstone it is the one that showed the seat to be gone.
 	Known cluster.Route
-	// Suspect marks a seat whose disk was empty or damaged, until it is cleared.
-	Suspect bool
+	// Intact is empty for a seat whose disk was empty or damaged, until it is
+	// cleared. Then it is the range's span: as far as this disk can tell, it has
+	// lost nothing of the range, nor of any that splits off later.
+	Intact keys.Span
 	// Forgotten lists the seats that an operator has declared gone.
 	Forgotten []cluster.SeatID
 	// FedAs is the seat under which the range's store was last fed.
 	FedAs cluster.SeatID
+}
+
+// vouchesFor reports whether a seat split off from this one, and so cannot have
+// been held and lost by this disk.
+func (m *seatMeta) vouchesFor(id cluster.SeatID, d *cluster.Descriptor) bool {
+	return id == m.ID && d.ID != m.Known.ID && m.Intact.Contains(d.Span.Start)
 }
 
 func (m *seatMeta) encode() []byte {

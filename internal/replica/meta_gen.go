@@ -16,19 +16,24 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
+	o = msgp.AppendBool(o, z.Tombstone)
 	o, err = z.Known.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Known")
 		return
 	}
-	o = msgp.AppendBool(o, z.Suspect)
+	o, err = z.Intact.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Intact")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forgotten)))
 	for za0001 := range z.Forgotten {
 		o, err = z.Forgotten[za0001].MarshalMsg(o)
@@ -53,8 +58,8 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.ID.UnmarshalMsg(bts)
@@ -62,14 +67,19 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
+	z.Tombstone, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tombstone")
+		return
+	}
 	bts, err = z.Known.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Known")
 		return
 	}
-	z.Suspect, bts, err = msgp.ReadBoolBytes(bts)
+	bts, err = z.Intact.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Suspect")
+		err = msgp.WrapError(err, "Intact")
 		return
 	}
 	var zb0002 uint32
@@ -105,7 +115,7 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *seatMeta) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Known.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.ID.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.Intact.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/wal"
@@ -71,8 +72,20 @@ func (h *Host) learn(route *cluster.Route) {
 	stale := buried && route.Generation() < tombstone.Known.Generation()
 	if seated && !stale && !h.awaitsSplit(&route.Descriptor) {
 		// New seats and wiped ones look alike from here, so both go through recovery.
-		h.addSeat(seatMeta{ID: self.ID, Known: *route, Suspect: true, FedAs: tombstone.FedAs})
+		h.addSeat(seatMeta{ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), FedAs: tombstone.FedAs})
 	}
+}
+
+// intactSpan returns seatMeta.Intact for a seat that this disk has no record of.
+func (h *Host) intactSpan(id cluster.SeatID, d *cluster.Descriptor) keys.Span {
+	vouched := slices.ContainsFunc(h.ordered, func(s *seat) bool { return s.meta.vouchesFor(id, d) })
+	for _, tombstone := range h.tombstones {
+		vouched = vouched || tombstone.vouchesFor(id, d)
+	}
+	if !vouched {
+		return keys.Span{}
+	}
+	return d.Span
 }
 
 // awaitsSplit reports whether a local seat has yet to apply the split that made a range.
@@ -94,7 +107,7 @@ func (s *seat) retire(successor cluster.Route) {
 	s.stop()
 	s.retired, s.store = true, nil
 
-	tombstone := seatMeta{Known: successor, FedAs: s.meta.FedAs}
+	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, FedAs: s.meta.FedAs}
 	s.log.Reset(cluster.Position{}, nil)
 	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
 	s.log.SetMeta(tombstone.encode())

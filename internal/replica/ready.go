@@ -73,7 +73,7 @@ func (s *seat) dropRaft() {
 }
 
 func (s *seat) raiseBarrier() {
-	s.barrier = s.host.seal()
+	s.barrier = s.host.Log.Seal()
 	s.host.needed = s.barrier
 }
 

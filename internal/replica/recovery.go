@@ -166,8 +166,8 @@ func (s *seat) reachGoal() {
 // run marks the seat as cleared, and starts its Raft node.
 func (s *seat) run() {
 	s.recovery, s.clearedAt = nil, s.log.Last().Index
-	if s.meta.Suspect {
-		s.meta.Suspect, s.wasSuspect = false, true
+	if s.meta.Intact.Empty() {
+		s.meta.Intact = s.state.Descriptor.Span
 		s.saveMeta()
 	}
 	s.startRaft()

@@ -36,7 +36,6 @@ type seat struct {
 	// clearedAt is the last index when the seat was cleared. An earlier start
 	// may have applied entries up to it, and none after.
 	clearedAt  uint64
-	wasSuspect bool
 	acceptLoss bool
 	admissions map[cluster.SeatID]admission
 

@@ -41,7 +41,7 @@ func (v *survey) restart(round uint64) {
 
 func (s *seat) holding() *Holding {
 	hard := s.log.HardState()
-	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Suspect}
+	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty()}
 	if s.state == nil {
 		return held
 	}
@@ -123,7 +123,6 @@ func (s *seat) askSurvey() {
 	}
 	route := s.route()
 	for _, other := range s.unheard() {
-		s.noteContact(other.ID, other.Node)
 		s.sendTo(other, Message{
 			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route,
 			Forgotten: s.meta.Forgotten, AcceptLoss: s.acceptLoss,

@@ -179,8 +179,14 @@ func (w *world) describe() {
 		for _, id := range m.node.Seats.Ranges() {
 			held, _ := m.node.Seats.Held(id)
 			log := m.node.Log.Group(id)
-			w.logf("%s %s base %v last %v %+v: %+v", m, id, log.Base(), log.Last(), log.HardState(), held)
+			var seats []string
+			for _, seat := range held.Route.Seats {
+				seats = append(seats, fmt.Sprintf("%s/%d/%t", seat.Node.Name, seat.Standing, seat.Keeper))
+			}
+			w.logf("%s %s base %v last %v commit %d floor %d version %v %v former %v leading %t: %s", m, id, log.Base(), log.Last(),
+				log.HardState().Commit, held.Route.Floor, held.Route.Changed, seats, held.Route.Former, held.Leading, held.Stats.Problem)
 		}
+		w.logf("%s status %+v", m, m.node.Status())
 		for _, st := range m.node.Stores.Stores() {
 			w.logf("%s store %s %+v", m, st.ID(), st.Status())
 		}

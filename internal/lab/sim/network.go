@@ -129,6 +129,10 @@ func (m *machine) serve(x *exchange) {
 		decode(&request)
 		call := n.PrepareWrite(&request, m.clock()+x.deadline-w.now)
 		call.Submit(m.clock(), func(reply *protocol.WriteReply) {
+			for i, result := range reply.Results {
+				w.logf("%s answers write %x/%d to %s since %d: code %d at %d %s", m, request.Writer, request.Sequence,
+					request.Pieces[i].Range, request.Pieces[i].Since, result.Fault.Code, result.Index, result.Fault.Message)
+			}
 			w.checkCopies(m, &request, reply)
 			x.answer(reply)
 			m.replayLater(x, reply)

@@ -124,7 +124,7 @@ func (w *world) requireHealth() {
 		problem = w.trouble()
 		for _, m := range w.machines {
 			if !m.gone && (m.process == nil || m.leaving || m.stalledUntil > w.now) {
-				problem = fmt.Sprint(m, " is down, stalled or yet to leave")
+				problem = fmt.Sprintf("%s is down (%t), yet to leave (%t) or stalled", m, m.process == nil, m.leaving)
 			}
 		}
 		return problem == ""
