@@ -15,6 +15,7 @@ import (
 	"meterline/internal/meters"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
+	"meterline/internal/transport"
 )
 
 // replay makes the nodes answer from memory, so that only the client and the sockets are timed.
@@ -89,19 +90,46 @@ func BenchmarkQuery(b *testing.B) {
 		})
 		request := protocol.ScanRequest{Range: cluster.RootRange, Selection: keys.All(keys.Feeders("14", "14"))}
 		frames := f.Handle(f.addrs[0], protocol.MethodScan, routetest.Encode(&request))
-		b.Run(shape.name+"-decoding-alone", func(b *testing.B) {
-			var times []int64
-			var values []float64
+		b.Run(shape.name+"-no-network", func(b *testing.B) {
+			var d bareDecoder
 			for b.Loop() {
 				for _, frame := range frames {
-					body, _ := new(protocol.ScanFrame).UnmarshalMsg(frame)
-					for r := chunk.NewReader(body); r.Next(); {
-						times, values, _ = r.Block().Decode(times[:0], values[:0])
-					}
+					d.decode(b, frame)
 				}
 			}
 		})
+		// The floor for any client: one call, on one goroutine, with no copy, directory, hedge or order check.
+		b.Run(shape.name+"-bare-call", func(b *testing.B) {
+			pool := transport.NewPool(plain)
+			defer pool.Close()
+			var d bareDecoder
+			for b.Loop() {
+				stream, err := pool.Call(b.Context(), f.addrs[0], protocol.MethodScan, routetest.Encode(&request))
+				must(b, err)
+				for range frames {
+					frame, err := stream.Recv()
+					must(b, err)
+					d.decode(b, frame)
+				}
+				stream.Close()
+			}
+		})
 	}
+}
+
+type bareDecoder struct {
+	times  []int64
+	values []float64
+}
+
+func (d *bareDecoder) decode(b *testing.B, frame []byte) {
+	body, err := new(protocol.ScanFrame).UnmarshalMsg(frame)
+	for r := chunk.NewReader(body); err == nil && r.Next(); {
+		if err = r.Block().Verify(); err == nil {
+			d.times, d.values, err = r.Block().Decode(d.times[:0], d.values[:0])
+		}
+	}
+	must(b, err)
 }
 
 // BenchmarkDirectory reads one meter's hour, finding its feeder in three ways.

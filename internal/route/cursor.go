@@ -68,6 +68,7 @@ func (c *cursor) decode(b *clipped) error {
 	if times[end-1] >= b.to {
 		end, _ = slices.BinarySearch(times, b.to)
 	}
+	end = max(first, end)
 	c.Times, c.Values = times[first:end], values[first:end]
 	if !bytes.Equal(b.series, c.series) {
 		feeder, meter, channel, _ := keys.Cut(b.series)

@@ -17,6 +17,8 @@ type frame struct {
 	body   []byte
 	// selection is the query's, narrowed to the keys that this frame answers for.
 	selection keys.Selection
+	// tight means that check found no block to pass over, as is usual.
+	tight bool
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.
@@ -31,11 +33,12 @@ type clipped struct {
 type blocks struct {
 	reader    chunk.Reader
 	selection keys.Selection
+	tight     bool
 	clipped
 }
 
 func (f *frame) blocks() blocks {
-	return blocks{reader: chunk.NewReader(f.body), selection: f.selection}
+	return blocks{reader: chunk.NewReader(f.body), selection: f.selection, tight: f.tight}
 }
 
 // advance moves to the next block, selected or not.
@@ -59,6 +62,9 @@ func (c *clipped) times() (first, last int64, selected bool) {
 
 func (b *blocks) next() bool {
 	for b.advance() {
+		if b.tight {
+			return true
+		}
 		if _, _, selected := b.times(); selected {
 			return true
 		}
@@ -73,6 +79,7 @@ func (f *frame) check() error {
 	// Selected times below next have been seen in this series.
 	var next int64
 	b := f.blocks()
+	f.tight = true
 	for b.advance() {
 		if err := b.block.Verify(); err != nil {
 			return err
@@ -91,6 +98,8 @@ func (f *frame) check() error {
 				return fmt.Errorf("blocks overlap at %s", keys.Key{Series: string(series), Time: first})
 			}
 			next = last + 1
+		} else {
+			f.tight = false
 		}
 	}
 	return b.reader.Err()

@@ -26,8 +26,10 @@ func warmWorld(t *testing.T) *world {
 		w.cluster.Move(feederKey(f), 0, 1, 2, 3, 4)
 	}
 	w.cluster.Move(feederKey(2), 5, 6, 7, 8, 9)
-	for range 100 {
-		w.expect(feeders(0, 3))
+	w.expect(feeders(0, 3))
+	for range 100 { // so that the hedging delay settles
+		w.startQuery(route.Request{Spans: feeders(0, 3).Spans, From: -2, To: -1})
+		w.run()
 	}
 	w.calls = nil
 	return w
@@ -272,9 +274,9 @@ func TestSlowReaderHoldsBoundedMemoryAndIsNoFault(t *testing.T) {
 }
 
 func TestClosingEarlyLeavesNothingBehind(t *testing.T) {
+	w := warmWorld(t) // checks for open calls and frames when the test ends
 	for _, request := range []route.Request{feeders(0, 3), meters("0", "11", "22")} {
 		for wait := time.Duration(0); wait < 400*time.Microsecond; wait += 10 * time.Microsecond {
-			w := warmWorld(t) // checks for open calls and frames when the test ends
 			k := w.startQuery(request)
 			k.read = func() bool { return true }
 			w.sleep(wait)

@@ -13,8 +13,11 @@ import (
 // Answer is the plain twin of a query: it filters and sorts rows, which are in key order.
 func Answer(rows []Row, request route.Request) []Row {
 	var answer []Row
-	for _, row := range rows {
-		key := keys.Key{Series: row.Key(), Time: row.Time}
+	var key keys.Key
+	for i, row := range rows {
+		if key.Time = row.Time; i == 0 || row.Series != rows[i-1].Series {
+			key.Series = row.Key()
+		}
 		inSpan := slices.ContainsFunc(request.Spans, func(span keys.Span) bool { return span.Contains(key) })
 		if (inSpan || len(request.Spans) == 0) && row.Time >= request.From && row.Time < request.To &&
 			listed(request.Meters, row.Meter) && listed(request.Channels, row.Channel) {
