@@ -85,12 +85,12 @@ hedge, a split and a broken connection are one case: the first frame that starts
 
 Writes were harder, because all pieces of a write share a sequence number.
 
-- **Two pieces must never meet in one range**, or the second is acknowledged as a repeat and lost. Reading the first
-  version showed two ways: a stale, wider route learnt again after the cache dropped a newer one, and a piece that
+- **Two pieces must never meet in one range**, or the second is acknowledged as a repeat and lost. We found two ways by
+  reasoning, not by a test: a stale, wider route learnt again after the cache dropped a newer one, and a piece that
   left a remainder for the next round twice. Each piece now carries the bound that parts it from its left neighbour.
 - **The first form of that guard blocked every write to the root range.** Its zero value, time 0, sorts after the
   first key. The seeded test passed with this bug, since a failed write is a safe one. It showed only when we asked why
-  three quarters of the writes failed. The test now demands that a write with time to spare does not time out.
+  three quarters of the outcomes were unknown. It now demands that a write with time to spare does not time out.
 - **One half's log index says nothing about the other's.** After a split both count on from the same number. A retry
   that moves to the right half must lower the index it vouches for, or it can be applied twice after an eviction.
 - **A read never asked a node twice.** In 2 of 1,000 seeds a query failed with its nodes healthy, because its calls
