@@ -52,6 +52,33 @@ func TestKeepersCorruptInOnePageRepairEachOther(t *testing.T) {
 	b.repairFrom(a)
 }
 
+func TestAHoleInAMergedFileAsksForAllOfItsWrites(t *testing.T) {
+	r, peer := twins(t, Options{})
+	for _, keeper := range []*rig{r, peer} {
+		keeper.write(feederReadings(1, 50, epoch+1, epoch+hour, minute)...)
+		keeper.store.Checkpoint(keeper.next())
+		drain(t, keeper.engine.Flush)
+	}
+	r.store.view.Load().layers[0].file.waste.Store(math.MaxInt32)
+	if settle(t, r.engine); len(r.segments()) != 1 || len(peer.segments()) != 2 {
+		t.Fatalf("want one keeper merged and one not, got %v and %v", r.segments(), peer.segments())
+	}
+	must(t, r.disk.Corrupt(r.segments()[0], 200))
+	drain(t, r.engine.Scrub)
+	r.repairFrom(peer)
+}
+
+func TestFilledHistoryWinsOverAnEqualIndex(t *testing.T) {
+	r, peer := twins(t, Options{})
+	must(t, r.disk.Corrupt(r.segments()[0], 200))
+	drain(t, r.engine.Scrub)
+	peer.write(at(seriesKey(1, 30, "kw"), epoch, -1))
+	wider := r.store.Status().Holes[0]
+	wider.Span = keys.Everything
+	must(t, copyHole(r.store, wider, peer.engine, math.MaxInt))
+	expectAll(t, r.store, peer.model)
+}
+
 func TestBytesThatGoBadDuringAPauseAreNotUsed(t *testing.T) {
 	t.Run("scan", func(t *testing.T) {
 		r, _ := twins(t, Options{PieceBytes: 1})

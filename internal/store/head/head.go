@@ -85,11 +85,10 @@ func (h *Head) Bytes() int64 { return h.bytes.Load() }
 func (h *Head) Apply(b batch.Batch, visit func(series []byte, times []int64)) {
 	h.table.mu.Lock()
 	defer h.unlock()
-	previous := none
+	w := walk{previous: none}
 	for r := b.Reader(); r.Next(); {
 		times, values := r.Points()
-		previous = h.table.intern(r.Series(), previous)
-		h.addPoints(previous, times, values)
+		h.addPoints(h.table.intern(r.Series(), &w), times, values)
 		visit(r.Series(), times)
 	}
 }
@@ -98,7 +97,7 @@ func (h *Head) Apply(b batch.Batch, visit func(series []byte, times []int64)) {
 func (h *Head) AddRun(r *run.Run) {
 	h.table.mu.Lock()
 	defer h.unlock()
-	i := h.table.intern(r.Series, none)
+	i := h.table.intern(r.Series, &walk{previous: none})
 	if r.Block == nil {
 		h.addPoints(i, r.Times, r.Values)
 		return
@@ -251,9 +250,9 @@ const lockedSeries = 128
 func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []byte)) {
 	h.table.mu.RLock()
 	defer h.table.mu.RUnlock()
-	previous, position := none, uint32(0)
+	w, position := walk{previous: none}, uint32(0)
 	for r := b.Reader(); r.Next(); position++ {
-		if previous = h.table.find(r.Series(), previous); previous == none {
+		if h.table.find(r.Series(), &w) == none {
 			report(position, r.Series())
 		}
 		if position%lockedSeries == lockedSeries-1 {

@@ -17,6 +17,8 @@ const (
 	maxLeaf = 512
 	// maxGuesses lets find step over a meter that has not reported.
 	maxGuesses = 2
+	patience   = 4
+	retryEvery = 16
 )
 
 // table names series. It only grows, and successive heads share it so that a
@@ -60,13 +62,29 @@ func (t *table) bytes() int64 {
 	return t.names.bytes + int64(12*cap(t.rows)+8*len(t.slots)+6*len(t.rows))
 }
 
-// find returns the id of series, or none. Previous is the series before it in the batch, or none.
-func (t *table) find(series []byte, previous id) id {
-	for guess, tries := previous, 0; guess != none && tries < maxGuesses; tries++ {
-		if guess = t.rows[guess].next; guess != none && bytes.Equal(t.name(guess), series) {
-			return guess
+// walk is one pass over a batch.
+type walk struct {
+	previous id
+	misses   int // guesses that failed in a row
+}
+
+// find returns the id of the next series of a walk, or none.
+func (t *table) find(series []byte, w *walk) id {
+	// A wrong guess costs cache misses, so a batch in no familiar order gets few.
+	if w.misses < patience || w.misses%retryEvery == 0 {
+		for guess, tries := w.previous, 0; guess != none && tries < maxGuesses; tries++ {
+			if guess = t.rows[guess].next; guess != none && bytes.Equal(t.name(guess), series) {
+				*w = walk{previous: guess}
+				return guess
+			}
 		}
 	}
+	w.misses++
+	w.previous = t.lookUp(series)
+	return w.previous
+}
+
+func (t *table) lookUp(series []byte) id {
 	if len(t.slots) == 0 {
 		return none
 	}
@@ -82,11 +100,12 @@ func (t *table) find(series []byte, previous id) id {
 func (t *table) hash(series []byte) uint32 { return uint32(maphash.Bytes(t.seed, series)) }
 
 // intern is find that adds a missing series, and remembers the succession.
-func (t *table) intern(series []byte, previous id) id {
-	i := t.find(series, previous)
-	if i == none {
-		i = t.add(series)
+func (t *table) intern(series []byte, w *walk) id {
+	previous := w.previous
+	if t.find(series, w) == none {
+		w.previous = t.add(series)
 	}
+	i := w.previous
 	if previous != none {
 		r := &t.rows[previous]
 		if r.missed || r.next == none {
