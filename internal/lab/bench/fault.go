@@ -24,7 +24,7 @@ type fault struct {
 var faults = []fault{
 	{"kill", "killed", 1, killUntilOver},
 	{"pause", "paused", 1, pauseUntilOver},
-	{"slow", "slowed to a tenth", 1, slow},
+	{"slow", "slowed", 1, slow},
 	{"kill-two", "killed", 2, killUntilOver},
 	{"kill-all", "killed and restarted", 0, blackout},
 }
@@ -91,7 +91,7 @@ func (r *run) inflictFault(ctx context.Context, before *report.Server) error {
 			slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(before.CPUSeconds[b], before.CPUSeconds[a]) })
 		}
 		nodes = nodes[:f.victims]
-		whom = fmt.Sprint("the busiest nodes, ", nodes)
+		whom = fmt.Sprint("the busiest of the nodes: ", nodes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.config.FaultFor)
 	defer cancel()

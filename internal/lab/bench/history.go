@@ -36,15 +36,15 @@ const (
 // marks is a workload.Sink for what earlier runs and other shards left.
 type marks struct {
 	config *Config
-	// any and foreign are about all shards, and epoch and loaded about this one.
-	any, foreign bool
-	epoch        meters.Slot
-	loaded       bool
+	// some and foreign are about all shards, and epoch and loaded about this one.
+	some, foreign bool
+	epoch         meters.Slot
+	loaded        bool
 }
 
 func (m *marks) Add(series workload.Series, times []int64, values []float64) {
 	for i, value := range values {
-		m.any, m.foreign = true, m.foreign || value != m.config.Fingerprint()
+		m.some, m.foreign = true, m.foreign || value != m.config.Fingerprint()
 		if int(series.Meter) == m.config.Shard {
 			m.epoch, m.loaded = meters.SlotOf(times[i]), m.loaded || series.Channel == loadedMark
 		}
@@ -61,7 +61,7 @@ func (r *run) inspect(ctx context.Context) (*marks, error) {
 	}
 	found := &marks{config: &r.config}
 	switch err = r.store.reader.Query(ctx, workload.Query{ByFeeder: true, ID: markFeeder, To: endOfTime}, found); {
-	case errors.Is(err, target.ErrGarbled), err == nil && occupied && !found.any:
+	case errors.Is(err, target.ErrGarbled), err == nil && occupied && !found.some:
 		return nil, errors.New("the store holds data that is not the benchmark's; give it an empty one")
 	case found.foreign:
 		return nil, errors.New("the store holds a benchmark's data of another shape; give it an empty one, or the same seed, fleet, history, shards and use of the outage mix")

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meterline/client"
 	"meterline/internal/decimal"
 	"meterline/internal/lab/bench/workload"
 )
@@ -79,7 +80,11 @@ func (h *HTTP) send(ctx context.Context, addr, path string, body []byte) (io.Rea
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNoContent {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return nil, fmt.Errorf("%s answered %s: %s", addr, response.Status, bytes.TrimSpace(message))
+		err := fmt.Errorf("%s answered %s: %s", addr, response.Status, bytes.TrimSpace(message))
+		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+			err = fmt.Errorf("%w: %w", client.ErrDenied, err)
+		}
+		return nil, err
 	}
 	return response.Body, nil
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/client"
 	"meterline/internal/export"
 	"meterline/internal/keys"
 	"meterline/internal/lab/bench/workload"
@@ -160,4 +161,11 @@ func FuzzDecoders(f *testing.F) {
 		_ = decodeNative(bytes.NewReader(body), w)
 		_ = decodeJSONLines(bytes.NewReader(body), w)
 	})
+}
+
+func TestForbiddenIsNotWorthRepeating(t *testing.T) {
+	h := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	if err := h.NewBatch().Send(t.Context()); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a 403 gave %v", err)
+	}
 }
