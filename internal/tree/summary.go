@@ -62,10 +62,8 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 			sum.Lost = append(sum.Lost, lostRange(l.route))
 		}
 	}
-	if s.route.Level > 0 {
-		if entry, settled := s.subtree(); settled {
-			sum.Nominees = append(sum.Nominees, entry)
-		}
+	if entry, settled := s.subtree(); settled && t.top.wants(entry) {
+		sum.Nominees = append(sum.Nominees, entry)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"meterline/internal/keys"
 )
 
-// The top is the ranges above level 0 with the largest subtrees. A speaker
+// The top is the ranges with the largest subtrees. A speaker
 // that finds its range missing or stale in its own copy nominates it in its
 // reports until the change has been to the summit and back. Copies are compared
 // by digest, and only the buckets that differ are sent.
@@ -16,6 +16,9 @@ import (
 const (
 	topBuckets  = 64
 	maxNominees = 32
+	// Leaves get in only while the top is smaller than this. In a young cluster
+	// one fault can take a range and all its links, and someone has to name them.
+	minTop = 16
 )
 
 type top struct {
@@ -50,6 +53,9 @@ func (tp *top) wants(e TopEntry) bool {
 	clearlyOver := func(a, b uint32) bool { return uint64(a)*4 > uint64(b)*5+8 }
 	i, ok := tp.search(e.Route.Span.Start)
 	if !ok {
+		if e.Route.Level == 0 {
+			return len(tp.entries) < min(minTop, tp.size)
+		}
 		return len(tp.entries) < tp.size || clearlyOver(e.Weight, tp.lightest)
 	}
 	old := tp.entries[i]

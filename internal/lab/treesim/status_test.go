@@ -103,6 +103,18 @@ func TestSmallClusterStatusIsRightWithinThreeSeconds(t *testing.T) {
 	t.Log(worst)
 }
 
+func TestLosingTheFoundersNamesBothRanges(t *testing.T) {
+	w := newWorld(Config{Machines: 9, Ranges: 2, Seed: 1})
+	w.run(3 * time.Second)
+	for _, m := range w.spans[0].on {
+		w.switchOff(m, false)
+	}
+	if delay := statusDelay(w, 0, namesAllDead(w)); delay > 3*time.Second {
+		status, _ := w.running()[0].tree.Status()
+		t.Fatalf("status took %v: %+v", delay, status)
+	}
+}
+
 func TestMinorityKnowsWhatItCannotReach(t *testing.T) {
 	w := grown(t, Config{Machines: 12, Ranges: 40, Seed: 1})
 	w.partition(slices.Clone(w.ring[3:6]))
