@@ -33,7 +33,7 @@ func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant)
 	var err error
 	if f.scan, err = grant.Store.Scan(selection); err != nil {
 		f.fail(err)
-	} else if f.scan.Span().End != request.Selection.Span.End {
+	} else if f.scan.Span().End != request.Selection.Span.End || request.Generation < grant.Route.Generation() {
 		f.route = &grant.Route
 	}
 	return f

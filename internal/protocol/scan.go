@@ -12,8 +12,10 @@ import (
 // ScanRequest asks a keeper for the selected points of one range. The range
 // must hold Selection.Span.Start; the reply stops where the range ends.
 type ScanRequest struct {
-	Range     cluster.RangeID
-	Selection keys.Selection
+	Range cluster.RangeID
+	// Generation is that of the sender's route.
+	Generation uint64
+	Selection  keys.Selection
 }
 
 // CopyRequest asks a present or former keeper for history, without a read
@@ -34,6 +36,7 @@ type ScanFrame struct {
 	// Last ends the reply. If Fault is set, the frame covers nothing.
 	Last  bool
 	Fault Fault
-	// Route is set on the last frame if the range ended before the request did.
+	// Route is set on the last frame if the range ended before the request did,
+	// or the sender's route is old.
 	Route *cluster.Route
 }

@@ -154,13 +154,14 @@ func (z *ScanFrame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Generation)
 	o, err = z.Selection.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Selection")
@@ -177,13 +178,18 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
 		return
 	}
 	bts, err = z.Selection.UnmarshalMsg(bts)
@@ -197,6 +203,6 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + z.Selection.Msgsize()
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
 	return
 }

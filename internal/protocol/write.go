@@ -26,8 +26,10 @@ type WriteRequest struct {
 // WritePiece is the part of a write that falls in one range. It is saved whole or not at all.
 type WritePiece struct {
 	Range cluster.RangeID
-	// Since is a WriteResult.Index learnt for these keys before the piece was
-	// first sent, or zero. If the range has evicted writers since then it
+	// Generation is that of the sender's route. If it is old, even an OK brings a new one.
+	Generation uint64
+	// Since is a committed index of the range (a WriteResult.Index or a generation)
+	// learnt before the piece was first sent. If the range has evicted writers since then it
 	// answers Forgotten. The piece may then go again with a newer Since, unless
 	// an earlier attempt may have been saved: that outcome stays unknown.
 	Since uint64

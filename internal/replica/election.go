@@ -18,7 +18,8 @@ type follower struct {
 	leadHeardAt time.Duration
 	// campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
-	auditAt    time.Duration
+	// ledAt is when the seat last had a live leader.
+	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
 	hearsay cluster.Position
 
@@ -124,13 +125,10 @@ func (s *seat) campaign() {
 // that it knows may have moved on while it was away.
 func (s *seat) audit() {
 	h := s.host
-	switch {
-	case s.hasLiveLeader():
-		s.auditAt = 0
-	case s.auditAt == 0:
-		s.auditAt = h.now + auditAfter
-	case h.now >= s.auditAt:
-		s.auditAt = h.now + auditAfter
+	if s.hasLiveLeader() {
+		s.ledAt = h.now
+	} else if h.now >= max(s.ledAt, s.auditAt)+auditAfter {
+		s.auditAt = h.now
 		h.Index.Find(s.known().Span.Start)
 	}
 }

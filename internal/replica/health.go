@@ -37,7 +37,7 @@ func (h *Host) Ranges() []cluster.RangeID {
 	return ids
 }
 
-// reportGrace is how long a new leader waits for reports before it calls them missing.
+// reportGrace is how long an election, and then the reports to the new leader, may take unremarked.
 const reportGrace = time.Second
 
 func (s *seat) stats() cluster.RangeStats {
@@ -52,7 +52,7 @@ func (s *seat) stats() cluster.RangeStats {
 		stats.Unavailable, problem = true, s.recoveryProblem()
 	case !s.hasLiveMajority():
 		stats.Unavailable, problem = true, s.majorityProblem()
-	case !s.hasLiveLeader():
+	case !s.hasLiveLeader() && s.host.now-s.ledAt > reportGrace:
 		stats.Unavailable, problem = true, "electing a leader"
 	case s.leader != nil:
 		problem = s.addReports(&stats, silent)
@@ -79,7 +79,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		}
 	}
 	whole := s.wholeKeepers(0)
-	if s.host.now-s.leader.since < reportGrace && len(silent) == 0 && whole > 0 {
+	if s.host.now-s.leader.since < reportGrace {
 		return ""
 	}
 	stats.UnderReplicated = running < cluster.Voters || whole < cluster.Copies

@@ -142,12 +142,13 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 
 func (s *seat) reportIfDue() {
 	now := s.host.now
-	report := Report{Pressed: s.pressed, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
+	report := Report{Pressed: s.pressed, Draining: s.host.draining, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, status.Bytes+status.HeadBytes
 	}
-	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed && report.Pressed == s.reported.Pressed
+	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
+		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
 		return
 	}
@@ -204,15 +205,16 @@ func (s *seat) fitness(other cluster.Seat) int {
 	switch {
 	case report == nil || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
 		return 0
-	case machine.Leaving || machine.Full || other.ID == s.id && h.draining ||
-		other.Standing == cluster.Outgoing || other.ID == s.state.Replaces:
+	case other.ID == s.state.Replaces:
 		return 1
-	case !other.Keeper:
+	case report.Draining || machine.Full:
 		return 2
-	case !report.Whole:
+	case !other.Keeper:
 		return 3
+	case !report.Whole:
+		return 4
 	}
-	return 4
+	return 5
 }
 
 // successor returns a caught-up seat that is fitter to lead than this one, or zero.

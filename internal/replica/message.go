@@ -70,6 +70,8 @@ type Report struct {
 	Bytes   int64
 	// Pressed asks for a checkpoint, to free old log files.
 	Pressed bool
+	// Draining means that the machine is leaving or stopping, and should not lead.
+	Draining bool
 	// ReadRate is points served a second, and ReadLoad the cores that this takes.
 	ReadRate, ReadLoad float64
 }

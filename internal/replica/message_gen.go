@@ -685,12 +685,13 @@ func (z *Outgoing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint64(o, z.Flushed)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Pressed)
+	o = msgp.AppendBool(o, z.Draining)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.ReadLoad)
 	return
@@ -704,8 +705,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
@@ -728,6 +729,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pressed")
 		return
 	}
+	z.Draining, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Draining")
+		return
+	}
 	z.ReadRate, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "ReadRate")
@@ -744,6 +750,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
 	return
 }

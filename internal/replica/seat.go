@@ -59,6 +59,7 @@ func (h *Host) addSeat(meta seatMeta) *seat {
 		admissions: map[cluster.SeatID]admission{},
 		usage:      usage{Reads: new(ReadCounter), sampledAt: h.now, checkpointedAt: h.now},
 	}
+	s.ledAt = h.now
 	s.beginRecovery()
 	s.saveMeta()
 	h.seats[id] = s

@@ -13,6 +13,8 @@ import (
 // Write is one validated piece of a client's write.
 type Write struct {
 	Range cluster.RangeID
+	// Generation is that of the client's route.
+	Generation uint64
 	rangestate.Write
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
@@ -64,7 +66,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	// What is applied is committed, so any seat can give these verdicts.
 	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten) {
-		return s.result(verdict), true
+		return s.result(w, verdict), true
 	}
 	switch {
 	case !s.hasLiveMajority():
@@ -95,7 +97,7 @@ func (h *Host) backlogged() bool {
 	return h.Log.Unsynced() > h.Tuning.MaxUnsyncedBytes || h.Stores.HeadBytes() > h.Tuning.MaxHeadBytes
 }
 
-func (s *seat) result(verdict rangestate.Verdict) protocol.WriteResult {
+func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult {
 	result := protocol.WriteResult{Index: s.state.Applied.Index}
 	switch verdict {
 	case rangestate.Outside:
@@ -104,6 +106,11 @@ func (s *seat) result(verdict rangestate.Verdict) protocol.WriteResult {
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
+	default:
+		// A client that only ever reached the leader would know no live seat when that fails.
+		if w.Generation < s.state.Descriptor.Generation() {
+			result.Fault.Routes = []cluster.Route{s.route()}
+		}
 	}
 	return result
 }
@@ -152,7 +159,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 		return
 	}
 	for i, w := range q.proposed[at].writes {
-		w.Done(s.result(verdicts[i]))
+		w.Done(s.result(&w, verdicts[i]))
 	}
 	clear(q.proposed[at].writes)
 	q.proposed = slices.Delete(q.proposed, at, at+1)

@@ -147,7 +147,7 @@ func (l *leg) call(at place) {
 	addr, _ := l.env.router.pick(l.env.now, keepers)
 	l.env.trace.Scans++
 	l.tried, l.quiet = append(l.tried, addr), l.env.now
-	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Selection: l.selection})
+	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.quiet + l.hedgeDelay())
 }

@@ -127,7 +127,7 @@ func (p *piece) prepare(at place) protocol.WritePiece {
 	if !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
-	return protocol.WritePiece{Range: at.route.ID, Since: p.since, Registered: p.registered, Batch: p.batch}
+	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Registered: p.registered, Batch: p.batch}
 }
 
 func (p *piece) sent(e *env, call *Call) {
