@@ -25,7 +25,8 @@ Twelve nodes, 200,000 meters live, 90 days for 200 of them, `daily` at 200 a sec
 | two busiest killed for 12 s | 119 | 3.6 / 7.7 | 2.2 / 8.9 | 26 | 32 | 0 | 0 | 236 million |
 | all killed and restarted | 137 | 5.6 / 19.6 | 3.4 / 17.2 | 779 | 1,159 | 0 | 0 | 236 million |
 
-Points took 1.17 and 1.16 bytes a copy.
+Points took 1.17 and 1.16 bytes a copy. With scattered collectors, another seed and a load average of 30, killing two also
+gave no error and no wrong answer, but p99s of 90 ms for queries and 240 ms for writes.
 
 Server CPU in ms a query at commit 827206c, by `--saturate --duration 4s --warmup 1s --workers 4 --meters 50000 --long-meters 50 --settle 10s`.
 Four workers did not fill either store, so idle cost weighs more than it would at true saturation. The peer had `GOMAXPROCS=4`, as did its driver.

@@ -95,6 +95,7 @@ func (r *run) inflictFault(ctx context.Context, before *report.Server) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.config.FaultFor)
 	defer cancel()
+	r.crash = r.store.cluster.Failure()
 	r.event(f.deed + " " + whom)
 	defer r.event("all nodes are running again")
 	return f.inflict(ctx, r.store.cluster, nodes)

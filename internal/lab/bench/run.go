@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type run struct {
 	monitor  *usage.Monitor
 	written  atomic.Int64
 	senders  sync.Pool
+	// crash is a node that had died unasked before the fault, which may restart it.
+	crash error
 }
 
 // Run runs a benchmark, telling log of its progress. If the load was offered
@@ -59,7 +62,7 @@ func Run(ctx context.Context, config Config, log *log.Logger) (*report.Report, e
 	defer r.store.close()
 	result, err := r.drive(ctx)
 	if r.store.cluster != nil {
-		err = errors.Join(err, r.store.cluster.Failure())
+		err = errors.Join(err, cmp.Or(r.crash, r.store.cluster.Failure()))
 	}
 	return result, err
 }
