@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/meters"
 	"meterline/internal/vfs"
@@ -240,23 +241,41 @@ func (w *bench) liveHour(flushEvery int, scattered bool) {
 
 func BenchmarkHeadMemory(b *testing.B) {
 	const series = 200_000
-	heap := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc)
-	}
 	for b.Loop() {
 		w := newBench(b, series)
-		empty := heap()
+		empty := liveHeap()
 		w.apply(w.batch(count(series), w.now, w.now+2))
-		first := heap()
+		first := liveHeap()
 		for slot := w.now + 2; slot < w.now+182; slot += 10 {
 			w.apply(w.batch(count(series), slot, slot+10))
 		}
 		b.ReportMetric((first-empty)/series, "B/series")
-		b.ReportMetric((heap()-first)/series/180, "B/point")
+		b.ReportMetric((liveHeap()-first)/series/180, "B/point")
 		runtime.KeepAlive(w)
 	}
+}
+
+func BenchmarkIdleStores(b *testing.B) {
+	const stores = 300
+	for b.Loop() {
+		w := newBench(b, 1)
+		empty := liveHeap()
+		for id := range cluster.RangeID(stores) {
+			s := w.engine.Create(id+2, keys.Everything)
+			s.Apply(1, encode(feederReadings(1, 100, epoch, epoch+2*hour, minute)))
+			s.Checkpoint(1)
+			s.Apply(2, encode(feederReadings(1, 100, epoch, epoch+1, 1)))
+		}
+		settle(b, w.engine)
+		b.ReportMetric((liveHeap()-empty)/stores, "B/store")
+		runtime.KeepAlive(w)
+	}
+}
+
+func liveHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
 }
