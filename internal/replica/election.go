@@ -116,6 +116,7 @@ func (s *seat) postponeCampaign() {
 }
 
 func (s *seat) campaign() {
+	s.logger.Debug("campaigning", "last", s.log.Last())
 	s.postponeCampaign()
 	_ = s.raft.Campaign() // a learner, or a seat with unapplied seat changes, declines
 	s.touch()

@@ -75,7 +75,8 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 		held := s.recovery.survey.holdings[other.Node.Name]
 		return held != nil && held.Last == own.Last && other.ID < s.id
 	})
-	if !s.acceptLoss || own.Last != best.Last || outranked {
+	self, _ := s.known().Seat(s.id)
+	if !s.acceptLoss || own.Last != best.Last || outranked || self.Standing == cluster.Learner {
 		return false
 	}
 	seats := slices.DeleteFunc(voters(s.known()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })

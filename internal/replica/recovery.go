@@ -170,6 +170,7 @@ func (s *seat) run() {
 		s.meta.Intact = s.state.Descriptor.Span
 		s.saveMeta()
 	}
+	s.logger.Debug("cleared", "last", s.log.Last())
 	s.startRaft()
 	s.postponeCampaign() // a leader, if there is one, is about to be heard
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"meterline/internal/keys"
@@ -138,11 +140,8 @@ func (w *world) requireHealth() {
 // requireService has one client write to all its meters, and a new one read everything both ways.
 func (w *world) requireService(when string) {
 	require := func(what string, start func(then func(error))) {
-		var outcome error
-		ended := false
-		start(func(err error) { outcome, ended = err, true })
-		if !w.runUntil(time.Minute, func() bool { return ended }) || outcome != nil {
-			w.failf("no service %s: %s: %v", when, what, outcome)
+		if err := w.await(start); err != nil {
+			w.failf("no service %s: %s: %v", when, what, err)
 		}
 	}
 	writer, reader := pick(w, w.clients...), w.newClient()
@@ -150,7 +149,17 @@ func (w *world) requireService(when string) {
 	for range 5 {
 		points = append(points, writer.drawPoints()...)
 	}
-	require("write", func(then func(error)) { writer.write(points, then) })
+	write := func(then func(error)) { writer.write(points, then) }
+	saved := w.await(write)
+	// The tiny limits of some runs reach two stated refusals, neither of which may last.
+	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && w.shortOfKeepers()
+	if says(saved, "not in the retry table") && w.shape.tuning.RetryWriters < len(w.clients)*2 {
+		w.counts["evicted writers"]++
+		saved = w.await(write)
+	}
+	if saved != nil && !logFull {
+		w.failf("no service %s: write: %v", when, saved)
+	}
 	byFeeder := route.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []keys.Span{keys.Space(keys.SpacePoints)}}
 	require("read by feeder", func(then func(error)) { reader.query(byFeeder, then) })
 	byMeter := route.Request{From: keys.MinTime, To: keys.MaxTime}
@@ -161,6 +170,33 @@ func (w *world) requireService(when string) {
 		}
 	}
 	require("read by meter", func(then func(error)) { reader.query(byMeter, then) })
+	if logFull {
+		w.counts["full logs"]++
+		w.heal()
+		w.runFor(failoverLimit)
+		require("write once three keepers are whole", write)
+	}
+}
+
+func (w *world) await(start func(then func(error))) error {
+	outcome, ended := errors.New("it never ended"), false
+	start(func(err error) { outcome, ended = err, true })
+	w.runUntil(time.Minute, func() bool { return ended })
+	return outcome
+}
+
+func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
+
+// shortOfKeepers reports whether a running leader cannot raise its floor.
+func (w *world) shortOfKeepers() bool {
+	for _, m := range w.running() {
+		for _, r := range m.node.Seats.Led(m.clock()) {
+			if !m.paused && r.LogFill > 1 && (r.Stats.UnderReplicated || !r.Settled) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // loseTwo kills or pauses two machines under load, perhaps in the middle of a move or split.
