@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meterline/internal/lab/bench"
+	"meterline/internal/lab/check"
 	"meterline/internal/lab/sim"
 )
 
@@ -24,6 +25,7 @@ func main() {
 	}
 	root.AddCommand(
 		bench.Command(),
+		check.Command(),
 		sim.Command(),
 	)
 

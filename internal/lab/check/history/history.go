@@ -1,0 +1,129 @@
+// Package history is the record of a fault run: what clients sent, what they
+// got back, and what was done to the cluster meanwhile. It is all that the
+// checker sees, and it shares no code with the store.
+package history
+
+import (
+	"fmt"
+	"time"
+)
+
+// Series names one channel of one meter under one feeder.
+type Series struct {
+	Feeder, Meter, Channel string
+}
+
+func (s Series) String() string {
+	return fmt.Sprintf("feeder %q meter %q channel %q", s.Feeder, s.Meter, s.Channel)
+}
+
+// Run is consecutive points of one series, exactly as sent or received.
+type Run struct {
+	Series
+	Times  []int64
+	Values []float64
+}
+
+// Outcome is what a call told its caller.
+type Outcome string
+
+// The outcomes of a write, then those of a read.
+const (
+	Acknowledged Outcome = "acknowledged"
+	Refused      Outcome = "refused"
+	Unknown      Outcome = "unknown"
+
+	Complete Outcome = "complete"
+	Partial  Outcome = "partial"
+	Failed   Outcome = "failed"
+)
+
+// Call is what writes and reads have in common.
+type Call struct {
+	ID int64
+	// Start is taken before the call and End after it, on one monotonic clock.
+	Start, End time.Duration
+	// Gateway is the node that took an HTTP request. It is empty for the Go client.
+	Gateway string
+	// Hasty marks a deadline that was too short on purpose, so no service was owed.
+	Hasty   bool
+	Outcome Outcome
+	Error   string
+}
+
+func (c Call) String() string {
+	via := "the Go client"
+	if c.Gateway != "" {
+		via = "HTTP at " + c.Gateway
+	}
+	return fmt.Sprintf("#%d (%.3fs to %.3fs, %s, %s)", c.ID, c.Start.Seconds(), c.End.Seconds(), via, c.Outcome)
+}
+
+// Write is one write call. It holds no key twice.
+type Write struct {
+	Call
+	Runs []Run
+}
+
+// Query selects From <= time < To, of some meters, of a span of feeders, or of both at once.
+type Query struct {
+	Meters []string
+	// FirstFeeder and LastFeeder are inclusive, and empty if any feeder will do.
+	FirstFeeder, LastFeeder string
+	// Channel is empty for all channels.
+	Channel      string
+	From, To     int64
+	AllowPartial bool
+}
+
+// Interval is the keys From <= key < To, in the words that the store uses.
+type Interval struct {
+	From, To string
+}
+
+// Read is one query and all that came back, also if it then failed.
+type Read struct {
+	Call
+	Query Query
+	Runs  []Run
+	Gaps  []Interval
+}
+
+// Range is one range and the addresses of its seats.
+type Range struct {
+	Interval
+	ID    string
+	Seats []string
+}
+
+// Layout is every range, as the cluster listed them between Start and End.
+type Layout struct {
+	Start, End time.Duration
+	Ranges     []Range
+}
+
+// Fault is something done to the cluster. Nodes go by their addresses.
+type Fault struct {
+	Kind string `json:"kind"`
+	// Down lists the nodes that it harms.
+	Down []string `json:"down,omitempty"`
+	// Sides, if given, holds every running node. No side can reach another.
+	Sides [][]string `json:"sides,omitempty"`
+	// The fault begins between Start and From, and is undone between Until and End.
+	Start time.Time `json:"start"`
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+	End   time.Time `json:"end"`
+	// Problem says that a node died by itself or that the cluster did not heal.
+	Problem string `json:"problem,omitempty"`
+}
+
+// History is a whole record. Calls come in any order, and can be gone through more than once.
+type History struct {
+	// Epoch is the wall time at which the calls' clock read zero.
+	Epoch   time.Time
+	Faults  []Fault
+	Layouts []Layout
+	Writes  func(each func(*Write)) error
+	Reads   func(each func(*Read)) error
+}

@@ -1,0 +1,88 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/lab/check/history"
+)
+
+// caller is a way to reach the cluster. It fills in what came back, and returns any error too.
+type caller interface {
+	write(ctx context.Context, w *history.Write) error
+	read(ctx context.Context, r *history.Read) error
+}
+
+// native calls through the Go client.
+type native struct {
+	client *client.Client
+	// stall is a wait after an answer's first run, so that splits and faults fall inside scans.
+	stall time.Duration
+}
+
+func (n native) write(ctx context.Context, w *history.Write) error {
+	var points []client.Point
+	for _, run := range w.Runs {
+		for i, t := range run.Times {
+			points = append(points, client.Point{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel, Time: t, Value: run.Values[i]})
+		}
+	}
+	err := n.client.Write(ctx, points)
+	switch {
+	case err == nil:
+		w.Outcome = history.Acknowledged
+	case errors.Is(err, client.ErrRefused):
+		w.Outcome = history.Refused
+	default:
+		w.Outcome = history.Unknown
+	}
+	return err
+}
+
+func (n native) read(ctx context.Context, r *history.Read) error {
+	rows := n.client.Query(ctx, clientQuery(r.Query))
+	defer rows.Close()
+	for rows.Next() {
+		c := rows.Columns()
+		series := history.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
+		r.Runs = append(r.Runs, history.Run{Series: series, Times: slices.Clone(c.Times), Values: slices.Clone(c.Values)})
+		if len(r.Runs) == 1 {
+			time.Sleep(n.stall)
+		}
+	}
+	err := rows.Err()
+	if partial, ok := errors.AsType[*client.PartialError](err); ok {
+		markPartial(r, partial.Missing)
+	} else if err == nil {
+		r.Outcome = history.Complete
+	}
+	return err
+}
+
+func markPartial(r *history.Read, gaps []client.Gap) {
+	r.Outcome = history.Partial
+	for _, gap := range gaps {
+		r.Gaps = append(r.Gaps, history.Interval{From: gap.From, To: gap.To})
+	}
+}
+
+func clientQuery(q history.Query) client.Query {
+	out := client.Query{Meters: q.Meters, Partial: q.AllowPartial}
+	if q.FirstFeeder != "" {
+		out.Feeders = []client.FeederSpan{{First: q.FirstFeeder, Last: q.LastFeeder}}
+	}
+	if q.Channel != "" {
+		out.Channels = []string{q.Channel}
+	}
+	if q.From != math.MinInt64 {
+		out.From = time.Unix(0, q.From)
+	}
+	if q.To != math.MaxInt64 {
+		out.To = time.Unix(0, q.To)
+	}
+	return out
+}

@@ -1,0 +1,220 @@
+// Package record puts load on a cluster, through the Go client and through
+// HTTP, and records every call with what came back. It judges nothing.
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/lab/check/history"
+)
+
+const (
+	callTimeout  = 6 * time.Second
+	auditTimeout = 2 * time.Minute
+	// maxInFlight bounds writes, and reads likewise. Below it, calls start on schedule however many are stuck.
+	maxInFlight   = 1024
+	nativeClients = 8
+	auditors      = 4
+	layoutPeriod  = time.Second
+	maxErrorBytes = 600
+)
+
+// Config describes the load.
+type Config struct {
+	// Addrs are the nodes of a cluster that holds no points yet.
+	Addrs []string
+	// Credentials is a client folder with the rights to read and write, or empty.
+	Credentials                     string
+	Seed                            uint64
+	WritesPerSecond, ReadsPerSecond int
+}
+
+// Recorder makes calls and adds them to a record.
+type Recorder struct {
+	config   Config
+	out      *history.Writer
+	workload *workload
+	web      *web
+	clients  []*client.Client
+	nodes    atomic.Pointer[[]string]
+	lastID   atomic.Int64
+}
+
+// New prepares a recorder. It does not dial.
+func New(config Config, out *history.Writer) (*Recorder, error) {
+	if config.WritesPerSecond <= 0 || config.ReadsPerSecond <= 0 || len(config.Addrs) == 0 {
+		return nil, errors.New("a recording needs addresses, and positive rates of writes and reads")
+	}
+	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed)}
+	r.SetNodes(config.Addrs)
+	var err error
+	if r.web, err = newWeb(config.Credentials); err != nil {
+		return nil, err
+	}
+	for range nativeClients {
+		c, err := r.newClient()
+		if err != nil {
+			return nil, err
+		}
+		r.clients = append(r.clients, c)
+	}
+	return r, nil
+}
+
+// Close drops all connections.
+func (r *Recorder) Close() {
+	for _, c := range r.clients {
+		c.Close()
+	}
+	r.web.client.CloseIdleConnections()
+}
+
+// SetNodes names the nodes that take HTTP requests and greet new clients from now on.
+func (r *Recorder) SetNodes(addrs []string) { r.nodes.Store(&addrs) }
+
+// Ready returns nil if a node says that it can route requests.
+func (r *Recorder) Ready(ctx context.Context, addr string) error {
+	_, _, err := r.web.do(ctx, http.MethodGet, addr, "/health", nil)
+	return err
+}
+
+func (r *Recorder) newClient() (*client.Client, error) {
+	return client.New(client.Config{Addrs: *r.nodes.Load(), Credentials: r.config.Credentials})
+}
+
+// Load makes calls until the context ends, and then waits for those in flight.
+func (r *Recorder) Load(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { pace(ctx, r.config.WritesPerSecond, r.write) })
+	loops.Go(func() {
+		pace(ctx, r.config.ReadsPerSecond, func() { r.read(r.workload.nextQuery(r.out.Elapsed()), 0) })
+	})
+	loops.Go(func() { r.watchLayout(ctx) })
+	loops.Wait()
+}
+
+// Audit reads everything back, by feeder and by meter.
+func (r *Recorder) Audit() {
+	queries := make(chan history.Query)
+	var readers sync.WaitGroup
+	for range auditors {
+		readers.Go(func() {
+			for q := range queries {
+				r.read(q, auditTimeout)
+			}
+		})
+	}
+	for _, q := range r.workload.audit() {
+		queries <- q
+	}
+	close(queries)
+	readers.Wait()
+}
+
+func pace(ctx context.Context, perSecond int, call func()) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	slots := make(chan struct{}, maxInFlight)
+	ticker := time.NewTicker(time.Second / time.Duration(perSecond))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		select {
+		case slots <- struct{}{}:
+			calls.Go(func() {
+				call()
+				<-slots
+			})
+		default:
+		}
+	}
+}
+
+func (r *Recorder) write() {
+	w := &history.Write{Runs: r.workload.nextWrite(r.out.Elapsed())}
+	w.Outcome = history.Refused
+	r.call(&w.Call, 0, func(ctx context.Context, via caller) error { return via.write(ctx, w) })
+	r.out.Writes.Add(w)
+}
+
+func (r *Recorder) read(q history.Query, timeout time.Duration) {
+	read := &history.Read{Query: q}
+	read.Outcome = history.Failed
+	r.call(&read.Call, timeout, func(ctx context.Context, via caller) error { return via.read(ctx, read) })
+	r.out.Reads.Add(read)
+}
+
+// call picks a way in and, if none is given, a deadline, and times the call.
+func (r *Recorder) call(c *history.Call, timeout time.Duration, do func(context.Context, caller) error) {
+	if timeout == 0 {
+		timeout = callTimeout
+		// A caller that gives up in mid-flight makes refusals and unknown outcomes race with commits.
+		if c.Hasty = rand.IntN(20) == 0; c.Hasty {
+			timeout = rand.N(time.Duration(1+rand.IntN(20)) * time.Millisecond)
+		}
+	}
+	var via caller = native{client: r.clients[rand.IntN(len(r.clients))]}
+	switch n := rand.IntN(100); {
+	case n < 40:
+		nodes := *r.nodes.Load()
+		via, c.Gateway = r.web, nodes[rand.IntN(len(nodes))]
+	case n < 42:
+		via = native{client: r.clients[0], stall: rand.N(time.Second)}
+	case n < 43: // a newcomer, who has to search the tree
+		if fresh, err := r.newClient(); err == nil {
+			defer fresh.Close()
+			via = native{client: fresh}
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	c.ID, c.Start = r.lastID.Add(1), r.out.Elapsed()
+	err := do(ctx, via)
+	c.End = r.out.Elapsed()
+	if err != nil {
+		c.Error = fmt.Sprintf("%.*s", maxErrorBytes, err)
+	}
+}
+
+// watchLayout records every listing in which all ranges answered for themselves.
+func (r *Recorder) watchLayout(ctx context.Context) {
+	for {
+		if layout, ok := r.listRanges(ctx); ok {
+			r.out.Layouts.Add(layout)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(layoutPeriod):
+		}
+	}
+}
+
+func (r *Recorder) listRanges(ctx context.Context) (*history.Layout, bool) {
+	layout := &history.Layout{Start: r.out.Elapsed()}
+	ranges, err := r.clients[1].Ranges(ctx)
+	layout.End = r.out.Elapsed()
+	for _, listed := range ranges {
+		if listed.Silent {
+			return nil, false
+		}
+		out := history.Range{ID: listed.ID, Interval: history.Interval{From: listed.From, To: listed.To}}
+		for _, seat := range listed.Seats {
+			out.Seats = append(out.Seats, seat.Node.Addr)
+		}
+		layout.Ranges = append(layout.Ranges, out)
+	}
+	return layout, err == nil
+}

@@ -1,0 +1,144 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meterline/internal/lab/check/history"
+)
+
+// maxExamples is how many violations of each rule are kept in words.
+const maxExamples = 12
+
+// Report is the verdict, and how much it rests on.
+type Report struct {
+	Violations    map[Rule]*Violations
+	Writes, Reads Tally
+	Faults        map[string]int
+	// Splits and Moves count the new ranges and new seats that the layouts show.
+	Splits, Moves int
+	// MinorityWrites were sent where they could reach no majority.
+	MinorityWrites                     int
+	CorrectedKeys, CorrectedOperations int
+}
+
+// Violations are the breaches of one rule. A call counts once, however many of its points are wrong.
+type Violations struct {
+	Count    int
+	Examples []string
+	lastCall int64
+}
+
+// Tally counts writes or reads.
+type Tally struct {
+	Calls, ByHTTP, Points int
+	Outcomes              map[history.Outcome]int
+	// Owed calls had to succeed, OwedInFault of them with some node down or recovering.
+	Owed, OwedInFault int
+	end               time.Duration
+}
+
+func newReport() *Report {
+	return &Report{
+		Violations: map[Rule]*Violations{},
+		Writes:     Tally{Outcomes: map[history.Outcome]int{}},
+		Reads:      Tally{Outcomes: map[history.Outcome]int{}},
+		Faults:     map[string]int{},
+	}
+}
+
+// Passed reports that no rule was broken.
+func (r *Report) Passed() bool { return len(r.Violations) == 0 }
+
+// violate notes a breach by a call, or by none if that is zero.
+func (r *Report) violate(rule Rule, call int64, format string, args ...any) {
+	v := r.Violations[rule]
+	if v == nil {
+		v = &Violations{}
+		r.Violations[rule] = v
+	}
+	if call != 0 && call == v.lastCall {
+		return
+	}
+	v.lastCall = call
+	v.Count++
+	// The first few, and then ever fewer, so that a flood does not hide later episodes.
+	if v.Count <= maxExamples/3 || v.Count&(v.Count-1) == 0 && len(v.Examples) < maxExamples {
+		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+func (t *Tally) count(call history.Call, runs []history.Run) {
+	t.Calls++
+	t.Outcomes[call.Outcome]++
+	t.end = max(t.end, call.End)
+	if call.Gateway != "" {
+		t.ByHTTP++
+	}
+	for _, run := range runs {
+		t.Points += len(run.Times)
+	}
+}
+
+func (r *Report) describeFaults(h *history.History) {
+	for _, f := range h.Faults {
+		r.Faults[f.Kind]++
+		if f.Problem != "" {
+			r.violate(Unhealthy, 0, "%s at %.3fs: %s", f.Kind, f.Start.Sub(h.Epoch).Seconds(), f.Problem)
+		}
+	}
+	seats := map[string][]string{}
+	for i, l := range h.Layouts {
+		for _, now := range l.Ranges {
+			before, known := seats[now.ID]
+			if !known && i > 0 {
+				r.Splits++
+			}
+			for _, node := range now.Seats {
+				if known && !slices.Contains(before, node) {
+					r.Moves++
+				}
+			}
+			seats[now.ID] = now.Seats
+		}
+	}
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	faults := 0
+	for _, n := range r.Faults {
+		faults += n
+	}
+	fmt.Fprintf(&b, "length    %v, with %d splits and %d seat moves seen\n", max(r.Writes.end, r.Reads.end).Round(time.Second), r.Splits, r.Moves)
+	fmt.Fprintf(&b, "faults    %d: %s\n", faults, counts(r.Faults))
+	fmt.Fprintf(&b, "writes    %s\n          %d could reach no majority\n", &r.Writes, r.MinorityWrites)
+	fmt.Fprintf(&b, "reads     %s\n", &r.Reads)
+	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
+	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
+		fmt.Fprintf(&b, "VIOLATED  %s, %d times\n", rule, r.Violations[rule].Count)
+		for _, example := range r.Violations[rule].Examples {
+			fmt.Fprintf(&b, "          %s\n", example)
+		}
+	}
+	if r.Passed() {
+		b.WriteString("passed    no violation\n")
+	}
+	return b.String()
+}
+
+func (t *Tally) String() string {
+	return fmt.Sprintf("%d (%d by HTTP) of %d points: %s\n          %d had to succeed, %d of them with nodes down or recovering",
+		t.Calls, t.ByHTTP, t.Points, counts(t.Outcomes), t.Owed, t.OwedInFault)
+}
+
+func counts[K ~string](m map[K]int) string {
+	var parts []string
+	for _, k := range slices.Sorted(maps.Keys(m)) {
+		parts = append(parts, fmt.Sprintf("%d %s", m[k], k))
+	}
+	return strings.Join(parts, ", ")
+}

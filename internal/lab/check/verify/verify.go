@@ -1,0 +1,95 @@
+// Package verify checks a recorded history against the store's promises. It
+// reads nothing but the record, and imports nothing of the store.
+//
+// It goes through the writes once, to learn every value that each key may hold,
+// and through the reads twice. The first pass checks what each answer contains,
+// and notes when each key was first seen. The second checks what each lacks.
+package verify
+
+import (
+	"fmt"
+	"time"
+
+	"meterline/internal/lab/check/history"
+)
+
+// Rule names one check.
+type Rule string
+
+// The rules, each named for what breaks it.
+const (
+	Missing      Rule = "missing"      // a complete answer lacks a point acknowledged before it began
+	Unseen       Rule = "unseen"       // a complete answer lacks a point that an earlier answer had
+	OutsideGap   Rule = "outside-gap"  // a partial answer lacks such a point outside its gaps
+	BadMark      Rule = "bad-mark"     // a partial answer was not asked for, or does not name its gaps
+	Invented     Rule = "invented"     // a point was never written, or not selected
+	RefusedSeen  Rule = "refused-seen" // a point comes only from refused writes
+	Disorder     Rule = "disorder"     // an answer is not sorted
+	Duplicate    Rule = "duplicate"    // an answer has a point twice
+	Stale        Rule = "stale"        // a corrected key is not linearizable
+	MinorityAck  Rule = "minority-ack" // a write was acknowledged where no majority could be reached
+	NoService    Rule = "no-service"   // a call failed though its ranges had at most two seats down
+	Unhealthy    Rule = "unhealthy"    // a node died by itself, or the cluster did not heal
+	Inconclusive Rule = "inconclusive" // the record proves too little to pass
+)
+
+// The allowances of the service rule.
+const (
+	// Failover is how long after a fault begins calls may fail.
+	Failover = 5 * time.Second
+	// Recovery is how long after its fault is undone a node still counts as down.
+	Recovery = 15 * time.Second
+)
+
+type checker struct {
+	report   *Report
+	timeline *timeline
+	model    *model
+}
+
+// Check returns the verdict on a history. An error means that the record could not be read.
+func Check(h *history.History) (*Report, error) {
+	c := &checker{report: newReport(), model: newModel()}
+	var err error
+	if c.timeline, err = newTimeline(h); err != nil {
+		return nil, err
+	}
+	c.report.describeFaults(h)
+
+	if err := h.Writes(c.checkWrite); err != nil {
+		return nil, err
+	}
+	c.model.index()
+	if err := h.Reads(c.checkContents); err != nil {
+		return nil, err
+	}
+	if err := h.Reads(c.checkCompleteness); err != nil {
+		return nil, err
+	}
+	c.checkCorrections()
+	c.checkEvidence()
+	return c.report, nil
+}
+
+func (c *checker) checkWrite(w *history.Write) {
+	c.model.add(w)
+	c.report.Writes.count(w.Call, w.Runs)
+	c.checkService(&c.report.Writes, w.Call, w.Outcome == history.Acknowledged, func() []interval { return c.writeNeeds(w) })
+	c.checkMinority(w)
+}
+
+// checkEvidence fails a record that would pass only because it shows nothing.
+func (c *checker) checkEvidence() {
+	r := c.report
+	if r.Writes.Owed == 0 || r.Reads.Owed == 0 {
+		r.violate(Inconclusive, 0, "service was owed to %d writes and %d reads", r.Writes.Owed, r.Reads.Owed)
+	}
+	for s, k := range c.model.keys() {
+		if k.due != never && !k.audited {
+			r.violate(Inconclusive, 0, "%s was not read back after the last fault", describe(s.Series, k.time))
+			return
+		}
+	}
+}
+
+func describe(s history.Series, time int64) string { return fmt.Sprintf("%s at %d", s, time) }
