@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meterline/internal/cluster"
+	"meterline/internal/digest"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/store"
@@ -13,6 +14,7 @@ import (
 type Frames struct {
 	node    *Node
 	scan    *store.Scan
+	digest  *digest.Builder
 	fault   protocol.Fault
 	route   *cluster.Route
 	counter *replica.ReadCounter
@@ -30,6 +32,13 @@ func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant)
 	// After a restart, a store can be wider than its range for a moment.
 	selection := request.Selection
 	selection.Span = selection.Span.Intersect(grant.Route.Span)
+	if request.Digest != nil {
+		if err := request.Digest.Check(); err != nil {
+			f.fault = n.fault(protocol.Invalid, "cannot make that digest: "+err.Error())
+			return f
+		}
+		f.digest = digest.NewBuilder(request.Digest, selection)
+	}
 	var err error
 	if f.scan, err = grant.Store.Scan(selection); err != nil {
 		f.fail(err)
@@ -66,7 +75,7 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 	var piece store.Piece
 	if f.fault.Code == protocol.OK {
 		var err error
-		if piece, err = f.scan.Next(); err != nil {
+		if piece, err = f.nextPiece(); err != nil {
 			piece = store.Piece{}
 			f.fail(err)
 		}
@@ -81,6 +90,13 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 	return f.parts, frame.Last
 }
 
+func (f *Frames) nextPiece() (store.Piece, error) {
+	if f.digest != nil {
+		return f.scan.NextDigest(f.digest)
+	}
+	return f.scan.Next()
+}
+
 // Points returns how many points the frames so far have held.
 func (f *Frames) Points() int { return f.points }
 
@@ -88,6 +104,10 @@ func (f *Frames) Points() int { return f.points }
 func (f *Frames) Close() {
 	if f.scan != nil {
 		f.scan.Close()
+	}
+	if f.digest != nil {
+		f.digest.Close()
+		f.digest = nil
 	}
 	if f.counter != nil {
 		f.counter.Add(f.points)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -16,6 +17,8 @@ type ScanRequest struct {
 	// Generation is that of the sender's route.
 	Generation uint64
 	Selection  keys.Selection
+	// Digest, if set, asks for frames that hold a digest of exactly their Covered keys, and no chunk.
+	Digest *digest.Spec
 }
 
 // CopyRequest asks a present or former keeper for history, without a read

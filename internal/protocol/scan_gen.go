@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/digest"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -154,8 +155,8 @@ func (z *ScanFrame) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -166,6 +167,15 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Selection")
 		return
+	}
+	if z.Digest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Digest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
 	}
 	return
 }
@@ -178,8 +188,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -197,6 +207,22 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Selection")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Digest = nil
+	} else {
+		if z.Digest == nil {
+			z.Digest = new(digest.Spec)
+		}
+		bts, err = z.Digest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -204,5 +230,10 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
 	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Selection.Msgsize()
+	if z.Digest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Digest.Msgsize()
+	}
 	return
 }

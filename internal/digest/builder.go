@@ -1,0 +1,119 @@
+package digest
+
+import (
+	"bytes"
+	"sync"
+
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+const (
+	// A frame ends once it has taken about as long to make as its bytes would
+	// to send, so that a busy keeper is not mistaken for a silent one.
+	pointsPerByte = 8
+	bytesPerName  = 512
+)
+
+// Builder is the keeper's side: it turns a scan's runs into the bodies of its frames.
+type Builder struct {
+	kind      Kind
+	selection keys.Selection
+	folder    Folder
+
+	body []byte
+	work int
+	// series is being read, and rows is what it has given in this frame.
+	series   []byte
+	from, to int64
+	rows     []Row
+	// start is where this frame's keys begin.
+	start keys.Key
+	total Total
+	key   []byte
+}
+
+var builders = sync.Pool{New: func() any { return new(Builder) }}
+
+// NewBuilder starts the reply to a checked spec. It must be closed.
+func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
+	b := builders.Get().(*Builder)
+	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
+	return b
+}
+
+// Begin starts the frame whose keys begin at start.
+func (b *Builder) Begin(start keys.Key) {
+	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
+	b.start, b.work, b.total = start, 0, Total{}
+}
+
+// Add takes the next run. No series before skipTo is of any more use.
+func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
+	if b.kind.Lists() {
+		b.body = appendRecord(b.body, r.Series, nil)
+		b.work += bytesPerName
+		if b.key = append(b.key[:0], Name(b.kind, r.Series)...); b.kind == Channels {
+			return append(b.key, 0), nil
+		}
+		return append(b.key, 0xff), nil
+	}
+	if !bytes.Equal(r.Series, b.series) {
+		b.endSeries(true)
+		b.series = append(b.series[:0], r.Series...)
+		b.from, b.to = b.selection.Window(r.Series)
+	}
+	b.work += 1 + r.Count()/pointsPerByte
+	b.rows, err = b.folder.Run(b.rows, r, b.from, b.to)
+	return nil, err
+}
+
+// Name returns the part of a series key that a listing of the given kind tells apart.
+func Name(kind Kind, series []byte) []byte {
+	feeder, meter, _, _ := keys.Cut(series)
+	switch kind {
+	case Feeders:
+		return series[:1+len(feeder)]
+	case Meters:
+		return series[:1+len(feeder)+len(meter)]
+	}
+	return series
+}
+
+// endSeries adds the series to the total only if this frame holds all of it, since
+// a mean cannot be taken in parts.
+func (b *Builder) endSeries(ended bool) {
+	if len(b.rows) == 0 {
+		return
+	}
+	begun := string(b.series) != b.start.Series || b.start.Time == keys.MinTime
+	if b.kind == Totals && begun && ended {
+		_, _, channel, _ := keys.Cut(b.series)
+		b.total.AddMeans(channel, b.rows)
+	} else {
+		b.body = appendRecord(b.body, b.series, b.rows)
+	}
+	b.rows = b.rows[:0]
+}
+
+// Size is the frame's bytes so far, or their like in work if that is more.
+func (b *Builder) Size() int {
+	return max(b.work, len(b.body)+(len(b.rows)+b.total.Len())*rowBytes)
+}
+
+// End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.
+func (b *Builder) End(end keys.Key) []byte {
+	b.endSeries(string(b.series) != end.Series)
+	for _, total := range b.total.Take() {
+		b.key = append(append(b.key[:0], totalTag), total.Channel...)
+		b.body = appendRecord(b.body, b.key, total.Rows)
+	}
+	b.body = seal(b.body)
+	return b.body
+}
+
+// Close gives the builder's memory to the next one.
+func (b *Builder) Close() {
+	b.selection, b.folder.Buckets, b.total = keys.Selection{}, nil, Total{}
+	builders.Put(b)
+}

@@ -1,0 +1,123 @@
+// Package digest is what a keeper sends in place of blocks when a scan asks for
+// less than the points: summaries by bucket, totals over meters, or names alone.
+// Keepers and clients share it, so both cut time and add up in the same way.
+package digest
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Spec Buckets Shift
+//msgp:limit arrays:65536
+
+// Kind says what a scan's points are reduced to.
+type Kind uint8
+
+// The kinds. The last three give the key of one series for each name.
+const (
+	// Summaries gives a row for each series and bucket.
+	Summaries Kind = iota + 1
+	// Totals gives a row for each channel and bucket, over the means of its series.
+	// A series that a frame covers only in part comes as in Summaries.
+	Totals
+	Feeders
+	Meters
+	Channels
+)
+
+// Lists reports whether the kind gives names alone.
+func (k Kind) Lists() bool { return k >= Feeders }
+
+// Spec is the digest that a scan asks for.
+type Spec struct {
+	Kind    Kind
+	Buckets Buckets
+}
+
+// Buckets cuts time by a local clock. One of Seconds and Months is set.
+type Buckets struct {
+	Seconds, Months int64
+	// Zone ascends, and its first offset holds from the beginning of time. It
+	// travels with the request because two machines' zone files may differ.
+	Zone []Shift
+}
+
+// Shift sets the local clock to Offset seconds ahead of UTC, from the Unix second At on.
+type Shift struct {
+	At, Offset int64
+}
+
+const (
+	day       = 24 * 60 * 60
+	maxMonths = 1200
+	// maxSeconds is a century as well. It keeps sums of seconds far from overflow.
+	maxSeconds = 36525 * day
+	maxOffset  = 2 * day
+)
+
+// Check reports what a keeper cannot do with a spec.
+func (s *Spec) Check() error {
+	switch {
+	case s.Kind < Summaries || s.Kind > Channels:
+		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
+	case s.Kind.Lists():
+		return nil
+	}
+	return s.Buckets.check()
+}
+
+func (b *Buckets) check() error {
+	switch {
+	case min(b.Seconds, b.Months) != 0 || max(b.Seconds, b.Months) == 0:
+		return errors.New("a bucket needs one positive length, either a time or a number of months")
+	case b.Seconds > maxSeconds || b.Months > maxMonths:
+		return errors.New("a bucket can be at most 100 years long")
+	case len(b.Zone) == 0:
+		return errors.New("the time zone is missing")
+	}
+	for i, shift := range b.Zone {
+		if shift.Offset < -maxOffset || shift.Offset > maxOffset {
+			return errors.New("the time zone is more than two days from UTC")
+		}
+		if shift.At < -farSeconds || shift.At > farSeconds || i > 0 && shift.At <= b.Zone[i-1].At {
+			return errors.New("the time zone's changes are out of order")
+		}
+	}
+	return nil
+}
+
+// NewBuckets returns buckets that are right for the nanoseconds from <= t < to.
+func NewBuckets(every time.Duration, months int, zone *time.Location, from, to int64) (Buckets, error) {
+	b := Buckets{Seconds: int64(every / time.Second), Months: int64(months), Zone: []Shift{{}}}
+	if every%time.Second != 0 {
+		return b, fmt.Errorf("a bucket must be a whole number of seconds, not %s", every)
+	}
+	if err := b.check(); err != nil {
+		return b, err
+	}
+	margin := b.Seconds + b.Months*31*day + 2*maxOffset
+	b.Zone = shifts(zone, from/1e9-margin, to/1e9+margin)
+	return b, b.check()
+}
+
+func shifts(zone *time.Location, from, to int64) (list []Shift) {
+	for at := from; len(list) == 0 || at < to; {
+		t := time.Unix(at, 0).In(zone)
+		if _, offset := t.Zone(); len(list) == 0 || int64(offset) != list[len(list)-1].Offset {
+			list = append(list, Shift{At: at, Offset: int64(offset)})
+		}
+		_, end := t.ZoneBounds()
+		switch {
+		case end.IsZero():
+			return list
+		case end.Unix() > at:
+			at = end.Unix()
+		default:
+			at += day // ZoneBounds takes a leap year to end a day early
+		}
+	}
+	return list
+}

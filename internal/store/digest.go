@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bytes"
+	"io"
+
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+// Digester reduces a scan's runs to something smaller, a piece at a time.
+type Digester interface {
+	Begin(start keys.Key)
+	// Add must not keep r. It may say that the series before skipTo are not wanted.
+	Add(r *run.Run) (skipTo []byte, err error)
+	// Size is compared with Options.PieceBytes.
+	Size() int
+	End(end keys.Key) []byte
+}
+
+// runsPerSeek is about how many runs can be passed over in the time of one seek.
+const runsPerSeek = 8
+
+// NextDigest is Next, but the piece's one part is what d makes of its runs.
+func (sc *Scan) NextDigest(d Digester) (Piece, error) {
+	if sc.err != nil {
+		return Piece{}, sc.err
+	}
+	var piece Piece
+	if sc.err = sc.reader.guard(func() error { return sc.digest(d, &piece) }); sc.err != nil {
+		return Piece{}, sc.err
+	}
+	if piece.Last {
+		sc.err = io.EOF
+	}
+	return piece, nil
+}
+
+func (sc *Scan) digest(d Digester, piece *Piece) error {
+	r := &sc.reader
+	d.Begin(sc.covered)
+	if sc.next == nil {
+		sc.next = r.runs.Next()
+	}
+	for sc.next != nil && d.Size() < r.engine.options.PieceBytes {
+		piece.Points += sc.next.Count()
+		skipTo, err := d.Add(sc.next)
+		if err == nil {
+			sc.next, err = r.nextFrom(skipTo)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.runs.Err(); err != nil {
+		return err
+	}
+	end := sc.span.End
+	if sc.next != nil {
+		end = sc.next.Key()
+	}
+	piece.Parts, piece.Covered, piece.Last = [][]byte{d.End(end)}, keys.Span{Start: sc.covered, End: end}, sc.next == nil
+	sc.covered = end
+	return nil
+}
+
+// nextFrom returns the next run whose series is not before the given one.
+func (r *reader) nextFrom(series []byte) (*run.Run, error) {
+	for range runsPerSeek {
+		if next := r.runs.Next(); next == nil || bytes.Compare(next.Series, series) >= 0 {
+			return next, nil
+		}
+	}
+	r.sel.Span.Start = keys.First(string(series))
+	if r.sel.Span.Empty() {
+		return nil, nil
+	}
+	// Opening the cursors again borrows each file a second time.
+	borrowed := len(r.borrowed)
+	r.segments, r.inputs, r.nHeads = r.segments[:0], r.inputs[:0], 0
+	err := r.start()
+	for _, f := range r.borrowed[borrowed:] {
+		f.giveBack()
+	}
+	if r.borrowed = r.borrowed[:borrowed]; err != nil {
+		return nil, err
+	}
+	return r.runs.Next(), nil
+}
