@@ -13,6 +13,7 @@ import (
 
 	"meterline/internal/lab/bench"
 	"meterline/internal/lab/check"
+	"meterline/internal/lab/hotspots"
 	"meterline/internal/lab/sim"
 )
 
@@ -25,6 +26,7 @@ func main() {
 	}
 	root.AddCommand(
 		bench.Command(),
+		hotspots.Command(),
 		check.Command(),
 		sim.Command(),
 	)

@@ -1,18 +1,21 @@
 // Package balance decides, for each range that a machine leads, what to change
-// next: replace a lost seat, split, or move a seat to a lighter machine. There is
-// no central planner. Each leader acts on its own ranges, from what its partners
-// say and from the summaries in the tree. The package is deterministic, and is
-// only policy: package replica declines any change that would be unsafe.
+// next: replace a lost seat, split, or move a seat or the lead to a lighter
+// machine. There is no central planner. Each leader acts on its own ranges, from
+// what its partners say and from the summaries in the tree. The package is
+// deterministic, and is only policy: package replica declines any change that
+// would be unsafe.
 package balance
 
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/replica"
 )
 
@@ -20,23 +23,53 @@ import (
 type Policy struct {
 	// RepairAfter is how long a node may be silent before its seats are replaced.
 	RepairAfter time.Duration
-	// SplitBytes is the size at which a range always splits. Smaller ranges
-	// split too while machines hold few, but none below MinSplitBytes.
+	// SplitBytes is the size at which a range always splits. Smaller ranges split
+	// too while machines hold few, but below MinSplitBytes only if they are hot.
 	SplitBytes, MinSplitBytes int64
 }
 
 // DefaultPolicy is what nodes run with.
 func DefaultPolicy() Policy {
-	return Policy{RepairAfter: 10 * time.Minute, SplitBytes: 2 << 30, MinSplitBytes: 1 << 20}
+	return Policy{RepairAfter: 10 * time.Minute, SplitBytes: 2 << 30, MinSplitBytes: 512 << 10}
+}
+
+// Actions are the changes that a leader can ask for. Each reports whether it was
+// begun. *replica.LedRange has them all.
+type Actions interface {
+	Middle(byLoad bool) (keys.Key, bool)
+	SplitAt(at keys.Key, level uint8) bool
+	Replace(id cluster.SeatID, to cluster.Node, keeper bool) bool
+	SetKeeper(id cluster.SeatID, keeper bool) bool
+	Transfer(id cluster.SeatID) bool
+}
+
+// Range is a range that this machine leads. It is changed only through Do.
+type Range struct {
+	*replica.LedRange
+	Do Actions
+
+	*history
+}
+
+// history is what a leader has seen of a range while it has had a live majority.
+type history struct {
+	since, seenAt time.Duration
+	ailing        map[cluster.SeatID]ailment
+	urgent        bool
+	heat
 }
 
 // Surroundings is what a machine knows of the rest of the cluster.
 type Surroundings struct {
 	Self cluster.Machine
-	// Partners share seats with this machine. Strangers are light machines from the tree.
+	// Partners are live and share seats with this machine. Strangers are light machines from the tree.
 	Partners, Strangers []cluster.Machine
-	// The cluster's means for a machine; zero until the tree has reported them.
-	MeanFill, MeanLoad, MeanSeats float64
+	// Silences says how long each of the other partners has not answered.
+	Silences []time.Duration
+	// Nodes and the cluster's means for a machine are zero until the tree has reported them.
+	Nodes               int
+	MeanBytes           int64
+	MeanLoad, MeanSeats float64
 }
 
 // Balancer is one machine's planner.
@@ -47,12 +80,17 @@ type Balancer struct {
 
 	now    time.Duration
 	around *Surroundings
-	// relieving is the keeper that each range's extra keeper was added to replace.
-	relieving map[cluster.RangeID]cluster.SeatID
-	// tried is when each range was last sent to a node, to avoid one that never answers.
-	tried map[attempt]time.Duration
-	// restUntil spaces out moves made only for balance, so that their effect is seen first.
-	restUntil time.Duration
+	scale  scale
+
+	histories map[cluster.RangeID]*history
+	// promised is the effect of this leader's moves that reports may not show yet.
+	promised []promise
+	// asked is when each range was last sent to a node, to avoid one that never answers.
+	asked map[attempt]time.Duration
+	// shakenUntil holds back copies while loads are distorted by a node's short absence.
+	shakenUntil time.Duration
+	// slidingUntil is when friction goes back up, unless this leader moves again.
+	slidingUntil time.Duration
 }
 
 type attempt struct {
@@ -60,54 +98,71 @@ type attempt struct {
 	node string
 }
 
-const retryTargetAfter = 30 * time.Second
+const (
+	// PlanEvery is how often the caller should call Plan.
+	PlanEvery = 250 * time.Millisecond
+	// A range that has not been seen for maxGap starts a new history.
+	maxGap        = 4 * PlanEvery
+	askAgainAfter = 30 * time.Second
+)
 
 // New returns a Balancer.
 func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 	return &Balancer{
 		policy: policy, rand: random, logger: logger,
-		relieving: map[cluster.RangeID]cluster.SeatID{}, tried: map[attempt]time.Duration{},
+		histories: map[cluster.RangeID]*history{}, asked: map[attempt]time.Duration{},
 	}
 }
 
-// Plan makes at most one change to each range.
-func (b *Balancer) Plan(now time.Duration, ranges []replica.LedRange, around *Surroundings) {
+// Plan makes at most one change to each range, the worst off first.
+func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings) {
 	b.now, b.around = now, around
-	for key, at := range b.tried {
-		if now-at > retryTargetAfter {
-			delete(b.tried, key)
-		}
-	}
-	slices.SortStableFunc(ranges, func(x, y replica.LedRange) int { return cmp.Compare(wholeKeepers(&x), wholeKeepers(&y)) })
-	var calm []*replica.LedRange
+	b.scale = b.measure()
+	b.forget()
+	b.noteSilences()
+	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	for i := range ranges {
 		r := &ranges[i]
-		if !r.Descriptor.Moving() && !b.repair(r) && !b.split(r) && healthy(r) {
-			calm = append(calm, r)
+		b.observe(r)
+		if r.Descriptor.Moving() || b.repair(r) || b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
+			continue
 		}
-	}
-	if now >= b.restUntil {
-		b.rand.Shuffle(len(calm), func(i, j int) { calm[i], calm[j] = calm[j], calm[i] })
-		b.spread(calm)
+		if !b.relieveHot(r) {
+			b.spread(r)
+		}
 	}
 }
 
-func count(r *replica.LedRange, match func(replica.Member) bool) int {
+func (b *Balancer) forget() {
+	maps.DeleteFunc(b.asked, func(_ attempt, at time.Duration) bool { return b.now-at > askAgainAfter })
+	maps.DeleteFunc(b.histories, func(_ cluster.RangeID, h *history) bool { return b.now-h.seenAt > maxGap })
+	b.promised = slices.DeleteFunc(b.promised, func(p promise) bool { return b.now >= p.until })
+}
+
+func (b *Balancer) observe(r *Range) {
+	if r.history = b.histories[r.Descriptor.ID]; r.history == nil {
+		r.history = &history{since: b.now, ailing: map[cluster.SeatID]ailment{}}
+		b.histories[r.Descriptor.ID] = r.history
+	}
+	r.seenAt = b.now
+	r.noteUrgency()
+	r.noteAilments(b.now)
+}
+
+func whole(m *replica.Member) bool { return m.Whole }
+
+func (r *Range) count(match func(*replica.Member) bool) int {
 	n := 0
-	for _, m := range r.Members {
-		if match(m) {
+	for i := range r.Members {
+		if match(&r.Members[i]) {
 			n++
 		}
 	}
 	return n
 }
 
-func wholeKeepers(r *replica.LedRange) int {
-	return count(r, func(m replica.Member) bool { return m.Whole })
-}
-
-// healthy reports whether all seats run, with just the keepers that are needed.
-func healthy(r *replica.LedRange) bool {
-	return r.Settled && wholeKeepers(r) == cluster.Copies &&
-		count(r, func(m replica.Member) bool { return m.Running && m.Keeper == m.Whole }) == cluster.Voters
+// healthy reports whether all seats run and all keepers are whole.
+func (r *Range) healthy() bool {
+	return r.Settled && r.count(whole) >= cluster.Copies &&
+		r.count(func(m *replica.Member) bool { return m.Running && m.Keeper == m.Whole }) == cluster.Voters
 }

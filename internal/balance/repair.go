@@ -1,129 +1,224 @@
 package balance
 
 import (
-	"slices"
+	"maps"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/replica"
 )
 
-// urgentAfter replaces RepairAfter for a keeper whose range cannot afford to wait.
-const urgentAfter = 5 * time.Second
+const (
+	// urgentAfter replaces RepairAfter for a keeper whose range cannot afford to wait.
+	urgentAfter = 5 * time.Second
+	// reunion is how long a leader must have had its majority before it trusts a
+	// long silence. When a partition heals, some nodes answer sooner than others.
+	reunion = 2 * time.Second
+	// A live seat is given up if it ails, with no progress, for RepairAfter plus ailingGrace.
+	ailingGrace = time.Minute
+	// fullSheds is about how many seats a full machine gives up in lookEvery, since a few may be enough.
+	fullSheds = 8
+)
 
-// repair restores five live seats and three keepers. It reports whether it made a change.
-func (b *Balancer) repair(r *replica.LedRange) bool {
-	return b.replaceLost(r) || b.addKeeper(r) || b.dropKeeper(r) || b.vacate(r)
+// These outrank every price of balance, and each outranks those below it.
+const (
+	unwantedCost = 1e5
+	askedCost    = 1e4
+	exposureCost = 1e3
+)
+
+// repair restores five live seats and three keepers on machines that will stay.
+// It reports whether it made a change.
+func (b *Balancer) repair(r *Range) bool {
+	return b.replaceLost(r) || b.promote(r) || b.vacate(r)
 }
 
 // lost reports whether a seat should no longer be waited for.
-func (b *Balancer) lost(r *replica.LedRange, m replica.Member) bool {
-	// Without a third keeper the floor stands still, and the log grows to its bound.
-	urgent := m.Keeper && (wholeKeepers(r) <= 1 || r.LogFill > 0.5)
-	return m.Forgotten || m.Silence > b.policy.RepairAfter || urgent && m.Silence > urgentAfter
+func (b *Balancer) lost(r *Range, m *replica.Member) bool {
+	switch {
+	case m.Forgotten:
+		return true
+	case m.Silence == 0:
+		ailment, ailing := r.ailing[m.ID]
+		return ailing && r.count(whole) > 0 && b.now-ailment.since > b.policy.RepairAfter+ailingGrace
+	case b.now-r.since < reunion:
+		return false
+	}
+	return m.Silence > b.policy.RepairAfter || r.urgent && m.Keeper && m.Silence > urgentAfter
 }
 
-func (b *Balancer) keepers(r *replica.LedRange) int {
-	return count(r, func(m replica.Member) bool { return m.Keeper && !b.lost(r, m) })
+// ailment is a live seat that does not run, or a keeper that is not whole.
+type ailment struct {
+	// since is when it began or last made progress, and lacks the bytes that it was short of then.
+	since time.Duration
+	lacks int64
 }
 
-func (b *Balancer) replaceLost(r *replica.LedRange) bool {
-	for _, keepersFirst := range [...]bool{true, false} {
-		for _, m := range r.Members {
-			if m.Keeper != keepersFirst || !b.lost(r, m) {
-				continue
-			}
-			keeper := b.keepers(r) < cluster.Copies
-			if to, ok := b.target(r, m, keeper); ok && b.replace(r, m, to, keeper, "the node is lost") {
-				return true
-			}
+func ails(m *replica.Member) bool { return m.Silence == 0 && (!m.Running || m.Keeper && !m.Whole) }
+
+func (r *Range) noteAilments(now time.Duration) {
+	maps.DeleteFunc(r.ailing, func(id cluster.SeatID, _ ailment) bool {
+		return r.count(func(m *replica.Member) bool { return m.ID == id && ails(m) }) == 0
+	})
+	for i := range r.Members {
+		m := &r.Members[i]
+		lacks := r.Stats.Bytes - m.Bytes
+		if known, ok := r.ailing[m.ID]; ails(m) && (!ok || lacks < known.lacks-r.Stats.Bytes/100) {
+			r.ailing[m.ID] = ailment{since: now, lacks: lacks}
 		}
 	}
-	return false
 }
 
-// addKeeper promotes a witness, when there is no spare machine to take a lost keeper's seat.
-func (b *Balancer) addKeeper(r *replica.LedRange) bool {
-	return b.keepers(r) < cluster.Copies && b.promote(r, 0)
+// noteUrgency finds whether a range can wait for its silent keepers. Once it
+// cannot, it stays urgent until it has three live keepers again.
+func (r *Range) noteUrgency() {
+	live := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 })
+	// A keeper that has only just fallen silent, or has just restarted, probably still has its copy.
+	copies := r.count(func(m *replica.Member) bool {
+		return m.Whole || m.Keeper && !m.Running && m.Silence <= urgentAfter
+	})
+	// Without a third keeper the floor stands still, and the log grows to its bound.
+	r.urgent = live < cluster.Copies && (r.urgent || copies <= 1 || r.LogFill > 0.5)
 }
 
-// promote makes the most suitable witness a keeper, to take over from a seat if one is given.
-func (b *Balancer) promote(r *replica.LedRange, relieved cluster.SeatID) bool {
-	witnesses := slices.DeleteFunc(slices.Clone(r.Members), func(m replica.Member) bool {
-		return m.Keeper || !m.Running || unwanted(m.Machine) && relieved != 0
-	})
-	if len(witnesses) == 0 {
-		return false
+// surviving returns the layout in which lost keepers no longer count as keepers.
+func (b *Balancer) surviving(r *Range) layout {
+	l := r.layout()
+	for i := range l {
+		l[i].keeper = l[i].keeper && !b.lost(r, &r.Members[i])
 	}
-	best := least(witnesses, func(m replica.Member) float64 {
-		return penalty(unwanted(m.Machine), 100) + 10*float64(keepersInZone(r, m.Node.Zone, relieved)) + fill(m.Machine)
-	})
-	return r.SetKeeper(best.ID, true)
+	return l
 }
 
-// dropKeeper ends the surplus that a move, or a lost keeper's return, has left.
-func (b *Balancer) dropKeeper(r *replica.LedRange) bool {
-	if wholeKeepers(r) <= cluster.Copies {
+// placementCost ranks the layouts that a range could be given.
+func (b *Balancer) placementCost(r *Range, goal *layout) float64 {
+	cost := b.quote(r, goal).cost() + exposureCost*float64(goal.exposure().total())
+	for i, p := range goal {
+		if seated := p.machine == &r.Members[i].Machine; unwanted(p.machine) || seated && !r.Members[i].Running {
+			if cost += unwantedCost; p.keeper {
+				cost += unwantedCost
+			}
+		} else if !seated && b.wasAsked(r, p.machine) {
+			cost += askedCost
+		}
+	}
+	return cost
+}
+
+// eachOutsider visits the machines that could take a seat, each with a handicap.
+// Chance is part of it, so that the many leaders who lost the same machine choose
+// differently; strangers may be stale, and are seen by all.
+func (b *Balancer) eachOutsider(r *Range, keeper bool, visit func(to *cluster.Machine, handicap float64)) {
+	machines, partners := b.outsiders(r)
+	for i, to := range machines {
+		handicap := b.rand.Float64()
+		if i >= partners {
+			handicap += 0.5
+		}
+		if _, copying := b.holdings(to); keeper {
+			handicap = weights[bytesHeld] * (handicap + float64(copying)/4)
+		} else {
+			handicap *= weights[seatsHeld]
+		}
+		visit(to, handicap/b.scale.means[seatsHeld])
+	}
+}
+
+// eachSuccessor visits the best way for each machine to take over seat i's role.
+func (b *Balancer) eachSuccessor(r *Range, i int, visit func(*choice)) {
+	try := func(to *cluster.Machine, handicap float64) {
+		if c := b.handOver(r, i, to, handicap); c.found {
+			visit(&c)
+		}
+	}
+	b.eachOutsider(r, r.Members[i].Keeper, try)
+	for w := range r.Members {
+		if m := &r.Members[w]; r.Members[i].Keeper && !m.Keeper && m.Running && !unwanted(&m.Machine) {
+			try(&m.Machine, 0)
+		}
+	}
+}
+
+func (b *Balancer) replaceLost(r *Range) bool {
+	var best choice
+	present := b.surviving(r)
+	keeper := present.keepers() < cluster.Copies
+	for i := range r.Members {
+		m := &r.Members[i]
+		if !b.lost(r, m) {
+			continue
+		}
+		b.eachOutsider(r, keeper, func(to *cluster.Machine, handicap float64) {
+			// Three seats in a zone could acknowledge a write alone, which is worse
+			// than a dead seat. So that is done only if an operator insists.
+			if goal := present.withSeat(i, to, keeper); m.Forgotten || goal.exposure().seats <= present.exposure().seats {
+				if m.Keeper {
+					handicap -= unwantedCost
+				}
+				best.consider(i, goal, b.placementCost(r, &goal)+handicap)
+			}
+		})
+	}
+	return b.begin(r, &best, "a seat is lost")
+}
+
+// promote makes a witness a keeper, when no machine could take a lost keeper's seat.
+func (b *Balancer) promote(r *Range) bool {
+	present := b.surviving(r)
+	if present.keepers() >= cluster.Copies {
 		return false
 	}
-	whole := slices.DeleteFunc(slices.Clone(r.Members), func(m replica.Member) bool { return !m.Whole })
-	worst := least(whole, func(m replica.Member) float64 {
-		crowded := keepersInZone(r, m.Node.Zone, m.ID) > 0
-		return -(penalty(unwanted(m.Machine), 100) + penalty(crowded, 10) + penalty(m.ID == b.relieving[r.Descriptor.ID], 5) + fill(m.Machine))
-	})
-	if !r.SetKeeper(worst.ID, false) {
-		return false
+	var best choice
+	for i := range r.Members {
+		if m := &r.Members[i]; !m.Keeper && m.Running {
+			goal := present.withKeeper(i, true)
+			best.consider(i, goal, b.placementCost(r, &goal))
+		}
 	}
-	delete(b.relieving, r.Descriptor.ID)
-	return true
+	return b.begin(r, &best, "a keeper is lost")
 }
 
 // vacate moves seats off machines that are leaving or full.
-func (b *Balancer) vacate(r *replica.LedRange) bool {
-	for _, m := range r.Members {
-		if !unwanted(m.Machine) || !m.Running {
+func (b *Balancer) vacate(r *Range) bool {
+	staying := r.count(func(m *replica.Member) bool { return m.Keeper && !b.lost(r, m) && !(m.Running && unwanted(&m.Machine)) })
+	for i := range r.Members {
+		m := &r.Members[i]
+		if !m.Running || !unwanted(&m.Machine) {
 			continue
 		}
-		if m.Keeper {
-			if b.keepers(r) == cluster.Copies && b.moveKeeper(r, m, "the node is leaving or full") {
-				return true
-			}
-		} else if to, ok := b.target(r, m, false); ok && b.replace(r, m, to, false, "the node is leaving or full") {
+		var best choice
+		switch {
+		case m.Keeper && staying >= cluster.Copies:
+			// This is declined until the successor is whole.
+			best.consider(i, r.layout().withKeeper(i, false), 0)
+		case m.Machine.Leaving || m.Keeper && !m.Whole || b.rand.Int64N(int64(lookEvery)*int64(max(m.Machine.Seats, 1))) < fullSheds*int64(PlanEvery):
+			present := r.layout()
+			b.eachSuccessor(r, i, func(c *choice) {
+				if m.Machine.Leaving || c.goal.exposure().seats <= present.exposure().seats {
+					best.consider(c.seat, c.goal, c.cost)
+				}
+			})
+		}
+		if b.begin(r, &best, "a node is leaving or full") {
 			return true
 		}
 	}
 	return false
 }
 
-// moveKeeper adds a fourth keeper to take over from m, so that three stay whole throughout.
-func (b *Balancer) moveKeeper(r *replica.LedRange, m replica.Member, why string) bool {
-	if to, ok := b.target(r, m, true); ok && b.moveKeeperTo(r, m, to, why) {
-		return true
-	}
-	b.relieving[r.Descriptor.ID] = m.ID
-	return b.promote(r, m.ID)
-}
-
-func (b *Balancer) moveKeeperTo(r *replica.LedRange, m replica.Member, to cluster.Machine, why string) bool {
-	b.relieving[r.Descriptor.ID] = m.ID
-	if seat, seated := r.Descriptor.SeatOn(to.Node.Name); seated {
-		return r.SetKeeper(seat.ID, true)
-	}
-	witnesses := slices.DeleteFunc(slices.Clone(r.Members), func(w replica.Member) bool { return w.Keeper })
-	if len(witnesses) == 0 {
+// trimKeepers ends the surplus that a move, a lost keeper's return or a burst of
+// reads has left. The choice is made afresh, so any leader can finish a move, and
+// a machine that others have relieved meanwhile is not emptied.
+func (b *Balancer) trimKeepers(r *Range) bool {
+	if r.count(whole) <= cluster.Copies || b.needsKeepers(r) {
 		return false
 	}
-	out := least(witnesses, func(w replica.Member) float64 {
-		return -(penalty(!w.Running, 1e6) + penalty(w.Node.Zone == to.Node.Zone, 1e4) + float64(w.Machine.Seats))
-	})
-	return b.replace(r, out, to, true, why)
-}
-
-func (b *Balancer) replace(r *replica.LedRange, out replica.Member, to cluster.Machine, keeper bool, why string) bool {
-	if !r.Replace(out.ID, to.Node, keeper) {
-		return false
+	var best choice
+	for i := range r.Members {
+		if r.Members[i].Whole {
+			goal := b.surviving(r).withKeeper(i, false)
+			best.consider(i, goal, b.placementCost(r, &goal))
+		}
 	}
-	b.tried[attempt{r.Descriptor.ID, to.Node.Name}] = b.now
-	b.logger.Info("moving a seat", "range", r.Descriptor.ID.String(), "from", out.Node.Name, "to", to.Node.Name, "keeper", keeper, "why", why)
-	return true
+	return b.begin(r, &best, "a keeper is spare")
 }

@@ -3,30 +3,142 @@ package balance
 import (
 	"time"
 
-	"meterline/internal/replica"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/tree"
 )
 
 const (
 	// rangesPerMachine is how finely a machine's bytes are cut, so that they can be evened out.
-	rangesPerMachine = 12
-	// maxSeats stops splits made for balance alone. Ranges never merge.
-	maxSeats = 200
-	// hotLoad is the cores above which a range splits by load.
-	hotLoad = 0.25
-	// loadSettles is how long a range is measured before it splits by load.
-	loadSettles = 3 * time.Second
+	rangesPerMachine = 14
+	// spareSeats is how many seats a machine may have beyond twice what its bytes
+	// call for. Ranges never merge, so then only SplitBytes splits them.
+	spareSeats = 200
+
+	// A range is hot if it alone puts hotShare of the mean load on a machine above hotLevel.
+	hotShare, hotLevel = 0.3, 1.15
+	// A hot range splits down to these fractions of MinSplitBytes.
+	hotFloor, hotDirectoryFloor = 8, 64
+	// A hot range is probed every probeEvery, and splits after hotProbes in a row.
+	probeEvery = 750 * time.Millisecond
+	hotProbes  = 4
+	// A load whose middle only ever moves right is a tail, and would leave the
+	// left half behind at once. It is split after tailProbes all the same.
+	tailProbes = 40
+
+	// A range that cannot split gains a keeper while each has reads of growShare
+	// of the mean load, and loses one when the rest would have under keepShare.
+	growShare, keepShare = 1, 0.5
 )
 
-func (b *Balancer) split(r *replica.LedRange) bool {
-	self := b.around.Self
-	share := max(self.Bytes, int64(b.around.MeanFill*float64(self.Capacity))) / rangesPerMachine
-	roomy := b.around.MeanSeats < maxSeats
-	large := r.Stats.Bytes > b.policy.SplitBytes || roomy && r.Stats.Bytes > max(share, b.policy.MinSplitBytes)
-	hot := roomy && r.Stats.Load > hotLoad && r.Unchanged > loadSettles
-	if !r.Settled || !large && !hot || !r.Split(!large, tree.DrawLevel(b.rand)) {
+// heat is a run of probes that found a range hot.
+type heat struct {
+	probeAt time.Duration
+	probes  int
+	middle  keys.Key
+	// steady means that the middle of the load has at some time not moved right.
+	steady bool
+}
+
+// roomy reports whether the cluster can afford ranges that their size does not call for.
+func (b *Balancer) roomy() bool {
+	bySize := float64(b.around.MeanBytes) / float64(max(b.policy.SplitBytes/2, 1)) * cluster.Voters / cluster.Copies
+	limit := spareSeats + 2*bySize
+	return b.around.MeanSeats < limit && float64(b.around.Self.Seats) < 2*limit
+}
+
+func (b *Balancer) splitLarge(r *Range) bool {
+	limit := b.policy.SplitBytes
+	if b.roomy() {
+		// A machine far above the mean should first give away what it has already cut.
+		share := max(b.around.MeanBytes, b.around.Self.Bytes/2) / rangesPerMachine
+		limit = min(limit, max(share, b.policy.MinSplitBytes))
+	}
+	if !r.Settled || r.Stats.Bytes <= limit {
 		return false
 	}
-	b.logger.Info("splitting", "range", r.Descriptor.ID.String(), "bytes", r.Stats.Bytes, "load", r.Stats.Load)
+	at, ok := r.Do.Middle(false)
+	return ok && b.splitAt(r, at, "size")
+}
+
+func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
+	if !r.Do.SplitAt(at, tree.DrawLevel(b.rand)) {
+		return false
+	}
+	r.heat = heat{probeAt: b.now + probeEvery}
+	b.logger.Info("splitting", "range", r.Descriptor.ID.String(), "why", why, "bytes", r.Stats.Bytes, "load", r.Stats.Load)
 	return true
+}
+
+func (b *Balancer) hot(r *Range) bool {
+	present := r.layout()
+	for i, p := range present {
+		held, _ := b.holdings(p.machine)
+		if r.burden(&present, i)[coresBusy] > hotShare*b.scale.means[coresBusy] && b.scale.level(p.machine, coresBusy, held[coresBusy]) > hotLevel {
+			return true
+		}
+	}
+	return false
+}
+
+// relieveHot splits a range that has stayed hot, or else gives it another keeper.
+func (b *Balancer) relieveHot(r *Range) bool {
+	if b.now < r.probeAt {
+		return false
+	}
+	if !b.hot(r) {
+		r.heat = heat{probeAt: b.now + probeEvery}
+		return false
+	}
+	middle, ok := r.Do.Middle(true)
+	at, ok := betweenSeries(middle, r.Descriptor.Span, ok)
+	r.steady = r.steady || r.probes > 0 && !r.middle.Less(at)
+	r.probeAt, r.probes, r.middle = b.now+probeEvery, r.probes+1, at
+	floor := b.policy.MinSplitBytes / hotFloor
+	if r.Descriptor.Span.Start.Less(keys.Space(keys.SpacePoints).Start) {
+		floor = b.policy.MinSplitBytes / hotDirectoryFloor
+	}
+	switch {
+	case r.probes < hotProbes:
+		return false
+	case ok && r.Stats.Bytes >= floor && b.roomy():
+		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
+	}
+	return b.addReader(r)
+}
+
+// betweenSeries moves a cut out of a series, to one of its ends. All of a series'
+// writes and most of its reads are at its tail, so a cut inside shares nothing.
+func betweenSeries(at keys.Key, span keys.Span, found bool) (keys.Key, bool) {
+	for _, cut := range [...]keys.Key{keys.First(at.Series), keys.First(at.Series + "\x00")} {
+		if found && span.Start.Less(cut) && cut.Less(span.End) {
+			return cut, true
+		}
+	}
+	return keys.Key{}, false
+}
+
+// readShare returns the reads that each of so many keepers would have, over the mean load.
+func (b *Balancer) readShare(r *Range, keepers int) float64 {
+	return r.readWork() * r.workPrice() / float64(keepers) / b.scale.means[coresBusy]
+}
+
+func (b *Balancer) needsKeepers(r *Range) bool {
+	// A new leader has yet to hear of the reads.
+	return b.now-r.since < maxGap && r.count(ails) > 0 || b.readShare(r, r.count(whole)-1) >= keepShare
+}
+
+func (b *Balancer) addReader(r *Range) bool {
+	present := r.layout()
+	if b.readShare(r, present.keepers()) < growShare {
+		return false
+	}
+	var best choice
+	for i, p := range present {
+		if !p.keeper && !unwanted(p.machine) {
+			goal := present.withKeeper(i, true)
+			best.consider(i, goal, b.placementCost(r, &goal))
+		}
+	}
+	return b.begin(r, &best, "reads")
 }

@@ -5,89 +5,163 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/replica"
 )
+
+// Many leaders act on the same reports, which are seconds old. If each took the
+// best move it saw, all would leave the same machine for the same other one. So
+// each seat looks at one target, drawn by chance, about once in lookEvery, and
+// goes with a chance equal to the share of the source's level by which the target
+// is lower. The flow out of or into a machine in that time is then about its
+// distance from the mean, however many leaders see it.
 
 const (
-	// slack is how far from the mean a machine may be and cause no move.
-	slack = 0.1
-	// rest is the least time between one leader's moves for balance. Machines
-	// report once a second, and many leaders act on the same reports.
-	rest = time.Second
+	lookEvery = 4 * time.Second
+	// maxCopying leaves half of a machine's copy slots to repair.
+	maxCopying = 2
+	// A move has a fixed price too, in mean seats, so that empty ranges stay put.
+	seatPrice, copyPrice = 0.01, 0.03
+	// Moves stop with many seats just short of another, where noise would tip them
+	// over one by one. So friction is higher for a leader that has been still for slideFor.
+	staticFriction = 1.5
+	slideFor       = 20 * time.Second
+
+	// A partner that has been silent for blip to shortAbsence may be rebooting.
+	// Until shakenFor after that, only a machine above graveLevel sheds copies.
+	blip, shortAbsence = 1500 * time.Millisecond, 45 * time.Second
+	shakenFor          = 15 * time.Second
+	graveLevel         = 2
 )
 
-// spread makes at most one change to even out zones, bytes, seats or leaders.
-func (b *Balancer) spread(ranges []*replica.LedRange) {
-	for _, step := range [...]func(*replica.LedRange) bool{b.spreadZones, b.spreadLeaders, b.spreadBytes, b.spreadSeats} {
-		if slices.ContainsFunc(ranges, step) {
-			b.restUntil = b.now + rest/2 + time.Duration(b.rand.Int64N(int64(rest)))
-			return
-		}
+func (b *Balancer) noteSilences() {
+	if slices.ContainsFunc(b.around.Silences, func(d time.Duration) bool { return d > blip && d < shortAbsence }) {
+		b.shakenUntil = b.now + shakenFor
 	}
 }
 
-func (b *Balancer) spreadZones(r *replica.LedRange) bool {
-	for _, m := range r.Members {
-		zone := m.Node.Zone
-		if !m.Keeper && seatsInZone(r, zone, m.ID) >= maxZoneSeats {
-			to, ok := b.target(r, m, false)
-			if ok && seatsInZone(r, to.Node.Zone, m.ID) < seatsInZone(r, zone, m.ID) && b.replace(r, m, to, false, "its zone has too many seats") {
-				return true
-			}
-		}
-		if m.Keeper && keepersInZone(r, zone, m.ID) > 0 {
-			to, ok := b.keeperTarget(r, m)
-			if ok && keepersInZone(r, to.Node.Zone, m.ID) < keepersInZone(r, zone, m.ID) && b.moveKeeperTo(r, m, to, "its zone has two keepers") {
-				return true
-			}
+// spread may make one change to a healthy range, for zones or for balance.
+func (b *Balancer) spread(r *Range) bool {
+	if b.now-r.since < maxGap {
+		return false
+	}
+	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }
+	present := r.layout()
+	if present.exposure().total() > 0 && due(lookEvery/4) && b.mendZones(r) {
+		return true
+	}
+	for i, p := range present {
+		if p.keeper && !p.leader && due(lookEvery) && b.tryLead(r, i) ||
+			p.keeper && due(lookEvery+4*r.copyTime()) && b.mayCopyFrom(p.machine) && b.trySeat(r, i) ||
+			!p.keeper && due(lookEvery) && b.trySeat(r, i) {
+			return true
 		}
 	}
 	return false
 }
 
-// keeperTarget picks the lightest machine, witnesses included, that could take over from a keeper.
-func (b *Balancer) keeperTarget(r *replica.LedRange, from replica.Member) (cluster.Machine, bool) {
-	machines := b.outsiders(r)
-	for _, m := range r.Members {
-		if !m.Keeper && !unwanted(m.Machine) {
-			machines = append(machines, m.Machine)
+func (b *Balancer) mayCopyFrom(m *cluster.Machine) bool {
+	held, _ := b.holdings(m)
+	return b.now >= b.shakenUntil || b.scale.level(m, coresBusy, held[coresBusy]) > graveLevel
+}
+
+func (b *Balancer) tryLead(r *Range, to int) bool {
+	var c choice
+	c.consider(to, r.layout().withLeader(to), 0)
+	return !unwanted(c.goal[to].machine) && b.gamble(r, &c, 0, 1)
+}
+
+// trySeat draws one machine that could take over seat i's role.
+func (b *Balancer) trySeat(r *Range, i int) bool {
+	present := r.layout()
+	targets, partners := b.outsiders(r)
+	strangers := targets[partners:]
+	for _, p := range present {
+		if present[i].keeper && !p.keeper && !unwanted(p.machine) {
+			targets = append(targets, p.machine)
 		}
 	}
-	crowding := keepersInZone(r, from.Node.Zone, from.ID)
-	machines = slices.DeleteFunc(machines, func(m cluster.Machine) bool { return keepersInZone(r, m.Node.Zone, from.ID) > crowding })
-	if len(machines) == 0 {
-		return cluster.Machine{}, false
+	for _, at := range b.rand.Perm(len(targets)) {
+		to := targets[at]
+		c := b.handOver(r, i, to, 0)
+		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.wasAsked(r, to) {
+			continue
+		}
+		price, chance := seatPrice, 1.0
+		if present[i].keeper {
+			price = copyPrice
+		}
+		if present[i].keeper && b.busyCopying(to) {
+			return false
+		}
+		if slices.Contains(strangers, to) {
+			chance = b.strangerChance(present[i].machine, len(targets))
+		}
+		return b.gamble(r, &c, price, chance)
 	}
-	return least(machines, func(m cluster.Machine) float64 {
-		return 100*float64(keepersInZone(r, m.Node.Zone, from.ID)) + ratio(fill(m), b.around.MeanFill) + b.rand.Float64()*slack
-	}), true
+	return false
 }
 
-func (b *Balancer) spreadBytes(r *replica.LedRange) bool {
-	mean := b.around.MeanFill
-	keepers := slices.DeleteFunc(slices.Clone(r.Members), func(m replica.Member) bool { return !m.Keeper })
-	from := least(keepers, func(m replica.Member) float64 { return -fill(m.Machine) })
-	to, ok := b.keeperTarget(r, from)
-	if !ok || r.Stats.Bytes < b.policy.MinSplitBytes/8 || fill(from.Machine) < mean*(1+slack) && fill(to) > mean*(1-slack) {
+func (b *Balancer) busyCopying(m *cluster.Machine) bool {
+	_, copying := b.holdings(m)
+	return copying >= maxCopying
+}
+
+// strangerChance makes up for the tree showing the same few light machines to
+// the whole cluster. At most one machine in x can be at level x, so the higher
+// the source, the fewer others can be sending.
+func (b *Balancer) strangerChance(from *cluster.Machine, targets int) float64 {
+	held, _ := b.holdings(from)
+	level := max(1, b.scale.level(from, bytesHeld, held[bytesHeld]), b.scale.level(from, coresBusy, held[coresBusy]))
+	return min(1, level*level*float64(targets)/float64(max(b.around.Nodes, 1)))
+}
+
+// gamble begins a change that gains more than its friction and price, with a chance that grows with the gain.
+func (b *Balancer) gamble(r *Range, c *choice, price, chance float64) bool {
+	q := b.quote(r, &c.goal)
+	gain, friction := -q.cost(), q.friction+price/b.scale.means[seatsHeld]
+	if b.now >= b.slidingUntil {
+		friction *= staticFriction
+	}
+	if gain <= friction || b.rand.Float64() >= chance*gain/q.relief || !b.begin(r, c, "balance") {
 		return false
 	}
-	// The move must leave the target lighter than the source was, with a margin, so that none is undone.
-	after := to
-	after.Bytes += r.Stats.Bytes * 3 / 2
-	return fill(after) < fill(from.Machine) && b.moveKeeperTo(r, from, to, "to even out bytes")
+	b.slidingUntil = b.now + slideFor + 4*r.copyTime()
+	return true
 }
 
-func (b *Balancer) spreadSeats(r *replica.LedRange) bool {
-	witnesses := slices.DeleteFunc(slices.Clone(r.Members), func(m replica.Member) bool { return m.Keeper })
-	from := least(witnesses, func(m replica.Member) float64 { return -float64(m.Machine.Seats) })
-	to, ok := b.target(r, from, false)
-	margin := max(3, int(2*slack*b.around.MeanSeats))
-	return ok && to.Seats+margin <= from.Machine.Seats && b.replace(r, from, to, false, "to even out seats")
+// handOver finds the best way for a machine to take over seat i's role. A keeper's
+// successor takes a witness's place, so that no copy goes before the new one is whole.
+func (b *Balancer) handOver(r *Range, i int, to *cluster.Machine, extra float64) (c choice) {
+	present := r.layout()
+	consider := func(seat int, goal layout) {
+		c.consider(seat, goal, b.placementCost(r, &goal)+extra)
+	}
+	if at := slices.IndexFunc(present[:], func(p place) bool { return p.machine == to }); at >= 0 {
+		consider(at, present.withKeeper(at, true).withKeeper(i, false))
+		return c
+	}
+	if !present[i].keeper || r.count(whole) > cluster.Copies {
+		consider(i, present.withSeat(i, to, present[i].keeper))
+		return c
+	}
+	for w, p := range present {
+		if !p.keeper {
+			consider(w, present.withSeat(w, to, true).withKeeper(i, false))
+		}
+	}
+	return c
 }
 
-func (b *Balancer) spreadLeaders(r *replica.LedRange) bool {
-	whole := slices.DeleteFunc(slices.Clone(r.Members), func(m replica.Member) bool { return !m.Whole })
-	to := least(whole, func(m replica.Member) float64 { return float64(m.Machine.Leads) })
-	leads := b.around.Self.Leads
-	return to.Machine.Leads+max(3, leads/3) <= leads && r.Transfer(to.ID)
+// mendZones makes the cheapest change that leaves a range less exposed.
+func (b *Balancer) mendZones(r *Range) bool {
+	var best choice
+	present := r.layout()
+	for i, p := range present {
+		b.eachSuccessor(r, i, func(c *choice) {
+			to := c.goal[c.seat].machine
+			if c.goal.exposure().total() < present.exposure().total() && !(p.keeper && b.busyCopying(to)) && !b.wasAsked(r, to) {
+				best.consider(c.seat, c.goal, c.cost)
+			}
+		})
+	}
+	return b.begin(r, &best, "zones")
 }

@@ -7,14 +7,25 @@ package cluster
 // Machine is what a node says of itself, for placement and for status.
 type Machine struct {
 	Node Node
-	// Bytes is the size of the points it keeps; Capacity is what its disk could hold.
+	// Bytes is the size of the points it keeps; Capacity is that and its free space.
 	Bytes, Capacity int64
 	// Load is the recent share of its cores in use, from 0 to 1.
 	Load                          float64
 	Seats, Keeps, Leads, Partners int
 	// Leaving and Full machines take no new seats.
 	Leaving, Full bool
+	// Work is the cores that its seats should keep busy, going by what they count.
+	Work  float64
+	Cores int
+	// Copying counts the keepers that still lack some history.
+	Copying int
+	Ties    Ties
 }
+
+// Ties says how many ranges a machine shares with each of its partners. It is
+// three bytes a partner, sorted: a 16-bit hash of the name, then the count.
+// Names may collide, which costs only a poorer choice of partner.
+type Ties string
 
 // RangeStats is a range's size, load and health, as one of its seats sees them.
 type RangeStats struct {

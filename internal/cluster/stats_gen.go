@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -30,6 +30,10 @@ func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Partners)
 	o = msgp.AppendBool(o, z.Leaving)
 	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendFloat64(o, z.Work)
+	o = msgp.AppendInt(o, z.Cores)
+	o = msgp.AppendInt(o, z.Copying)
+	o = msgp.AppendString(o, string(z.Ties))
 	return
 }
 
@@ -41,8 +45,8 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	bts, err = z.Node.UnmarshalMsg(bts)
@@ -95,13 +99,37 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Full")
 		return
 	}
+	z.Work, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Work")
+		return
+	}
+	z.Cores, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cores")
+		return
+	}
+	z.Copying, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copying")
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ties")
+			return
+		}
+		z.Ties = Ties(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Machine) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties))
 	return
 }
 
@@ -274,5 +302,33 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Settings) Msgsize() (s int) {
 	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Ties) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ties) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Ties(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ties) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }

@@ -11,15 +11,15 @@ import (
 
 const (
 	describeEvery = 500 * time.Millisecond
-	balanceEvery  = 250 * time.Millisecond
 	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
 	leaveQuiet = 2 * time.Second
 )
 
 // Gauges are the measurements that only the node's driver can make.
 type Gauges struct {
-	// Load is the recent share of the machine's cores in use.
-	Load float64
+	// CPU is the time that the process has used so far, on its Cores.
+	CPU   time.Duration
+	Cores int
 	// Free and Total are the disk's bytes.
 	Free, Total int64
 	// Stalled means that a sync of the log is long overdue.
@@ -31,6 +31,8 @@ type housekeeping struct {
 	machine       cluster.Machine
 	leaving, full bool
 	partnersStale bool
+	room          int64 // free bytes beyond the reserve
+	load          balance.LoadFilter
 
 	describeAt, balanceAt time.Duration
 	// neededAt is when a leaving node was last found to be of use.
@@ -51,7 +53,7 @@ func (n *Node) SetGauges(g Gauges) {
 	if full != n.full || g.Stalled != n.gauges.Stalled {
 		n.describeAt = 0
 	}
-	n.gauges, n.full = g, full
+	n.gauges, n.full, n.room = g, full, max(g.Free-reserve, 0)
 	n.Seats.SetDiskFull(full)
 }
 
@@ -92,9 +94,13 @@ func (n *Node) keepHouse() {
 		n.describe()
 	}
 	if n.now >= n.balanceAt {
-		n.balanceAt = n.now + balanceEvery
+		n.balanceAt = n.now + balance.PlanEvery
 		if led := n.Seats.Led(n.now); len(led) > 0 {
-			n.balancer.Plan(n.now, led, n.surroundings())
+			ranges := make([]balance.Range, len(led))
+			for i := range led {
+				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i]}
+			}
+			n.balancer.Plan(n.now, ranges, n.surroundings())
 		}
 	}
 }
@@ -103,13 +109,23 @@ func (n *Node) keepHouse() {
 func (n *Node) describe() {
 	partners := n.peers.Partners()
 	m := cluster.Machine{
-		Node: n.Self, Capacity: n.gauges.Total, Load: n.gauges.Load,
+		Node: n.Self, Cores: max(n.gauges.Cores, 1),
 		Partners: len(partners), Leaving: n.leaving, Full: n.full,
 	}
+	var fellows []string
 	for _, id := range n.Seats.Ranges() {
 		held, _ := n.Seats.Held(id)
 		n.index.hold(&held)
+		for _, seat := range held.Route.Seats {
+			if seat.Node.Name != n.Self.Name {
+				fellows = append(fellows, seat.Node.Name)
+			}
+		}
 		m.Seats++
+		m.Work += held.Work
+		if held.Copying {
+			m.Copying++
+		}
 		if held.Leading {
 			m.Leads++
 		}
@@ -118,6 +134,8 @@ func (n *Node) describe() {
 			m.Bytes += held.Bytes
 		}
 	}
+	m.Capacity, m.Ties = m.Bytes+n.room, cluster.TiesTo(fellows)
+	m.Load = min(n.load.Update(n.now, n.gauges.CPU, m.Work)/float64(m.Cores), 1)
 	n.machine = m
 	n.peers.SetSelf(m, n.gauges.Stalled)
 	n.index.SetMachine(m)
@@ -126,9 +144,15 @@ func (n *Node) describe() {
 
 func (n *Node) surroundings() *balance.Surroundings {
 	around := &balance.Surroundings{Self: n.machine}
-	around.MeanFill, around.MeanLoad, around.MeanSeats = n.index.Mean()
+	_, around.MeanLoad, around.MeanSeats = n.index.Mean()
+	if status, ok := n.index.Status(); ok {
+		around.Nodes, around.MeanBytes = status.Nodes, status.Bytes*cluster.Copies/int64(max(status.Nodes, 1))
+	}
+	for _, name := range n.peers.Missing() {
+		around.Silences = append(around.Silences, n.peers.Silence(name))
+	}
 	for _, partner := range n.peers.Partners() {
-		if m, ok := n.peers.Machine(partner.Name); ok {
+		if m, ok := n.peers.Machine(partner.Name); ok && !n.peers.Stalled(partner.Name) {
 			around.Partners = append(around.Partners, m)
 		}
 	}

@@ -14,6 +14,10 @@ type Held struct {
 	Leading, Keeping, Recovering bool
 	// Bytes is the size of this machine's copy.
 	Bytes int64
+	// Copying means a keeper that still lacks some history.
+	Copying bool
+	// Work is the cores that the seat should keep busy, going by what it counts.
+	Work float64
 }
 
 // Held describes this machine's seat in a range.
@@ -24,6 +28,7 @@ func (h *Host) Held(id cluster.RangeID) (Held, bool) {
 	}
 	return Held{
 		Route: s.route(), Stats: s.stats(), Bytes: s.reported.Bytes,
+		Copying: s.isKeeper() && !s.reported.Whole, Work: s.usage.readLoad + s.usage.writeWork().Seat(s.isKeeper(), s.leader != nil),
 		Leading: s.leader != nil && s.hasLiveMajority(), Keeping: s.isKeeper(), Recovering: s.recovery != nil,
 	}, true
 }
@@ -41,7 +46,7 @@ func (h *Host) Ranges() []cluster.RangeID {
 const reportGrace = time.Second
 
 func (s *seat) stats() cluster.RangeStats {
-	stats := cluster.RangeStats{Bytes: s.reported.Bytes, WriteRate: s.usage.writeRate, Load: s.usage.writeLoad}
+	stats := cluster.RangeStats{Bytes: s.reported.Bytes, WriteRate: s.usage.writeRate, Load: s.usage.writeWork().total()}
 	silent := s.silentSeats()
 	for _, other := range silent {
 		stats.Silent = append(stats.Silent, other.Node.Name)

@@ -145,7 +145,7 @@ func (s *seat) reportIfDue() {
 	report := Report{Pressed: s.pressed, Draining: s.host.draining, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
 	if s.store != nil {
 		status := s.store.Status()
-		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, status.Bytes+status.HeadBytes
+		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 	}
 	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
 		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining

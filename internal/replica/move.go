@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
 )
 
@@ -22,6 +23,7 @@ type LedRange struct {
 	LogFill float64
 	// Unchanged is how long the descriptor and the leader have been as they are.
 	Unchanged time.Duration
+	Writes    WriteWork
 
 	seat *seat
 }
@@ -37,6 +39,8 @@ type Member struct {
 	Forgotten bool
 	// ReadLoad is the cores that this keeper spends on the range's reads.
 	ReadLoad float64
+	// Bytes is the size of its copy so far.
+	Bytes int64
 }
 
 // Led returns the ranges that this machine leads with a live majority.
@@ -50,7 +54,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 		r := LedRange{
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill:   float64(s.log.Bytes()) / float64(h.Tuning.MaxLogBytes),
-			Unchanged: now - max(s.changedAt, s.leader.since), seat: s,
+			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))
@@ -71,6 +75,7 @@ func (s *seat) member(other cluster.Seat) Member {
 	}
 	if report := s.reportOf(other); report != nil {
 		m.Running, m.Whole, m.ReadLoad = true, report.Whole && other.Keeper, report.ReadLoad
+		m.Bytes = report.Bytes
 	}
 	return m
 }
@@ -102,13 +107,26 @@ func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
 
 // Split cuts the range in the middle of its bytes, or of its recent load.
 func (r *LedRange) Split(byLoad bool, level uint8) bool {
+	at, ok := r.Middle(byLoad)
+	return ok && r.SplitAt(at, level)
+}
+
+// Middle returns a key that halves the range's bytes, or its recent load.
+func (r *LedRange) Middle(byLoad bool) (keys.Key, bool) {
+	if r.seat.store == nil {
+		return keys.Key{}, false
+	}
+	return r.seat.store.SplitKey(byLoad)
+}
+
+// SplitAt cuts the range at a key inside it.
+func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	s := r.seat
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies {
 		return false
 	}
-	at, ok := s.store.SplitKey(byLoad)
 	right := uint64(s.host.NewSeatID()) | 1<<62 // never a founding range's small id
-	return ok && s.proposeChange(&rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level})
+	return s.proposeChange(&rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level})
 }
 
 // Replace starts to move a seat to another node, as a keeper or as a witness.

@@ -6,19 +6,46 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/cluster"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/store"
 )
 
-// Rough costs in CPU-seconds, which turn counts into one comparable load.
+// Rough costs in CPU-seconds, which turn counts into one comparable load. The
+// balancer scales them by what each machine really uses.
 const (
-	scanCost         = 30e-6
-	readPointCost    = 0.4e-9
-	entryCost        = 150e-6 // over all five seats
-	writtenPointCost = 250e-9
+	scanCost      = 100e-6
+	readPointCost = 1e-9
+	// Every seat pays for logging, a keeper for keeping too, and the leader for all three.
+	logEntryCost, logPointCost   = 100e-6, 15e-9
+	keepPointCost                = 120e-9
+	leadEntryCost, leadPointCost = 200e-6, 80e-9
 
 	// usageHalfLife is how fast the rates forget.
-	usageHalfLife = 3 * time.Second
+	usageHalfLife = 2 * time.Second
+
+	// About what a point and a series take in a segment file.
+	pointBytes, seriesBytes = 1, 16
 )
+
+// WriteWork is the cores that a range's writes cost a seat, in three parts.
+type WriteWork struct {
+	Log, Keep, Lead float64
+}
+
+// Seat returns the cost to one seat.
+func (w WriteWork) Seat(keeper, leader bool) float64 {
+	work := w.Log
+	if keeper {
+		work += w.Keep
+	}
+	if leader {
+		work += w.Lead
+	}
+	return work
+}
+
+func (w WriteWork) total() float64 { return cluster.Voters*w.Log + cluster.Copies*w.Keep + w.Lead }
 
 // ReadCounter counts a range's scans. It is goroutine-safe.
 type ReadCounter struct {
@@ -38,7 +65,11 @@ type usage struct {
 	sampledAt       time.Duration
 
 	readRate, readLoad   float64
-	writeRate, writeLoad float64
+	writeRate, entryRate float64
+
+	// unflushed counts the points applied since the store's Flushed became flushed.
+	unflushed int64
+	flushed   uint64
 
 	// sinceCheckpoint is the bytes of points applied since checkpointedAt.
 	sinceCheckpoint int64
@@ -48,15 +79,35 @@ type usage struct {
 func (u *usage) noteWrites(command *rangestate.Command) {
 	u.entries++
 	for _, w := range command.Writes {
-		u.points += batch.Batch(w.Batch).Len()
+		points := batch.Batch(w.Batch).Len()
+		u.points += points
+		u.unflushed += int64(points)
 		u.sinceCheckpoint += int64(len(w.Batch))
 	}
 }
 
+func (u *usage) writeWork() WriteWork {
+	return WriteWork{
+		Log:  u.entryRate*logEntryCost + u.writeRate*logPointCost,
+		Keep: u.writeRate * keepPointCost,
+		Lead: u.entryRate*leadEntryCost + u.writeRate*leadPointCost,
+	}
+}
+
+// size estimates the bytes that a store will have on disk once it is flushed.
+// Its heads take several times more, and counting that would make every flush
+// look like a change of balance.
+func (u *usage) size(status *store.Status) int64 {
+	if status.Flushed != u.flushed {
+		u.flushed, u.unflushed = status.Flushed, 0
+	}
+	return status.Bytes + min(status.HeadBytes, u.unflushed*pointBytes+min(u.unflushed, int64(status.Series))*seriesBytes)
+}
+
 // shareWith assumes that a split halves the load, until the halves have been measured.
 func (u *usage) shareWith(right *usage) {
-	u.readRate, u.readLoad, u.writeRate, u.writeLoad = u.readRate/2, u.readLoad/2, u.writeRate/2, u.writeLoad/2
-	right.readRate, right.readLoad, right.writeRate, right.writeLoad = u.readRate, u.readLoad, u.writeRate, u.writeLoad
+	u.readRate, u.readLoad, u.writeRate, u.entryRate = u.readRate/2, u.readLoad/2, u.writeRate/2, u.entryRate/2
+	right.readRate, right.readLoad, right.writeRate, right.entryRate = u.readRate, u.readLoad, u.writeRate, u.entryRate
 }
 
 func (s *seat) sampleUsage() {
@@ -74,6 +125,6 @@ func (s *seat) sampleUsage() {
 	blend(&u.readRate, read)
 	blend(&u.readLoad, scans*scanCost+read*readPointCost)
 	blend(&u.writeRate, float64(u.points))
-	blend(&u.writeLoad, float64(u.entries)*entryCost+float64(u.points)*writtenPointCost)
+	blend(&u.entryRate, float64(u.entries))
 	u.entries, u.points, u.sampledAt = 0, 0, s.host.now
 }

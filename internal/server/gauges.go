@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"meterline/internal/node"
 )
 
@@ -13,20 +15,16 @@ const (
 	gaugeEvery = 250 * time.Millisecond
 	// stalledAfter is how long a sync may take before the node gives up leadership.
 	stalledAfter = time.Second
-	// loadWeight is the share of the load that each new sample makes up.
-	loadWeight = 0.1
 )
 
 func (r *runner) gauge(ctx context.Context) error {
+	exported := burdenCollector{r}
+	r.metrics.registry.MustRegister(exported)
+	defer r.metrics.registry.Unregister(exported)
 	var gauges node.Gauges
-	lastAt, lastCPU := r.clock(), processCPU()
 	measure := func() error {
-		now, cpu := r.clock(), processCPU()
-		if now > lastAt {
-			load := (cpu - lastCPU).Seconds() / (now - lastAt).Seconds() / float64(runtime.GOMAXPROCS(0))
-			gauges.Load += loadWeight * (load - gauges.Load)
-		}
-		lastAt, lastCPU = now, cpu
+		now := r.clock()
+		gauges.CPU, gauges.Cores = processCPU(), runtime.GOMAXPROCS(0)
 		if free, total, err := r.disk.Space(); err == nil {
 			gauges.Free, gauges.Total = free, total
 		}
@@ -43,4 +41,29 @@ func processCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+var (
+	keptBytes = prometheus.NewDesc("meterline_kept_bytes", "Bytes that this node's copies will take once flushed.", nil, nil)
+	loadCores = prometheus.NewDesc("meterline_load_cores", "Cores that this node keeps busy, as the balancer estimates them.", nil, nil)
+	workCores = prometheus.NewDesc("meterline_work_cores", "Cores that this node's counted reads and writes should take.", nil, nil)
+)
+
+// burdenCollector exports the figures that the balancer goes by.
+type burdenCollector struct{ *runner }
+
+func (c burdenCollector) Describe(out chan<- *prometheus.Desc) {
+	out <- keptBytes
+	out <- loadCores
+	out <- workCores
+}
+
+func (c burdenCollector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if m, err := ask(ctx, c.runner, c.node.Machine); err == nil {
+		out <- prometheus.MustNewConstMetric(keptBytes, prometheus.GaugeValue, float64(m.Bytes))
+		out <- prometheus.MustNewConstMetric(loadCores, prometheus.GaugeValue, m.Load*float64(m.Cores))
+		out <- prometheus.MustNewConstMetric(workCores, prometheus.GaugeValue, m.Work)
+	}
 }

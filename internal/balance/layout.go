@@ -1,0 +1,163 @@
+package balance
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+)
+
+// place is one seat of a layout.
+type place struct {
+	machine        *cluster.Machine
+	keeper, leader bool
+}
+
+// layout is where a range's seats are or might be, in the order of its Members.
+type layout [cluster.Voters]place
+
+func (r *Range) layout() (l layout) {
+	for i := range l {
+		m := &r.Members[i]
+		l[i] = place{machine: &m.Machine, keeper: m.Keeper, leader: m.ID == r.Leader}
+	}
+	return l
+}
+
+func (l layout) withSeat(i int, m *cluster.Machine, keeper bool) layout {
+	l = l.withKeeper(i, false)
+	l[i].machine, l[i].keeper = m, keeper
+	return l
+}
+
+// withKeeper changes a role. A leader that stops keeping passes the lead on.
+func (l layout) withKeeper(i int, keeper bool) layout {
+	if l[i].keeper = keeper; !keeper && l[i].leader {
+		if next := slices.IndexFunc(l[:], func(p place) bool { return p.keeper }); next >= 0 {
+			return l.withLeader(next)
+		}
+	}
+	return l
+}
+
+func (l layout) withLeader(leader int) layout {
+	for i := range l {
+		l[i].leader = i == leader
+	}
+	return l
+}
+
+func (l *layout) keepers() int {
+	n := 0
+	for _, p := range l {
+		if p.keeper {
+			n++
+		}
+	}
+	return n
+}
+
+// maxZoneSeats keeps any one zone short of a majority.
+const maxZoneSeats = cluster.Quorum - 1
+
+// exposure is how far a layout is from surviving the loss of any one zone.
+type exposure struct {
+	// seats counts those beyond maxZoneSeats in a zone, and copies how far the keepers are from filling three zones.
+	seats, copies int
+}
+
+// A machine with no zone is taken to share it with no other.
+func (l *layout) exposure() exposure {
+	e := exposure{copies: cluster.Copies}
+	for i, p := range l {
+		seats, keepers := 0, 0
+		for _, other := range l[:i] {
+			if zone := p.machine.Node.Zone; zone != "" && other.machine.Node.Zone == zone {
+				if seats++; other.keeper {
+					keepers++
+				}
+			}
+		}
+		if seats >= maxZoneSeats {
+			e.seats++
+		}
+		if p.keeper && keepers == 0 {
+			e.copies = max(e.copies-1, 0)
+		}
+	}
+	return e
+}
+
+func (e exposure) total() int { return e.seats + e.copies }
+
+func unwanted(m *cluster.Machine) bool { return m.Leaving || m.Full }
+
+// outsiders returns the machines that could take a seat of the range, partners first.
+func (b *Balancer) outsiders(r *Range) (machines []*cluster.Machine, partners int) {
+	for _, group := range [...][]cluster.Machine{b.around.Partners, b.around.Strangers} {
+		partners = len(machines)
+		for i := range group {
+			if _, seated := r.Descriptor.SeatOn(group[i].Node.Name); !seated && !unwanted(&group[i]) {
+				machines = append(machines, &group[i])
+			}
+		}
+	}
+	return machines, partners
+}
+
+func (b *Balancer) wasAsked(r *Range, m *cluster.Machine) bool {
+	_, asked := b.asked[attempt{r.Descriptor.ID, m.Node.Name}]
+	return asked
+}
+
+// change is the first step from a range's layout to another. It alters one seat.
+type change struct {
+	seat int
+	// goal is the layout once any keeper that the step makes surplus is dropped.
+	goal layout
+	cost float64
+}
+
+// choice keeps the cheapest of the changes that it is shown.
+type choice struct {
+	change
+	found bool
+}
+
+func (c *choice) consider(seat int, goal layout, cost float64) {
+	if !c.found || cost < c.cost {
+		c.change, c.found = change{seat: seat, goal: goal, cost: cost}, true
+	}
+}
+
+// begin takes the chosen step, if there is one.
+func (b *Balancer) begin(r *Range, c *choice, why string) bool {
+	if !c.found {
+		return false
+	}
+	from, to := &r.Members[c.seat], c.goal[c.seat]
+	log := b.logger.With("range", r.Descriptor.ID.String(), "why", why)
+	switch {
+	case to.machine != &from.Machine:
+		if !r.Do.Replace(from.ID, to.machine.Node, to.keeper) {
+			return false
+		}
+		b.asked[attempt{r.Descriptor.ID, to.machine.Node.Name}] = b.now
+		log.Info("moving a seat", "from", from.Node.Name, "to", to.machine.Node.Name, "keeper", to.keeper)
+	case to.keeper != from.Keeper:
+		if !r.Do.SetKeeper(from.ID, to.keeper) {
+			return false
+		}
+		if to.keeper {
+			log.Info("making a keeper", "on", from.Node.Name)
+		} else {
+			log.Info("making a witness", "on", from.Node.Name)
+		}
+	default:
+		if !r.Do.Transfer(from.ID) {
+			return false
+		}
+		log.Info("passing the lead", "to", from.Node.Name)
+	}
+	b.promise(r, &c.goal, to.keeper && (!from.Keeper || to.machine != &from.Machine))
+	return true
+}
