@@ -64,7 +64,11 @@ func (t *Tree) tendSync(s *seat) {
 			}
 			fellow = others[0]
 		}
-		t.sendNote(fellow, Note{Kind: Ask, From: s.route.ID, To: s.route.ID, Known: t.fingerprints(s)})
+		ask := Note{Kind: Ask, From: s.route.ID, To: s.route.ID, Known: t.fingerprints(s)}
+		if led && s.spokeAlone {
+			ask.Links = t.linksExcept(s.route, nil)
+		}
+		t.sendNote(fellow, ask)
 		s.nextAsk = t.now + t.jitter(askEvery)
 	}
 	t.wakeAt(s, s.nextAsk)
@@ -81,6 +85,7 @@ func (t *Tree) onFellowNote(from cluster.Node, s *seat, n *Note) {
 		t.sendNote(from, Note{Kind: Supply, From: id, To: id, Depth: s.depth, Links: t.linksExcept(s.route, n.Known)})
 	case Supply:
 		s.synced = s.synced || s.nextAsk != 0
+		s.spokeAlone = s.spokeAlone && (!s.synced || s.leaderless)
 	case Share:
 		t.sendNote(from, Note{Kind: Receipt, From: id, To: id})
 	case Receipt:

@@ -141,12 +141,22 @@ type Overview struct {
 	Heavy    []Heavy   `msg:"h,omitempty"`
 }
 
+// Severity orders problems, since only the worst few are listed.
+type Severity uint8
+
+// The severities, least first.
+const (
+	Degraded Severity = iota
+	Unavailable
+	// Lost means that no seat answers at all.
+	Lost
+)
+
 // Problem is a sentence for the operator about one range.
 type Problem struct {
-	Range cluster.RangeID
-	// Grave problems, which make a range unavailable, are listed first.
-	Grave bool
-	Text  string
+	Range    cluster.RangeID
+	Severity Severity
+	Text     string
 }
 
 // Heavy names a range whose leader would gladly give work away.

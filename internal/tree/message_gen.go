@@ -764,15 +764,11 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
 			for za0002 := range z.Problems {
-				// array header, size 3
-				o = append(o, 0x93)
-				o, err = z.Problems[za0002].Range.MarshalMsg(o)
+				o, err = z.Problems[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002, "Range")
+					err = msgp.WrapError(err, "Problems", za0002)
 					return
 				}
-				o = msgp.AppendBool(o, z.Problems[za0002].Grave)
-				o = msgp.AppendString(o, z.Problems[za0002].Text)
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
@@ -870,57 +866,37 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Problems = make([]Problem, zb0003)
 			}
 			for za0002 := range z.Problems {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Problems[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Problems", za0002)
 					return
 				}
-				if zb0004 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-					return
-				}
-				bts, err = z.Problems[za0002].Range.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002, "Range")
-					return
-				}
-				z.Problems[za0002].Grave, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002, "Grave")
-					return
-				}
-				z.Problems[za0002].Text, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0002, "Text")
-					return
-				}
 			}
 		case "h":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Heavy")
 				return
 			}
-			if zb0005 > zdc5d9100limitArrays {
+			if zb0004 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heavy) >= int(zb0005) {
-				z.Heavy = (z.Heavy)[:zb0005]
+			if cap(z.Heavy) >= int(zb0004) {
+				z.Heavy = (z.Heavy)[:zb0004]
 			} else {
-				z.Heavy = make([]Heavy, zb0005)
+				z.Heavy = make([]Heavy, zb0004)
 			}
 			for za0003 := range z.Heavy {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Heavy", za0003)
 					return
 				}
-				if zb0006 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+				if zb0005 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 					return
 				}
 				bts, err = z.Heavy[za0003].Start.UnmarshalMsg(bts)
@@ -954,7 +930,7 @@ func (z *Overview) Msgsize() (s int) {
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0002 := range z.Problems {
-		s += 1 + z.Problems[za0002].Range.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Problems[za0002].Text)
+		s += z.Problems[za0002].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0003 := range z.Heavy {
@@ -1037,7 +1013,7 @@ func (z *Problem) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
-	o = msgp.AppendBool(o, z.Grave)
+	o = msgp.AppendUint8(o, uint8(z.Severity))
 	o = msgp.AppendString(o, z.Text)
 	return
 }
@@ -1059,10 +1035,14 @@ func (z *Problem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
-	z.Grave, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grave")
-		return
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Severity")
+			return
+		}
+		z.Severity = Severity(zb0002)
 	}
 	z.Text, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
@@ -1075,7 +1055,7 @@ func (z *Problem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Problem) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Text)
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Text)
 	return
 }
 
@@ -1837,6 +1817,34 @@ func (z *Seams) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Severity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Severity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Severity(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Severity) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1940,15 +1948,11 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
 			for za0003 := range z.Problems {
-				// array header, size 3
-				o = append(o, 0x93)
-				o, err = z.Problems[za0003].Range.MarshalMsg(o)
+				o, err = z.Problems[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003, "Range")
+					err = msgp.WrapError(err, "Problems", za0003)
 					return
 				}
-				o = msgp.AppendBool(o, z.Problems[za0003].Grave)
-				o = msgp.AppendString(o, z.Problems[za0003].Text)
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
@@ -1956,15 +1960,11 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 			for za0004 := range z.Lost {
-				// array header, size 3
-				o = append(o, 0x93)
-				o, err = z.Lost[za0004].Range.MarshalMsg(o)
+				o, err = z.Lost[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004, "Range")
+					err = msgp.WrapError(err, "Lost", za0004)
 					return
 				}
-				o = msgp.AppendBool(o, z.Lost[za0004].Grave)
-				o = msgp.AppendString(o, z.Lost[za0004].Text)
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
@@ -2080,100 +2080,60 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Problems = make([]Problem, zb0004)
 			}
 			for za0003 := range z.Problems {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Problems[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Problems", za0003)
 					return
 				}
-				if zb0005 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-					return
-				}
-				bts, err = z.Problems[za0003].Range.UnmarshalMsg(bts)
+			}
+		case "l":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0005 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0005) {
+				z.Lost = (z.Lost)[:zb0005]
+			} else {
+				z.Lost = make([]Problem, zb0005)
+			}
+			for za0004 := range z.Lost {
+				bts, err = z.Lost[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003, "Range")
-					return
-				}
-				z.Problems[za0003].Grave, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003, "Grave")
-					return
-				}
-				z.Problems[za0003].Text, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Problems", za0003, "Text")
+					err = msgp.WrapError(err, "Lost", za0004)
 					return
 				}
 			}
-		case "l":
+		case "h":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lost")
+				err = msgp.WrapError(err, "Heavy")
 				return
 			}
 			if zb0006 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lost) >= int(zb0006) {
-				z.Lost = (z.Lost)[:zb0006]
+			if cap(z.Heavy) >= int(zb0006) {
+				z.Heavy = (z.Heavy)[:zb0006]
 			} else {
-				z.Lost = make([]Problem, zb0006)
-			}
-			for za0004 := range z.Lost {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004)
-					return
-				}
-				if zb0007 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
-					return
-				}
-				bts, err = z.Lost[za0004].Range.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004, "Range")
-					return
-				}
-				z.Lost[za0004].Grave, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004, "Grave")
-					return
-				}
-				z.Lost[za0004].Text, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004, "Text")
-					return
-				}
-			}
-		case "h":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
-				return
-			}
-			if zb0008 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Heavy) >= int(zb0008) {
-				z.Heavy = (z.Heavy)[:zb0008]
-			} else {
-				z.Heavy = make([]Heavy, zb0008)
+				z.Heavy = make([]Heavy, zb0006)
 			}
 			for za0005 := range z.Heavy {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Heavy", za0005)
 					return
 				}
-				if zb0009 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 					return
 				}
 				bts, err = z.Heavy[za0005].Start.UnmarshalMsg(bts)
@@ -2188,20 +2148,20 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "n":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nominees")
 				return
 			}
-			if zb0010 > zdc5d9100limitArrays {
+			if zb0008 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Nominees) >= int(zb0010) {
-				z.Nominees = (z.Nominees)[:zb0010]
+			if cap(z.Nominees) >= int(zb0008) {
+				z.Nominees = (z.Nominees)[:zb0008]
 			} else {
-				z.Nominees = make([]TopEntry, zb0010)
+				z.Nominees = make([]TopEntry, zb0008)
 			}
 			for za0006 := range z.Nominees {
 				bts, err = z.Nominees[za0006].UnmarshalMsg(bts)
@@ -2230,11 +2190,11 @@ func (z *Summary) Msgsize() (s int) {
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0003 := range z.Problems {
-		s += 1 + z.Problems[za0003].Range.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Problems[za0003].Text)
+		s += z.Problems[za0003].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0004 := range z.Lost {
-		s += 1 + z.Lost[za0004].Range.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lost[za0004].Text)
+		s += z.Lost[za0004].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0005 := range z.Heavy {

@@ -116,7 +116,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 		lost := sampleProblems(append(t.lostBySeams(), sum.Lost...))
 		o.Problems = sampleProblems(slices.Concat(lost, sum.Problems))
 		if missing > len(lost) {
-			o.Problems = append(o.Problems, Problem{Grave: true, Text: fmt.Sprintf(
+			o.Problems = append(o.Problems, Problem{Severity: Lost, Text: fmt.Sprintf(
 				"no seat reports for %d of the ranges; bring back the nodes that are down or cut off", missing)})
 		}
 	}

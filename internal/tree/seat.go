@@ -44,6 +44,9 @@ type seat struct {
 	leaderlessSince time.Duration
 	claimed         bool // a claim is out, and no one has objected yet
 	nextClaim       time.Duration
+	// spokeAlone is set once it has spoken with no leader. It may then have been
+	// told of links, across a partition, that the leader has to hear of.
+	spokeAlone bool
 
 	speaking bool
 	speech   // valid while speaking
@@ -183,6 +186,7 @@ func (t *Tree) tendClaim(s *seat) {
 	if t.now >= s.nextClaim {
 		current := t.current(s)
 		t.setSpeaking(s, current && (s.claimed || s.speaking))
+		s.spokeAlone = s.spokeAlone || s.speaking
 		s.claimed, s.nextClaim = current, t.now+claimEvery
 		if current {
 			t.tellFellows(t.table.newest(s.route), t.note(Claim, s, s.route.ID))

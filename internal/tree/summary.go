@@ -55,7 +55,11 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 	sum.Seams.add(s.route.Span)
 	sum.Silent = append(sum.Silent, stats.Silent...)
 	if stats.Problem != "" {
-		sum.Problems = append(sum.Problems, Problem{Range: s.route.ID, Grave: stats.Unavailable, Text: stats.Problem})
+		severity := Degraded
+		if stats.Unavailable {
+			severity = Unavailable
+		}
+		sum.Problems = append(sum.Problems, Problem{Range: s.route.ID, Severity: severity, Text: stats.Problem})
 	}
 	for _, l := range s.links {
 		if l.silent {
@@ -84,7 +88,7 @@ func (t *Tree) completeStats(s *seat) cluster.RangeStats {
 }
 
 func lostRange(r *cluster.Route) Problem {
-	return Problem{Range: r.ID, Grave: true, Text: fmt.Sprintf(
+	return Problem{Range: r.ID, Severity: Lost, Text: fmt.Sprintf(
 		"range %s %s is unavailable: none of its seats answers; bring back %s", r.ID, r.Span, strings.Join(nodeNames(r), ", "))}
 }
 
@@ -130,10 +134,10 @@ func (a *Summary) add(b *Summary) {
 	a.Nominees = append(a.Nominees, b.Nominees...)
 }
 
-// sampleProblems keeps one problem a range, grave ones first, in a steady order.
+// sampleProblems keeps one problem a range, the worst first, in a steady order.
 func sampleProblems(problems []Problem) []Problem {
 	slices.SortStableFunc(problems, func(a, b Problem) int {
-		return cmp.Or(cmp.Compare(count(b.Grave), count(a.Grave)), cmp.Compare(a.Range, b.Range))
+		return cmp.Or(cmp.Compare(b.Severity, a.Severity), cmp.Compare(a.Range, b.Range))
 	})
 	return firstN(slices.CompactFunc(problems, func(a, b Problem) bool { return a.Range == b.Range }), maxProblems)
 }

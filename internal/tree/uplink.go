@@ -286,7 +286,9 @@ func (t *Tree) onReply(from cluster.Node, reply *Reply) {
 	}
 }
 
-func (t *Tree) depthLimit() int { return 3 + bits.Len(uint(t.totals().Nodes))/2 }
+// depthLimit is well above what a tall tree of ranges and its overflow come to.
+// A machine that is too deep by nature would move for ever, and unsettle the counts.
+func (t *Tree) depthLimit() int { return 4 + bits.Len(uint(t.totals().Nodes)) }
 
 // followRefusal knocks where a refusal points: down to a machine with room, or
 // up to one of higher rank. Failing those it knocks on the other tree's summit,

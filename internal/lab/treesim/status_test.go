@@ -55,6 +55,7 @@ func namesAllDead(w *world) func() bool {
 }
 
 func TestSmallClusterStatusIsRightWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
 	worst := map[string]time.Duration{}
 	for seed := range uint64(seeds(6)) {
 		c := Config{Machines: []int{6, 12, 20}[seed%3], Ranges: []int{2, 40}[seed%2], Seed: seed}
@@ -104,6 +105,7 @@ func TestSmallClusterStatusIsRightWithinThreeSeconds(t *testing.T) {
 }
 
 func TestLosingTheFoundersNamesBothRanges(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{Machines: 9, Ranges: 2, Seed: 1})
 	w.run(3 * time.Second)
 	for _, m := range w.spans[0].on {
@@ -116,6 +118,7 @@ func TestLosingTheFoundersNamesBothRanges(t *testing.T) {
 }
 
 func TestMinorityKnowsWhatItCannotReach(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 12, Ranges: 40, Seed: 1})
 	w.partition(slices.Clone(w.ring[3:6]))
 	if delay := statusDelay(w, 1, nil); delay > 4*time.Second {
@@ -124,6 +127,7 @@ func TestMinorityKnowsWhatItCannotReach(t *testing.T) {
 }
 
 func TestHealthyGrowthRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(seeds(2)) {
 		w := newWorld(Config{Machines: 12, Ranges: 200, Seed: seed, KeyOrder: seed%2 == 0})
 		w.run(2 * time.Second)

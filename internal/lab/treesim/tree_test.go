@@ -22,6 +22,7 @@ var moreSeeds = flag.Int("seeds", 1, "multiply the number of seeds that each tes
 func seeds(n int) int { return n * *moreSeeds }
 
 func TestGrowthOverALossyWire(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(seeds(2)) {
 		w := newWorld(Config{Machines: 32, Ranges: 150, Seed: seed, KeyOrder: seed%2 == 0, Loss: 0.05, Wire: true})
 		w.grow(len(w.unsplit), 2*time.Second)
@@ -35,6 +36,7 @@ func TestGrowthOverALossyWire(t *testing.T) {
 }
 
 func TestFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(seeds(1)) {
 		w := grown(t, Config{Machines: 80, Ranges: 300, Seed: seed})
 		if around := w.searchAroundEach(100, 20); around.Failed > 0 {
@@ -56,7 +58,22 @@ func TestFaults(t *testing.T) {
 	}
 }
 
+// A seat that spoke for its range on the far side of a partition has been told
+// of splits that its leader never heard of.
+func TestSplitsOnBothSidesOfAPartition(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seeds(2)) {
+		w := newWorld(Config{Machines: 64, Ranges: 400, Seed: seed})
+		w.grow(300, 3*time.Second)
+		w.finishMoves()
+		if h := w.measurePartition(0.4, len(w.unsplit), 50); h.Links == Failed || h.Links > 10 || h.Searches.Failed > 0 {
+			t.Errorf("seed %d: seconds to right links / status: %s", seed, h)
+		}
+	}
+}
+
 func TestSearchesUnderChurn(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 100, Ranges: 500, Seed: 1})
 	cold, warm := w.measureChurn(2, 500)
 	if cold.Failed > 0 || cold.Hops.P99 > 6 || warm.Failed > 0 {
@@ -70,6 +87,7 @@ func TestSearchesUnderChurn(t *testing.T) {
 }
 
 func TestWarmSearchesTakeOneHop(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 100, Ranges: 500, Seed: 1})
 	if _, warm := w.measureChurn(2, burstClients); warm.Failed > 0 || warm.OneHop < 0.99 {
 		t.Errorf("%s, with %s in one hop", warm, percent(warm.OneHop))
@@ -77,6 +95,7 @@ func TestWarmSearchesTakeOneHop(t *testing.T) {
 }
 
 func TestCopiedTopCoolsTheRoot(t *testing.T) {
+	t.Parallel()
 	busiest := func(topSize int) float64 {
 		w := grown(t, Config{Machines: 200, Ranges: 400, Seed: 1, TopSize: topSize})
 		return w.coldSearches(&tally{}, w.sample(1000)).result().Busiest
@@ -87,6 +106,7 @@ func TestCopiedTopCoolsTheRoot(t *testing.T) {
 }
 
 func TestIdleTrafficIsFlat(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{100, 400} {
 		w := grown(t, Config{Machines: machines, Ranges: 2, Seed: 1})
 		if idle := w.measureIdle(); idle.Messages.Mean > 2.5 || idle.Messages.Max > 30 || idle.Peers.Mean > 3 || idle.Bytes.Mean > 2000 {
@@ -96,6 +116,7 @@ func TestIdleTrafficIsFlat(t *testing.T) {
 }
 
 func TestSeatlessMachineOutlivesItsSeeds(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 40, Ranges: 20, Seed: 1})
 	m := w.join(0)
 	w.run(5 * time.Second)
@@ -121,6 +142,7 @@ func TestSeatlessMachineOutlivesItsSeeds(t *testing.T) {
 }
 
 func TestFindIsAnsweredByAnotherSeat(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 40, Ranges: 100, Seed: 1})
 	high := w.highRanges()[0]
 	for _, m := range slices.Clone(high.on) {
@@ -139,6 +161,7 @@ func TestFindIsAnsweredByAnotherSeat(t *testing.T) {
 }
 
 func TestCandidatesAreLightLiveAndVaried(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 120, Ranges: 240, Seed: 1})
 	off := w.anyRunning()
 	w.switchOff(off, false)
@@ -171,6 +194,7 @@ func TestCandidatesAreLightLiveAndVaried(t *testing.T) {
 }
 
 func TestLightMachineKeepsOfferingItself(t *testing.T) {
+	t.Parallel()
 	w := grown(t, Config{Machines: 40, Ranges: 100, Seed: 1})
 	joiner := w.join(0)
 	offers := 0
@@ -193,6 +217,7 @@ func TestLightMachineKeepsOfferingItself(t *testing.T) {
 }
 
 func TestCoresDoNotChangeTheOutcome(t *testing.T) {
+	t.Parallel()
 	outcome := func(cores int) []byte {
 		w := grown(t, Config{Machines: 150, Ranges: 100, Seed: 1, Cores: cores})
 		return slices.Concat(w.ring[0].tree.Hints(), w.ring[77].tree.Hints(), w.ring[149].tree.Hints())
@@ -203,6 +228,7 @@ func TestCoresDoNotChangeTheOutcome(t *testing.T) {
 }
 
 func TestChecksNoticeABrokenTree(t *testing.T) {
+	t.Parallel()
 	w := newWorld(Config{Machines: 40, Ranges: 100, Seed: 1, Loss: 1})
 	w.grow(len(w.unsplit), time.Second)
 	w.finishMoves()
@@ -219,6 +245,7 @@ func TestChecksNoticeABrokenTree(t *testing.T) {
 }
 
 func TestReport(t *testing.T) {
+	t.Parallel()
 	var in, out bytes.Buffer
 	for _, machines := range []int{100, 1000} {
 		some := Spread{Mean: 2, P99: 3, Max: 4}
