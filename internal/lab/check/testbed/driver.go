@@ -121,12 +121,12 @@ func (d *Driver) ranked(leaderFirst bool) []*node {
 		switch {
 		case i < 0:
 			return 4
-		case d.target.Seats[i].Role != "keeper" && !(leaderFirst && n.addr == d.target.Leader):
+		case n.addr == d.target.Leader && leaderFirst:
+			return 0
+		case d.target.Seats[i].Role != "keeper":
 			return 3
 		case n.addr != d.target.Leader:
 			return 1
-		case leaderFirst:
-			return 0
 		}
 		return 2
 	}

@@ -15,6 +15,7 @@ func (c *checker) checkContents(r *history.Read) {
 	c.checkOrder(r)
 	for _, run := range r.Runs {
 		s, selected := c.model.series[run.Series], selects(r.Query, run.Series)
+		var keys []key
 		for i, t := range run.Times {
 			if !selected || t < r.Query.From || t >= r.Query.To {
 				c.report.violate(Invented, r.ID, "read %s returned %s, which it did not ask for", r.Call, describe(run.Series, t))
@@ -22,7 +23,11 @@ func (c *checker) checkContents(r *history.Read) {
 			}
 			bits := math.Float64bits(run.Values[i])
 			var source *history.Call
-			keys := s.from(t)
+			if len(keys) > 1 && keys[1].time == t { // Usually the next key, which saves a search.
+				keys = keys[1:]
+			} else {
+				keys = s.from(t)
+			}
 			if len(keys) > 0 && keys[0].time == t {
 				source = keys[0].source(bits, r.End)
 			}
