@@ -37,6 +37,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// HTTP builds the handler for all that is not the node's own protocol.
 	HTTP func(Gateway) http.Handler
+	// WrapDisk, if set, stands between the node and its folder, so that tests can make the disk fail.
+	WrapDisk func(vfs.FS) vfs.FS
 }
 
 // Gateway is what the HTTP interface is built on.
@@ -97,6 +99,9 @@ func Run(ctx context.Context, config Config) error {
 
 	s := &server{Config: config, disk: disk, pool: transport.NewPool(security), scans: make(chan struct{}, maxScans)}
 	defer s.pool.Close()
+	if config.WrapDisk != nil {
+		s.disk = config.WrapDisk(disk)
+	}
 	s.mesh = transport.NewMesh(security, s.peerDown)
 	defer s.mesh.Close()
 	s.metrics = newMetrics(s)
