@@ -33,10 +33,11 @@ func DefaultPolicy() Policy {
 	return Policy{RepairAfter: 10 * time.Minute, SplitBytes: 2 << 30, MinSplitBytes: 512 << 10}
 }
 
-// Actions are the changes that a leader can ask for. Each reports whether it was
+// Actions are what a leader can ask of a range. Each change reports whether it was
 // begun. *replica.LedRange has them all.
 type Actions interface {
 	Middle(byLoad bool) (keys.Key, bool)
+	Undivided(at keys.Key) replica.WriteWork
 	SplitAt(at keys.Key, level uint8) bool
 	Replace(id cluster.SeatID, to cluster.Node, keeper bool) bool
 	SetKeeper(id cluster.SeatID, keeper bool) bool

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/replica"
 	"meterline/internal/tree"
 )
 
@@ -70,11 +71,13 @@ func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
 	return true
 }
 
-func (b *Balancer) hot(r *Range) bool {
+// hot reports whether a range is hot, leaving out some of its work.
+func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
 	present := r.layout()
 	for i, p := range present {
 		held, _ := b.holdings(p.machine)
-		if r.burden(&present, i)[coresBusy] > hotShare*b.scale.means[coresBusy] && b.scale.level(p.machine, coresBusy, held[coresBusy]) > hotLevel {
+		work := r.burden(&present, i)[coresBusy] - apart.Seat(p.keeper, p.leader)*r.workPrice()
+		if work > hotShare*b.scale.means[coresBusy] && b.scale.level(p.machine, coresBusy, held[coresBusy]) > hotLevel {
 			return true
 		}
 	}
@@ -86,7 +89,7 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	if b.now < r.probeAt {
 		return false
 	}
-	if !b.hot(r) {
+	if !b.hot(r, replica.WriteWork{}) {
 		r.heat = heat{probeAt: b.now + probeEvery}
 		return false
 	}
@@ -102,7 +105,8 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	case r.probes < hotProbes:
 		return false
 	case ok && r.Stats.Bytes >= floor && b.roomy():
-		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
+		// A batch that spans the cut becomes two entries, so that part of the work is doubled, not shared.
+		return (r.steady || r.probes >= tailProbes) && b.hot(r, r.Do.Undivided(at)) && b.splitAt(r, at, "load")
 	}
 	return b.addReader(r)
 }

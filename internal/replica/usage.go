@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/store"
 )
@@ -23,6 +24,9 @@ const (
 
 	// usageHalfLife is how fast the rates forget.
 	usageHalfLife = 2 * time.Second
+
+	// extentEvery is how many writes there are to each one whose extent is noted.
+	extentEvery = 7
 
 	// About what a point and a series take in a segment file.
 	pointBytes, seriesBytes = 1, 16
@@ -67,6 +71,10 @@ type usage struct {
 	readRate, readLoad   float64
 	writeRate, entryRate float64
 
+	// extents is a ring of the first and last keys of some recent writes.
+	extents [16]keys.Span
+	writes  int
+
 	// unflushed counts the points applied since the store's Flushed became flushed.
 	unflushed int64
 	flushed   uint64
@@ -82,6 +90,10 @@ func (u *usage) noteWrites(command *rangestate.Command) {
 		points := batch.Batch(w.Batch).Len()
 		u.points += points
 		u.unflushed += int64(points)
+		if u.writes++; u.writes%extentEvery == 0 {
+			extent := &u.extents[u.writes/extentEvery%len(u.extents)]
+			extent.Start, extent.End = batch.Batch(w.Batch).Bounds()
+		}
 		u.sinceCheckpoint += int64(len(w.Batch))
 	}
 }
@@ -92,6 +104,22 @@ func (u *usage) writeWork() WriteWork {
 		Keep: u.writeRate * keepPointCost,
 		Lead: u.entryRate*leadEntryCost + u.writeRate*leadPointCost,
 	}
+}
+
+// Undivided returns the work that both halves would still have after a split at
+// a key: that of the entries, for as many writes as have points on both sides.
+func (r *LedRange) Undivided(at keys.Key) WriteWork {
+	u := &r.seat.usage
+	noted, across := 0, 0
+	for _, extent := range u.extents {
+		if extent != (keys.Span{}) {
+			if noted++; extent.Start.Less(at) && !extent.End.Less(at) {
+				across++
+			}
+		}
+	}
+	entries := u.entryRate * float64(across) / float64(max(noted, 1))
+	return WriteWork{Log: entries * logEntryCost, Lead: entries * leadEntryCost}
 }
 
 // size estimates the bytes that a store will have on disk once it is flushed.
