@@ -39,8 +39,10 @@ type FeederSpan struct {
 func Feeder(id string) FeederSpan { return FeederSpan{First: id, Last: id} }
 
 // Validate returns the ErrInvalid that running the query would, if any.
-func (q Query) Validate() error {
-	if err := q.check(); err != nil {
+func (q Query) Validate() error { return invalid(q.check()) }
+
+func invalid(err error) error {
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil
@@ -50,6 +52,10 @@ func (q *Query) check() error {
 	if len(q.Meters) == 0 && len(q.Feeders) == 0 {
 		return errors.New("a query needs a meter or a feeder")
 	}
+	return q.checkFields()
+}
+
+func (q *Query) checkFields() error {
 	if !q.From.IsZero() && !q.To.IsZero() && q.To.Before(q.From) {
 		return fmt.Errorf("the window ends (%s) before it begins (%s)", q.To.Format(time.RFC3339Nano), q.From.Format(time.RFC3339Nano))
 	}
@@ -126,8 +132,12 @@ func (c *Client) Query(ctx context.Context, q Query) *Rows {
 	if err := q.Validate(); err != nil {
 		return &Rows{err: err}
 	}
+	return c.read(ctx, q.request())
+}
+
+func (c *Client) read(ctx context.Context, request route.Request) *Rows {
 	r := &Rows{driver: c.newDriver(ctx), began: c.now()}
-	r.query = c.router.Query(r.driver, q.request())
+	r.query = c.router.Query(r.driver, request)
 	r.driver.advance(r.query)
 	return r
 }

@@ -11,7 +11,8 @@ import (
 const (
 	// A frame ends once it has taken about as long to make as its bytes would
 	// to send, so that a busy keeper is not mistaken for a silent one.
-	pointsPerByte = 8
+	pointsPerByte = 4
+	bytesPerRun   = 64
 	bytesPerName  = 512
 )
 
@@ -63,7 +64,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.series = append(b.series[:0], r.Series...)
 		b.from, b.to = b.selection.Window(r.Series)
 	}
-	b.work += 1 + r.Count()/pointsPerByte
+	b.work += bytesPerRun + r.Count()/pointsPerByte
 	b.rows, err = b.folder.Run(b.rows, r, b.from, b.to)
 	return nil, err
 }

@@ -55,13 +55,20 @@ func (w *tableWriter) appendNames(dst []byte, names [3]string) []byte {
 }
 
 func (w *tableWriter) Finish(missing []client.Gap) error {
-	if w.points == 0 && len(missing) == 0 {
-		w.out.data = append(w.out.data, "no points\n"...)
-	}
-	for _, gap := range missing {
-		w.out.data = fmt.Appendf(w.out.data, "PARTIAL ANSWER: %s\n", safetext.Line(describe(gap)))
-	}
+	w.out.data = appendTableEnding(w.out.data, "points", w.points == 0, missing)
 	return w.out.close()
 }
 
-func (w *tableWriter) Fail(error) { w.out.spoil([]byte("ERROR: this answer is cut short\n")) }
+func appendTableEnding(dst []byte, subject string, empty bool, missing []client.Gap) []byte {
+	if empty && len(missing) == 0 {
+		return fmt.Appendf(dst, "no %s\n", subject)
+	}
+	for _, gap := range missing {
+		dst = fmt.Appendf(dst, "PARTIAL ANSWER: %s\n", safetext.Line(describe(gap)))
+	}
+	return dst
+}
+
+const tableFailure = "ERROR: this answer is cut short\n"
+
+func (w *tableWriter) Fail(error) { w.out.spoil([]byte(tableFailure)) }

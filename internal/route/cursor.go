@@ -70,17 +70,40 @@ func (c *cursor) decode(b *clipped) error {
 	}
 	end = max(first, end)
 	c.Times, c.Values = times[first:end], values[first:end]
-	if !bytes.Equal(b.series, c.series) {
-		feeder, meter, channel, _ := keys.Cut(b.series)
-		var text [keys.MaxIDLength]byte
-		if !bytes.HasPrefix(c.series, b.series[:1+len(feeder)]) {
-			c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
-		}
-		c.series = append(c.series[:0], b.series...)
-		c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
-		c.rename(&c.Channel, channel)
-	}
+	c.name(b.series)
 	return nil
+}
+
+func (c *cursor) name(series []byte) {
+	if bytes.Equal(series, c.series) {
+		return
+	}
+	feeder, meter, channel, _ := keys.Cut(series)
+	var text [keys.MaxIDLength]byte
+	if !bytes.HasPrefix(c.series, series[:1+len(feeder)]) {
+		c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
+	}
+	c.series = append(c.series[:0], series...)
+	c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
+	c.rename(&c.Channel, channel)
+}
+
+// nextPart moves the next record of a digest into out.
+func (c *cursor) nextPart(out *part) progress {
+	state := c.scan.next()
+	if state != ready {
+		return state
+	}
+	record := &c.scan.records
+	out.Rows = record.AppendRows(out.Rows[:0])
+	var channel []byte
+	if channel, out.total = record.Total(); out.total {
+		out.Series = keys.Series{Channel: string(channel)}
+	} else {
+		c.name(record.Series())
+		out.Series = keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
+	}
+	return ready
 }
 
 func (c *cursor) rename(name *string, text []byte) {

@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/chunk"
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -74,7 +75,10 @@ func (b *blocks) next() bool {
 
 // check reads the whole frame before any of it is used, while its keys can
 // still be asked of another keeper.
-func (f *frame) check() error {
+func (f *frame) check(spec *digest.Spec) error {
+	if spec != nil {
+		return digest.Check(f.body, spec.Kind, f.selection.Span)
+	}
 	var series []byte
 	// Selected times below next have been seen in this series.
 	var next int64

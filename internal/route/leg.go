@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
@@ -29,6 +30,7 @@ type leg struct {
 	env *env
 	// selection.Span is the keys not yet accepted.
 	selection keys.Selection
+	digest    *digest.Spec
 	// start is where the leg began.
 	start  keys.Key
 	frames []frame
@@ -93,6 +95,11 @@ func (l *leg) step() (rest keys.Span, err error) {
 	if at.span.End.Less(span.End) {
 		rest = keys.Span{Start: at.span.End, End: span.End}
 		span.End = at.span.End
+		// Blocks can be clipped to the shorter leg, but a digest cannot, so it is asked for again.
+		for l.digest != nil && len(l.calls) > 0 {
+			l.drop(0)
+			l.tried = nil
+		}
 	}
 	if !sameVersion(at.route, l.route) {
 		l.tried, l.retryAt = nil, 0
@@ -147,7 +154,7 @@ func (l *leg) call(at place) {
 	addr, _ := l.env.router.pick(l.env.now, keepers)
 	l.env.trace.Scans++
 	l.tried, l.quiet = append(l.tried, addr), l.env.now
-	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection})
+	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.quiet + l.hedgeDelay())
 }
@@ -222,6 +229,9 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 	if covered.Start != span.Start || covered.End.Less(covered.Start) || call.asked.End.Less(covered.End) {
 		return fmt.Errorf("it covers %s when %s was due", covered, span)
 	}
+	if l.digest != nil && span.End.Less(covered.End) {
+		return fmt.Errorf("its digest runs past %s", span.End)
+	}
 	if covered.Empty() {
 		if head.Last && !call.used {
 			return errors.New("it covers nothing")
@@ -230,7 +240,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 	} else {
 		f.selection = l.selection
 		f.selection.Span = covered.Intersect(span)
-		if err := f.check(); err != nil {
+		if err := f.check(l.digest); err != nil {
 			return err
 		}
 		l.frames = append(l.frames, f)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -31,7 +32,7 @@ type meterRead struct {
 
 func newMeterRead(query *Query, meter string) *meterRead {
 	m := &meterRead{query: query, meter: meter}
-	m.directory = newScan(query, keys.All(keys.Span{}), keys.Directory(meter))
+	m.directory = newScan(query, keys.All(keys.Span{}), nil, keys.Directory(meter))
 	for _, feeder := range query.router.guess(meter) {
 		m.fetch(feeder)
 	}
@@ -39,17 +40,29 @@ func newMeterRead(query *Query, meter string) *meterRead {
 }
 
 func (m *meterRead) fetch(feeder string) {
-	span := keys.Meter(feeder, m.meter)
 	i, found := slices.BinarySearchFunc(m.feeders, feeder, keys.CompareIDs)
-	if found || !m.query.admits(span) {
+	if found || !m.query.admits(keys.Meter(feeder, m.meter)) {
 		return
 	}
 	if len(m.feeders) == MaxFeedersOfMeter {
 		m.query.fail(fmt.Errorf("%w: meter %q is on more than %d feeders; name the feeders to read", ErrInvalid, m.meter, MaxFeedersOfMeter))
 		return
 	}
+	spec := m.query.digest
+	if spec != nil && !spec.Kind.Lists() && len(m.cursors) > 0 {
+		// Two feeders may hold the same reading, which only their points can show.
+		spec = nil
+		if first := m.cursors[0]; first.scan.digest != nil {
+			first.close()
+			m.cursors[0] = m.newCursor(m.feeders[0], nil)
+		}
+	}
 	m.feeders = slices.Insert(m.feeders, i, feeder)
-	m.cursors = slices.Insert(m.cursors, i, &cursor{scan: newScan(m.query, m.query.selection, span)})
+	m.cursors = slices.Insert(m.cursors, i, m.newCursor(feeder, spec))
+}
+
+func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
+	return &cursor{scan: newScan(m.query, m.query.selection, spec, keys.Meter(feeder, m.meter))}
 }
 
 func (m *meterRead) step() {
@@ -99,6 +112,28 @@ func (m *meterRead) next(out *Columns) progress {
 	}
 	merge(m.cursors, out)
 	return ready
+}
+
+// nextPart is next for a digest.
+func (m *meterRead) nextPart(out *part) progress {
+	if m.directory != nil {
+		return waiting
+	}
+	if len(m.cursors) > 0 && m.cursors[0].scan.digest == nil {
+		var points Columns
+		state := m.next(&points)
+		if state == ready {
+			out.fold(&m.query.reduction.folder, &points)
+		}
+		return state
+	}
+	for len(m.cursors) > 0 {
+		if state := m.cursors[0].nextPart(out); state != finished {
+			return state
+		}
+		m.cursors = m.cursors[1:]
+	}
+	return finished
 }
 
 func (m *meterRead) close() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -23,6 +24,10 @@ type Request struct {
 	From, To int64
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
+	// Digest, if set, makes the answer come through Query.Digested and not Columns.
+	Digest *digest.Spec
+	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
+	ManyFeeders bool
 }
 
 // Query streams an answer. The driver calls Next until it returns false, and
@@ -32,8 +37,13 @@ type Query struct {
 	selection keys.Selection
 	spans     []keys.Span
 	partial   bool
+	digest    *digest.Spec
+	// reduction is set along with digest.
+	reduction *reduction
+	// census, if set, must end before anything else is read.
+	census *census
 
-	// A query reads either through all, or through reads, which are begun in the order of meters.
+	// A query reads through all, and then through reads, which are begun in the order of meters.
 	all    *cursor
 	reads  []*meterRead
 	meters []string
@@ -51,16 +61,30 @@ func (r *Router) Query(net Network, request Request) *Query {
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		partial:   request.Partial,
+		digest:    request.Digest,
 		done:      request.From >= request.To,
 	}
-	if len(request.Meters) == 0 {
-		q.all = &cursor{scan: newScan(q, q.selection, q.spans...)}
-	} else {
-		q.meters = slices.Clone(request.Meters)
-		slices.SortFunc(q.meters, keys.CompareIDs)
-		q.meters = slices.Compact(q.meters)
+	if q.digest != nil {
+		q.reduction = newReduction(q, len(request.Meters) > 0)
+	}
+	switch {
+	case len(request.Meters) > 0:
+		q.readMeters(slices.Clone(request.Meters))
+	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals:
+		q.census = newCensus(q)
+	default:
+		q.readSpans(q.spans)
 	}
 	return q
+}
+
+func (q *Query) readMeters(meters []string) {
+	slices.SortFunc(meters, keys.CompareIDs)
+	q.meters = slices.Compact(meters)
+}
+
+func (q *Query) readSpans(spans []keys.Span) {
+	q.all = &cursor{scan: newScan(q, q.selection, q.digest, spans...)}
 }
 
 // union returns the same keys as ascending, disjoint spans.
@@ -88,6 +112,9 @@ func (q *Query) Step(now time.Duration) {
 		return
 	}
 	q.begin(now)
+	if q.census != nil {
+		q.census.step()
+	}
 	if q.all != nil {
 		q.all.scan.step()
 	}
@@ -113,6 +140,9 @@ func (q *Query) Next() bool {
 	if state == ready {
 		q.waiting = false
 		q.trace.Points += int64(len(q.columns.Times))
+		if q.reduction != nil {
+			q.trace.Points += int64(len(q.reduction.out.Rows))
+		}
 		return true
 	}
 	if state == finished || q.err != nil {
@@ -122,6 +152,9 @@ func (q *Query) Next() bool {
 }
 
 func (q *Query) read() progress {
+	if q.reduction != nil {
+		return q.reduction.next()
+	}
 	if q.all != nil {
 		state := q.all.fill()
 		if state == ready {
@@ -129,8 +162,25 @@ func (q *Query) read() progress {
 		}
 		return state
 	}
+	return q.eachMeter(func(m *meterRead) progress { return m.next(&q.columns) })
+}
+
+// nextPart is read for a digest, before its parts are put together.
+func (q *Query) nextPart(out *part) progress {
+	if q.census != nil {
+		return waiting
+	}
+	if q.all != nil {
+		if state := q.all.nextPart(out); state != finished {
+			return state
+		}
+	}
+	return q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
+}
+
+func (q *Query) eachMeter(next func(*meterRead) progress) progress {
 	for len(q.reads) > 0 {
-		if state := q.reads[0].next(&q.columns); state != finished {
+		if state := next(q.reads[0]); state != finished {
 			return state
 		}
 		q.reads[0], q.reads = nil, q.reads[1:]
@@ -152,6 +202,9 @@ func (q *Query) fail(err error) {
 // Columns returns the current run, whose slices are valid until Next or Close.
 func (q *Query) Columns() *Columns { return &q.columns }
 
+// Digested returns the current run of a digest, whose rows are valid until Next.
+func (q *Query) Digested() *Digested { return &q.reduction.out }
+
 // Done reports whether the answer has ended, in full or with an error.
 func (q *Query) Done() bool { return q.done }
 
@@ -167,6 +220,9 @@ func (q *Query) Close(cause error) {
 		return
 	}
 	q.done, q.err, q.columns = true, cause, Columns{}
+	if q.census != nil {
+		q.census.scan.close()
+	}
 	if q.all != nil {
 		q.all.close()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -19,19 +20,22 @@ const (
 	finished
 )
 
-// scan yields the stored blocks of ascending, disjoint spans in key order.
+// scan yields the stored blocks of ascending, disjoint spans in key order, or
+// the records of their digest.
 // Every kind of query reads through it.
 type scan struct {
-	query *Query
-	legs  []*leg
-	// blocks is in the first frame of the first leg, if reading is set.
+	query  *Query
+	legs   []*leg
+	digest *digest.Spec
+	// blocks, or records for a digest, is in the first frame of the first leg, if reading is set.
 	blocks  blocks
+	records digest.Reader
 	reading bool
 }
 
-// newScan applies selection's window and channels to each of the spans.
-func newScan(query *Query, selection keys.Selection, spans ...keys.Span) *scan {
-	s := &scan{query: query, legs: make([]*leg, len(spans))}
+// newScan applies selection's window and channels to each of the spans. A nil spec asks for blocks.
+func newScan(query *Query, selection keys.Selection, spec *digest.Spec, spans ...keys.Span) *scan {
+	s := &scan{query: query, digest: spec, legs: make([]*leg, len(spans))}
 	for i, span := range spans {
 		s.legs[i] = s.newLeg(selection, span)
 	}
@@ -40,7 +44,7 @@ func newScan(query *Query, selection keys.Selection, spans ...keys.Span) *scan {
 
 func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 	selection.Span = span
-	return &leg{env: &s.query.env, selection: selection, start: span.Start}
+	return &leg{env: &s.query.env, selection: selection, digest: s.digest, start: span.Start}
 }
 
 func (s *scan) step() {
@@ -60,10 +64,10 @@ func (s *scan) step() {
 	}
 }
 
-// next moves to the next block, which is in s.blocks until the next call.
+// next moves to the next block or record, which is in s.blocks or s.records until the next call.
 func (s *scan) next() progress {
 	for len(s.legs) > 0 {
-		if s.reading && s.blocks.next() {
+		if s.reading && s.advance() {
 			return ready
 		}
 		l := s.legs[0]
@@ -73,7 +77,7 @@ func (s *scan) next() progress {
 			l.env.stepAgain()
 		}
 		if len(l.frames) > 0 {
-			s.blocks, s.reading = l.frames[0].blocks(), true
+			s.open(&l.frames[0])
 			continue
 		}
 		if !l.fetched() || l.gap != nil && !s.query.skip(*l.gap) {
@@ -83,6 +87,21 @@ func (s *scan) next() progress {
 		l.env.stepAgain()
 	}
 	return finished
+}
+
+func (s *scan) open(f *frame) {
+	if s.reading = true; s.digest != nil {
+		s.records = digest.NewReader(f.body)
+	} else {
+		s.blocks = f.blocks()
+	}
+}
+
+func (s *scan) advance() bool {
+	if s.digest != nil {
+		return s.records.Next()
+	}
+	return s.blocks.next()
 }
 
 func (s *scan) close() {
@@ -98,6 +117,9 @@ func (q *Query) skip(gap Gap) bool {
 		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
 		return false
 	}
-	q.gaps = append(q.gaps, gap)
+	// A census meets the same gaps as the read after it.
+	if q.reduction == nil || !slices.ContainsFunc(q.gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) }) {
+		q.gaps = append(q.gaps, gap)
+	}
 	return true
 }

@@ -162,7 +162,11 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
 	case protocol.MethodScan:
-		return c.scan(addr, Decode[protocol.ScanRequest](request))
+		scan := Decode[protocol.ScanRequest](request)
+		if scan.Digest != nil {
+			return digestFrames(scan, c.scan(addr, scan))
+		}
+		return c.scan(addr, scan)
 	}
 	panic(fmt.Sprint("routetest: no model of method ", method))
 }

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"meterline/internal/digest"
+	"meterline/internal/route"
+)
+
+// MaxBuckets bounds the buckets in a window that has both ends.
+const MaxBuckets = 1_000_000
+
+// SummaryQuery describes a Query's points a bucket at a time. Buckets without
+// points are left out. With Meters, a bucket in which a meter changed feeder is
+// still one summary, which comes under the feeder of its last reading.
+type SummaryQuery struct {
+	Query
+	// Every is the length of a bucket, in whole seconds. Multiples of 24 hours are
+	// calendar days, and multiples of a week begin on Monday. Set it or Months.
+	Every  time.Duration
+	Months int
+	// Zone is the clock that buckets follow. Nil means UTC.
+	Zone *time.Location
+	// Total gives one summary for each channel and bucket, sorted so, with no
+	// feeder or meter. Its values are the meters' means: Sum is the total, and
+	// Count is how many meters reported. First and Last are NaN.
+	Total bool
+}
+
+// Validate returns the ErrInvalid that running the query would, if any.
+func (q SummaryQuery) Validate() error {
+	_, err := q.digestRequest()
+	return invalid(err)
+}
+
+func (q *SummaryQuery) digestRequest() (route.Request, error) {
+	if err := q.check(); err != nil {
+		return route.Request{}, err
+	}
+	request := q.request()
+	buckets, err := digest.NewBuckets(q.Every, q.Months, cmp.Or(q.Zone, time.UTC), request.From, request.To)
+	if err != nil {
+		return request, err
+	}
+	if n := buckets.Count(request.From, request.To); n > MaxBuckets && !q.From.IsZero() && !q.To.IsZero() {
+		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
+	}
+	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
+	if q.Total {
+		request.Digest.Kind = digest.Totals
+		request.ManyFeeders = len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
+	}
+	return request, nil
+}
+
+// Summary describes the points of one bucket that lie in the query's window.
+// A NaN among them makes Min, Max and Sum NaN.
+type Summary struct {
+	// Time is when the bucket begins, in nanoseconds since 1970.
+	Time  int64
+	Count int64
+	// Sum's last bits can depend on how the points are stored. It is within
+	// Count * 2^-52 * (the sum of the values' sizes) of the true sum.
+	Min, Max, Sum, First, Last float64
+}
+
+// Mean returns Sum over Count.
+func (s Summary) Mean() float64 { return s.Sum / float64(s.Count) }
+
+// SummaryRun is consecutive summaries of one series, of which there is at least one.
+type SummaryRun struct {
+	Feeder, Meter, Channel string
+	Summaries              []Summary
+}
+
+// Summaries streams the answer to a SummaryQuery, and is for one goroutine at a time.
+type Summaries struct {
+	rows  *Rows
+	total bool
+	run   SummaryRun
+}
+
+// Summarize starts a query that the keepers reduce to summaries. It makes the
+// promises that Query does. Close the answer, or read it to the end.
+func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
+	request, err := q.digestRequest()
+	if err != nil {
+		return &Summaries{rows: &Rows{err: invalid(err)}}
+	}
+	return &Summaries{rows: c.read(ctx, request), total: q.Total}
+}
+
+// Next moves to the next run. After it returns false, check Err.
+func (s *Summaries) Next() bool {
+	if !s.rows.Next() {
+		return false
+	}
+	d := s.rows.query.Digested()
+	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, s.run.Summaries[:0]}
+	for i := range d.Rows {
+		r := &d.Rows[i]
+		if s.total {
+			r.First, r.Last = math.NaN(), math.NaN()
+		}
+		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last})
+	}
+	return true
+}
+
+// Run returns the current run. Its slice is valid until Next; its strings may be kept.
+func (s *Summaries) Run() *SummaryRun { return &s.run }
+
+// Err is as for Rows. A partial answer describes just the points that could be
+// read, so a total, or a bucket next to a gap, may be short of some.
+func (s *Summaries) Err() error { return s.rows.Err() }
+
+// Close ends the query early. It may be repeated, and is not an error.
+func (s *Summaries) Close() { s.rows.Close() }
+
+// Explain says what the query has done so far. It counts summaries as points.
+func (s *Summaries) Explain() Explanation { return s.rows.Explain() }

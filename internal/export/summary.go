@@ -1,0 +1,98 @@
+package export
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/client"
+)
+
+var summaryColumns = []column{
+	{"feeder", 6}, {"meter", 8}, {"channel", 12}, {"time", 20}, {"count", 6},
+	{"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9},
+}
+
+// The positions in summaryColumns.
+const (
+	timeColumn = iota + 3
+	countColumn
+	minColumn
+	maxColumn
+	sumColumn
+	meanColumn
+	firstColumn
+	lastColumn
+)
+
+// CopySummaries is Copy for the answer to q, in one of TextFormats.
+func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer *client.Summaries) (rows int64, err error) {
+	defer answer.Close()
+	w := summaryWriter{sheet: newSheet(out, format, "summaries", slices.Clone(summaryColumns)), total: q.Total, zone: cmp.Or(q.Zone, time.UTC)}
+	if w.zone != time.UTC {
+		w.columns[timeColumn].width = len(time.RFC3339)
+	}
+	var names []byte
+	for err == nil && answer.Next() {
+		run := answer.Run()
+		names = w.appendNames(names[:0], run.Feeder, run.Meter, run.Channel)
+		for i := 0; i < len(run.Summaries) && err == nil; i++ {
+			err = w.endRow(w.appendSummary(append(w.beginRow(), names...), &run.Summaries[i]))
+		}
+	}
+	return w.end(cmp.Or(err, answer.Err()))
+}
+
+type summaryWriter struct {
+	*sheet
+	total bool
+	zone  *time.Location
+	clock timeText
+}
+
+func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
+	row = append(row, w.before[timeColumn]...)
+	sum, mean := s.Sum, s.Mean()
+	switch w.format {
+	case Table: // people get their own clock, and are spared the last bits
+		row = w.pad(time.Unix(0, s.Time).In(w.zone).AppendFormat(row, time.RFC3339), timeColumn, len(row))
+		sum, mean = rounded(sum, 10), rounded(mean, 7)
+	case JSON:
+		row = append(w.clock.append(append(row, '"'), s.Time), '"')
+	default:
+		row = w.clock.append(row, s.Time)
+	}
+	row = append(row, w.before[countColumn]...)
+	row = w.pad(strconv.AppendInt(row, s.Count, 10), countColumn, len(row))
+	least, greatest := s.Min, s.Max
+	if w.total && w.format == Table {
+		least, greatest = rounded(least, 7), rounded(greatest, 7)
+	}
+	row = w.appendNumber(w.appendNumber(row, minColumn, least), maxColumn, greatest)
+	row = w.appendNumber(w.appendNumber(row, sumColumn, sum), meanColumn, mean)
+	if w.total {
+		return w.appendNothing(w.appendNothing(row, firstColumn), lastColumn)
+	}
+	return w.appendNumber(w.appendNumber(row, firstColumn, s.First), lastColumn, s.Last)
+}
+
+func rounded(value float64, digits int) float64 {
+	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', digits, 64), 64) // any float's text parses
+	return value
+}
+
+// CopyNames is Copy for a listing at the given level, in one of TextFormats.
+func CopyNames(out io.Writer, format Format, level client.Level, answer *client.Names) (rows int64, err error) {
+	defer answer.Close()
+	depth := 1 + slices.Index([]client.Level{client.Feeders, client.Meters, client.Channels}, level)
+	s := newSheet(out, format, string(level), slices.Clone(summaryColumns[:depth]))
+	var cells []byte
+	for err == nil && answer.Next() {
+		name := answer.Name()
+		cells = s.appendNames(cells[:0], []string{name.Feeder, name.Meter, name.Channel}[:depth]...)
+		err = s.endRow(append(s.beginRow(), cells...))
+	}
+	return s.end(cmp.Or(err, answer.Err()))
+}
