@@ -184,6 +184,6 @@ func testOperators(u user) {
 	_, stderr := u.run(exitFailed, "", "init")
 	u.contains(stderr, "already belongs")
 	u.run(exitFailed, "", "node", "forget", u.addr)
-	u.contains(u.request(200, "GET", "/metrics", ""), "meterline_cluster_status_known 1")
+	u.contains(u.request(200, "GET", "/metrics", ""), "meterline_ready 1")
 	u.contains(u.request(200, "GET", "/debug/pprof/goroutine?debug=1", ""), "goroutine profile")
 }

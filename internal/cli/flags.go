@@ -79,7 +79,7 @@ func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Cli
 	flags.StringVar(&config.Token, "token", "", "a `token`, in place of the folder's")
 	fromEnvironment(flags, "addr", "credentials", "token")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to wait for the cluster")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if timeout < 0 {
 			return usagef("--timeout is negative")
 		}

@@ -45,10 +45,12 @@ SIGTERM or Ctrl-C hands over leadership, then stops.`,
 	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
 	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
 	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
-	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size`, such as 64MiB", params.Bytes)
+	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
+	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
+	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "split-bytes", "log-level", "log-format")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(leaveCommand(), forgetCommand())
 	return cmd

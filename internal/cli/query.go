@@ -87,8 +87,11 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	if o.explain {
 		sayf(cmd.ErrOrStderr(), "%s", strings.TrimSpace(rows.Explain().String()))
 	}
-	if err == nil && partial != nil {
+	switch {
+	case err == nil && partial != nil:
 		return partial
+	case err != nil && ctx.Err() != nil:
+		return errors.New("interrupted before the answer was complete")
 	}
 	return err
 }

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,15 +56,18 @@ func BenchmarkInterfaces(b *testing.B) {
 			u.t.Fatal(rows.Err())
 		}
 	})
-	run("go-client-kept", func(user) {
+	run("go-client-kept", func(u user) {
 		times, values := make([]int64, 0, points), make([]float64, 0, points)
 		for rows := c.Query(b.Context(), query); rows.Next(); {
 			times, values = append(times, rows.Columns().Times...), append(values, rows.Columns().Values...)
 		}
+		if len(times) < points || len(values) < points {
+			u.t.Fatalf("%d of %d points", len(times), points)
+		}
 	})
-	fetch := func(name, format string, read func(io.Reader) error) {
+	fetch := func(name, url string, read func(io.Reader) error) {
 		run(name, func(u user) {
-			response, err := http.Get("http://" + u.addr + path + format)
+			response, err := http.Get(url)
 			if err != nil {
 				u.t.Fatal(err)
 			}
@@ -72,16 +78,17 @@ func BenchmarkInterfaces(b *testing.B) {
 		})
 	}
 	buffered := bufio.NewReaderSize(nil, 1<<20)
-	for _, format := range []string{"arrow", "csv", "json"} {
-		fetch("http-"+format, format, func(body io.Reader) error {
-			buffered.Reset(body)
-			if _, err := buffered.Discard(1 << 40); err != io.EOF {
-				return err
-			}
-			return nil
-		})
+	discard := func(body io.Reader) error {
+		buffered.Reset(body)
+		if _, err := buffered.Discard(1 << 40); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
 	}
-	fetch("http-arrow-decoded", "arrow", func(body io.Reader) error {
+	for _, format := range []string{"arrow", "csv", "json"} {
+		fetch("http-"+format, "http://"+u.addr+path+format, discard)
+	}
+	fetch("http-arrow-decoded", "http://"+u.addr+path+"arrow", func(body io.Reader) error {
 		stream, err := ipc.NewReader(body)
 		for err == nil && stream.Next() {
 			_ = stream.RecordBatch()
@@ -91,6 +98,15 @@ func BenchmarkInterfaces(b *testing.B) {
 		}
 		return stream.Err()
 	})
+	// The floor for Arrow: as many bytes, ready made, from a server that does nothing else.
+	ready := []byte(u.request(200, "GET", path+"arrow", ""))
+	bare := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for piece := range slices.Chunk(ready, 256<<10) {
+			_, _ = w.Write(piece)
+		}
+	}))
+	defer bare.Close()
+	fetch("http-bare", bare.URL, discard)
 	run("import", func(u user) { u.run(0, csv, "import", "-") })
 	run("write", func(u user) { u.run(0, lines.String(), "write", "--precision", "s") })
 	run("http-write", func(u user) {

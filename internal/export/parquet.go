@@ -37,7 +37,7 @@ type partialRow struct {
 // dictionary of floats would take -0 for 0.
 type parquetWriter struct {
 	out       *buffer
-	file      *parquet.Writer
+	file      *parquet.GenericWriter[any]
 	groupRows int
 	// present is the definition level of a value that is not null.
 	present int
@@ -50,7 +50,7 @@ func newParquetWriter(out io.Writer, mayBePartial bool) *parquetWriter {
 	if mayBePartial {
 		schema, w.present = parquet.SchemaOf(partialRow{}), 1
 	}
-	w.file = parquet.NewWriter(w.out, schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
+	w.file = parquet.NewGenericWriter[any](w.out, schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
 	return w
 }
 

@@ -68,6 +68,10 @@ func newAPI(config Config, l limits) *API {
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
 	a.route("/v1/points", "GET", auth.Read, a.points)
+	a.route("/v1/summary", "GET", auth.Read, a.summary)
+	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
+		a.route("/v1/"+string(level), "GET", auth.Read, a.list(level))
+	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)

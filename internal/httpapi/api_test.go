@@ -273,3 +273,13 @@ func TestStalledPeersAreRefusedRoomAndDropped(t *testing.T) {
 	}
 	g.awaitRequests(g.queries, 0)
 }
+
+func TestStalledReadersInACrowdGoSooner(t *testing.T) {
+	l := defaultLimits
+	l.slowPeer, l.crowd, l.slowInCrowd = time.Hour, 0, 500*time.Millisecond
+	g := newGateway(t, l, answering(1<<30, nil))
+	if _, err := g.stall("GET /v1/points?meter=1 HTTP/1.1\r\nHost: localhost\r\n\r\n").Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	g.awaitRequests(g.queries, 0)
+}

@@ -17,6 +17,10 @@ type limits struct {
 	heldPoints int
 	// slowPeer is the time to send a body, or to take one piece of an answer.
 	slowPeer time.Duration
+	// Once more than crowd queries are in flight, a reader has only slowInCrowd,
+	// so stalled readers cannot keep the rest of the places for long.
+	crowd       int
+	slowInCrowd time.Duration
 	// patience is how long a write waits for the cluster. Collectors give up after 5 s.
 	patience time.Duration
 }
@@ -24,10 +28,11 @@ type limits struct {
 var defaultLimits = limits{
 	bodyBytes: 32 << 20,
 	writes:    1024, writeMemory: 256 << 20,
-	queries: 256, queryMemory: 512 << 20,
+	queries: 256, queryMemory: 256 * queryOverhead,
 	heldPoints: 1 << 20,
 	slowPeer:   30 * time.Second,
-	patience:   3500 * time.Millisecond,
+	crowd:      64, slowInCrowd: 3 * time.Second,
+	patience: 3500 * time.Millisecond,
 }
 
 var errBusy = errors.New("this node is busy; try again, or try another node")

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -9,8 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"meterline/client"
 )
 
 // metrics take their labels from the fixed set of routes, never from a request.
@@ -36,7 +33,12 @@ func newMetrics(a *API) *metrics {
 		gauge("http_in_flight_bytes", "Memory lent to requests being served.", labels, func() int { _, n := p.inUse(); return n })
 	}
 	gauge("build_info", "The version of this node.", prometheus.Labels{"version": a.config.Version}, func() int { return 1 })
-	registry.MustRegister(clusterCollector{a.config.Client, a.config.Ready})
+	gauge("ready", "1 while this node can route requests.", nil, func() int {
+		if a.config.Ready() {
+			return 1
+		}
+		return 0
+	})
 	// These fail only if the node has registered them already.
 	_ = registry.Register(collectors.NewGoCollector())
 	_ = registry.Register(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -79,47 +81,3 @@ func (s *statusRecorder) WriteHeader(status int) {
 }
 
 func (s *statusRecorder) Unwrap() http.ResponseWriter { return s.ResponseWriter }
-
-// clusterCollector reports the cluster's health as this node last heard it.
-type clusterCollector struct {
-	client *client.Client
-	ready  func() bool
-}
-
-func clusterGauge(name, help string) *prometheus.Desc {
-	return prometheus.NewDesc("meterline_cluster_"+name, help, nil, nil)
-}
-
-var (
-	clusterKnown  = clusterGauge("status_known", "1 if this node can route requests and knows the cluster's health.")
-	clusterGauges = map[*prometheus.Desc]func(client.Status) float64{
-		clusterGauge("nodes", "Live nodes."):                                            func(s client.Status) float64 { return float64(s.Nodes) },
-		clusterGauge("silent_nodes", "Nodes that do not answer; a bounded sample."):     func(s client.Status) float64 { return float64(len(s.SilentNodes)) },
-		clusterGauge("ranges", "Ranges."):                                               func(s client.Status) float64 { return float64(s.Ranges) },
-		clusterGauge("ranges_under_replicated", "Ranges short of a voter or a keeper."): func(s client.Status) float64 { return float64(s.RangesUnderReplicated) },
-		clusterGauge("ranges_unavailable", "Ranges that cannot be read or written."):    func(s client.Status) float64 { return float64(s.RangesUnavailable) },
-		clusterGauge("stored_bytes", "Size of one copy of all points."):                 func(s client.Status) float64 { return float64(s.Bytes) },
-	}
-)
-
-func (clusterCollector) Describe(out chan<- *prometheus.Desc) {
-	out <- clusterKnown
-	for desc := range clusterGauges {
-		out <- desc
-	}
-}
-
-func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	known := 0.0
-	if c.ready() {
-		if status, err := c.client.Status(ctx); err == nil {
-			known = 1
-			for desc, value := range clusterGauges {
-				out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value(status))
-			}
-		}
-	}
-	out <- prometheus.MustNewConstMetric(clusterKnown, prometheus.GaugeValue, known)
-}

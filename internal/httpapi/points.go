@@ -15,8 +15,9 @@ import (
 	"meterline/internal/params"
 )
 
-// queryOverhead is a query's memory: the client's frames and the writer's buffers.
-const queryOverhead = 3 << 19
+// queryOverhead is a query's memory at worst, when its reader stalls: the frames
+// that the client has read ahead, and the writer's buffers.
+const queryOverhead = 8 << 20
 
 var contentTypes = map[export.Format]string{
 	export.CSV:   "text/csv; charset=utf-8",
@@ -37,7 +38,7 @@ func (a *API) points(w http.ResponseWriter, r *http.Request) {
 	}
 	defer lease.release()
 
-	out := &answer{w: w, contentType: contentTypes[format], slowPeer: a.limits.slowPeer}
+	out := &answer{w: w, contentType: contentTypes[format], timeout: a.readerTimeout}
 	rows := a.query(r.Context(), query)
 	if query.Partial {
 		if rows, out.missing, err = a.probe(r.Context(), query, rows, lease); err != nil {
@@ -61,6 +62,13 @@ func (a *API) points(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).Flush()
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func (a *API) readerTimeout() time.Duration {
+	if requests, _ := a.queries.inUse(); requests > a.limits.crowd {
+		return a.limits.slowInCrowd
+	}
+	return a.limits.slowPeer
 }
 
 var (
@@ -105,7 +113,7 @@ type answer struct {
 	w           http.ResponseWriter
 	contentType string
 	missing     []client.Gap
-	slowPeer    time.Duration
+	timeout     func() time.Duration
 	started     bool
 }
 
@@ -125,6 +133,6 @@ func (a *answer) Write(p []byte) (int, error) {
 			a.w.WriteHeader(http.StatusPartialContent)
 		}
 	}
-	_ = http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(a.slowPeer))
+	_ = http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(a.timeout()))
 	return a.w.Write(p)
 }

@@ -44,6 +44,8 @@ type line struct {
 	fields      []field
 	timestamp   int64
 	hasTime     bool
+	// unescaped holds the names that could not be cut from the text as they stood.
+	unescaped []byte
 }
 
 type tag struct{ key, value []byte }

@@ -96,6 +96,7 @@ func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 	var plain, general line
 	if size := plain.readPlain([]byte(text)); size > 0 {
 		err := general.readAny([]byte(text[:size]))
+		plain.unescaped = nil
 		if err != nil || !reflect.DeepEqual(plain, general) || math.Signbit(plain.fields[0].value) != math.Signbit(general.fields[0].value) {
 			t.Fatalf("%q: plain gives %v; the library gives %v, %v", text, plain, general, err)
 		}
@@ -113,7 +114,7 @@ func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 }
 
 func TestReadersAgree(t *testing.T) {
-	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", " 12", "\n", "\r\n", `"`, `\`, " ", ",s=\"", "#"}
+	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", " 12", "\n", "\r\n", `"`, `\`, " ", ",s=\"", "#", `\ `, `\,`, "é", "\xff", "1234567890123456"}
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "pieces"), "")
 		for cut := range len(text) + 1 {
@@ -151,6 +152,7 @@ func BenchmarkParse(b *testing.B) {
 	parse := func(text []byte) { newParser("").Parse(text, true, discard{}, math.MaxInt) }
 	run("plain", sample("power"), parse)
 	run("escaped", sample(`real\ power`), parse)
+	run("through-the-library", sample(`real#power`), parse)
 	run("library-alone", sample("power"), func(text []byte) {
 		for d := lineprotocol.NewDecoderWithBytes(text); d.Next(); {
 			_, _ = d.Measurement()

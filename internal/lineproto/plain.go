@@ -1,15 +1,18 @@
 package lineproto
 
 import (
+	"bytes"
 	"math"
+	"strconv"
+	"unicode/utf8"
 
 	"meterline/internal/decimal"
 )
 
-// plainBytes marks printable ASCII with no meaning in line protocol.
+// plainBytes marks the printable bytes with no meaning in line protocol.
 var plainBytes = func() (set [256]bool) {
-	for c := '!'; c <= '~'; c++ {
-		set[c] = true
+	for c := range set {
+		set[c] = c > ' ' && c != 0x7f
 	}
 	for _, c := range `,=\"#` {
 		set[c] = false
@@ -19,9 +22,12 @@ var plainBytes = func() (set [256]bool) {
 
 // word cuts a run of plain bytes from text[at:], and the byte that ends it,
 // which is zero if the run is empty or reaches the end of text.
-func word(text []byte, at int) (run []byte, end byte, next int) {
+func (l *line) word(text []byte, at int) (run []byte, end byte, next int) {
 	for i := at; i < len(text); i++ {
 		if c := text[i]; !plainBytes[c] {
+			if c == '\\' {
+				return l.escapedWord(text, at)
+			}
 			if i == at {
 				break
 			}
@@ -31,30 +37,46 @@ func word(text []byte, at int) (run []byte, end byte, next int) {
 	return nil, 0, at
 }
 
-// readPlain reads the kind of line that collectors send: ASCII, no escapes,
-// short decimals, a newline. It returns its size, or zero for any other line,
+// escapedWord is word for a run with escaped spaces or commas, the two escapes
+// that mean the same in every part of a line.
+func (l *line) escapedWord(text []byte, at int) (run []byte, end byte, next int) {
+	start := len(l.unescaped)
+	for i := at; i < len(text); i++ {
+		if c := text[i]; c == '\\' && i+1 < len(text) && (text[i+1] == ' ' || text[i+1] == ',') {
+			i++
+		} else if !plainBytes[c] {
+			return l.unescaped[start:], c, i + 1
+		}
+		l.unescaped = append(l.unescaped, text[i])
+	}
+	return nil, 0, at
+}
+
+// readPlain reads the kind of line that collectors send: numbers, no quotes,
+// single spaces, a newline. It returns its size, or zero for any other line,
 // good or bad, which is then for readAny to judge.
 func (l *line) readPlain(text []byte) (size int) {
 	text = text[:min(len(text), MaxLineBytes)]
 	l.tags, l.fields, l.hasTime = l.tags[:0], l.fields[:0], false
+	l.unescaped = l.unescaped[:0]
 	var key, value []byte
 	var end byte
-	l.measurement, end, size = word(text, 0)
+	l.measurement, end, size = l.word(text, 0)
 	for end == ',' {
-		if key, end, size = word(text, size); end != '=' {
+		if key, end, size = l.word(text, size); end != '=' {
 			return 0
 		}
-		value, end, size = word(text, size)
+		value, end, size = l.word(text, size)
 		l.tags = append(l.tags, tag{key, value})
 	}
 	if end != ' ' {
 		return 0
 	}
 	for more := true; more; more = end == ',' {
-		if key, end, size = word(text, size); end != '=' {
+		if key, end, size = l.word(text, size); end != '=' {
 			return 0
 		}
-		value, end, size = word(text, size)
+		value, end, size = l.word(text, size)
 		number, ok := plainNumber(value)
 		if !ok {
 			return 0
@@ -62,7 +84,7 @@ func (l *line) readPlain(text []byte) (size int) {
 		l.fields = append(l.fields, field{key, number})
 	}
 	if end == ' ' {
-		value, end, size = word(text, size)
+		value, end, size = l.word(text, size)
 		l.timestamp, l.hasTime = plainInteger(value)
 		if !l.hasTime {
 			return 0
@@ -71,7 +93,7 @@ func (l *line) readPlain(text []byte) (size int) {
 	if end == '\r' && size < len(text) {
 		end, size = text[size], size+1
 	}
-	if end != '\n' {
+	if end != '\n' || !utf8.Valid(text[:size]) || bytes.HasPrefix(text, byteOrderMark) {
 		return 0
 	}
 	return size
@@ -79,10 +101,21 @@ func (l *line) readPlain(text []byte) (size int) {
 
 func plainNumber(text []byte) (float64, bool) {
 	if last := len(text) - 1; last > 0 && text[last] == 'i' {
-		n, ok := plainInteger(text[:last])
+		digits, negative := bytes.CutPrefix(text[:last], []byte("-"))
+		n, ok := plainInteger(digits)
+		if negative {
+			return float64(-n), ok && n <= 1<<53
+		}
 		return float64(n), ok && n <= 1<<53
 	}
-	return decimal.ParseShort(text, '.')
+	if number, ok := decimal.ParseShort(text, '.'); ok {
+		return number, true
+	}
+	if len(text) == 0 || len(bytes.TrimLeft(text, "-.0123456789")) > 0 {
+		return 0, false
+	}
+	number, err := strconv.ParseFloat(string(text), 64)
+	return number, err == nil
 }
 
 // plainInteger reads an int64 with no sign.

@@ -30,7 +30,7 @@ func Time(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	plain := []byte(strings.ToUpper(strings.ReplaceAll(text, " ", "+")))
-	if len(plain) > len(time.DateOnly) && text[len(time.DateOnly)] == ' ' {
+	if len(plain) > len(time.DateOnly) && plain[len(time.DateOnly)] == '+' {
 		plain[len(time.DateOnly)] = 'T'
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly} {

@@ -1,0 +1,54 @@
+# Example Prometheus rules, for one cluster scraped as the job "meterline".
+# Every node reports the whole cluster's health, so those rules take the worst report.
+groups:
+  - name: meterline
+    rules:
+      - alert: MeterlineRangesUnavailable
+        expr: max(meterline_cluster_ranges_unavailable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges cannot be read or written. `meterline status` names the nodes to start."
+
+      - alert: MeterlineHealthUnknown
+        expr: absent(meterline_cluster_ranges)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No node reports the cluster's health.
+
+      - alert: MeterlineWritesFailing
+        expr: |
+          sum(rate(meterline_http_requests_total{route=~".*/write", code="503"}[5m]))
+            / sum(rate(meterline_http_requests_total{route=~".*/write"}[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 5% of writes are being put off, so collectors' buffers are filling.
+
+      # Repair starts after --repair-after, and copying a machine's history takes a while.
+      - alert: MeterlineRepairIsSlow
+        expr: max(meterline_cluster_ranges_under_replicated) > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: Some ranges have been short of a seat or a copy for two hours.
+
+      - alert: MeterlineNodeNotReady
+        expr: up{job="meterline"} == 0 or meterline_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or cannot route requests."
+
+      - alert: MeterlineDiskTrouble
+        expr: meterline_disk_full == 1 or increase(meterline_disk_failures_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or has failed."
+
+      - alert: MeterlineLinesRefused
+        expr: sum(increase(meterline_http_lines_refused_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A collector sends lines that cannot be stored, and drops them. Its log has the reasons.

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/export"
+	"meterline/internal/params"
+)
+
+// form is the parameters of a read.
+type form struct{ url.Values }
+
+// parseForm refuses unknown names, since a misspelt bound would silently widen the answer.
+func parseForm(rawQuery string, lists []string, singles ...string) (form, error) {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return form{}, fmt.Errorf("the query string is malformed: %w", err)
+	}
+	for name, given := range values {
+		switch {
+		case slices.Contains(lists, name), slices.Contains(loginParameters, name):
+		case !slices.Contains(singles, name):
+			return form{}, fmt.Errorf("unknown parameter %.32q; the parameters are %s", name, slices.Concat(lists, singles))
+		case len(given) > 1:
+			return form{}, fmt.Errorf("%s is given twice", name)
+		}
+	}
+	return form{values}, nil
+}
+
+func (f form) format(allowed ...export.Format) (export.Format, error) {
+	return export.ParseFormat(cmp.Or(f.Get("format"), "csv"), allowed...)
+}
+
+func (f form) flag(name string) (bool, error) {
+	set, err := strconv.ParseBool(cmp.Or(f.Get(name), "false"))
+	if err != nil {
+		return false, fmt.Errorf("%s: %.32q is neither true nor false", name, f.Get(name))
+	}
+	return set, nil
+}
+
+func (f form) selection() params.Selection {
+	return params.Selection{
+		Meters: f.Values["meter"], Feeders: f.Values["feeder"], Channels: f.Values["channel"],
+		From: f.Get("from"), To: f.Get("to"), Last: f.Get("last"),
+	}
+}
+
+func (f form) query() (client.Query, error) {
+	partial, flagErr := f.flag("partial")
+	q, err := f.selection().Query(time.Now())
+	q.Partial = partial
+	return q, cmp.Or(flagErr, err)
+}

@@ -1,0 +1,77 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"meterline/client"
+	"meterline/internal/export"
+	"meterline/internal/params"
+)
+
+// totalOverhead is a total's memory at worst: its rows, and the meters that it remembers.
+const totalOverhead = 64 << 20
+
+func (a *API) summary(w http.ResponseWriter, r *http.Request) {
+	query, format, err := parseSummary(r.URL.RawQuery)
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	memory := queryOverhead
+	if query.Total {
+		memory += totalOverhead
+	}
+	a.serveText(w, r, format, memory, query.Partial, func(out io.Writer, partial bool) (int64, error) {
+		query.Partial = partial
+		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(r.Context(), query))
+	})
+}
+
+func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format, err error) {
+	form, err := parseForm(rawQuery, listParameters, "from", "to", "last", "every", "tz", "total", "format", "partial")
+	if err != nil {
+		return q, "", err
+	}
+	format, formatErr := form.format(export.CSV, export.JSON)
+	points, queryErr := form.query()
+	total, err := form.flag("total")
+	if err = cmp.Or(formatErr, queryErr, err); err != nil {
+		return q, "", err
+	}
+	q, err = params.Summary{Every: form.Get("every"), Zone: form.Get("tz"), Total: total}.Query(points)
+	return q, format, err
+}
+
+func (a *API) list(level client.Level) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		query, format, err := parseList(r.URL.RawQuery, level)
+		if err != nil {
+			refuse(w, http.StatusBadRequest, err.Error())
+			return
+		}
+		a.serveText(w, r, format, queryOverhead, query.Partial, func(out io.Writer, partial bool) (int64, error) {
+			query.Partial = partial
+			return export.CopyNames(out, format, level, a.config.Client.List(r.Context(), query))
+		})
+	}
+}
+
+func parseList(rawQuery string, level client.Level) (q client.ListQuery, format export.Format, err error) {
+	form, err := parseForm(rawQuery, []string{"meter", "feeder"}, "limit", "format", "partial")
+	if err != nil {
+		return q, "", err
+	}
+	limit, err := strconv.Atoi(cmp.Or(form.Get("limit"), "0"))
+	if err != nil {
+		return q, "", fmt.Errorf("limit: %.32q is not a whole number", form.Get("limit"))
+	}
+	format, formatErr := form.format(export.CSV, export.JSON)
+	partial, flagErr := form.flag("partial")
+	q, err = form.selection().List(level, limit)
+	q.Partial = partial
+	return q, format, cmp.Or(formatErr, flagErr, err)
+}

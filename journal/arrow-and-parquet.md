@@ -1,0 +1,48 @@
+# Arrow and Parquet
+
+One program is both the command line and the node, so every idle node pays for whatever the exports link. A node should idle
+under 50 MB. All figures are from a shared 32-core AMD EPYC.
+
+## Libraries
+
+A program that links each library and does nothing (experiments/columnar-libraries):
+
+| linked | binary, MB | resident, MB | of it private, MB | initialisers, ms |
+|---|---|---|---|---|
+| neither | 8.4 | 7.0 | 1.5 | 1.1 |
+| arrow-go's IPC | 16.6 | 9.3 | 1.6 | 2.3 |
+| parquet-go | 13.7 | 9.5 | 1.8 | 2.4 |
+| **both of those** | 21.9 | 11.4 | 1.8 | 3.4 |
+| arrow-go's IPC and its own Parquet | 41.9 | 16.7 | 2.3 | 4.4 |
+
+We expected to have to write the Arrow framing by hand. But the pair costs 4.4 MB, nearly all of it pages of the binary that the
+nodes of a machine share. Nodes holding the demo's data sat at 30 MB.
+
+## Arrow's speed: the target is missed
+
+The target was a third of the Go client's speed. For 90 days of one meter (`BenchmarkInterfaces`, load 20 to 33, so noisy):
+
+| | bytes a point | ns a point |
+|---|---|---|
+| Go client, streaming | 0.7 | 3.1 to 6.0, mostly 3.3 |
+| Go client, keeping the points | 0.7 | 6.6 to 11, mostly 7.5 |
+| **Arrow, 32-bit dictionary indexes, 32,768 rows a batch** | 28 | 15 to 23 |
+| the same bytes, ready made, from a bare HTTP server | 28 | 11.4 to 12.2 |
+| 8,192 or 131,072 rows a batch | 28 | 21 to 24; 17 to 21 |
+| sending one batch while filling the next (overlapped-sending.patch) | 28 | 20 to 22 |
+| 8-bit indexes | 19 | 14 to 15 |
+| zstd buffers, by the library | not measured | 290 |
+
+That is about a fifth of the streaming client's speed, and two fifths of one that keeps its points. We guessed that encoding was
+the cost; it is 2 ns. Moving 28 bytes a point over loopback is already slower than the target, so only fewer bytes can help, and
+both ways to fewer bytes break readers:
+
+- With 8-bit indexes, pyarrow's `combine_chunks` fails once the batches together hold more than 127 names.
+- Polars 1.44 refuses run-end encoding, which would need 16 bytes a point.
+
+We kept the form that pyarrow, pandas, Polars and DuckDB all read.
+
+## Parquet
+
+It costs about 200 ns a point, the largest part in zstd, and 90 days of one meter take 1.4 bytes a point. It runs only in the
+command line, so it costs the nodes nothing.

@@ -1,0 +1,52 @@
+# Text in and out
+
+A point costs about 3 ns to fetch, so in the text interfaces nearly all the cost is text. All figures are ns a point, from the
+benchmarks beside the code, on a shared 32-core AMD EPYC whose load varied between 14 and 33.
+
+## Line protocol
+
+| reader | ns a point |
+|---|---|
+| InfluxData's decoder over a whole body, building nothing | 320 to 410 |
+| the decoder on one line at a time, with channels | 1,400 to 1,500 |
+| **our reader of plain lines, with channels** | 100 to 160; 185 with an escaped space |
+
+The decoder alone uses most of a 500 ns budget. It also gives no line number for a line that is well formed but must be refused,
+and an unclosed quote takes in the good lines after it. So we find the line ends ourselves and read plain lines directly. Every
+other line, and so every syntax error, goes to the decoder, which is also the twin that the fast reader is fuzzed against. The first
+fast reader took only short decimals in ASCII; that would have sent float noise and `Zähler` down the path that is ten times slower.
+
+Of the 240 cases of InfluxData's corpus, 100 give the same points and 93 are refused as it expects. We refuse 47 more: 35 with a string
+or an inexact integer, 10 with a time in 1970 that looks like another unit, one over the channel limit, and one with a control
+character in a tag, which the corpus allows and the decoder does not.
+
+The gateway reads the whole body before it saves anything. Streaming would take less memory, but `kw=1.2` is a valid line and is
+also what is left of `kw=1.25 1767225600` when a connection breaks, and a 413 could no longer mean that nothing was saved.
+
+Telegraf 1.37.2 wrote through both of its InfluxDB outputs while two of five nodes were killed and a third was paused for over ten
+seconds. It met refused connections and 503s, and each output's 30,000 points arrived, with the right sum.
+
+## CSV and JSON
+
+| writer | ns a point |
+|---|---|
+| encoding/csv, time.Format and strconv | 200 to 310 |
+| ours, first version: two conversions for six decimals | CSV 35 to 46, JSON 50 |
+| **ours, with one conversion for three decimals** | CSV 32 to 44, JSON 30 to 35 |
+
+The names are formatted once a series and the date once an hour. A value that is an exact count of thousandths or millionths skips
+strconv, which stays as the twin. A tenth of the generator's meters have float noise and take the slow path. The gain of the last
+row is within the noise for CSV.
+
+## Import
+
+encoding/csv stayed, since it gets quoting right. With it the long form cost 370 to 660 ns a point before anything was saved, and
+a real import ran at 1.5 to 1.7 million points a second. Splitting cells on a second goroutine and remembering the last date made that
+2.3 to 2.7 million. Only one write is in flight, so that a correction further down a file always wins.
+
+We ran 180 automatically made variants of four sample files (other separators, titles, locales, encodings). None was silently misread.
+They showed that one bad cell in a Unix column got the misleading message that two time columns disagree. Reading the code then
+showed a real silent loss: dropping a text column such as `phase` made rows replace one another. That is now an error.
+
+A file in local time that has the repeated hour only once does not say which pass it means. Guessing the first would misplace up to an
+hour of readings without a trace, so those points are held back until the file steps back, and are an error if it never does.
