@@ -49,7 +49,7 @@ func (r Right) MayCall(method uint8) error {
 	switch method {
 	case protocol.MethodHello, protocol.MethodLocate:
 		return r.check(Any)
-	case protocol.MethodScan, protocol.MethodStatus:
+	case protocol.MethodScan, protocol.MethodStatus, protocol.MethodInspect:
 		return r.check(Read)
 	case protocol.MethodWrite:
 		return r.check(Write)

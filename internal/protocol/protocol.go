@@ -16,15 +16,16 @@ type Method = uint8
 
 // The calls, with their requests and replies.
 const (
-	MethodHello  Method = iota + 1 // nothing: HelloReply
-	MethodLocate                   // LocateRequest: LocateReply
-	MethodWrite                    // WriteRequest: WriteReply
-	MethodScan                     // ScanRequest: ScanFrame, ...
-	MethodCopy                     // CopyRequest: ScanFrame, ...
-	MethodStatus                   // nothing: StatusReply
-	MethodInit                     // InitRequest: Fault
-	MethodLeave                    // nothing: LeaveReply
-	MethodForget                   // ForgetRequest: Fault
+	MethodHello   Method = iota + 1 // nothing: HelloReply
+	MethodLocate                    // LocateRequest: LocateReply
+	MethodWrite                     // WriteRequest: WriteReply
+	MethodScan                      // ScanRequest: ScanFrame, ...
+	MethodCopy                      // CopyRequest: ScanFrame, ...
+	MethodStatus                    // nothing: StatusReply
+	MethodInit                      // InitRequest: Fault
+	MethodLeave                     // nothing: LeaveReply
+	MethodForget                    // ForgetRequest: Fault
+	MethodInspect                   // InspectRequest: InspectReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

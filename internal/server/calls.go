@@ -58,6 +58,9 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		request, run = locate, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Locate(locate.Key))) }
 	case protocol.MethodStatus:
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Status())) }
+	case protocol.MethodInspect:
+		inspect := new(protocol.InspectRequest)
+		request, run = inspect, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Inspect(inspect))) }
 	case protocol.MethodLeave:
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Leave())) }
 	case protocol.MethodInit:

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// SearchPath is the way that one search took through the tree.
+type SearchPath struct {
+	Hops []Hop `json:"hops"`
+	// Found is nil if the search failed.
+	Found   *PlacedRange  `json:"found"`
+	Elapsed time.Duration `json:"elapsed_ns"`
+}
+
+// Hop is one question to one node.
+type Hop struct {
+	// Node has only an address if no reply named it.
+	Node Node `json:"node"`
+	// Answered is false if the call failed, or another was answered first.
+	Answered bool `json:"answered"`
+	// Next is the best range that the node knew. Owner says that it holds the key, and has a seat there.
+	Next  *PlacedRange  `json:"next"`
+	Owner bool          `json:"owner"`
+	Wait  time.Duration `json:"wait_ns"`
+}
+
+// PlacedRange is a Range with the Place where it begins.
+type PlacedRange struct {
+	Range
+	Start Place `json:"start"`
+}
+
+func placedRange(r *cluster.Route, silent bool) PlacedRange {
+	each := Range{ID: r.ID.String(), From: r.Span.Start.String(), To: r.Span.End.String(), Level: int(r.Level), Silent: silent}
+	for _, s := range r.Seats {
+		seat := Seat{Node: Node(s.Node), Role: "witness", Standing: standings[s.Standing]}
+		if s.Keeper {
+			seat.Role = "keeper"
+		}
+		if s.ID == r.Leader {
+			each.Leader = s.Node.Name
+		}
+		each.Seats = append(each.Seats, seat)
+	}
+	return PlacedRange{each, placeOf(r.Span.Start)}
+}
+
+// Search looks for the range that holds a place, as a client with nothing
+// cached would, and tells each hop. With an error it returns the hops so far.
+func (c *Client) Search(ctx context.Context, place Place) (SearchPath, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	d := c.newDriver(ctx)
+	defer d.end()
+	// It never writes, so its seed need not be unique.
+	cold := route.New(route.Config{Seeds: c.router.Contacts(1), Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	began, recorder := c.now(), &hopRecorder{driver: d, nodes: map[string]Node{}}
+	find := cold.Find(recorder, place.key())
+	for !find.Done() {
+		d.advance(find)
+	}
+	path := SearchPath{Hops: recorder.hops, Elapsed: c.now() - began}
+	for i, hop := range path.Hops {
+		if named, ok := recorder.nodes[hop.Node.Addr]; ok {
+			path.Hops[i].Node = named
+		}
+	}
+	if found := find.Found(); find.Err() == nil {
+		path.Found = new(placedRange(&found.Route, !found.Confirmed))
+	}
+	return path, find.Err()
+}
+
+// hopRecorder is a route.Network that notes the calls of a search and their replies.
+type hopRecorder struct {
+	driver *driver
+	hops   []Hop
+	nodes  map[string]Node // by address
+}
+
+func (r *hopRecorder) Start(call *route.Call) route.Stream {
+	r.hops = append(r.hops, Hop{Node: Node{Addr: call.Addr}})
+	return &recordedStream{Stream: r.driver.Start(call), recorder: r, hop: len(r.hops) - 1, began: r.driver.client.now()}
+}
+
+type recordedStream struct {
+	route.Stream
+	recorder *hopRecorder
+	hop      int
+	began    time.Duration
+	closed   bool
+}
+
+func (s *recordedStream) Release(frame []byte) {
+	defer s.Stream.Release(frame)
+	var reply protocol.LocateReply
+	if _, err := reply.UnmarshalMsg(frame); err != nil || s.closed {
+		return
+	}
+	hop := &s.recorder.hops[s.hop]
+	hop.Answered, hop.Owner = true, reply.Owner
+	for i := range reply.Routes {
+		if i == 0 {
+			hop.Next = new(placedRange(&reply.Routes[0], false))
+		}
+		for _, seat := range reply.Routes[i].Seats {
+			s.recorder.nodes[seat.Node.Addr] = Node(seat.Node)
+		}
+	}
+}
+
+func (s *recordedStream) Close() {
+	s.closed, s.recorder.hops[s.hop].Wait = true, s.recorder.driver.client.now()-s.began
+	s.Stream.Close()
+}

@@ -1,0 +1,278 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+const (
+	// MaxSurvey bounds the ranges in one survey.
+	MaxSurvey = 256
+	// surveyPatience is how long a seat has to answer before the next is asked.
+	surveyPatience = time.Second
+	// maxInspections bounds the seats asked about one range, which may be moving.
+	maxInspections = 2 * cluster.Voters
+	// surveyAhead is how many ranges are inspected at once on each side.
+	surveyAhead = 3
+)
+
+// SurveyQuery chooses a stretch of one level of the skiplist.
+type SurveyQuery struct {
+	// Around is in or after the range at the survey's centre.
+	Around Place
+	// Level leaves out lower ranges. Each level has about a sixteenth of the one below.
+	Level int
+	// Count is the most ranges to return. Half come before the centre, unless a side runs out.
+	Count int
+}
+
+// Survey is neighbouring ranges in key order.
+type Survey struct {
+	Ranges []RangeReport `json:"ranges"`
+	// Before and After say whether the level goes on.
+	Before bool `json:"before"`
+	After  bool `json:"after"`
+}
+
+// RangeReport is a range with its size, load and health.
+type RangeReport struct {
+	PlacedRange
+	// Load is nil unless the leader answered, since only it knows the whole.
+	Load *RangeLoad `json:"load"`
+
+	UnderReplicated bool `json:"under_replicated"`
+	// Unavailable is also set if the range is Silent.
+	Unavailable bool     `json:"unavailable"`
+	SilentNodes []string `json:"silent_nodes"`
+	Problem     string   `json:"problem"`
+}
+
+// RangeLoad is a range's size and its work over the last few seconds.
+type RangeLoad struct {
+	// Bytes is the size of one copy.
+	Bytes             int64   `json:"bytes"`
+	PointsWrittenRate float64 `json:"points_written_per_second"`
+	PointsReadRate    float64 `json:"points_read_per_second"`
+	// Cores is an estimate, over all seats.
+	Cores float64 `json:"cores"`
+}
+
+// Survey asks the ranges near a place about themselves. It makes about one call
+// for each range that it returns, whatever the size of the cluster.
+func (c *Client) Survey(ctx context.Context, q SurveyQuery) (Survey, error) {
+	if q.Count < 1 || q.Count > MaxSurvey || q.Level < 0 || q.Level > cluster.RootLevel {
+		return Survey{}, fmt.Errorf("%w: a survey takes a count from 1 to %d and a level from 0 to %d", ErrInvalid, MaxSurvey, cluster.RootLevel)
+	}
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	s := &surveyor{client: c, query: q, reports: map[cluster.RangeID]RangeReport{}}
+	err := s.seek(ctx, q.Around.key())
+	// The root is on every level, so there is always a range at or before the place.
+	if err == nil && (len(s.lane) == 0 || q.Around.key().Less(s.lane[0].Span.Start)) {
+		err = s.seek(ctx, keys.Everything.Start)
+	}
+	if err != nil {
+		return Survey{}, err
+	}
+	for {
+		first, centre, end := s.window()
+		var due []cluster.Route
+		for _, side := range [][]cluster.Route{reversed(s.lane[first:centre]), s.lane[centre:end]} {
+			side = slices.DeleteFunc(slices.Clone(side), s.reported)
+			due = append(due, side[:min(len(side), surveyAhead)]...)
+		}
+		if len(due) > 0 {
+			if err := s.inspectAll(ctx, due); err != nil {
+				return Survey{}, err
+			}
+		} else if key, ok := s.gap(s.lane[first:end]); ok {
+			if err := s.seek(ctx, key); err != nil {
+				return Survey{}, err
+			}
+		} else {
+			survey := Survey{Before: s.lane[first].Span.Start != keys.Everything.Start, After: end < len(s.lane)}
+			for _, r := range s.lane[first:end] {
+				survey.Ranges = append(survey.Ranges, s.reports[r.ID])
+			}
+			return survey, nil
+		}
+	}
+}
+
+func reversed(routes []cluster.Route) []cluster.Route {
+	routes = slices.Clone(routes)
+	slices.Reverse(routes)
+	return routes
+}
+
+// surveyor spreads out from the centre. Each range names its neighbours on the
+// level, so the lane has no gap once all of the window has answered.
+type surveyor struct {
+	client *Client
+	query  SurveyQuery
+	// lane is the known ranges of the level, in key order.
+	lane    []cluster.Route
+	reports map[cluster.RangeID]RangeReport
+	sought  []keys.Key
+	// silent has the addresses that failed once, and are not waited for again.
+	silent sync.Map
+}
+
+func (s *surveyor) reported(r cluster.Route) bool {
+	_, ok := s.reports[r.ID]
+	return ok
+}
+
+func (s *surveyor) index(key keys.Key) (int, bool) {
+	return slices.BinarySearchFunc(s.lane, key, func(r cluster.Route, k keys.Key) int { return r.Span.Start.Compare(k) })
+}
+
+func (s *surveyor) learn(r cluster.Route) {
+	switch i, known := s.index(r.Span.Start); {
+	case int(r.Level) < s.query.Level:
+	case !known:
+		s.lane = slices.Insert(s.lane, i, r)
+	case r.Generation() > s.lane[i].Generation():
+		s.lane[i] = r
+	}
+}
+
+func (s *surveyor) window() (first, centre, end int) {
+	centre, exact := s.index(s.query.Around.key())
+	if !exact {
+		centre = max(centre-1, 0)
+	}
+	end = min(max(centre-s.query.Count/2, 0)+s.query.Count, len(s.lane))
+	return max(end-s.query.Count, 0), centre, end
+}
+
+// gap finds keys that no range of the window accounts for, as when several in a row are down.
+func (s *surveyor) gap(window []cluster.Route) (keys.Key, bool) {
+	for i, r := range window {
+		_, known := s.index(r.Span.End)
+		if s.query.Level == 0 && !known && r.Span.End != keys.Everything.End && i+1 < s.query.Count && !slices.Contains(s.sought, r.Span.End) {
+			return r.Span.End, true
+		}
+	}
+	return keys.Key{}, false
+}
+
+// seek searches for the first range from key on that answers, and learns its neighbours.
+func (s *surveyor) seek(ctx context.Context, key keys.Key) error {
+	if slices.Contains(s.sought, key) {
+		return nil
+	}
+	s.sought = append(s.sought, key)
+	d := s.client.newDriver(ctx)
+	defer d.end()
+	find := s.client.router.Find(d, key)
+	for !find.Done() {
+		d.advance(find)
+	}
+	if find.Err() != nil {
+		return find.Err()
+	}
+	found := find.Found().Route
+	if err := s.inspectAll(ctx, []cluster.Route{found}); err != nil {
+		return err
+	}
+	if s.reports[found.ID].Silent && found.Span.End != keys.Everything.End {
+		return s.seek(ctx, found.Span.End)
+	}
+	return nil
+}
+
+func (s *surveyor) inspectAll(ctx context.Context, routes []cluster.Route) error {
+	replies, errs := make([]*protocol.InspectReply, len(routes)), make([]error, len(routes))
+	var all sync.WaitGroup
+	for i := range routes {
+		all.Go(func() { replies[i], errs[i] = s.inspect(ctx, routes[i]) })
+	}
+	all.Wait()
+	for i, reply := range replies {
+		if errs[i] != nil {
+			return errs[i]
+		}
+		s.learn(routes[i])
+		s.reports[routes[i].ID] = newRangeReport(&routes[i], reply)
+		if reply != nil {
+			for _, r := range append(reply.Near, reply.Route) {
+				s.learn(r)
+			}
+		}
+	}
+	return nil
+}
+
+// inspect returns the leader's reply, or failing that another seat's, or nil.
+func (s *surveyor) inspect(ctx context.Context, r cluster.Route) (best *protocol.InspectReply, err error) {
+	request := &protocol.InspectRequest{Range: r.ID, Start: r.Span.Start, Level: uint8(s.query.Level)}
+	var asked []string
+	for range maxInspections {
+		addr, ok := s.nextSeat(&r, asked)
+		if !ok {
+			break
+		}
+		asked = append(asked, addr)
+		reply := new(protocol.InspectReply)
+		switch err := s.client.ask(ctx, addr, surveyPatience, protocol.MethodInspect, request, reply); {
+		case errors.Is(err, ErrUnavailable):
+			s.silent.Store(addr, true)
+		case err != nil:
+			return nil, err
+		case reply.Leading:
+			return reply, nil
+		case reply.Fault.Code == protocol.OK && reply.Route.Generation() >= r.Generation():
+			best, r = reply, reply.Route
+		case reply.Fault.Code == protocol.OK && best == nil:
+			best = reply
+		}
+		for _, newer := range reply.Fault.Routes {
+			if newer.ID == r.ID && newer.Generation() > r.Generation() {
+				r = newer
+			}
+		}
+	}
+	return best, nil
+}
+
+// nextSeat prefers the leader.
+func (s *surveyor) nextSeat(r *cluster.Route, asked []string) (addr string, ok bool) {
+	for _, seat := range r.Seats {
+		if _, silent := s.silent.Load(seat.Node.Addr); !silent && !slices.Contains(asked, seat.Node.Addr) && (!ok || seat.ID == r.Leader) {
+			addr, ok = seat.Node.Addr, true
+		}
+	}
+	return addr, ok
+}
+
+func newRangeReport(hearsay *cluster.Route, reply *protocol.InspectReply) RangeReport {
+	if reply == nil {
+		report := RangeReport{PlacedRange: placedRange(hearsay, true), UnderReplicated: true, Unavailable: true, Problem: "none of its seats answered"}
+		for _, seat := range hearsay.Seats {
+			report.SilentNodes = append(report.SilentNodes, seat.Node.Name)
+		}
+		report.Leader = ""
+		return report
+	}
+	stats := reply.Stats
+	report := RangeReport{
+		PlacedRange:     placedRange(&reply.Route, false),
+		UnderReplicated: stats.UnderReplicated, Unavailable: stats.Unavailable,
+		SilentNodes: append([]string{}, stats.Silent...), Problem: stats.Problem,
+	}
+	if reply.Leading {
+		report.Load = &RangeLoad{Bytes: stats.Bytes, PointsWrittenRate: stats.WriteRate, PointsReadRate: stats.ReadRate, Cores: stats.Load}
+	} else {
+		report.Leader = ""
+	}
+	return report
+}
