@@ -7,7 +7,7 @@ answer, and most users are `pandas.read_csv(url)` or `curl > file`.
 
 | option | why not |
 |---|---|
-| A trailer | curl and Python's urllib show it to no one, and it is not in the saved file. |
+| A trailer | Most clients ignore it, and it is not in the saved file. |
 | Only a mark at the end of the body | The status says 200, and a program that stops early or skips comments never sees it. |
 | 206 for every `partial=true` | A mark that is always there says nothing. |
 | Break the connection at the end | Arrow and JSON readers then give up the rows that the user asked to keep. |
