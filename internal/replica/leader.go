@@ -31,6 +31,8 @@ type leader struct {
 	lastAtCheck uint64
 	woken       bool
 	transferAt  time.Duration
+	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
+	linksChangedAt time.Duration
 }
 
 // progress is what the leader knows of one seat.
@@ -126,6 +128,9 @@ func (s *seat) takeReport(sender cluster.Seat, report *Report) {
 		return
 	}
 	p := s.leader.progressOf(sender.ID)
+	if p.report == nil || p.report.Hears != report.Hears {
+		s.leader.linksChangedAt = s.host.now
+	}
 	p.report, p.reportedAt, p.activeAt = report, s.host.now, s.host.now
 	p.start = s.host.Peers.Incarnation(sender.Node.Name)
 }
@@ -143,12 +148,13 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 func (s *seat) reportIfDue() {
 	now := s.host.now
 	report := Report{Pressed: s.pressed, Draining: s.host.draining, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
+	report.Hears = s.liveSeats()
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 	}
 	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
-		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining
+		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining && report.Hears == s.reported.Hears
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
 		return
 	}
@@ -197,6 +203,8 @@ func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.E
 	}
 }
 
+const maxFitness = 5
+
 // fitness ranks seats as leaders. Zero means that the seat should not lead.
 func (s *seat) fitness(other cluster.Seat) int {
 	h := s.host
@@ -204,6 +212,8 @@ func (s *seat) fitness(other cluster.Seat) int {
 	report := s.reportOf(other)
 	switch {
 	case report == nil || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
+		return 0
+	case report.Hears < s.reported.Hears:
 		return 0
 	case other.ID == s.state.Replaces:
 		return 1
@@ -214,7 +224,7 @@ func (s *seat) fitness(other cluster.Seat) int {
 	case !report.Whole:
 		return 4
 	}
-	return 5
+	return maxFitness
 }
 
 // successor returns a caught-up seat that is fitter to lead than this one, or zero.
@@ -226,7 +236,12 @@ func (s *seat) successor() cluster.SeatID {
 	var best cluster.SeatID
 	bestFitness := s.fitness(self)
 	for _, other := range s.state.Descriptor.Seats {
-		if fitness := s.fitness(other); fitness > bestFitness && s.keepsUp(other.ID) {
+		fitness := s.fitness(other)
+		// In a partial partition, only a seat that reaches both sides can serve both.
+		if fitness > 0 && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
+			fitness += maxFitness
+		}
+		if fitness > bestFitness && s.keepsUp(other.ID) {
 			best, bestFitness = other.ID, fitness
 		}
 	}

@@ -72,6 +72,8 @@ type Report struct {
 	Pressed bool
 	// Draining means that the machine is leaving or stopping, and should not lead.
 	Draining bool
+	// Hears counts the range's seats that this one has a working link to, itself included.
+	Hears int
 	// ReadRate is points served a second, and ReadLoad the cores that this takes.
 	ReadRate, ReadLoad float64
 }

@@ -50,6 +50,8 @@ const (
 	auditAfter = 3 * time.Second
 	// readPatience bounds a read check, after which the client tries another keeper.
 	readPatience = time.Second
+	// linksSettle is how long the seats take to agree on who is silent.
+	linksSettle = 700 * time.Millisecond
 	// learnerPatience bounds a move whose target makes no progress.
 	learnerPatience = 10 * time.Second
 

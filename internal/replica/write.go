@@ -186,6 +186,15 @@ func (s *seat) majorityProblem() string {
 		len(silent), len(s.known().Seats), nodeNames(silent))
 }
 
+func (s *seat) liveSeats() (live int) {
+	for _, other := range s.known().Seats {
+		if other.Standing != cluster.Learner && s.host.Peers.Alive(other.Node.Name) {
+			live++
+		}
+	}
+	return live
+}
+
 func (s *seat) silentSeats() []cluster.Seat {
 	return slices.DeleteFunc(slices.Clone(s.known().Seats), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
 }

@@ -13,7 +13,6 @@ import (
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
-	"meterline/internal/transport"
 )
 
 const (
@@ -28,7 +27,8 @@ const (
 
 // repair copies missing history from other keepers, for the worst-off ranges first.
 func (r *runner) repair(ctx context.Context) error {
-	throttle := rate.NewLimiter(rate.Limit(cmp.Or(r.RepairRate, DefaultRepairRate)), transport.MaxFrameBytes)
+	perSecond := cmp.Or(r.RepairRate, DefaultRepairRate)
+	throttle := rate.NewLimiter(rate.Limit(perSecond), int(perSecond))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	// busyUntil is when each range may next be tried; a running one has the zero time.
@@ -96,10 +96,12 @@ func (r *runner) copyFrom(ctx context.Context, source cluster.Node, mend *node.M
 		}
 		watchdog.Stop()
 		r.metrics.bytesCopied.Add(float64(len(frame)))
-		if done, err := mend.Take(frame); done || err != nil {
-			return err
+		for owed := len(frame); owed > 0; owed -= throttle.Burst() {
+			if err := throttle.WaitN(ctx, min(owed, throttle.Burst())); err != nil {
+				return err
+			}
 		}
-		if err := throttle.WaitN(ctx, len(frame)); err != nil {
+		if done, err := mend.Take(frame); done || err != nil {
 			return err
 		}
 		watchdog.Reset(copyPatience)

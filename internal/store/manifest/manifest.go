@@ -8,7 +8,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"syscall"
 
 	"meterline/internal/cluster"
 	"meterline/internal/vfs"
@@ -46,11 +45,8 @@ func Open(disk vfs.FS, dir string) (*Manifest, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return m, nil
-	case errors.Is(err, syscall.EIO):
-		m.damaged = true
-		return m, nil
 	case err != nil:
-		return nil, err
+		return nil, err // it may pass, and without a manifest every file would be deleted
 	}
 	if m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
