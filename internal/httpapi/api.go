@@ -17,6 +17,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/auth"
+	"meterline/internal/console"
 	"meterline/internal/export"
 )
 
@@ -74,6 +75,7 @@ func newAPI(config Config, l limits) *API {
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
+	console.Register(config.Client, a.route)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
 	a.route("/debug/pprof/profile", "GET", auth.Admin, pprof.Profile)
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)

@@ -1,0 +1,124 @@
+// Draws a series with uPlot. The chart never zooms by itself: it asks for a new window.
+
+import { fill, html } from "./dom.js";
+import { moment, rounded } from "./format.js";
+
+// The line breaks where the pause between rows is this many times the usual one.
+const GAP = 2.5;
+const FONT = "12px Inter, system-ui, sans-serif";
+const DAY = 86_400_000;
+
+// Each is [least step, label, then what to add when the year, month, day, hour, minute or second changes, mode].
+const TIME_LABELS = [
+  [365 * DAY, "{YYYY}", null, null, null, null, null, null, 1],
+  [28 * DAY, "{MMM}", "\n{YYYY}", null, null, null, null, null, 1],
+  [DAY, "{D} {MMM}", "\n{YYYY}", null, null, null, null, null, 1],
+  [60_000, "{HH}:{mm}", "\n{D} {MMM}", null, "\n{D} {MMM}", null, null, null, 1],
+  [1000, "{HH}:{mm}:{ss}", "\n{D} {MMM}", null, "\n{D} {MMM}", null, null, null, 1],
+  [1, "{mm}:{ss}.{fff}", "\n{D} {MMM} {HH}h", null, "\n{D} {MMM} {HH}h", null, null, null, 1],
+];
+
+// Beyond this, the span of an axis would overflow.
+export const drawable = (value) => typeof value === "number" && Math.abs(value) < 1e300;
+
+// withGaps puts a null row wherever readings are absent, so that no line is drawn across.
+function withGaps({ rows, bucket = 0 }) {
+  const pauses = rows.slice(1).map((row, i) => row.time - rows[i].time).sort((a, b) => a - b);
+  const usual = Math.max(pauses[pauses.length >> 1] ?? 0, bucket, 1);
+  return rows.flatMap((row, i) => (i > 0 && row.time - rows[i - 1].time > GAP * usual ? [{ time: row.time - usual }, row] : [row]));
+}
+
+export class Chart {
+  #element;
+  #select;
+  #plot = null;
+  #shown = null;
+  #tooltip = html("div", { class: "tooltip", role: "status", hidden: "" });
+
+  // select is called with the ends of a dragged window.
+  constructor(element, select) {
+    this.#element = element;
+    this.#select = select;
+    new ResizeObserver(() => element.clientWidth > 0 && this.#plot?.setSize(this.#size())).observe(element);
+    addEventListener("themechange", () => this.#shown && this.show(...this.#shown));
+  }
+
+  #size() {
+    return { width: this.#element.clientWidth, height: this.#element.clientHeight };
+  }
+
+  // pointedTime is the time under the cursor, if it is on the chart.
+  get pointedTime() {
+    const left = this.#plot?.cursor.left;
+    return left >= 0 ? this.#plot.posToVal(left, "x") : undefined;
+  }
+
+  // step moves the cursor to the next row, or the one before.
+  step(direction) {
+    if (!this.#plot) return;
+    const [times, values] = this.#plot.data;
+    let i = (this.#plot.cursor.idx ?? (direction > 0 ? -1 : times.length)) + direction;
+    while (values[i] === null) i += direction;
+    if (i in times) this.#plot.setCursor({ left: Math.max(this.#plot.valToPos(times[i], "x"), 0), top: 0 });
+  }
+
+  clear() {
+    this.#plot?.destroy();
+    this.#plot = this.#shown = null;
+  }
+
+  show(series, window, zone) {
+    this.clear();
+    this.#shown = [series, window, zone];
+    const rows = withGaps(series);
+    const column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] : null));
+    // A bucket is drawn at its middle, or as near as the window allows.
+    const times = rows.map((row) => Math.min(Math.max(row.time + (series.bucket ?? 0) / 2, window.from), window.to));
+    const values = column("value");
+    const color = (name) => getComputedStyle(this.#element).getPropertyValue(name);
+    const axis = { font: FONT, stroke: color("--muted"), grid: { stroke: color("--grid"), width: 1 }, ticks: { show: false } };
+    const edge = { width: 0, points: { show: false } };
+    const alone = values.flatMap((value, i) => (value !== null && values[i - 1] == null && values[i + 1] == null ? [i] : []));
+
+    this.#plot = new uPlot({
+      ...this.#size(),
+      ms: 1,
+      padding: [8, 24, 0, 0],
+      tzDate: (time) => uPlot.tzDate(new Date(time), zone),
+      legend: { show: false },
+      scales: { x: { range: [window.from, window.to] } },
+      axes: [
+        { ...axis, space: 90, size: 42, values: TIME_LABELS },
+        { ...axis, space: 44, values: (_, ticks) => ticks.map(rounded), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
+      ],
+      series: [
+        {},
+        { stroke: color("--accent"), width: 1.5, points: { size: 6, space: 9, fill: color("--accent"), filter: (_, __, all) => (all ? null : alone) } },
+        edge,
+        edge,
+      ],
+      bands: [{ series: [2, 3], fill: color("--band") }],
+      cursor: {
+        y: false,
+        drag: { x: true, y: false, setScale: false, dist: 4 },
+        bind: { dblclick: () => null },
+        points: { size: (_, i) => (i === 1 ? 9 : 0), fill: color("--accent") },
+      },
+      hooks: {
+        setSelect: [(u) => u.select.width > 0 && this.#select(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
+        setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, zone)],
+      },
+    }, [times, values, column("max"), column("min")], this.#element);
+    this.#tooltip.hidden = true;
+    this.#plot.over.append(this.#tooltip);
+  }
+
+  #describe(u, row, headings, zone) {
+    const tip = this.#tooltip;
+    tip.hidden = !row?.cells;
+    if (tip.hidden) return;
+    fill(tip, html("b", {}, moment(row.time, zone)), headings.map((heading, i) => html("p", {}, `${heading} `, html("b", {}, row.cells[i]))));
+    const fits = u.cursor.left + tip.offsetWidth + 14 < u.over.clientWidth;
+    tip.style.left = `${fits ? u.cursor.left + 14 : u.cursor.left - tip.offsetWidth - 14}px`;
+  }
+}

@@ -1,0 +1,47 @@
+// Numbers and times in words. The words are English, so the digits are too.
+
+const formatter = (options) => new Intl.NumberFormat("en", options).format;
+
+export const whole = formatter({ maximumFractionDigits: 0 });
+const significant = formatter({ maximumSignificantDigits: 4 });
+const short = formatter({ notation: "compact", maximumSignificantDigits: 3 });
+const scientific = formatter({ notation: "scientific", maximumSignificantDigits: 5 });
+const decimal = formatter({ maximumFractionDigits: 3 });
+
+export const compact = (n) => (n < 0.05 ? "0" : short(n));
+
+// rounded is for figures that sum readings up. Readings themselves are shown exactly.
+export function rounded(value) {
+  const size = Math.abs(value);
+  if (typeof value !== "number" || !Number.isFinite(value)) return String(value);
+  if (size >= 1e12 || (size > 0 && size < 1e-6)) return scientific(value);
+  return size >= 1 ? decimal(value) : significant(value);
+}
+
+export function bytes(n) {
+  const power = Math.min(Math.floor(Math.log2(Math.max(n, 1)) / 10), 5);
+  return `${Number((n / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+export const counted = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export const wait = (nanoseconds) => `${Number((nanoseconds / 1e6).toPrecision(2))} ms`;
+
+export const idText = (id) => (id === "" ? "(none)" : id);
+
+export const subjectText = ({ kind, id }) => `${kind === "meter" ? "Meter" : "Feeder"} ${idText(id)}`;
+
+export const LOCAL_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone ?? "UTC";
+
+const clocks = new Map();
+
+// moment gives a time as 2026-01-31 14:05:09, with milliseconds if it has any.
+export function moment(ms, timeZone) {
+  // Swedish dates are written in ISO order.
+  if (!clocks.has(timeZone)) clocks.set(timeZone, new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium", timeZone }));
+  const fraction = new Date(ms).getUTCMilliseconds();
+  return clocks.get(timeZone).format(ms) + (fraction ? `.${String(fraction).padStart(3, "0")}` : "");
+}
+
+// boundText drops the quotes from a range's bound where that is unambiguous.
+export const boundText = (bound) => bound.replace(/"([\w.-]+)"/g, "$1");

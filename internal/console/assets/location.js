@@ -1,0 +1,44 @@
+// All that chooses a view is in the address's fragment, so a link shares it and Back undoes a zoom.
+
+export function current() {
+  const [page, query] = location.hash.slice(1).split(/\?(.*)/s);
+  return { page: page === "cluster" ? page : "readings", view: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+export function link(page, view) {
+  const query = new URLSearchParams(Object.entries(view).filter(([, value]) => value != null)).toString();
+  return `#${page}${query && "?"}${query}`;
+}
+
+// go shows a view, afresh if it is the current one.
+export function go(page, view) {
+  const target = link(page, view);
+  if (target === location.hash) dispatchEvent(new Event("hashchange"));
+  else location.hash = target;
+}
+
+// change goes to the current view with some parts replaced. Null removes one.
+export function change(parts) {
+  const { page, view } = current();
+  go(page, { ...view, ...parts });
+}
+
+// subjectOf returns the meter or feeder that a view names, if any.
+export function subjectOf(view) {
+  const kind = ["meter", "feeder"].find((name) => name in view);
+  return kind && { kind, id: view[kind] };
+}
+
+// onSubject wires a form that asks for a meter or a feeder. As in queries, "" is the empty feeder.
+export function onSubject(form, chosen) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const id = form.elements.subject.value.trim();
+    if (id) chosen({ meter: null, feeder: null, [form.elements.kind.value]: id === '""' ? "" : id });
+  });
+}
+
+export function showSubject(form, subject) {
+  form.elements.subject.value = subject ? subject.id || '""' : "";
+  if (subject) form.elements.kind.value = subject.kind;
+}

@@ -1,0 +1,88 @@
+// Fetches one channel of a meter or a feeder at the resolution that suits a window.
+//
+// A series has rows of {time, value, min, max, cells}, where cells are the
+// words for the tooltip and the table, under the series' headings.
+
+import { literal, read } from "./api.js";
+import { idText, rounded, whole } from "./format.js";
+import { bounds, bucketFor, lengthOf, lengthText } from "./window.js";
+
+const MAX_BUCKETS = 750;
+const MAX_POINTS = 1500;
+// A feeder's total counts only the meters that report in a bucket, so buckets must not be too short.
+const LEAST_BUCKET = { meter: "1s", feeder: "10s" };
+
+export const selection = ({ kind, id }, channel, window) => ({ [kind]: literal(id), channel, ...bounds(window) });
+
+// Summaries come first even when zoomed in: their counts tell whether the raw
+// points are few enough, whatever the meter's pace.
+export async function fetchSeries({ subject, channel, window, zone, measure }, signal) {
+  const chosen = selection(subject, channel, window);
+  const every = bucketFor(window, MAX_BUCKETS, LEAST_BUCKET[subject.kind]);
+  const summary = { ...chosen, every, tz: zone, total: subject.kind === "feeder" ? true : null };
+  const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
+  const shared = { summary, missing, bucket: lengthOf(every) };
+  if (subject.kind === "feeder") return { ...shared, ...feederSeries(summaries, lengthText(every), measure) };
+
+  const count = sum(summaries, (s) => s.count);
+  if (count > MAX_POINTS || count === 0 || missing.length > 0) return { ...shared, ...meterSeries(summaries, lengthText(every), count) };
+  const raw = await read("/v1/points", chosen, signal);
+  return { summary, missing: raw.missing ?? [], ...pointSeries(raw.points) };
+}
+
+const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)), 0);
+
+// JSON has no infinities, so they come as text.
+const numberOf = (value) => ({ "+Inf": Infinity, Inf: Infinity, "-Inf": -Infinity })[value] ?? Number(value);
+
+const least = (rows, part) => Math.min(...rows.map((row) => numberOf(part(row))));
+const most = (rows, part) => Math.max(...rows.map((row) => numberOf(part(row))));
+
+const meterFigures = (latest, min, mean, max, count) =>
+  [["Latest", String(latest)], ["Minimum", rounded(min)], ["Mean", rounded(mean)], ["Maximum", rounded(max)], ["Readings", whole(count)]];
+
+function pointSeries(points) {
+  const value = (p) => p.value;
+  return {
+    legend: [["point", "single readings"]],
+    headings: ["Value", "Feeder"],
+    rows: points.map((p) => ({ time: Date.parse(p.time), value: p.value, cells: [String(p.value), idText(p.feeder)] })),
+    figures: meterFigures(points.at(-1)?.value, least(points, value), sum(points, value) / points.length, most(points, value), points.length),
+  };
+}
+
+function meterSeries(summaries, each, count) {
+  return {
+    legend: [["line", `${each} mean`], ["band", "minimum to maximum"]],
+    headings: ["Mean", "Minimum", "Maximum", "Readings"],
+    rows: summaries.map((s) => ({
+      time: Date.parse(s.time), value: s.mean, min: s.min, max: s.max,
+      cells: [rounded(s.mean), String(s.min), String(s.max), whole(s.count)],
+    })),
+    figures: meterFigures(summaries.at(-1)?.last, least(summaries, (s) => s.min), sum(summaries, (s) => s.sum) / count, most(summaries, (s) => s.max), count),
+  };
+}
+
+function feederSeries(totals, each, measure) {
+  const spread = measure === "spread";
+  const value = (s) => (spread ? s.mean : s.sum);
+  const fewest = least(totals, (s) => s.count), fullest = most(totals, (s) => s.count);
+  const noun = spread ? "average" : "total";
+  return {
+    legend: spread
+      ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
+      : [["line", `sum of the meters' ${each} means`]],
+    headings: ["Total", "Average meter", "Lowest meter", "Highest meter", "Meters reporting"],
+    rows: totals.map((s) => ({
+      time: Date.parse(s.time), value: value(s), ...(spread && { min: s.min, max: s.max }),
+      cells: [...[s.sum, s.mean, s.min, s.max].map(rounded), whole(s.count)],
+    })),
+    figures: [
+      [`Latest ${noun}`, rounded(totals.map(value).at(-1))],
+      [`Lowest ${noun}`, rounded(least(totals, value))],
+      [`Mean ${noun}`, rounded(sum(totals, value) / totals.length)],
+      [`Highest ${noun}`, rounded(most(totals, value))],
+      ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
+    ],
+  };
+}
