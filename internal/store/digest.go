@@ -42,7 +42,7 @@ func (sc *Scan) digest(d Digester, piece *Piece) error {
 	if sc.next == nil {
 		sc.next = r.runs.Next()
 	}
-	for sc.next != nil && d.Size() < r.engine.options.PieceBytes {
+	for sc.next != nil && (piece.Points == 0 || d.Size() < r.engine.options.PieceBytes) {
 		piece.Points += sc.next.Count()
 		skipTo, err := d.Add(sc.next)
 		if err == nil {

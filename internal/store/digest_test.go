@@ -1,0 +1,165 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/store/run"
+)
+
+// eachPiece reads a digest, and returns how many points were looked at.
+func eachPiece(t tester, s *Store, sel keys.Selection, spec *digest.Spec, use func(Piece)) (points int) {
+	sc, err := s.Scan(sel)
+	must(t, err)
+	defer sc.Close()
+	b := digest.NewBuilder(spec, sel)
+	defer b.Close()
+	for piece := (Piece{}); !piece.Last; points += piece.Points {
+		piece, err = sc.NextDigest(b)
+		must(t, err)
+		use(piece)
+	}
+	return points
+}
+
+// digested describes a digest as lines of text. The values are whole, so sums are exact.
+func digested(t tester, s *Store, sel keys.Selection, spec *digest.Spec) (lines []string) {
+	position, counts, sums := sel.Span.Start, map[string]int{}, map[string]float64{}
+	eachPiece(t, s, sel, spec, func(piece Piece) {
+		if piece.Covered.Start != position || piece.Covered.Empty() {
+			t.Fatalf("piece %s does not continue from %s", piece.Covered, position)
+		}
+		position = piece.Covered.End
+		must(t, digest.Check(piece.Parts[0], spec.Kind, piece.Covered))
+		for r := digest.NewReader(piece.Parts[0]); r.Next(); {
+			if spec.Kind.Lists() {
+				lines = append(lines, fmt.Sprintf("%q", digest.Name(spec.Kind, r.Series())))
+			}
+			for _, row := range r.AppendRows(nil) {
+				line := fmt.Sprintf("%q %d", r.Series(), row.Start)
+				lines, counts[line], sums[line] = append(lines, line), counts[line]+row.Count, sums[line]+row.Sum
+			}
+		}
+	})
+	return describeLines(lines, counts, sums)
+}
+
+func describeLines(lines []string, counts map[string]int, sums map[string]float64) []string {
+	lines = slices.Compact(lines)
+	for i, line := range lines {
+		lines[i] = fmt.Sprint(line, " ", counts[line], sums[line])
+	}
+	return lines
+}
+
+func modelDigest(points []point, spec *digest.Spec) (lines []string) {
+	counts, sums := map[string]int{}, map[string]float64{}
+	for _, p := range points {
+		line := fmt.Sprintf("%q", digest.Name(spec.Kind, []byte(p.key.Series)))
+		if !spec.Kind.Lists() {
+			line += fmt.Sprint(" ", p.key.Time-p.key.Time%(spec.Buckets.Seconds*second))
+			counts[line]++
+			sums[line] += math.Float64frombits(p.bits)
+		}
+		lines = append(lines, line)
+	}
+	return describeLines(lines, counts, sums)
+}
+
+func utcSpec(kind digest.Kind, seconds int64) *digest.Spec {
+	return &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: seconds, Zone: []digest.Shift{{}}}}
+}
+
+func TestDigestsAgreeWithThePoints(t *testing.T) {
+	for seed := range uint64(24) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		r := newRig(t, Options{BlockPoints: 2 << rng.IntN(6), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(14), OpenFiles: 1 + rng.IntN(9)})
+		randomKey := func() keys.Key {
+			return keys.Key{Series: seriesKey(rng.IntN(4), rng.IntN(6), []string{"", "v", "va"}[rng.IntN(3)]), Time: epoch + rng.Int64N(4*hour)}
+		}
+		for range 40 {
+			key, step := randomKey(), (1+rng.Int64N(12))*10*second
+			var points []point
+			for i := range 1 + rng.Int64N(60) {
+				points = append(points, at(key.Series, key.Time/step*step+i*step, float64(rng.IntN(100))))
+			}
+			if r.write(points...); rng.IntN(6) == 0 {
+				r.flush()
+			}
+			sel, spec := keys.All(keys.Everything), utcSpec([]digest.Kind{1, 1, 3, 4, 5}[rng.IntN(5)], 1<<rng.IntN(14))
+			if a, b := randomKey(), randomKey(); a.Less(b) {
+				sel.Span = keys.Span{Start: a, End: b}
+			}
+			if a, b := randomKey().Time, randomKey().Time; a < b && !spec.Kind.Lists() {
+				sel.From, sel.To = a, b
+			}
+			if got, want := digested(t, r.store, sel, spec), modelDigest(r.model.selected(sel), spec); !slices.Equal(got, want) {
+				t.Fatalf("seed %d, %+v of %+v:\n got %.20q\nwant %.20q", seed, spec, sel, got, want)
+			}
+		}
+		must(t, r.engine.Close())
+	}
+}
+
+func TestListingSkipsAhead(t *testing.T) {
+	r := newRig(t, Options{})
+	const feeders, meters, perMeter = 10, 500, 6
+	for feeder := range feeders {
+		r.write(feederReadings(feeder, meters, epoch, epoch+perMeter*second, second)...)
+	}
+	for _, where := range []string{"head", "files"} {
+		spy := &skipSpy{Digester: digest.NewBuilder(utcSpec(digest.Feeders, 0), keys.All(keys.Everything))}
+		sc, err := r.store.Scan(keys.All(keys.Everything))
+		must(t, err)
+		piece, err := sc.NextDigest(spy)
+		if must(t, err); !piece.Last || spy.runs != feeders || sc.reader.sel.Span.Start.Series <= seriesKey(feeders-1, meters, "") {
+			t.Errorf("%s: %d runs were digested, and the last seek was to %s", where, spy.runs, sc.reader.sel.Span.Start)
+		}
+		sc.Close()
+		r.flush()
+	}
+}
+
+type skipSpy struct {
+	Digester
+	runs int
+}
+
+func (s *skipSpy) Add(r *run.Run) ([]byte, error) {
+	s.runs++
+	return s.Digester.Add(r)
+}
+
+func BenchmarkDigest(b *testing.B) {
+	const history, recent = 90 * 24 * slotsPerHour, 2 * slotsPerHour
+	w := newBench(b, 20*feederMeters)
+	for i := range 16 {
+		w.apply(w.batch([]int{i}, w.now-history, w.now-recent))
+	}
+	w.apply(w.batch(count(20*feederMeters), w.now-recent, w.now-recent+30))
+	for from := w.now - recent; from < w.now; from += slotsPerHour {
+		w.checkpoint()
+		w.apply(w.batch(count(1000), from, from+slotsPerHour))
+	}
+	w.checkpoint()
+	settle(b, w.engine)
+	measure := func(name string, spec *digest.Spec, selection func(int) keys.Selection) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				eachPiece(b, w.store, selection(i%16), spec, func(Piece) {})
+			}
+		})
+	}
+	everything := func(int) keys.Selection { return keys.All(keys.Everything) }
+	measure("meter90daysByHour", utcSpec(digest.Summaries, 3600), w.meterQuery(history))
+	measure("meter90daysByDay", utcSpec(digest.Summaries, 86400), w.meterQuery(history))
+	measure("feederTotalByMinute", utcSpec(digest.Totals, 60), feederQuery(w.now-slotsPerHour, w.now))
+	measure("list20feeders", utcSpec(digest.Feeders, 0), everything)
+	measure("list30000meters", utcSpec(digest.Meters, 0), everything)
+}
