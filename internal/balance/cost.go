@@ -117,6 +117,11 @@ func (s *scale) level(m *cluster.Machine, k measure, amount float64) float64 {
 	return level
 }
 
+func (b *Balancer) level(m *cluster.Machine, k measure) float64 {
+	held, _ := b.holdings(m)
+	return b.scale.level(m, k, held[k])
+}
+
 func soften(level float64) float64 {
 	if level <= softLevel {
 		return level
@@ -214,15 +219,18 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 	return q
 }
 
+// crowding is capped, or the founders of a large cluster could not hand anything on.
+func crowding(m *cluster.Machine) int { return min(max(m.Ties.Len()-freePartners, 0), 3*freePartners) }
+
 // tieCost is the price of one more range shared by two machines. It falls
 // steeply with the number that they share already, so weak ties wither.
 func (b *Balancer) tieCost(x, y *cluster.Machine, adjust int) float64 {
-	crowding := max(x.Ties.Len()-freePartners, 0) + max(y.Ties.Len()-freePartners, 0)
-	if crowding == 0 {
+	crowded := crowding(x) + crowding(y)
+	if crowded == 0 {
 		return 0
 	}
 	shared := max(y.Ties.Shared(x.Node.Name)+adjust, 0)
-	return tiePrice * float64(crowding) / (2 * freePartners) / float64(1+shared) / b.scale.means[seatsHeld]
+	return tiePrice * float64(crowded) / (2 * freePartners) / float64(1+shared) / b.scale.means[seatsHeld]
 }
 
 func (b *Balancer) promise(r *Range, goal *layout, copies bool) {

@@ -93,6 +93,7 @@ func unwanted(m *cluster.Machine) bool { return m.Leaving || m.Full }
 
 // outsiders returns the machines that could take a seat of the range, partners first.
 func (b *Balancer) outsiders(r *Range) (machines []*cluster.Machine, partners int) {
+	machines = make([]*cluster.Machine, 0, len(b.around.Partners)+len(b.around.Strangers)+cluster.Voters)
 	for _, group := range [...][]cluster.Machine{b.around.Partners, b.around.Strangers} {
 		partners = len(machines)
 		for i := range group {

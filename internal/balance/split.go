@@ -50,10 +50,13 @@ func (b *Balancer) roomy() bool {
 
 func (b *Balancer) splitLarge(r *Range) bool {
 	limit := b.policy.SplitBytes
-	if b.roomy() {
+	if r.Stats.Bytes > b.policy.MinSplitBytes && b.roomy() {
 		// A machine far above the mean should first give away what it has already cut.
-		share := max(b.around.MeanBytes, b.around.Self.Bytes/2) / rangesPerMachine
-		limit = min(limit, max(share, b.policy.MinSplitBytes))
+		level := 1.0
+		for i := range r.Members {
+			level = max(level, b.level(&r.Members[i].Machine, bytesHeld)/2)
+		}
+		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/rangesPerMachine), b.policy.MinSplitBytes))
 	}
 	if !r.Settled || r.Stats.Bytes <= limit {
 		return false
@@ -75,9 +78,8 @@ func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
 func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
 	present := r.layout()
 	for i, p := range present {
-		held, _ := b.holdings(p.machine)
 		work := r.burden(&present, i)[coresBusy] - apart.Seat(p.keeper, p.leader)*r.workPrice()
-		if work > hotShare*b.scale.means[coresBusy] && b.scale.level(p.machine, coresBusy, held[coresBusy]) > hotLevel {
+		if work > hotShare*b.scale.means[coresBusy] && b.level(p.machine, coresBusy) > hotLevel {
 			return true
 		}
 	}

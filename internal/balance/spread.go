@@ -16,6 +16,8 @@ import (
 
 const (
 	lookEvery = 4 * time.Second
+	// Hot ranges are too few to make a herd.
+	hotLookEvery = 1500 * time.Millisecond
 	// maxCopying leaves half of a machine's copy slots to repair.
 	maxCopying = 2
 	// A move has a fixed price too, in mean seats, so that empty ranges stay put.
@@ -26,10 +28,11 @@ const (
 	slideFor       = 20 * time.Second
 
 	// A partner that has been silent for blip to shortAbsence may be rebooting.
-	// Until shakenFor after that, only a machine above graveLevel sheds copies.
-	blip, shortAbsence = 1500 * time.Millisecond, 45 * time.Second
-	shakenFor          = 15 * time.Second
-	graveLevel         = 2
+	// Until shakenFor after that, seats move only from a load above graveLevel, or
+	// across a graveGap in bytes.
+	blip, shortAbsence   = 1500 * time.Millisecond, 45 * time.Second
+	shakenFor            = 30 * time.Second
+	graveLevel, graveGap = 2, 0.4
 )
 
 func (b *Balancer) noteSilences() {
@@ -48,19 +51,23 @@ func (b *Balancer) spread(r *Range) bool {
 	if present.exposure().total() > 0 && due(lookEvery/4) && b.mendZones(r) {
 		return true
 	}
+	period := lookEvery
+	if r.probes > 0 {
+		period = hotLookEvery
+	}
 	for i, p := range present {
-		if p.keeper && !p.leader && due(lookEvery) && b.tryLead(r, i) ||
-			p.keeper && due(lookEvery+4*r.copyTime()) && b.mayCopyFrom(p.machine) && b.trySeat(r, i) ||
-			!p.keeper && due(lookEvery) && b.trySeat(r, i) {
+		if p.keeper && !p.leader && due(period) && b.tryLead(r, i) ||
+			p.keeper && due(period+4*r.copyTime()) && b.trySeat(r, i) ||
+			!p.keeper && due(period) && b.trySeat(r, i) {
 			return true
 		}
 	}
 	return false
 }
 
-func (b *Balancer) mayCopyFrom(m *cluster.Machine) bool {
-	held, _ := b.holdings(m)
-	return b.now >= b.shakenUntil || b.scale.level(m, coresBusy, held[coresBusy]) > graveLevel
+// pressing reports whether a move is needed whatever a short absence has done to the loads.
+func (b *Balancer) pressing(from, to *cluster.Machine) bool {
+	return b.level(from, coresBusy) > graveLevel || b.level(from, bytesHeld)-b.level(to, bytesHeld) > graveGap
 }
 
 func (b *Balancer) tryLead(r *Range, to int) bool {
@@ -89,7 +96,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 		if present[i].keeper {
 			price = copyPrice
 		}
-		if present[i].keeper && b.busyCopying(to) {
+		if present[i].keeper && b.busyCopying(to) || b.now < b.shakenUntil && !b.pressing(present[i].machine, to) {
 			return false
 		}
 		if slices.Contains(strangers, to) {
@@ -109,8 +116,7 @@ func (b *Balancer) busyCopying(m *cluster.Machine) bool {
 // the whole cluster. At most one machine in x can be at level x, so the higher
 // the source, the fewer others can be sending.
 func (b *Balancer) strangerChance(from *cluster.Machine, targets int) float64 {
-	held, _ := b.holdings(from)
-	level := max(1, b.scale.level(from, bytesHeld, held[bytesHeld]), b.scale.level(from, coresBusy, held[coresBusy]))
+	level := max(1, b.level(from, bytesHeld), b.level(from, coresBusy))
 	return min(1, level*level*float64(targets)/float64(max(b.around.Nodes, 1)))
 }
 
@@ -124,7 +130,9 @@ func (b *Balancer) gamble(r *Range, c *choice, price, chance float64) bool {
 	if gain <= friction || b.rand.Float64() >= chance*gain/q.relief || !b.begin(r, c, "balance") {
 		return false
 	}
-	b.slidingUntil = b.now + slideFor + 4*r.copyTime()
+	if price > 0 { // a passed lead must not make copies easier
+		b.slidingUntil = b.now + slideFor + 4*r.copyTime()
+	}
 	return true
 }
 

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"hash/crc32"
 	"slices"
 	"sort"
 )
@@ -12,7 +11,13 @@ const (
 	maxTies = 256
 )
 
-func tieHash(name string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(name))) }
+func tieHash(name string) uint16 {
+	var hash uint32
+	for i := range len(name) {
+		hash = (hash ^ hash>>15 ^ uint32(name[i])) * 0x9e3779b1
+	}
+	return uint16(hash >> 16)
+}
 
 // TiesTo counts names, given once for each range that is shared.
 func TiesTo(names []string) Ties {
@@ -21,7 +26,7 @@ func TiesTo(names []string) Ties {
 		hashes[i] = tieHash(name)
 	}
 	slices.Sort(hashes)
-	var ties []byte
+	ties := make([]byte, 0, 64*tieBytes)
 	for i, hash := range hashes {
 		if last := len(ties) - 1; i > 0 && hash == hashes[i-1] {
 			ties[last] = min(ties[last], 254) + 1
