@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meterline/internal/gcpace"
 	"meterline/internal/httpapi"
 	"meterline/internal/params"
 	"meterline/internal/server"
@@ -33,6 +34,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops.`,
 			}
 			ctx, stop := untilSignal(cmd.Context())
 			defer stop()
+			go gcpace.Run(ctx)
 			return server.Run(ctx, config)
 		},
 	}

@@ -148,7 +148,7 @@ func (n *Node) Flush(now time.Duration) []Packet {
 	for _, found := range n.index.Found() {
 		n.Seats.Learn(now, &found.Route)
 	}
-	n.Seats.Flush()
+	n.Seats.Flush(now)
 	n.index.publish()
 	outbox := n.Seats.Drain()
 	for i := range outbox {

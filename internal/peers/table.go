@@ -42,6 +42,7 @@ type peer struct {
 	answers     bool
 	silentSince time.Duration
 	stalled     bool
+	slowAt      time.Duration
 
 	watched      bool
 	watchesUntil time.Duration
@@ -265,6 +266,21 @@ func (t *Table) Wanted() bool {
 func (t *Table) Silence(name string) time.Duration {
 	if p := t.byName[name]; p != nil && !p.answers {
 		return t.now - p.silentSince
+	}
+	return 0
+}
+
+// NoteSlow marks a node that has kept a read waiting.
+func (t *Table) NoteSlow(name string) {
+	if p := t.byName[name]; p != nil {
+		p.slowAt = t.now
+	}
+}
+
+// SlowAgo returns how long ago a live node last kept a read waiting. It is zero if the node is silent.
+func (t *Table) SlowAgo(name string) time.Duration {
+	if p := t.byName[name]; p != nil && p.answers {
+		return t.now - p.slowAt + 1
 	}
 	return 0
 }

@@ -63,6 +63,9 @@ type Host struct {
 	needed   uint64  // the latest ticket that must be synced without delay
 	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
+	readWave  readWave
+	writeWave writeWave
+
 	early  []earlyMessage
 	outbox []Outgoing
 
@@ -153,7 +156,9 @@ func (h *Host) Tick(now time.Duration) {
 }
 
 // Flush acts on all input since the last Flush.
-func (h *Host) Flush() {
+func (h *Host) Flush(now time.Duration) {
+	h.now = now
+	h.releaseWrites()
 	for i := 0; i < len(h.dirty); i++ {
 		s := h.dirty[i]
 		s.isDirty = false
@@ -163,9 +168,19 @@ func (h *Host) Flush() {
 	}
 	clear(h.dirty)
 	h.dirty = h.dirty[:0]
+	h.advanceReadWave()
 	if ticket := h.Log.Seal(); h.syncSoon {
 		h.needed, h.syncSoon = ticket, false
 	}
+}
+
+// WakeAt returns when to call Flush if no input comes before, if that is sooner than the next Tick.
+func (h *Host) WakeAt() (at time.Duration, wanted bool) {
+	reads, writes := len(h.readWave.asking) > 0, len(h.writeWave.waiting) > 0
+	if reads && (!writes || h.readWave.hedgeAt < h.writeWave.nextAt) {
+		return h.readWave.hedgeAt, true
+	}
+	return h.writeWave.nextAt, writes
 }
 
 // NeedsSync returns the log ticket that is waited for, if it is not yet durable.

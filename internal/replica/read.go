@@ -23,6 +23,8 @@ type readChecks struct {
 	// decided rounds wait for the log to be applied as far as their targets.
 	decided []*readRound
 	count   int
+	// inLine means that the seat waits for the next wave.
+	inLine bool
 }
 
 type readRound struct {
@@ -32,6 +34,9 @@ type readRound struct {
 	answered   []cluster.SeatID
 	target     cluster.Position
 	reads      []waitingRead
+	// first are the seats that were asked before the rest.
+	first [cluster.Quorum - 1]cluster.Seat
+	room  [cluster.Voters]cluster.SeatID // for answered
 }
 
 type waitingRead struct {
@@ -111,27 +116,35 @@ func (s *seat) advanceReads() {
 		}
 		return true
 	})
-	if r.asking == nil && len(r.queued) > 0 {
-		r.asking = &readRound{
-			nonce: s.host.Rand.Uint64() | 1, generation: generation, began: s.host.now,
-			answered: []cluster.SeatID{s.id}, target: s.durable, reads: r.queued,
-		}
-		r.queued = nil
-		// One more than is needed, so that one slow machine costs nothing.
-		s.askSeats(cluster.Quorum + len(s.state.Descriptor.Seats) - cluster.Voters)
+	if r.asking == nil && len(r.queued) > 0 && !r.inLine {
+		r.inLine = true
+		s.host.readWave.next = append(s.host.readWave.next, s)
 	}
 }
 
-// askSeats asks up to limit voters that have not answered, live ones first.
-func (s *seat) askSeats(limit int) {
-	round := s.reads.asking
-	for _, wantAlive := range [...]bool{true, false} {
-		for _, other := range s.state.Descriptor.Seats {
-			if limit > 0 && other.Standing != cluster.Learner && !slices.Contains(round.answered, other.ID) &&
-				s.host.Peers.Alive(other.Node.Name) == wantAlive {
-				s.sendTo(other, Message{Kind: KindReadAsk, Nonce: round.nonce})
-				limit--
-			}
+// beginRound starts a round for the queued reads, and reports whether there were any.
+func (s *seat) beginRound() bool {
+	r := &s.reads
+	if r.inLine = false; r.asking != nil || len(r.queued) == 0 {
+		return false
+	}
+	r.asking = &readRound{
+		nonce: s.host.Rand.Uint64() | 1, generation: s.state.Descriptor.Generation(), began: s.host.now,
+		target: s.durable, reads: r.queued,
+	}
+	r.asking.answered, r.queued = append(r.asking.room[:0], s.id), nil
+	return true
+}
+
+// unanswered reports whether the asking round could use a seat's answer.
+func (s *seat) unanswered(other cluster.Seat) bool {
+	return other.Standing != cluster.Learner && !slices.Contains(s.reads.asking.answered, other.ID)
+}
+
+func (s *seat) askAll() {
+	for _, other := range s.state.Descriptor.Seats {
+		if s.unanswered(other) {
+			s.sendTo(other, Message{Kind: KindReadAsk, Nonce: s.reads.asking.nonce})
 		}
 	}
 }
@@ -174,7 +187,7 @@ func (s *seat) tickReads() {
 		return
 	}
 	if r.asking != nil && now-r.asking.began >= TickInterval/4 {
-		s.askSeats(len(s.state.Descriptor.Seats))
+		s.askAll()
 	}
 	if len(r.decided) > 0 && s.leader == nil {
 		s.send(s.lead, Message{Kind: KindReadAsk})

@@ -47,7 +47,7 @@ type seat struct {
 	reads readChecks
 	usage usage
 
-	isDirty, retired bool
+	isDirty, awaitsWave, retired bool
 }
 
 func (h *Host) addSeat(meta seatMeta) *seat {

@@ -52,6 +52,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	q := &s.leader.writeQueue
 	q.queued, q.queuedBytes = append(q.queued, w), q.queuedBytes+len(w.Batch)
+	h.writeWave.noteWriter(now, w.Writer)
 	s.touch()
 }
 
@@ -120,7 +121,7 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
-	for len(q.queued) > 0 && (len(q.proposed) == 0 || q.queuedBytes >= limit) {
+	for len(q.queued) > 0 && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s)) {
 		s.dropLateWrites()
 		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
 		bytes := 0

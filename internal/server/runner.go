@@ -16,23 +16,14 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
-	"meterline/internal/transport"
 )
-
-// maxEvents bounds the loop's queue, and how many events share one Flush.
-const maxEvents = 1024
-
-// event runs on the node's loop.
-type event func(now time.Duration)
 
 // runner is one start of the node: its loop, and the goroutines that do its disk work.
 type runner struct {
 	*server
-	node   *node.Node
-	epoch  time.Time
-	events chan event
-	// stopped is closed when the loop takes no more events.
-	stopped chan struct{}
+	node  *node.Node
+	epoch time.Time
+	*loop
 	// calls is held for reading by each call, which must end before the files are closed.
 	calls sync.RWMutex
 	ready atomic.Bool
@@ -52,7 +43,7 @@ func (s *server) open() (r *runner, err error) {
 	policy.RepairAfter, policy.SplitBytes = cmp.Or(s.RepairAfter, policy.RepairAfter), cmp.Or(s.SplitBytes, policy.SplitBytes)
 	r = &runner{
 		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
-		events: make(chan event, maxEvents), stopped: make(chan struct{}), syncWanted: make(chan struct{}, 1),
+		loop: newLoop(), syncWanted: make(chan struct{}, 1),
 	}
 	defer func() {
 		if err != nil {
@@ -86,64 +77,12 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 // run returns when ctx ends or the disk fails.
 func (r *runner) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.loop, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.gauge, r.repair} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.tick, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.gauge, r.repair} {
 		group.Go(func() error { return work(ctx) })
 	}
 	err := group.Wait()
 	r.calls.Lock() // for good: later calls fail to take it, and are refused
 	return errors.Join(err, r.node.Close())
-}
-
-func (r *runner) loop(ctx context.Context) (err error) {
-	defer close(r.stopped)
-	defer catchDiskError(&err)
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			r.node.Seats.Close()
-			return nil
-		case <-ticker.C:
-			r.node.Tick(r.clock())
-			r.ready.Store(r.node.Ready())
-			if r.node.Log.ReadFailed() {
-				return errors.New("the log could not be read back")
-			}
-		case next := <-r.events:
-			next(r.clock())
-		}
-		for range min(len(r.events), maxEvents) {
-			(<-r.events)(r.clock())
-		}
-		r.dispatch()
-	}
-}
-
-func (r *runner) dispatch() {
-	packets := r.node.Flush(r.clock())
-	if _, needed := r.node.Seats.NeedsSync(); needed {
-		select {
-		case r.syncWanted <- struct{}{}:
-		default:
-		}
-	}
-	for _, packet := range packets {
-		lane := transport.LaneControl
-		if packet.Bulk {
-			lane = transport.LaneBulk
-		}
-		r.mesh.Send(packet.Addr, lane, packet.Data)
-	}
-	r.metrics.packets.Add(float64(len(packets)))
-}
-
-// post queues an event, which is dropped if the loop stops first.
-func (r *runner) post(e event) {
-	select {
-	case r.events <- e:
-	case <-r.stopped:
-	}
 }
 
 var errStopped = errors.New("the node has stopped")
@@ -152,6 +91,11 @@ var errStopped = errors.New("the node has stopped")
 func await[T any](ctx context.Context, r *runner, start func(now time.Duration, deliver func(T))) (result T, err error) {
 	results := make(chan T, 1)
 	r.post(func(now time.Duration) { start(now, func(value T) { results <- value }) })
+	select {
+	case result = <-results:
+		return result, nil
+	default:
+	}
 	select {
 	case result = <-results:
 	case <-r.stopped:

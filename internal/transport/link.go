@@ -7,6 +7,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -21,6 +24,8 @@ const (
 	messageBufferBytes = 16 << 10
 	// maxWriteMessages bounds one write, and so the scratch space that a link keeps.
 	maxWriteMessages = 256
+	// maxHastyBytes is the most that a sender writes itself.
+	maxHastyBytes = 32 << 10
 )
 
 // link is one lane to one peer. Its goroutine dials when there is something to
@@ -34,13 +39,42 @@ type link struct {
 	queue [][]byte
 	bytes int // cost of queue and of the batch being written
 
+	// writing is held by whoever empties the queue: the goroutine, or a sender in writeNow.
+	writing sync.Mutex
+	conn    *wire // nil unless connected
+	spare   [][]byte
+	parts   [][]byte
+	active  atomic.Bool // since the last tick
+
 	// Owned by the goroutine.
 	idle   *time.Ticker
-	active bool // since the last tick
 	warned time.Time
-	spare  [][]byte
-	parts  [][]byte
 }
+
+func (l *link) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// writeNow empties a short queue without waiting. It returns false if it has
+// left anything for the goroutine: messages, or bytes that the socket did not take.
+func (l *link) writeNow() bool {
+	if !l.writing.TryLock() {
+		return false
+	}
+	defer l.writing.Unlock()
+	if l.conn == nil || l.conn.socket.behind() {
+		return false
+	}
+	l.active.Store(true)
+	l.conn.socket.setHasty(true)
+	defer l.conn.socket.setHasty(false)
+	return l.flush(maxHastyBytes, func(batch [][]byte) error { return l.write(l.conn, batch) }) == nil && !l.conn.socket.behind()
+}
+
+var errLongQueue = errors.New("long queue")
 
 var errIdle = errors.New("idle")
 
@@ -87,17 +121,16 @@ func (l *link) await(broken <-chan error) error {
 	for {
 		select {
 		case <-l.wake:
-			l.active = true
+			l.active.Store(true)
 			return nil
 		case err := <-broken:
 			return err
 		case <-l.mesh.ctx.Done():
 			return ErrClosed
 		case <-l.idle.C:
-			if !l.active && l.retire() {
+			if !l.active.Swap(false) && l.retire() {
 				return errIdle
 			}
-			l.active = false
 		}
 	}
 }
@@ -116,10 +149,14 @@ func (l *link) retire() bool {
 func (l *link) connect() error {
 	conn, _, err := l.mesh.security.dial(l.mesh.ctx, l.addr, messagesPath)
 	if err != nil {
-		_ = l.flush(func([][]byte) error { return err }) // stale by the next dial
+		l.writing.Lock()
+		defer l.writing.Unlock()
+		_ = l.flush(math.MaxInt, func([][]byte) error { return err }) // stale by the next dial
 		return err
 	}
 	defer conn.Close()
+	l.setConn(conn)
+	defer l.setConn(nil)
 	defer context.AfterFunc(l.mesh.ctx, func() { _ = conn.Close() })()
 
 	// The peer never writes. Reading shows at once when its process ends.
@@ -131,19 +168,40 @@ func (l *link) connect() error {
 		}
 		broken <- unexpectedEOF(err)
 	})
-	write := func(batch [][]byte) error { return l.write(conn, batch) }
 	for err == nil {
-		if err = l.flush(write); err == nil {
+		if err = l.drain(); err == nil {
 			err = l.await(broken)
 		}
 	}
-	return err
+	if errors.Is(err, errIdle) {
+		return err
+	}
+	return conn.socket.cause(err)
 }
 
-// flush empties the queue into write.
-func (l *link) flush(write func(batch [][]byte) error) error {
+func (l *link) setConn(conn *wire) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.conn = conn
+}
+
+func (l *link) drain() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.conn.socket.catchUp(); err != nil {
+		return err
+	}
+	return l.flush(math.MaxInt, func(batch [][]byte) error { return l.write(l.conn, batch) })
+}
+
+// flush empties the queue into write, unless it costs more than limit.
+func (l *link) flush(limit int, write func(batch [][]byte) error) error {
 	m := l.mesh
 	m.mu.Lock()
+	if l.bytes > limit {
+		m.mu.Unlock()
+		return errLongQueue
+	}
 	batch, cost := l.queue, l.bytes
 	l.queue, l.spare = l.spare, nil
 	select {

@@ -65,10 +65,34 @@ func NewMesh(security Security, onDown func(addr string)) *Mesh {
 // Send queues a message of up to MaxFrameBytes, and never blocks. The message
 // must not be changed afterwards; the mesh only reads it.
 func (m *Mesh) Send(addr string, lane Lane, message []byte) {
+	if l := m.queue(addr, lane, message); l != nil {
+		l.signal()
+	}
+}
+
+// Push is the duty to get a queued message on its way.
+type Push struct{ link *link }
+
+// Queue is the first half of Send: it fixes the message's place in its lane. The
+// caller must then call Do, which it can leave until it holds no locks.
+func (m *Mesh) Queue(addr string, lane Lane, message []byte) Push {
+	return Push{m.queue(addr, lane, message)}
+}
+
+// Do writes small messages to an idle connection on the caller's goroutine,
+// which costs less than waking another. It never blocks.
+func (p Push) Do() {
+	if p.link != nil && !p.link.writeNow() {
+		p.link.signal()
+	}
+}
+
+// queue returns the link if its queue was empty, so that nobody else has to empty it yet.
+func (m *Mesh) queue(addr string, lane Lane, message []byte) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.ctx.Err() != nil {
-		return
+		return nil
 	}
 	key := linkKey{addr, lane}
 	l := m.links[key]
@@ -81,16 +105,14 @@ func (m *Mesh) Send(addr string, lane Lane, message []byte) {
 	laneFull := m.laneBytes[lane]+cost > maxLaneBytes && l.bytes+cost > reservedLinkBytes
 	if len(message) > MaxFrameBytes || l.bytes+cost > maxLinkBytes || laneFull {
 		m.dropped.Add(1)
-		return
+		return nil
 	}
 	l.bytes += cost
 	m.laneBytes[lane] += cost
-	if l.queue = append(l.queue, message); len(l.queue) == 1 {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+	if l.queue = append(l.queue, message); len(l.queue) > 1 {
+		return nil
 	}
+	return l
 }
 
 // Dropped counts the messages known to be lost, to full queues or failed connections.

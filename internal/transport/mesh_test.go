@@ -15,6 +15,32 @@ func inbox(t *testing.T, security Security) (ServerConfig, <-chan []byte) {
 	}}, messages
 }
 
+// Senders that write for themselves must neither block nor reorder when the socket fills.
+func TestPushKeepsOrderPastAFullSocket(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, security Security) {
+		const messages = 1000
+		release, received := make(chan struct{}), make(chan []byte, messages)
+		n := startNode(t, ServerConfig{Security: security, Messages: func(message []byte) {
+			if received <- message; len(message) == 1 {
+				<-release
+			}
+		}})
+		mesh := NewMesh(security, nil)
+		defer mesh.Close()
+		mesh.Queue(n.addr, LaneBulk, []byte{0}).Do()
+		<-received
+		for i := range messages {
+			mesh.Queue(n.addr, LaneBulk, noise()[i:][:20_000]).Do()
+		}
+		close(release)
+		for i := range messages {
+			if !bytes.Equal(<-received, noise()[i:][:20_000]) {
+				t.Fatalf("message %d is not the one that was sent", i)
+			}
+		}
+	})
+}
+
 func TestMessagesArriveInOrder(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		config, messages := inbox(t, security)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -19,13 +20,70 @@ type socket struct {
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding
+	// A hasty socket never waits: what the kernel does not take at once stays in
+	// unsent until catchUp. failure keeps the reason, which the kernel gives only once.
+	hasty   bool
+	unsent  []byte
+	failure error
+}
+
+func (s *socket) setHasty(hasty bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasty = hasty
+}
+
+func (s *socket) behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) > 0
+}
+
+// cause returns the first thing that went wrong with a connection which has ended with err.
+func (s *socket) cause(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.failure, err)
+}
+
+func (s *socket) catchUp() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.send(nil)
+	return err
+}
+
+// send writes b after whatever is unsent. s.mu must be held.
+func (s *socket) send(b []byte) (int, error) {
+	if s.hasty {
+		taken := 0
+		if len(s.unsent) == 0 {
+			var err error
+			s.control(func(fd int) { taken, err = unix.Write(fd, b) })
+			if err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
+				s.failure = err
+			}
+		}
+		s.unsent = append(s.unsent, b[max(taken, 0):]...)
+		return len(b), nil
+	}
+	if unsent := s.unsent; len(unsent) > 0 {
+		s.unsent = nil
+		if _, err := s.Conn.Write(unsent); err != nil {
+			return 0, err
+		}
+	}
+	if len(b) == 0 {
+		return 0, nil
+	}
+	return s.Conn.Write(b)
 }
 
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		return s.Conn.Write(b)
+		return s.send(b)
 	}
 	s.held.bytes = append(s.held.bytes, b...)
 	return len(b), nil
@@ -42,7 +100,7 @@ func (s *socket) hold(n int) {
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(s.held.bytes)
+	_, err := s.send(s.held.bytes)
 	s.held.release()
 	s.held = nil
 	return err

@@ -58,7 +58,10 @@ func (p *Pool) Call(ctx context.Context, addr string, method uint8, request []by
 	return s, nil
 }
 
-func (s *Stream) describe(err error) error { return fmt.Errorf("node %s: %w", s.addr, err) }
+// describe never wraps io.EOF, as a broken handshake would, since that means a clean end.
+func (s *Stream) describe(err error) error {
+	return fmt.Errorf("node %s: %w", s.addr, unexpectedEOF(err))
+}
 
 func (s *Stream) send(request []byte) error {
 	if err := checkLength(len(request)); err != nil {

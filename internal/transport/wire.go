@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"runtime/debug"
 )
@@ -70,7 +71,10 @@ func (w *wire) write(head []byte, parts [][]byte) (err error) {
 
 // writeVectors joins runs of small parts, and gives the kernel large ones where they lie.
 func (w *wire) writeVectors(head []byte, parts [][]byte) error {
-	small := len(head)
+	small, copyBelow := len(head), copyBelow
+	if w.socket.hasty {
+		copyBelow = math.MaxInt
+	}
 	for _, part := range parts {
 		if len(part) < copyBelow {
 			small += len(part)
@@ -90,7 +94,7 @@ func (w *wire) writeVectors(head []byte, parts [][]byte) error {
 		vectors = append(vectors, part)
 	}
 	if len(vectors) == 0 {
-		_, err := w.socket.Conn.Write(run)
+		_, err := w.socket.Write(run)
 		return err
 	}
 	if len(run) > 0 {

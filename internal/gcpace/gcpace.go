@@ -1,0 +1,59 @@
+// Package gcpace sets the garbage collector's pace by how fast the process
+// allocates. Go's default collects whenever the heap has doubled, which on a busy
+// node with a small heap is many times a second, and on one with a large heap
+// doubles its memory.
+package gcpace
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	interval = 250 * time.Millisecond
+	// maxHeadroom bounds the garbage that is let pile up beyond minPercent of the live heap.
+	maxHeadroom = 256 << 20
+	minPercent  = 50
+	// minHeap is the heap size that Go scales by the percentage when less is live.
+	minHeap = 4 << 20
+	// quietIntervals of little allocation give spare memory back to the system.
+	quietIntervals = 20
+)
+
+// Run aims at about one collection a second until ctx ends. It does nothing if GOGC is set.
+func Run(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	var allocated, headroom, peak uint64
+	percent, quiet := 100, 0
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		total, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), minHeap)
+		perSecond := (total - allocated) * uint64(time.Second/interval)
+		allocated, headroom = total, min(max(perSecond, headroom/2), maxHeadroom)
+		// Changing the pace stops the world, so only a large change is worth it.
+		if wanted := max(int(100*headroom/live), minPercent); wanted > 2*percent || 2*wanted <= percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+		if peak, quiet = max(peak, headroom), quiet+1; headroom > peak/8 {
+			quiet = 0
+		}
+		if quiet == quietIntervals && peak > 4*minHeap {
+			debug.FreeOSMemory()
+			peak = 0
+		}
+	}
+}

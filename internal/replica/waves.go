@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+// A message or a sync costs far more than what it carries, so a busy machine
+// starts the read checks of all its ranges together, and likewise their log
+// entries. An idle one starts each at once. Waves only ever delay a start.
+const (
+	// hedgeAfter is how long a wave waits for the seats that it asked first.
+	hedgeAfter = 2 * time.Millisecond
+	// slowMemory is how long a node that kept a wave waiting is asked last.
+	slowMemory = 100 * time.Millisecond
+	// writePace is the least time between waves of entries, while writers have lately overlapped.
+	writePace    = 4 * time.Millisecond
+	writerMemory = 20 * time.Millisecond
+)
+
+// readWave is the read checks that are out. The next wave goes when it is answered.
+type readWave struct {
+	asking, next []*seat
+	asked        []string
+	hedgeAt      time.Duration
+}
+
+func (h *Host) advanceReadWave() {
+	w := &h.readWave
+	w.asking = slices.DeleteFunc(w.asking, func(s *seat) bool { return s.reads.asking == nil })
+	if len(w.asking) > 0 {
+		if h.now < w.hedgeAt {
+			return
+		}
+		for _, s := range w.asking {
+			s.hedge()
+		}
+		w.asking = w.asking[:0]
+	}
+	w.asked, w.hedgeAt = w.asked[:0], h.now+hedgeAfter
+	for _, s := range w.next {
+		if s.beginRound() {
+			s.askFewest()
+			w.asking = append(w.asking, s)
+		}
+	}
+	w.next = w.next[:0]
+}
+
+func (w *readWave) asks(node string) bool { return slices.Contains(w.asked, node) }
+
+// askFewest asks just enough seats for a majority: prompt ones, and among those
+// the nodes that this wave writes to anyway, then witnesses, which serve no scans.
+func (s *seat) askFewest() {
+	w, d := &s.host.readWave, &s.state.Descriptor
+	if d.Moving() {
+		s.askAll()
+		return
+	}
+	var merits [cluster.Voters]time.Duration
+	for i, other := range d.Seats {
+		if other.ID != s.id {
+			merits[i] = 1 + 4*min(s.host.Peers.SlowAgo(other.Node.Name), slowMemory)
+			if w.asks(other.Node.Name) {
+				merits[i] += 2
+			}
+			if !other.Keeper {
+				merits[i]++
+			}
+		}
+	}
+	for i := range s.reads.asking.first {
+		best := slices.Index(merits[:], slices.Max(merits[:]))
+		other := d.Seats[best]
+		merits[best] = 0
+		s.sendTo(other, Message{Kind: KindReadAsk, Nonce: s.reads.asking.nonce})
+		if s.reads.asking.first[i] = other; !w.asks(other.Node.Name) {
+			w.asked = append(w.asked, other.Node.Name)
+		}
+	}
+}
+
+func (s *seat) hedge() {
+	for _, other := range s.reads.asking.first {
+		if s.unanswered(other) {
+			s.host.Peers.NoteSlow(other.Node.Name)
+		}
+	}
+	s.askAll()
+}
+
+// writeWave paces the entries of the ranges that a machine leads.
+type writeWave struct {
+	waiting []*seat
+	// The latest wave began at openAt. Others may join it until time moves on.
+	openAt, nextAt time.Duration
+
+	lastWriter       uint64
+	lastAt, sharedAt time.Duration
+}
+
+// noteWriter tells a lone writer, which would gain nothing by waiting, from many.
+func (w *writeWave) noteWriter(now time.Duration, writer uint64) {
+	if writer != w.lastWriter && now-w.lastAt < writePace {
+		w.sharedAt = now
+	}
+	w.lastWriter, w.lastAt = writer, now
+}
+
+// mayPropose reports whether a seat may start an entry now. If not, it will be woken when it may.
+func (h *Host) mayPropose(s *seat) bool {
+	w := &h.writeWave
+	if h.now >= w.nextAt || h.now-w.sharedAt > writerMemory {
+		w.openAt, w.nextAt = h.now, h.now+writePace
+	}
+	if h.now != w.openAt && !s.awaitsWave {
+		s.awaitsWave, w.waiting = true, append(w.waiting, s)
+	}
+	return h.now == w.openAt
+}
+
+func (h *Host) releaseWrites() {
+	if w := &h.writeWave; h.now >= w.nextAt {
+		for _, s := range w.waiting {
+			s.awaitsWave = false
+			s.touch()
+		}
+		w.waiting = w.waiting[:0]
+	}
+}

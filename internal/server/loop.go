@@ -1,0 +1,174 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"meterline/internal/replica"
+	"meterline/internal/transport"
+)
+
+// maxEvents bounds the loop's queue. Beyond it, those who post wait.
+const maxEvents = 4096
+
+// event runs on the node's loop.
+type event func(now time.Duration)
+
+// loop runs events one at a time, as the node requires, but not on one
+// goroutine. Waking a thread costs more than most events do, so whoever posts to
+// an idle loop takes a turn at running it. What piles up meanwhile goes to
+// runLoop's goroutine, so that no caller is kept for more than one turn.
+type loop struct {
+	lock  sync.Mutex
+	room  sync.Cond
+	queue []event
+	// busy means that someone has the turn.
+	busy bool
+	// failure is set once the loop takes no more events.
+	failure error
+
+	// relief passes the turn to runLoop.
+	relief  chan struct{}
+	stopped chan struct{}
+
+	// Owned by whoever has the turn.
+	spare     []event
+	alarm     *time.Timer
+	alarmAt   time.Duration
+	syncAsked uint64
+	closing   bool
+}
+
+func newLoop() *loop {
+	l := &loop{relief: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l.room.L = &l.lock
+	return l
+}
+
+// post queues an event, which is dropped if the loop stops first.
+func (r *runner) post(e event) {
+	r.lock.Lock()
+	for len(r.queue) >= maxEvents && r.failure == nil {
+		r.room.Wait()
+	}
+	if r.failure != nil {
+		r.lock.Unlock()
+		return
+	}
+	r.queue = append(r.queue, e)
+	idle := !r.busy
+	r.busy = true
+	r.lock.Unlock()
+	if idle {
+		r.takeTurn()
+	}
+}
+
+// takeTurn runs the queued events, passes the turn on, and then sends what they produced.
+func (r *runner) takeTurn() {
+	r.lock.Lock()
+	events := r.queue
+	r.queue = r.spare
+	r.room.Broadcast()
+	r.lock.Unlock()
+
+	var room [8]transport.Push
+	pushes, err := r.runEvents(events, room[:0])
+	clear(events)
+	r.spare = events[:0]
+
+	r.lock.Lock()
+	if err != nil {
+		r.failure = err
+		r.room.Broadcast()
+		close(r.stopped)
+	} else if r.busy = len(r.queue) > 0; r.busy {
+		r.relief <- struct{}{}
+	}
+	r.lock.Unlock()
+	for _, push := range pushes {
+		push.Do()
+	}
+}
+
+func (r *runner) runEvents(events []event, pushes []transport.Push) (_ []transport.Push, err error) {
+	defer catchDiskError(&err)
+	now := r.clock()
+	for _, run := range events {
+		if run(now); r.closing {
+			return nil, errStopped
+		}
+	}
+	packets := r.node.Flush(r.clock())
+	for _, packet := range packets {
+		lane := transport.LaneControl
+		if packet.Bulk {
+			lane = transport.LaneBulk
+		}
+		pushes = append(pushes, r.mesh.Queue(packet.Addr, lane, packet.Data))
+	}
+	r.metrics.packets.Add(float64(len(packets)))
+	if ticket, needed := r.node.Seats.NeedsSync(); needed && ticket != r.syncAsked {
+		r.syncAsked = ticket
+		select {
+		case r.syncWanted <- struct{}{}:
+		default:
+		}
+	}
+	r.setAlarm()
+	return pushes, nil
+}
+
+// setAlarm leaves alone an alarm that is early enough, since moving a timer can wake a thread.
+func (r *runner) setAlarm() {
+	at, wanted := r.node.Seats.WakeAt()
+	if !wanted || r.alarmAt != 0 && r.alarmAt <= at {
+		return
+	}
+	if r.alarmAt = at; r.alarm != nil {
+		r.alarm.Reset(at - r.clock())
+		return
+	}
+	r.alarm = time.AfterFunc(at-r.clock(), func() { r.post(func(time.Duration) { r.alarmAt = 0 }) })
+}
+
+// runLoop takes the turns that others pass on.
+func (r *runner) runLoop(context.Context) error {
+	for {
+		select {
+		case <-r.relief:
+			r.takeTurn()
+		case <-r.stopped:
+			if errors.Is(r.failure, errStopped) {
+				return nil
+			}
+			return r.failure
+		}
+	}
+}
+
+// tick gives the node its time, and stops the loop when ctx ends.
+func (r *runner) tick(ctx context.Context) error {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			r.post(func(time.Duration) {
+				r.node.Seats.Close()
+				r.closing = true
+			})
+			return nil
+		case <-ticker.C:
+			r.post(func(now time.Duration) {
+				r.node.Tick(now)
+				r.ready.Store(r.node.Ready())
+				if r.node.Log.ReadFailed() {
+					panic(replica.DiskError{Err: errors.New("it could not be read back")})
+				}
+			})
+		}
+	}
+}
