@@ -40,6 +40,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
+	b.folder.SumsOnly = spec.Kind == Totals
 	return b
 }
 
@@ -54,10 +55,12 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	if b.kind.Lists() {
 		b.body = appendRecord(b.body, r.Series, nil)
 		b.work += bytesPerName
-		if b.key = append(b.key[:0], Name(b.kind, r.Series)...); b.kind == Channels {
-			return append(b.key, 0), nil
+		after := byte(0xff)
+		if b.kind == Channels {
+			after = 0 // a longer name is another channel
 		}
-		return append(b.key, 0xff), nil
+		b.key = append(append(b.key[:0], Name(b.kind, r.Series)...), after)
+		return b.key, nil
 	}
 	if !bytes.Equal(r.Series, b.series) {
 		b.endSeries(true)

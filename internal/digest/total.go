@@ -3,6 +3,7 @@ package digest
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"meterline/internal/block"
@@ -26,18 +27,27 @@ func (t *Total) Len() int { return t.rows }
 
 // AddMeans adds finished rows of one series.
 func (t *Total) AddMeans(channel []byte, rows []Row) {
-	c, next := t.channel(channel), 0
+	c, at := t.channel(channel), -1
 	for i := range rows {
+		at = t.find(c, at+1, rows[i].Start)
 		mean := rows[i].Mean()
-		next = t.add(c, next, rows[i].Start, block.Summary{Count: 1, Min: mean, Max: mean, Sum: mean})
+		c.rows[at].include(1, mean, mean, mean)
 	}
 }
 
 // AddTotals adds rows of another Total.
 func (t *Total) AddTotals(channel []byte, rows []Row) {
-	c, next := t.channel(channel), 0
-	for i := range rows {
-		next = t.add(c, next, rows[i].Start, rows[i].Summary)
+	c, at := t.channel(channel), -1
+	for _, row := range rows {
+		at = t.find(c, at+1, row.Start)
+		c.rows[at].include(row.Count, row.Min, row.Max, row.Sum)
+	}
+}
+
+func (r *Row) include(count int, least, greatest, sum float64) {
+	r.Count, r.Sum = r.Count+count, r.Sum+sum
+	if !(least > r.Min && greatest < r.Max) {
+		r.Min, r.Max = min(r.Min, least), max(r.Max, greatest)
 	}
 }
 
@@ -53,18 +63,18 @@ func (t *Total) channel(name []byte) *channelTotal {
 	return c
 }
 
-// add tries row i first, since meters mostly report in the same buckets. It returns the next guess.
-func (t *Total) add(c *channelTotal, i int, start int64, summary block.Summary) int {
-	if i >= len(c.rows) || c.rows[i].Start != start {
-		var known bool
-		if i, known = c.index[start]; !known {
-			i = len(c.rows)
-			c.index[start], c.rows = i, append(c.rows, Row{Start: start})
-			t.rows++
-		}
+// find returns the place of a bucket's row. It tries a guess first, since meters mostly report in the same buckets.
+func (t *Total) find(c *channelTotal, guess int, start int64) int {
+	if guess < len(c.rows) && c.rows[guess].Start == start {
+		return guess
 	}
-	c.rows[i].Merge(summary)
-	return i + 1
+	at, known := c.index[start]
+	if !known {
+		at = len(c.rows)
+		c.index[start], c.rows = at, append(c.rows, Row{start, block.Summary{Min: math.Inf(1), Max: math.Inf(-1)}})
+		t.rows++
+	}
+	return at
 }
 
 // ChannelRows is one channel's totals, in time order.
