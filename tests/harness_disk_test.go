@@ -1,0 +1,103 @@
+package tests
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"meterline/internal/httpapi"
+	"meterline/internal/server"
+	"meterline/internal/vfs"
+)
+
+// diskState is the name of a file beside a node's folder, whose presence makes its disk misbehave.
+type diskState string
+
+const (
+	diskSound   diskState = ""
+	syncFails   diskState = ".sync-fails"
+	syncStalls  diskState = ".sync-stalls"
+	diskHasNone diskState = ".no-space"
+)
+
+// setDisk needs a cluster with faultyDisks.
+func (n *node) setDisk(state diskState) {
+	for _, old := range []diskState{syncFails, syncStalls, diskHasNone} {
+		check(n.t, os.RemoveAll(n.dir+string(old)))
+	}
+	if state != diskSound {
+		check(n.t, os.WriteFile(n.dir+string(state), nil, 0o600))
+	}
+}
+
+// runFaultyNode makes the test program a node, the same as `meterline node` but for its disk.
+func runFaultyNode(*testing.M) error {
+	config := server.Config{Logger: slog.Default()}
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	flags.StringVar(&config.Dir, "dir", "", "")
+	flags.StringVar(&config.Listen, "listen", "", "")
+	flags.StringVar(&config.Name, "name", "", "")
+	join := flags.String("join", "", "")
+	_ = flags.Parse(os.Args[2:]) // exits on an error
+	config.Join = strings.Split(*join, ",")
+	config.WrapDisk = func(disk vfs.FS) vfs.FS { return faultyDisk{disk, config.Dir} }
+	config.HTTP = func(g server.Gateway) http.Handler {
+		return httpapi.New(httpapi.Config{Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard, Logger: config.Logger})
+	}
+	return server.Run(context.Background(), config)
+}
+
+type faultyDisk struct {
+	vfs.FS
+	dir string
+}
+
+func (d faultyDisk) is(state diskState) bool {
+	_, err := os.Stat(d.dir + string(state))
+	return err == nil
+}
+
+func (d faultyDisk) Create(name string) (vfs.File, error) { return d.wrap(d.FS.Create(name)) }
+func (d faultyDisk) Open(name string) (vfs.File, error)   { return d.wrap(d.FS.Open(name)) }
+
+func (d faultyDisk) wrap(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, d}, nil
+}
+
+func (d faultyDisk) Space() (free, total int64, err error) {
+	if free, total, err = d.FS.Space(); d.is(diskHasNone) {
+		free = 0
+	}
+	return free, total, err
+}
+
+type faultyFile struct {
+	vfs.File
+	disk faultyDisk
+}
+
+func (f faultyFile) WriteAt(data []byte, at int64) (int, error) {
+	if f.disk.is(diskHasNone) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func (f faultyFile) Sync() error {
+	for f.disk.is(syncStalls) {
+		time.Sleep(pollEvery)
+	}
+	if f.disk.is(syncFails) {
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}

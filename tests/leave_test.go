@@ -1,0 +1,107 @@
+package tests
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// retire does as an operator would: waits for `node leave`, and throws the machine away.
+func (c *cluster) retire(n *node) outcome {
+	c.t.Helper()
+	c.awaitHealthy()
+	left := c.command("node", "leave", n.name)
+	check(c.t, left.is(0, "safe to switch off"))
+	destroy(n)
+	return left
+}
+
+func TestLeaveHandsOverEverySeat(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, flags: smallRanges()})
+	f := c.fill(2)
+	leaver := c.busiest(c.settle())
+	f.live(1)
+	check(t, c.retire(leaver).is(0, "to hand over"))
+	for _, s := range c.ranges() {
+		check(t, expect(!slices.Contains(s.seats, leaver), "range %s still has a seat on %s", s.id, leaver))
+	}
+	// "Safe" means that two more machines can be lost straight away.
+	destroy(c.running()[:2]...)
+	f.finish()
+}
+
+func TestLeaveIsRefusedWithNoSpareNode(t *testing.T) {
+	c := startCluster(t, setup{})
+	f := c.fill(1).live(1)
+	check(t, c.command("node", "leave", "n0", "--timeout", "10s").is(1, "five other nodes"))
+	check(t, c.command("node", "leave", "nobody", "--timeout", "10s").is(1, "nobody"))
+	f.finish()
+}
+
+func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(2)
+	leader := c.settle()[0].leader
+	f.live(1)
+
+	// An election follows quickly on any exit, so catch the handover while the process still runs.
+	release := holdRequestOpen(t, leader)
+	leader.signal(syscall.SIGTERM)
+	eventually(t, "other nodes to lead", func() error {
+		check(t, leader.program.Failure())
+		led := slices.ContainsFunc(c.ranges(), func(s span) bool { return s.leader == leader || s.leader == nil })
+		return expect(!led, "%s still leads", leader)
+	})
+	check(t, leader.program.Failure())
+	release()
+	eventually(t, "a clean exit", func() error {
+		err := leader.program.Failure()
+		return expect(err != nil && strings.Contains(err.Error(), "exited with status 0"), "%v", err)
+	})
+	leader.terminate()
+	f.finish()
+}
+
+func TestReplacingEveryNodeChangesNoAnswer(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(1).live(1)
+	for _, old := range c.running() {
+		c.add()
+		c.retire(old)
+		f.verify()
+	}
+	c.awaitHealthy()
+	f.finish()
+}
+
+func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(4)
+	leaver := c.busiest(c.settle())
+	// Slow every node down, so that no copy is finished, by the target or by a stand-in.
+	for _, n := range c.nodes {
+		n.flags = append(n.flags, "--repair-rate", "16KiB")
+	}
+	kill(c.nodes...)
+	start(c.nodes...)
+	c.awaitHealthy()
+	target := c.add("--repair-rate", "16KiB")
+	eventually(t, "the target to join", func() error { return c.command("status", "--json").is(0, `"nodes": 6`) })
+	leave := []string{"node", "leave", leaver.name, "--timeout", "3s"}
+	check(t, c.command(leave...).is(1, "still needed"))
+	target.awaitMetric("meterline_repair_bytes_total", positive)
+
+	destroy(target)
+	c.awaitSilent(target)
+	check(t, c.command(leave...).is(1, "still needed"))
+	target.start()
+	eventually(t, "the target to vote again", func() error { return c.command("status", "--json").is(0, `"silent_nodes": []`) })
+
+	// With two other keepers gone, only the retiring node can answer for this range.
+	kept := keptBy(c.ranges(), leaver)
+	check(t, expect(len(kept) > 0, "%s keeps nothing", leaver))
+	target.awaitMetric("meterline_seats", positive)
+	kill(without(kept[0].keepers, leaver, target)[:2]...)
+	f.verify()
+}

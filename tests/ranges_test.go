@@ -1,0 +1,225 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+// awaitSplit returns as soon as a node logs that it is starting a split, and names that node.
+func (c *cluster) awaitSplit() *node {
+	c.t.Helper()
+	splits := func(n *node) int { return strings.Count(n.logged(), "splitting") }
+	live, before := c.running(), map[*node]int{}
+	for _, n := range live {
+		before[n] = splits(n)
+	}
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !c.t.Failed(); time.Sleep(time.Millisecond) {
+		if at := slices.IndexFunc(live, func(n *node) bool { return splits(n) > before[n] }); at >= 0 {
+			return live[at]
+		}
+	}
+	c.t.Fatal("no range split")
+	return nil
+}
+
+// Each batch of the load meets every range, so the retries that a dead leader causes have to find both halves.
+func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(0).live(16)
+	for delay := range 5 {
+		leader := c.awaitSplit()
+		time.Sleep(time.Duration(delay) * time.Millisecond) // to meet different steps of the split
+		kill(leader)
+		f.progress()
+		c.awaitSilent(leader)
+		leader.start()
+		c.awaitHealthy()
+	}
+	f.finish()
+}
+
+func TestBlackoutInMidSplitLeavesNoBrokenReplica(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(0).live(16)
+	f.outage.Store(true)
+	for _, delay := range []time.Duration{0, 1, 2, 4, 8, 16, 32} {
+		c.awaitSplit()
+		time.Sleep(delay * time.Millisecond) // to meet different steps of the split
+		kill(c.nodes...)
+		start(c.nodes...)
+		f.progress()
+	}
+	f.verifyCopy(c.nodes[0])
+}
+
+func TestBatchFromAStaleClientIsRoutedByEveryKey(t *testing.T) {
+	c := startCluster(t, setup{nodes: 7, flags: smallRanges()})
+	f := c.fill(0)
+	check(t, f.write(t.Context(), 0, 1))
+	stale := c.db // it knows one range for all points
+	c.db = c.connect(c.nodes...)
+	f.grow(2)
+	check(t, expect(len(c.settle()) >= 8, "too few ranges"))
+	c.db = stale
+	check(t, errors.Join(f.write(t.Context(), 0, 1), f.write(t.Context(), 1, 1)))
+	f.verify()
+}
+
+func TestCountAndSumHoldStillThroughSplits(t *testing.T) {
+	c := startCluster(t, setup{nodes: 7, flags: smallRanges()})
+	f := c.fill(1)
+	past := wholeFleet().query
+	past.Channels, past.To = []string{"kw"}, time.Unix(0, slotTime(slotsPerMegabyte))
+	count, sum := countAndSum(t, c.db, past)
+	check(t, expect(count == slotsPerMegabyte*fleetSize, "%d points", count))
+	f.live(32)
+	eventually(t, "many splits", func() error {
+		if again, sumAgain := countAndSum(t, c.db, past); again != count || sumAgain != sum {
+			t.Fatalf("%d points became %d, or their sum changed", count, again)
+		}
+		return expect(len(c.ranges()) >= 24, "too few")
+	})
+	f.finish()
+}
+
+func TestDirectoryHasNoHoleWhileItSplits(t *testing.T) {
+	c := startCluster(t, setup{flags: []string{"--split-bytes", "64KiB"}})
+	random, installed := rand.New(rand.NewPCG(1, 2)), 0
+	name := func(meter int) string { return fmt.Sprintf("%x", reading(meter, 0)) }
+	eventually(t, "the directory to split several times", func() error {
+		var points []client.Point
+		for range 300 {
+			points = append(points, client.Point{Feeder: strconv.Itoa(installed % 50), Meter: name(installed), Channel: "kw", Time: slotTime(0)})
+			installed++
+		}
+		check(t, c.db.Write(t.Context(), points))
+		meters := map[string]bool{}
+		for range 50 {
+			meters[name(random.IntN(installed))], meters[name(installed-1-random.IntN(300))] = true, true
+		}
+		var query client.Query
+		for meter := range meters {
+			query.Meters = append(query.Meters, meter)
+		}
+		// A new client has no guess to fall back on.
+		db := c.connect(c.nodes...)
+		defer db.Close()
+		if found, _ := countAndSum(t, db, query); found != len(meters) {
+			t.Fatalf("found %d of %d meters", found, len(meters))
+		}
+		ranges, err := db.Ranges(t.Context())
+		directory := slices.IndexFunc(ranges, func(r client.Range) bool { return r.From == "points" })
+		return errors.Join(err, expect(directory >= 6, "it has %d ranges", directory))
+	})
+}
+
+func TestQueryOutlivesTheMoveAndCleanUpOfItsRanges(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6})
+	c.fill(24)
+	c.settle()
+	query := wholeFleet().query
+	query.Channels = []string{"kw"}
+	rows := c.db.Query(t.Context(), query)
+	defer rows.Close()
+	check(t, expect(rows.Next(), "no rows: %v", rows.Err()))
+	source := c.named(rows.Explain().Visits[0].Node)
+	check(t, c.command("node", "leave", source.name).is(0))
+	source.awaitMetric("meterline_keeper_seats", zero)
+
+	const slots = 24 * slotsPerMegabyte
+	count := int64(0)
+	for more := true; more; more = rows.Next() {
+		for i, value := range rows.Columns().Values {
+			if rows.Columns().Times[i] != slotTime(count%slots) || value != reading(int(count/slots), count%slots) {
+				t.Fatalf("point %d is wrong", count)
+			}
+			count++
+		}
+	}
+	check(t, errors.Join(rows.Err(), expect(count == slots*fleetSize, "%d points", count)))
+}
+
+func TestOldOwnerServesNoReadAfterItIsReplaced(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, flags: []string{"--repair-after", "2s"}})
+	f := c.fill(0)
+	check(t, errors.Join(f.write(t.Context(), 0, 10), f.write(t.Context(), 1, 10)))
+	old := c.settle()[0].leader // of the only range of points
+	stale := c.connect(old)
+	check(t, f.read(t.Context(), stale, wholeFleet()))
+	old.pause()
+	eventually(t, "its seat to be replaced", func() error { return expect(!slices.Contains(c.ranges()[0].seats, old), "it is not") })
+	c.awaitHealthy()
+	check(t, f.write(t.Context(), 0, 10))
+
+	// It wakes alone, so that only its own checks can keep it from answering.
+	others := c.running()
+	for _, n := range others {
+		n.pause()
+	}
+	old.resume()
+	ctx, cancel := context.WithTimeout(t.Context(), settleTime)
+	defer cancel()
+	if err := f.read(ctx, stale, wholeFleet()); errors.Is(err, errWrongAnswer) {
+		t.Fatal(err)
+	}
+	for _, n := range others {
+		n.resume()
+	}
+	check(t, f.read(t.Context(), stale, wholeFleet()))
+}
+
+func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
+	c := startCluster(t, setup{flags: []string{"--split-bytes", "64KiB"}})
+	f := c.fill(3)
+	before := c.settle()
+	check(t, expect(len(before) >= 48, "only %d ranges", len(before)))
+	blipping := before[0].leader
+	blipping.pause()
+	c.awaitSilent(blipping)
+	eventually(t, "its ranges to have new leaders", func() error {
+		return expect(!slices.ContainsFunc(c.ranges(), func(s span) bool { return s.leader == nil || s.leader == blipping }), "some have none")
+	})
+	for i, s := range c.ranges() {
+		check(t, expect(before[i].leader == blipping || s.leader == before[i].leader, "range %s changed its leader", s.id))
+	}
+	blipping.resume()
+	c.settle()
+	// Back at rest, no range writes anything.
+	syncs := func(n *node) float64 { return n.metric("meterline_log_sync_seconds_count") }
+	eventually(t, "the disks to fall silent", func() error {
+		count := c.total(syncs)
+		time.Sleep(time.Second)
+		return expect(c.total(syncs) == count, "they still sync")
+	})
+	f.verify()
+}
+
+// Nodes restart again and again while the others survey them, and two come back empty each time.
+func TestRecoveryCountsNoReplyFromANodeThatHasSinceRestarted(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(1).live(1)
+	f.outage.Store(true)
+	for round := range 3 {
+		order := slices.Concat(c.nodes[round:], c.nodes[:round])
+		flaky, last := order[:2], order[4]
+		kill(c.nodes...)
+		start(order[:4]...)
+		c.awaitProblem("recovery needs an answer from " + last.name)
+		destroy(flaky...)
+		last.start()
+		start(flaky...)
+		f.progress()
+		f.verify()
+		c.awaitHealthy()
+	}
+	f.finish()
+}

@@ -1,0 +1,159 @@
+package tests
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const megabyte = 1 << 20
+
+func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
+	t.Parallel()
+	for name, absence := range map[string]struct {
+		leave, rejoin func(*node)
+		lasts         time.Duration
+	}{
+		"reboot":          {func(n *node) { kill(n) }, (*node).start, 5 * time.Second},
+		"30-second pause": {(*node).pause, (*node).resume, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// There are spare nodes, which an impatient cluster would copy to.
+			c := startCluster(t, setup{nodes: 7})
+			f := c.fill(16)
+			absent := c.busiest(c.settle())
+			held, before := absent.stored(), c.total((*node).copied)
+			if name == "reboot" {
+				before -= absent.copied() // its counter starts again
+			}
+			slotsBefore := f.meters[0].acked.Load()
+			f.live(1)
+			absence.leave(absent)
+			c.awaitSilent(absent)
+			throughout(t, absence.lasts, func() error { f.progress(); return nil })
+			f.stop()
+			absence.rejoin(absent)
+			c.settle()
+
+			missed := float64(f.meters[0].acked.Load()-slotsBefore) / slotsPerMegabyte * megabyte
+			copied := c.total((*node).copied) - before
+			t.Logf("it held %.0f bytes and missed at most %.0f; the cluster copied %.0f", held, missed, copied)
+			check(t, expect(held > 4*missed, "too little history to tell"))
+			check(t, expect(copied <= 2*missed, "history was copied"))
+			f.verifyCopy(absent)
+		})
+	}
+}
+
+func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
+	const repairAfter = 6 * time.Second
+	c := startCluster(t, setup{nodes: 9, flags: smallRanges("--repair-after", repairAfter.String())})
+	f := c.fill(4)
+	lost := c.busiest(c.settle())
+	before := map[*node]float64{}
+	for _, n := range without(c.nodes, lost) {
+		before[n] = n.copied()
+	}
+	kept, began := len(keptBy(c.ranges(), lost)), time.Now()
+	destroy(lost)
+	eventually(t, "the first seat to be replaced", func() error {
+		return expect(len(keptBy(c.ranges(), lost)) < kept, "none is")
+	})
+	// Silence counts from the last ping, a little before the kill.
+	check(t, expect(time.Since(began) > repairAfter-time.Second, "replaced after only %v", time.Since(began)))
+	f.live(1)
+	c.awaitHealthy()
+	helpers := slices.DeleteFunc(c.running(), func(n *node) bool { return n.copied() == before[n] })
+	check(t, expect(len(helpers) >= 3, "only %v took its %d ranges", helpers, kept))
+	destroy(helpers[:2]...)
+	f.finish()
+}
+
+func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
+	c := startCluster(t, setup{nodes: 8, flags: smallRanges()}) // it would wait ten minutes
+	f := c.fill(4)
+	before := c.settle()
+	lost := before[0].keepers[:2]
+	destroy(lost...)
+	began := time.Now()
+	var after []span
+	eventually(t, "a second copy of every range", func() error {
+		after = c.ranges()
+		alone := slices.ContainsFunc(after, func(s span) bool { return len(without(s.keepers, lost...)) < 2 })
+		return expect(!alone, "%v", layoutOf(after))
+	})
+	check(t, expect(time.Since(began) < 30*time.Second, "it took %v", time.Since(began)))
+	for i, s := range before {
+		if len(without(s.keepers, lost...)) == 2 && len(without(after[i].keepers, lost...)) > 2 {
+			t.Errorf("range %s had two copies, and did not wait: %v, then %v", s.id, s.keepers, after[i].keepers)
+		}
+	}
+	check(t, c.command("node", "forget", lost[0].name).is(0))
+	check(t, c.command("node", "forget", lost[1].name).is(0))
+	c.awaitHealthy()
+	destroy(before[0].keepers[2])
+	f.verify()
+}
+
+func TestRepairIsThrottledAndResumes(t *testing.T) {
+	const rate = megabyte / 2
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(10)
+	spans := c.settle()
+	emptied := c.busiest(spans)
+	held := emptied.stored()
+	destroy(emptied)
+	emptied.flags = append(emptied.flags, "--repair-rate", "512KiB")
+	began := time.Now()
+	emptied.start()
+	var first float64
+	emptied.awaitMetric("meterline_repair_bytes_total", func(copied float64) bool { first = copied; return copied > 0.7*held })
+	// Beside a second's allowance, each of four streams has one piece in hand.
+	if took := time.Since(began); first > rate*(took.Seconds()+1)+megabyte {
+		t.Fatalf("%.0f bytes were copied in %v", first, took)
+	}
+
+	kill(emptied)
+	c.awaitSilent(emptied)
+	emptied.start()
+	c.awaitHealthy()
+	second := emptied.copied()
+	t.Logf("of %.0f bytes, %.0f were copied before the crash and %.0f after", held, first, second)
+	check(t, expect(second > 0 && second < 0.7*held, "the copy did not resume"))
+	f.verifyCopy(emptied)
+}
+
+func TestRepairOutlivesItsSource(t *testing.T) {
+	c := startCluster(t, setup{flags: smallRanges()})
+	f := c.fill(4)
+	spans := c.settle()
+	emptied := c.busiest(spans)
+	held := emptied.stored()
+	destroy(emptied)
+	emptied.flags = append(emptied.flags, "--repair-rate", "256KiB")
+	emptied.start()
+	emptied.awaitMetric("meterline_repair_bytes_total", positive)
+	source := without(keptBy(spans, emptied)[0].keepers, emptied)[0]
+	source.pause()
+	emptied.awaitMetric("meterline_repair_bytes_total", func(copied float64) bool { return copied > 0.7*held })
+	source.resume()
+	f.verifyCopy(emptied)
+}
+
+func TestLosingAWholeZoneLosesNothing(t *testing.T) {
+	c := startCluster(t, setup{nodes: 9, zones: 3, flags: smallRanges()})
+	f := c.fill(4)
+	c.settle()
+	f.live(1)
+	zone := func(z int) []*node { return []*node{c.nodes[z], c.nodes[z+3], c.nodes[z+6]} }
+	for z := range 2 {
+		kill(zone(z)...)
+		f.progress()
+		f.verify()
+		c.awaitSilent(zone(z)...)
+		start(zone(z)...)
+		c.awaitHealthy()
+	}
+	destroy(zone(2)...)
+	f.finish()
+}
