@@ -28,9 +28,9 @@ are most of a young cluster. Peers other than partners, mean (most):
 
 | machines | each range reports, every beat | one uplink a machine, all peers met in 30 s |
 |---|---|---|
-| 100 | 34 (58) | 9 (26) |
+| 100 | 34 (58) | 9 (30) |
 | 1,000 | 71 (197) | 13 (39) |
-| 3,000 | 75 (254) | 13 (52) |
+| 3,000 | 75 (254) | 13 (53) |
 
 The left column is counted from the layout and was not run as a protocol. In the
 right column about two peers are steady; the rest are single refreshes.
@@ -79,6 +79,9 @@ their own splits. It now takes the range's seats away instead.
 - Handing over a machine's 100 seats costs 2,000 to 4,000 small messages. That does
   not grow with the cluster, but they reach about 1,200 of 3,000 machines.
 - Parents are not balanced, by design. A range with 150 children has 150 links.
-- In the fastest growth, 1,000 splits a second, a new client's p99 is 12 hops.
+- In the fastest growth a new client's p99 is 14 hops at 1,000 splits a second, and 17 at 3,300.
+- Warm searches take one hop 99% of the time only just: 98.96% to 99.31% over the runs
+  at 3,000 machines, and 98.97% at 10,000. That is with a day's churn in 10,000 searches.
+- The partition fix has been run at up to 3,000 machines, not at 10,000.
 - The model of consensus is simple: elections take 1.5 s, messages 1 ms, and no
   machine is slow.
