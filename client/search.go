@@ -60,14 +60,20 @@ func (c *Client) Search(ctx context.Context, place Place) (SearchPath, error) {
 	defer d.end()
 	// It never writes, so its seed need not be unique.
 	cold := route.New(route.Config{Seeds: c.router.Contacts(1), Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))})
-	began, recorder := c.now(), &hopRecorder{driver: d, nodes: map[string]Node{}}
+	began, recorder := c.now(), &hopRecorder{driver: d}
 	find := cold.Find(recorder, place.key())
 	for !find.Done() {
 		d.advance(find)
 	}
 	path := SearchPath{Hops: recorder.hops, Elapsed: c.now() - began}
+	nodes := map[string]Node{}
+	for _, r := range recorder.heard {
+		for _, seat := range r.Seats {
+			nodes[seat.Node.Addr] = Node(seat.Node)
+		}
+	}
 	for i, hop := range path.Hops {
-		if named, ok := recorder.nodes[hop.Node.Addr]; ok {
+		if named, ok := nodes[hop.Node.Addr]; ok {
 			path.Hops[i].Node = named
 		}
 	}
@@ -81,7 +87,7 @@ func (c *Client) Search(ctx context.Context, place Place) (SearchPath, error) {
 type hopRecorder struct {
 	driver *driver
 	hops   []Hop
-	nodes  map[string]Node // by address
+	heard  []cluster.Route
 }
 
 func (r *hopRecorder) Start(call *route.Call) route.Stream {
@@ -105,14 +111,10 @@ func (s *recordedStream) Release(frame []byte) {
 	}
 	hop := &s.recorder.hops[s.hop]
 	hop.Answered, hop.Owner = true, reply.Owner
-	for i := range reply.Routes {
-		if i == 0 {
-			hop.Next = new(placedRange(&reply.Routes[0], false))
-		}
-		for _, seat := range reply.Routes[i].Seats {
-			s.recorder.nodes[seat.Node.Addr] = Node(seat.Node)
-		}
+	if len(reply.Routes) > 0 {
+		hop.Next = new(placedRange(&reply.Routes[0], false))
 	}
+	s.recorder.heard = append(s.recorder.heard, reply.Routes...)
 }
 
 func (s *recordedStream) Close() {

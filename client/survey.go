@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (c *Client) Survey(ctx context.Context, q SurveyQuery) (Survey, error) {
 			if err := s.inspectAll(ctx, due); err != nil {
 				return Survey{}, err
 			}
-		} else if key, ok := s.gap(s.lane[first:end]); ok {
+		} else if key, ok := s.gap(first, centre, end); ok {
 			if err := s.seek(ctx, key); err != nil {
 				return Survey{}, err
 			}
@@ -154,15 +155,44 @@ func (s *surveyor) window() (first, centre, end int) {
 	return max(end-s.query.Count, 0), centre, end
 }
 
-// gap finds keys that no range of the window accounts for, as when several in a row are down.
-func (s *surveyor) gap(window []cluster.Route) (keys.Key, bool) {
-	for i, r := range window {
-		_, known := s.index(r.Span.End)
-		if s.query.Level == 0 && !known && r.Span.End != keys.Everything.End && i+1 < s.query.Count && !slices.Contains(s.sought, r.Span.End) {
-			return r.Span.End, true
+// gap finds the keys nearest the centre that no known range accounts for, as
+// when several in a row are down. Only the lowest level tiles the key space.
+func (s *surveyor) gap(first, centre, end int) (keys.Key, bool) {
+	if s.query.Level > 0 {
+		return keys.Key{}, false
+	}
+	var gaps []keys.Key
+	for i := centre; i >= first && centre-i < s.query.Count/2; i-- {
+		if start := s.lane[i].Span.Start; start != keys.Everything.Start && (i == 0 || s.lane[i-1].Span.End.Less(start)) {
+			gaps = append(gaps, justBefore(start))
+		}
+	}
+	for i := centre; i < end && i+1-first < s.query.Count; i++ {
+		if next := s.lane[i].Span.End; next != keys.Everything.End && (i+1 == len(s.lane) || next.Less(s.lane[i+1].Span.Start)) {
+			gaps = append(gaps, next)
+		}
+	}
+	for _, key := range gaps {
+		if !slices.Contains(s.sought, key) {
+			return key, true
 		}
 	}
 	return keys.Key{}, false
+}
+
+// justBefore returns a key in the range before the one that begins at start.
+func justBefore(start keys.Key) keys.Key {
+	if start.Time > keys.MinTime {
+		return keys.Key{Series: start.Series, Time: start.Time - 1}
+	}
+	series := []byte(start.Series)
+	if last := len(series) - 1; series[last] == 0 {
+		series = series[:last]
+	} else {
+		series[last]--
+		series = append(series, bytes.Repeat([]byte{0xff}, keys.MaxSeriesLength)...)
+	}
+	return keys.Key{Series: string(series), Time: keys.MaxTime}
 }
 
 // seek searches for the first range from key on that answers, and learns its neighbours.
@@ -171,23 +201,31 @@ func (s *surveyor) seek(ctx context.Context, key keys.Key) error {
 		return nil
 	}
 	s.sought = append(s.sought, key)
-	d := s.client.newDriver(ctx)
-	defer d.end()
-	find := s.client.router.Find(d, key)
-	for !find.Done() {
-		d.advance(find)
+	found, err := s.client.hearOf(ctx, key)
+	if err == nil {
+		err = s.inspectAll(ctx, []cluster.Route{found})
 	}
-	if find.Err() != nil {
-		return find.Err()
-	}
-	found := find.Found().Route
-	if err := s.inspectAll(ctx, []cluster.Route{found}); err != nil {
-		return err
-	}
-	if s.reports[found.ID].Silent && found.Span.End != keys.Everything.End {
+	if err == nil && s.reports[found.ID].Silent && found.Span.End != keys.Everything.End {
 		return s.seek(ctx, found.Span.End)
 	}
-	return nil
+	return err
+}
+
+// hearOf ends a search at the first word of the range. To wait for a seat to
+// confirm it would cost seconds for each range that is down.
+func (c *Client) hearOf(ctx context.Context, key keys.Key) (cluster.Route, error) {
+	d := c.newDriver(ctx)
+	defer d.end()
+	recorder := &hopRecorder{driver: d}
+	find := c.router.Find(recorder, key)
+	for !find.Done() {
+		d.advance(find)
+		if i := slices.IndexFunc(recorder.heard, func(r cluster.Route) bool { return r.Span.Contains(key) }); i >= 0 {
+			find.Close(nil)
+			return recorder.heard[i], nil
+		}
+	}
+	return find.Found().Route, find.Err()
 }
 
 func (s *surveyor) inspectAll(ctx context.Context, routes []cluster.Route) error {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
@@ -31,26 +33,27 @@ func Near(t *tree.Tree, start keys.Key, level uint8) []cluster.Route {
 	var near []cluster.Route
 	for _, side := range []int{-1, +1} {
 		for at, found, steps := start, 0, 0; found < tree.Neighbours && steps < maxInspectSteps; steps++ {
-			next := beside(t, at, side)
-			if next == nil {
+			next, ok := stride(t, at, side, level)
+			if !ok {
 				break
 			}
 			if at = next.Span.Start; next.Level >= level {
-				near, found = append(near, *next), found+1
+				near, found = append(near, next), found+1
 			}
 		}
 	}
 	return near
 }
 
-// beside relies on Locate naming the known ranges next to a key.
-func beside(t *tree.Tree, start keys.Key, side int) (closest *cluster.Route) {
-	routes := t.Locate(start).Routes
-	for i := range routes {
-		other := routes[i].Span.Start
-		if other.Compare(start) == side && (closest == nil || closest.Span.Start.Compare(other) == side) {
-			closest = &routes[i]
+// stride goes as far to one side as it can without passing a range of the level.
+// Locate names the adjacent ranges, and then only ranges higher than all between.
+func stride(t *tree.Tree, from keys.Key, side int, level uint8) (cluster.Route, bool) {
+	routes := slices.DeleteFunc(t.Locate(from).Routes, func(r cluster.Route) bool { return r.Span.Start.Compare(from) != side })
+	slices.SortFunc(routes, func(a, b cluster.Route) int { return side * a.Span.Start.Compare(b.Span.Start) })
+	for i, r := range routes {
+		if r.Level >= level || i == len(routes)-1 {
+			return r, true
 		}
 	}
-	return closest
+	return cluster.Route{}, false
 }

@@ -43,5 +43,10 @@ export function moment(ms, timeZone) {
   return clocks.get(timeZone).format(ms) + (fraction ? `.${String(fraction).padStart(3, "0")}` : "");
 }
 
-// boundText drops the quotes from a range's bound where that is unambiguous.
-export const boundText = (bound) => bound.replace(/"([\w.-]+)"/g, "$1");
+// boundText spells out the time in a range's bound, and drops its quotes where that is unambiguous.
+export const boundText = (bound) => bound.replace(/("(?:[^"\\]|\\.)*")(?: at (-?\d+))?/g, (_, name, nanoseconds) =>
+  name.replace(/^"([\w.-]+)"$/, "$1") + (nanoseconds ? ` at ${moment(nanoseconds / 1e6, "UTC")} UTC` : ""));
+
+export const ROOT_LEVEL = 15;
+
+export const levelText = (level) => (level === ROOT_LEVEL ? "Root" : `Level ${level}`);

@@ -2,7 +2,7 @@
 
 import { get, literal, read } from "./api.js";
 import { html, notice, prose } from "./dom.js";
-import { boundText, counted, wait } from "./format.js";
+import { boundText, counted, levelText, wait } from "./format.js";
 
 const MAX_FEEDERS = 3;
 const MAX_HOPS_SHOWN = 12;
@@ -29,7 +29,7 @@ export function pathView({ searches, remark }, rangeLink) {
       const own = hops.splice(0, search.hops?.length ?? 0);
       return html("div", {},
         html("h3", {}, `Search for ${boundText(search.sought)} `,
-          html("span", { class: "muted" }, `· ${counted(own.length, "hop")} in ${wait(search.elapsed_ns)}, with nothing cached`,
+          html("span", { class: "muted" }, `· ${counted(own.length, "hop")} in ${wait(search.elapsed_ns)}, uncached`,
             own.length > MAX_HOPS_SHOWN && `; the first ${MAX_HOPS_SHOWN} are shown`)),
         html("ol", { class: "hops" }, own.slice(0, MAX_HOPS_SHOWN).map((hop) => hopView(hop, rangeLink))),
         search.failure ? notice("bad", "The search failed", html("p", {}, prose(search.failure)))
@@ -41,7 +41,7 @@ export function pathView({ searches, remark }, rangeLink) {
 
 function hopView({ number, node, answered, owner, next, wait_ns }, rangeLink) {
   const outcome = !answered ? "did not answer in time" : !next ? "knows no range"
-    : [owner ? "holds it, in " : "points to ", rangeLink(next), ` on level ${next.level}`];
+    : [owner ? "holds it, in " : "points to ", rangeLink(next), ` (${levelText(next.level).toLowerCase()})`];
   return html("li", { class: answered ? (owner ? "good" : null) : "bad" },
     html("span", { class: "hop-number" }, number),
     html("div", {}, html("p", {}, html("b", {}, node.name || node.addr), html("span", { class: "muted" }, ` · ${wait(wait_ns)}`)), html("p", {}, outcome)));

@@ -1,13 +1,13 @@
 // The card that describes the chosen range.
 
 import { figure, html, notice, prose, table } from "./dom.js";
-import { boundText } from "./format.js";
-import { levelText, MEASURES, stateText, toneOf } from "./tree.js";
+import { boundText, levelText } from "./format.js";
+import { MEASURES, stateText, toneOf } from "./tree.js";
 
 export function rangeView(range) {
   const seatRow = ({ node, role, standing }) => [
     node.name, node.addr, node.zone || "–", standing === "voter" ? role : `${role}, ${standing}`,
-    range.silent_nodes.includes(node.name) ? html("td", { class: "bad" }, "silent") : node.name === range.leader ? "leader" : "",
+    range.silent_nodes.includes(node.name) ? html("td", { class: "bad" }, "silent") : node.name === range.leader ? "leading" : range.load ? "following" : "no leader",
   ];
   return [
     html("div", { class: "bar" },

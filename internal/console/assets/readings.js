@@ -94,7 +94,9 @@ function load(view) {
     if (!related || related.missing.length > 0 || related.channels.length === 0) {
       related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
     }
-    const { channels } = related;
+    // A listing that is cut or partial may lack the channel that was asked for.
+    const unsure = (related.cut || related.missing.length > 0) && view.channel;
+    const channels = [...new Set([...related.channels, ...(unsure ? [view.channel] : [])])];
     const channel = channels.includes(view.channel) ? view.channel : channels.find((name) => /power/i.test(name)) ?? channels[0];
     choices(byId("channels"), channels.map((name) => [name, name]), channel, (name) => change({ channel: name }));
     if (channel === undefined) {
@@ -105,7 +107,7 @@ function load(view) {
       return;
     }
     showRelated(subject, related, view);
-    const question = { subject, channel, window, zone, measure: view.measure };
+    const question = { subject, channel, window, zone, measure: view.measure, meters: related.seriesOn(channel) };
     const series = await fetchSeries(question, signal);
     showWindow();
     showSeries(question, series);
@@ -127,7 +129,7 @@ function stamp(tone, text, ...more) {
 function showNothing(tone, text, ...more) {
   chart.clear();
   showTable = () => {};
-  byId("values").hidden = true;
+  byId("values").hidden = byId("caution").hidden = true;
   for (const id of ["figures", "downloads", "resolution", "value-table"]) fill(byId(id));
   stamp(tone, text, ...more);
 }
@@ -161,6 +163,8 @@ function showSeries(question, series) {
     undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`));
   fill(byId("downloads"), partial ? html("span", { class: "muted" }, "Downloads are off while the answer is partial.") : downloads(question, series));
 
+  byId("caution").hidden = partial || !series.caution;
+  fill(byId("caution"), series.caution);
   byId("values").hidden = false;
   showTable = () => fill(byId("value-table"), byId("values").open && table(
     `${partial ? "Partial answer: " : ""}${counted(series.rows.length, "row")}`, [`Time (${question.zone})`, ...series.headings],

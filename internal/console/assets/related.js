@@ -17,6 +17,7 @@ export async function fetchRelated({ kind, id }, signal) {
   const otherKind = kind === "meter" ? "feeder" : "meter";
   return {
     channels: distinct("channel").sort(), otherKind, others: distinct(otherKind),
+    seriesOn: (channel) => answer.channels.filter((series) => series.channel === channel).length,
     cut: answer.channels.length >= MAX_SERIES, missing: answer.missing ?? [],
   };
 }
@@ -29,9 +30,8 @@ export function showRelated(subject, { otherKind, others, cut, missing }, view) 
     ? `First ${whole(shown.length)} meters` : counted(others.length, "meter"), missing.length > 0 && " (partial list)");
   fill(byId("related-list"),
     shown.map((id) => html("a", { href: link("readings", { ...view, [subject.kind]: null, [otherKind]: id }) },
-      otherKind === "feeder" ? subjectText({ kind: otherKind, id }) : id)),
-    html("span", { class: "spacer" }),
-    html("a", { href: link("cluster", { [subject.kind]: subject.id }) }, "Find it in the tree →"));
+      otherKind === "feeder" ? subjectText({ kind: otherKind, id }) : id)));
+  byId("in-tree").href = link("cluster", { [subject.kind]: subject.id });
 }
 
 export async function showSuggestions(signal) {

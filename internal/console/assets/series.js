@@ -11,18 +11,19 @@ const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
 // A feeder's total counts only the meters that report in a bucket, so buckets must not be too short.
 const LEAST_BUCKET = { meter: "1s", feeder: "10s" };
+const FULL_ENOUGH = 0.8;
 
 export const selection = ({ kind, id }, channel, window) => ({ [kind]: literal(id), channel, ...bounds(window) });
 
 // Summaries come first even when zoomed in: their counts tell whether the raw
 // points are few enough, whatever the meter's pace.
-export async function fetchSeries({ subject, channel, window, zone, measure }, signal) {
+export async function fetchSeries({ subject, channel, window, zone, measure, meters }, signal) {
   const chosen = selection(subject, channel, window);
   const every = bucketFor(window, MAX_BUCKETS, LEAST_BUCKET[subject.kind]);
   const summary = { ...chosen, every, tz: zone, total: subject.kind === "feeder" ? true : null };
   const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
   const shared = { summary, missing, bucket: lengthOf(every) };
-  if (subject.kind === "feeder") return { ...shared, ...feederSeries(summaries, lengthText(every), measure) };
+  if (subject.kind === "feeder") return { ...shared, ...feederSeries(summaries, lengthText(every), measure, meters) };
 
   const count = sum(summaries, (s) => s.count);
   if (count > MAX_POINTS || count === 0 || missing.length > 0) return { ...shared, ...meterSeries(summaries, lengthText(every), count) };
@@ -63,12 +64,17 @@ function meterSeries(summaries, each, count) {
   };
 }
 
-function feederSeries(totals, each, measure) {
+// meters is how many are known to have the channel.
+function feederSeries(totals, each, measure, meters) {
   const spread = measure === "spread";
   const value = (s) => (spread ? s.mean : s.sum);
   const fewest = least(totals, (s) => s.count), fullest = most(totals, (s) => s.count);
   const noun = spread ? "average" : "total";
+  // The buckets at the ends may be cut by the window, so they are expected to be thin.
+  const thinnest = least(totals.slice(1, -1), (s) => s.count), expected = Math.max(fullest, meters);
   return {
+    caution: thinnest < FULL_ENOUGH * expected &&
+      `As few as ${whole(thinnest)} of ${whole(expected)} meters reported in a ${each} step, and the ${noun} counts only those. If they report less often than that, zoom out.`,
     legend: spread
       ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
       : [["line", `sum of the meters' ${each} means`]],
@@ -80,7 +86,7 @@ function feederSeries(totals, each, measure) {
     figures: [
       [`Latest ${noun}`, rounded(totals.map(value).at(-1))],
       [`Lowest ${noun}`, rounded(least(totals, value))],
-      [`Mean ${noun}`, rounded(sum(totals, value) / totals.length)],
+      [spread ? "Overall average" : "Mean total", rounded(sum(totals, value) / totals.length)],
       [`Highest ${noun}`, rounded(most(totals, value))],
       ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
     ],

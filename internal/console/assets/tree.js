@@ -1,10 +1,9 @@
 // Draws a stretch of the skiplist. Each range is a column: its tower, its load, its seats and its first key.
 
 import { svg } from "./dom.js";
-import { boundText, bytes, compact, counted } from "./format.js";
+import { boundText, bytes, compact, counted, levelText, ROOT_LEVEL } from "./format.js";
 import { numberedHops } from "./path.js";
 
-const ROOT_LEVEL = 15;
 const GUTTER = 132, RIGHT_MARGIN = 12, MIN_COLUMN = 20, MAX_COLUMN = 150;
 const LANE = 44, LOAD_HEIGHT = 72, SEAT_ROW = 18, LEADER_HEIGHT = 100, SECTION_GAP = 30, KEY_HEIGHT = 42;
 // With more nodes than this, only leaders are named.
@@ -23,8 +22,6 @@ export const columnsIn = (width) => Math.max(Math.floor((width - GUTTER - RIGHT_
 export const toneOf = (range) => (range.unavailable ? "bad" : range.under_replicated ? "warn" : "good");
 
 export const stateText = (range) => ({ bad: "unavailable", warn: "short of copies", good: "healthy" })[toneOf(range)];
-
-export const levelText = (level) => (level === ROOT_LEVEL ? "Root" : `Level ${level}`);
 
 // A parent is the nearest range to the left with a higher level. It is -1 if that is out of view.
 const parentOf = (ranges, i) => ranges.findLastIndex((other, j) => j < i && other.level > ranges[i].level);

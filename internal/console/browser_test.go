@@ -1,0 +1,199 @@
+package console_test
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"meterline/client"
+)
+
+// markup is an id that would be an element if it were parsed, and a list or a span if it were not escaped.
+const markup = `<img src=x>,"a"..b\`
+
+// load gives meter 8812 a reading each five minutes for 80 days, going round from 0 to 99.
+func load(t *testing.T, c *client.Client) {
+	now := time.Now().Truncate(time.Hour)
+	var points []client.Point
+	for i := range 80 * 288 {
+		at := now.Add(time.Duration(-i) * 5 * time.Minute).UnixNano()
+		points = append(points,
+			client.Point{Feeder: "14", Meter: "8812", Channel: "power.kw", Time: at, Value: float64(i % 100)},
+			client.Point{Feeder: "14", Meter: "8813", Channel: "power.kw", Time: at, Value: 1000 - float64(i%100)})
+	}
+	for i, value := range []float64{1.5, math.NaN(), math.Inf(1), -math.MaxFloat64} {
+		points = append(points, client.Point{Feeder: markup, Meter: markup, Channel: markup, Time: now.Add(time.Duration(-i) * time.Hour).UnixNano(), Value: value})
+	}
+	must(t, c.Write(t.Context(), points))
+}
+
+func TestBrowserOnASecuredCluster(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	s := startSecured(t)
+	load(t, s.client)
+	b := openTab(t, chromium, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyPin(t)))
+	b.do(chromedp.Navigate(fmt.Sprintf("https://anyone:%s@%s/", s.token(t, "read"), s.addrs[0])))
+	b.see("#health", "Healthy")
+	b.see("#suggestions", "Feeder 14")
+
+	b.run("the keyboard zooms from 90 days to single readings", func(b tab) {
+		b.visit("#readings?last=90d")
+		b.see("#presets [aria-pressed=true]", "90d")
+		b.shortcut("/")
+		b.press("8812" + kb.Enter)
+		b.see("#figures", "Latest 0 Minimum 0 Mean 49.448 Maximum 99 Readings 23,040")
+		b.see("#resolution", "3-hour mean minimum to maximum")
+		b.until("Tab to reach the chart", func() bool { b.press(kb.Tab); return b.count("#chart:focus") == "1" })
+		b.press("+++")
+		b.see("#resolution", "single readings")
+		b.see("#figures", "Readings 960")
+		b.do(chromedp.KeyEvent(kb.ArrowRight, chromedp.KeyModifiers(chromedp.ModifierShift)))
+		b.see(".tooltip", "Feeder 14")
+	})
+
+	b.run("a download has the window's readings", func(b tab) {
+		dir := b.t.TempDir()
+		_, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir})
+		must(b.t, err)
+		b.do(chromedp.Click("#downloads a"))
+		var file []byte
+		b.until("the file", func() bool {
+			file, _ = os.ReadFile(filepath.Join(dir, "meter-8812-power.kw.csv"))
+			return len(file) > 0
+		})
+		if rows := strings.Count(string(file), "\n14,8812,power.kw,"); rows != 960 {
+			b.t.Errorf("%d rows in %.200s", rows, file)
+		}
+	})
+
+	b.run("dragging zooms, and Back undoes it", func(b tab) {
+		b.visit("#readings?meter=8812&last=7d")
+		b.see("#resolution", "15-minute mean")
+		b.do(chromedp.DragAndDropXY(500, 450, 700, 450))
+		b.see("#resolution", "single readings")
+		b.evaluate("history.back()")
+		b.see("#resolution", "15-minute mean")
+	})
+
+	b.run("a feeder is the total of its meters", func(b tab) {
+		b.visit("#readings?feeder=14&last=30d")
+		b.see("#figures", "Lowest total 1,000 Mean total 1,000 Highest total 1,000 Meters reporting 2")
+		b.see("#related", "8812 8813")
+	})
+
+	b.run("names stay text, and odd values are owned up to", func(b tab) {
+		b.visit("#readings?meter=" + url.QueryEscape(markup))
+		b.see("#resolution", "3 values cannot be drawn")
+		for _, selector := range []string{"#subject", "#channels", "#related"} {
+			b.see(selector, markup)
+		}
+		b.visit("#cluster?meter=" + url.QueryEscape(markup))
+		b.see("#path h3", `Search for feeder "<img src=x>`)
+		b.seeNo("main img")
+	})
+
+	b.run("the tree shows real ranges and their owners", func(b tab) {
+		b.visit("#cluster?feeder=14")
+		b.see("#path", "holds it")
+		b.see("#range", "leading")
+		b.see("#tree", s.addrs[4])
+	})
+
+	b.run("a partial answer is marked and cannot be downloaded", func(b tab) {
+		s.summary.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusPartialContent)
+			_, _ = fmt.Fprintf(w, `{"summaries":[{"time":%q,"count":1,"min":1,"max":1,"sum":1,"mean":1,"last":1}],"partial":true,`+
+				`"missing":[{"from":"feeder \"14\"","to":"end","reason":"its keepers are down"}]}`, time.Now().Add(-time.Hour).Format(time.RFC3339))
+		})))
+		b.visit("#readings?meter=8812")
+		b.see("#stamp", "PARTIAL ANSWER")
+		b.see("#answer-notice", "From feeder 14 to end: its keepers are down")
+		b.see("#figures", "Readings (partial) 1")
+		b.seeNo("#downloads a")
+	})
+
+	b.run("an answer that is cut short shows nothing", func(b tab) {
+		s.summary.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, `{"summaries":[`)
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		})))
+		b.visit("#readings?meter=8812&last=7d")
+		b.see("#answer-notice", "cut short")
+		b.see("#stamp", "NO ANSWER")
+		b.seeNo("#chart canvas, #figures dd, #downloads a")
+
+		s.summary.Store(nil)
+		b.do(chromedp.Click("#answer-notice button"))
+		b.see("#resolution", "15-minute mean")
+		b.seeNo("#answer-notice *, #stamp:not([hidden])")
+	})
+
+	b.run("an outage shows on every page", func(b tab) {
+		for _, stop := range s.stops[2:] {
+			stop()
+		}
+		b.see("#health", "unavailable")
+		b.visit("#readings?meter=8812&last=30d")
+		b.see("#stamp", "PARTIAL ANSWER")
+		b.visit("#cluster")
+		b.see("#problems", s.addrs[4])
+		b.see("#range", "unavailable")
+		b.seeNo("#tree .load")
+
+		s.stops[0]()
+		b.see("#health", "Status unknown")
+		b.see("#tree-notice", "cannot be reached")
+		b.seeNo("#tree svg, #totals dd")
+	})
+}
+
+func TestBrowserAtFullSize(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	m := newMock(t)
+	b := openTab(t, chromium)
+	b.do(chromedp.Navigate(m.gateway.URL + "/#cluster"))
+	b.see("#totals", "Nodes 1,000 Ranges 60,000")
+	b.see("#tree-scope", "neighbours among 60,000 ranges")
+	chosen := func(i int) {
+		t.Helper()
+		b.see("#range h2", m.routes[i].ID.String())
+		b.see("#range", m.routes[i].Seats[0].Node.Name)
+		if columns, _ := strconv.Atoi(b.count("#tree .column")); columns < 10 || columns > 100 {
+			t.Errorf("%d columns", columns)
+		}
+	}
+	chosen(0)
+
+	b.do(chromedp.SetValue("#trace select", "feeder"), chromedp.SendKeys("#trace input", "41234"+kb.Enter))
+	b.see("#path", "points to")
+	b.see("#path", "holds it")
+	chosen(41234)
+
+	b.do(chromedp.Focus("#tree"))
+	b.press(kb.ArrowRight)
+	chosen(41235)
+	for level := 1; level <= 3; level++ {
+		b.press(kb.ArrowUp)
+		b.see("#tree-scope", fmt.Sprintf("of level %d or higher", level))
+	}
+	b.see("#tree-scope", fmt.Sprintf("All %d ranges", len(m.lanes[3])))
+
+	if calls := m.calls.Load(); calls > mockRanges/20 {
+		t.Errorf("the visit cost %d calls", calls)
+	}
+}
