@@ -176,3 +176,45 @@ func TestTotalIsBounded(t *testing.T) {
 		t.Fatalf("%d rows, and %v", len(got), k.op.Err())
 	}
 }
+
+// A keeper's reply can outlast a split that the client has since heard of.
+func TestDigestIsNotCountedTwiceWhenItsLegShrinks(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	times := make([]int64, 2000)
+	for i := range times {
+		times[i] = int64(i) * tick
+	}
+	name := row(1, 1, 0, 0).Series
+	w.cluster.Load(name, times, make([]float64, len(times)))
+	request := feeders(1, 1)
+	w.expect(request)
+
+	request.Digest = spec(digest.Summaries, 60)
+	var got []routetest.Summary
+	k := w.startDigest(request, &got)
+	w.runWhile(func() bool { return k.query().Trace().Bytes == 0 })
+	read := k.read
+	k.read = func() bool { return false }
+	w.cluster.Split(keys.Key{Series: name.Key(), Time: times[1501]})
+	w.expect(feeders(1, 1))
+	k.read = read
+	w.after(0, k.step)
+	w.run()
+	if err := errors.Join(k.op.Err(), routetest.Differ(got, modelDigest(w.cluster.Rows(), request), false)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDigestByFeederKeepsAMetersFeedersApart(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for feeder := range 2 {
+		w.cluster.Load(row(feeder, 7, 0, 0).Series, []int64{1}, []float64{1})
+	}
+	request := feeders(0, 1)
+	request.Digest = spec(digest.Summaries, 1)
+	var got []routetest.Summary
+	w.startDigest(request, &got)
+	if w.run(); len(got) != 2 {
+		t.Fatalf("got %+v", got)
+	}
+}

@@ -194,7 +194,10 @@ func TestSummariesAgreeWithThePoints(t *testing.T) {
 	}
 
 	rng, model := rand.New(rand.NewPCG(7, 4)), readings{}
-	model.write(t, c, stretch(rand.New(rand.NewPCG(1, 1)), 0, summarySteps))
+	// Until it is flushed, a series can be split only where one write of it ended.
+	for points := range slices.Chunk(stretch(rand.New(rand.NewPCG(1, 1)), 0, summarySteps), summarySteps/10) {
+		model.write(t, c, points)
+	}
 	// The live series must be in the model's listing, and outside every window.
 	live := client.Point{Feeder: "2", Meter: "2", Channel: "kw", Time: summaryStart + 2*summarySteps*summaryStep}
 	model.write(t, c, []client.Point{live})
