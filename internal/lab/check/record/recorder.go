@@ -42,10 +42,12 @@ type Recorder struct {
 	config   Config
 	out      *history.Writer
 	workload *workload
-	web      *web
-	clients  []*client.Client
-	nodes    atomic.Pointer[[]string]
-	lastID   atomic.Int64
+	// Hasty requests have connections of their own, since net/http can hand one
+	// request's cancellation to the next request on the same connection.
+	web, hastyWeb *web
+	clients       []*client.Client
+	nodes         atomic.Pointer[[]string]
+	lastID        atomic.Int64
 }
 
 // New prepares a recorder. It does not dial.
@@ -57,6 +59,9 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 	r.SetNodes(config.Addrs)
 	var err error
 	if r.web, err = newWeb(config.Credentials); err != nil {
+		return nil, err
+	}
+	if r.hastyWeb, err = newWeb(config.Credentials); err != nil {
 		return nil, err
 	}
 	for range nativeClients {
@@ -75,6 +80,7 @@ func (r *Recorder) Close() {
 		c.Close()
 	}
 	r.web.client.CloseIdleConnections()
+	r.hastyWeb.client.CloseIdleConnections()
 }
 
 // SetNodes names the nodes that take HTTP requests and greet new clients from now on.
@@ -170,6 +176,9 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, do func(context.
 	case n < 40:
 		nodes := *r.nodes.Load()
 		via, c.Gateway = r.web, nodes[rand.IntN(len(nodes))]
+		if c.Hasty {
+			via = r.hastyWeb
+		}
 	case n < 42:
 		via = native{client: r.clients[0], stall: rand.N(time.Second)}
 	case n < 43: // a newcomer, who has to search the tree

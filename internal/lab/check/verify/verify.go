@@ -85,7 +85,8 @@ func (c *checker) checkEvidence() {
 		r.violate(Inconclusive, 0, "service was owed to %d writes and %d reads", r.Writes.Owed, r.Reads.Owed)
 	}
 	for s, k := range c.model.keys() {
-		if k.due != never && !k.audited {
+		// A write of unknown outcome may first be seen by the very last read.
+		if !k.audited && (k.acknowledgedBefore(never) || k.due <= c.timeline.calm) {
 			r.violate(Inconclusive, 0, "%s was not read back after the last fault", describe(s.Series, k.time))
 			return
 		}

@@ -207,6 +207,16 @@ func TestDoctoredHistories(t *testing.T) {
 
 		{"node died", Unhealthy, func(s *story) { cutTwo(s); s.Faults[0].Problem = "panic" }},
 		{"never read back", Inconclusive, func(s *story) { s.fault(950, 960, two) }},
+		{"seen point never read back", Inconclusive, func(s *story) {
+			s.fault(100, 200, two)
+			s.write(30, 31, history.Unknown, point("100", "8", 10, 1))
+			s.read(32, 33, byMeter("8"), point("100", "8", 10, 1))
+		}},
+		{"late write never read back", Inconclusive, func(s *story) { s.write(950, 951, ack, point("100", "8", 10, 1)) }},
+		{"first seen by the last read", "", func(s *story) {
+			s.write(30, 31, history.Unknown, point("100", "8", 10, 1))
+			s.read(902, 903, byMeter("8"), point("100", "8", 10, 1))
+		}},
 		{"no writes", Inconclusive, func(s *story) { s.writes, s.reads = nil, s.reads[:1] }},
 	}
 	for _, c := range cases {
