@@ -11,7 +11,7 @@ import (
 	"meterline/internal/route"
 )
 
-// MaxBuckets bounds the buckets in a window that has both ends.
+// MaxBuckets bounds the buckets in a window that has a start. An open end counts as now.
 const MaxBuckets = 1_000_000
 
 // SummaryQuery describes a Query's points a bucket at a time. Buckets without
@@ -46,7 +46,7 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	if err != nil {
 		return request, err
 	}
-	if n := buckets.Count(request.From, request.To); n > MaxBuckets && !q.From.IsZero() && !q.To.IsZero() {
+	if n := buckets.Count(request.From, nanoseconds(q.To, time.Now().UnixNano())); n > MaxBuckets && !q.From.IsZero() {
 		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}
 	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}

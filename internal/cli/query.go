@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +20,7 @@ import (
 
 type queryOptions struct {
 	params.Selection
+	summary          params.Summary
 	format           export.Format
 	output           string
 	partial, explain bool
@@ -26,11 +30,13 @@ func queryCommand() *cobra.Command {
 	var o queryOptions
 	cmd := &cobra.Command{
 		Use:   "query (--meter M | --feeder F)",
-		Short: "Read points",
+		Short: "Read points, or summaries of them",
 		Long: `Read the points with from <= time < to. A time is RFC 3339, a date in UTC, or like now-90d.
 The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 		Example: `  meterline query --meter 8812 --last 90d --output 8812.parquet
-  meterline query --feeder 14..20 --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z --format csv`,
+  meterline query --feeder 14..20 --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z --format csv
+  meterline query --meter 8812 --every 1d --tz Europe/Berlin
+  meterline query --feeder 14 --last 1h --every 1m --total`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -40,6 +46,9 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags.StringVar(&o.From, "from", "", "the first `time`")
 	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
 	flags.StringVar(&o.Last, "last", "", "start this `duration` before now, or before --to")
+	flags.StringVar(&o.summary.Every, "every", "", "summarize in buckets of this `length`, such as 15m, 1h, 1d or 1mo")
+	flags.StringVar(&o.summary.Zone, "tz", "", "the time `zone` that buckets follow (default UTC)")
+	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters' means")
 	choice(cmd, &o.format, "format", "the format (default by --output's extension, else table)", export.Formats...)
 	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
@@ -70,11 +79,14 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	// An interrupted answer must end as a failed one does.
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
-	rows := c.Query(ctx, query)
+	rows, copyTo, err := o.start(ctx, c, query)
+	if err != nil {
+		return usageError{err}
+	}
 	defer rows.Close()
 	var partial *client.PartialError
 	write := func(out io.Writer) error {
-		if _, err := export.Copy(out, o.format, rows, o.partial); !errors.As(err, &partial) {
+		if _, err := copyTo(out); !errors.As(err, &partial) {
 			return err
 		}
 		return nil
@@ -94,4 +106,26 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		return errors.New("interrupted before the answer was complete")
 	}
 	return err
+}
+
+// answer is what points and summaries have in common.
+type answer interface {
+	Explain() client.Explanation
+	Close()
+}
+
+func (o *queryOptions) start(ctx context.Context, c *client.Client, query client.Query) (_ answer, copyTo func(io.Writer) (int64, error), _ error) {
+	if o.summary == (params.Summary{}) {
+		rows := c.Query(ctx, query)
+		return rows, func(out io.Writer) (int64, error) { return export.Copy(out, o.format, rows, o.partial) }, nil
+	}
+	summary, err := o.summary.Query(query)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !slices.Contains(export.TextFormats, o.format) {
+		return nil, nil, fmt.Errorf("summaries come as a table, csv or json, not as %s", o.format)
+	}
+	rows := c.Summarize(ctx, summary)
+	return rows, func(out io.Writer) (int64, error) { return export.CopySummaries(out, o.format, &summary, rows) }, nil
 }

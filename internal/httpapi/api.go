@@ -113,5 +113,5 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/status, /health and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /health and /metrics")
 }

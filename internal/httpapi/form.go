@@ -13,6 +13,12 @@ import (
 	"meterline/internal/params"
 )
 
+var (
+	listParameters = []string{"meter", "feeder", "channel"}
+	// loginParameters carry a token, as in InfluxDB 1.
+	loginParameters = []string{"u", "p"}
+)
+
 // form is the parameters of a read.
 type form struct{ url.Values }
 

@@ -17,15 +17,15 @@ import (
 // a gap which opens in between breaks the connection and never hides under a 200.
 func (a *API) probe(ctx context.Context, query client.Query, rows export.Rows, lease *lease) (export.Rows, []client.Gap, error) {
 	defer rows.Close()
-	const pointBytes, runOverhead = 16, 128
+	const runOverhead = 128
 	held, heldBytes := &heldRows{}, 0
 	for rows.Next() {
 		if held == nil {
 			continue
 		}
 		run := *rows.Columns()
-		size := pointBytes*len(run.Times) + runOverhead
-		if heldBytes+size > pointBytes*a.limits.heldPoints || lease.grow(size) != nil {
+		size := heldPointBytes*len(run.Times) + runOverhead
+		if heldBytes+size > heldPointBytes*a.limits.heldPoints || lease.grow(size) != nil {
 			held, _ = nil, lease.grow(-heldBytes)
 			continue
 		}

@@ -2,17 +2,13 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
 	"meterline/client"
 	"meterline/internal/export"
-	"meterline/internal/params"
 )
 
 // queryOverhead is a query's memory at worst, when its reader stalls: the frames
@@ -47,21 +43,7 @@ func (a *API) points(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	points, err := export.Copy(out, format, rows, len(out.missing) > 0)
-	_, partial := errors.AsType[*client.PartialError](err)
-	switch {
-	case err == nil || partial:
-		a.metrics.pointsRead.Add(float64(points))
-	case !out.started:
-		failRead(w, err)
-	default:
-		a.metrics.brokenAnswers.Inc()
-		if r.Context().Err() == nil {
-			a.config.Logger.Warn("answer broken off", "client", r.RemoteAddr, "points", points, "error", err)
-		}
-		// The flush delivers the spoilt ending to those who cannot see a missing last chunk, such as HTTP/1.0 proxies.
-		_ = http.NewResponseController(w).Flush()
-		panic(http.ErrAbortHandler)
-	}
+	a.conclude(r, out, points, err)
 }
 
 func (a *API) readerTimeout() time.Duration {
@@ -71,41 +53,14 @@ func (a *API) readerTimeout() time.Duration {
 	return a.limits.slowPeer
 }
 
-var (
-	listParameters   = []string{"meter", "feeder", "channel"}
-	singleParameters = []string{"from", "to", "last", "format", "partial"}
-	// loginParameters carry a token, as in InfluxDB 1.
-	loginParameters = []string{"u", "p"}
-)
-
-// parsePoints refuses unknown names, since a misspelt bound would silently widen the answer.
-func parsePoints(rawQuery string) (q client.Query, format export.Format, err error) {
-	values, err := url.ParseQuery(rawQuery)
+func parsePoints(rawQuery string) (client.Query, export.Format, error) {
+	form, err := parseForm(rawQuery, listParameters, "from", "to", "last", "format", "partial")
 	if err != nil {
-		return q, "", fmt.Errorf("the query string is malformed: %w", err)
+		return client.Query{}, "", err
 	}
-	for name, given := range values {
-		switch {
-		case slices.Contains(listParameters, name), slices.Contains(loginParameters, name):
-		case !slices.Contains(singleParameters, name):
-			return q, "", fmt.Errorf("unknown parameter %.32q; the parameters are %s", name, slices.Concat(listParameters, singleParameters))
-		case len(given) > 1:
-			return q, "", fmt.Errorf("%s is given twice", name)
-		}
-	}
-	if format, err = export.ParseFormat(cmp.Or(values.Get("format"), "csv"), export.CSV, export.JSON, export.Arrow); err != nil {
-		return q, "", err
-	}
-	partial, err := strconv.ParseBool(cmp.Or(values.Get("partial"), "false"))
-	if err != nil {
-		return q, "", fmt.Errorf("partial: %.32q is neither true nor false", values.Get("partial"))
-	}
-	q, err = params.Selection{
-		Meters: values["meter"], Feeders: values["feeder"], Channels: values["channel"],
-		From: values.Get("from"), To: values.Get("to"), Last: values.Get("last"),
-	}.Query(time.Now())
-	q.Partial = partial
-	return q, format, err
+	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
+	q, err := form.query()
+	return q, format, cmp.Or(formatErr, err)
 }
 
 // answer sends the status with the first bytes, so that until then an error can take its place.

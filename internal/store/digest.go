@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"io"
 
 	"meterline/internal/keys"
 	"meterline/internal/store/run"
@@ -22,46 +21,15 @@ type Digester interface {
 const runsPerSeek = 8
 
 // NextDigest is Next, but the piece's one part is what d makes of its runs.
-func (sc *Scan) NextDigest(d Digester) (Piece, error) {
-	if sc.err != nil {
-		return Piece{}, sc.err
-	}
-	var piece Piece
-	if sc.err = sc.reader.guard(func() error { return sc.digest(d, &piece) }); sc.err != nil {
-		return Piece{}, sc.err
-	}
-	if piece.Last {
-		sc.err = io.EOF
-	}
-	return piece, nil
-}
+func (sc *Scan) NextDigest(d Digester) (Piece, error) { return sc.nextPiece(d) }
 
-func (sc *Scan) digest(d Digester, piece *Piece) error {
-	r := &sc.reader
-	d.Begin(sc.covered)
-	if sc.next == nil {
-		sc.next = r.runs.Next()
+// digest gives sc.next to d and moves on. It returns d's size.
+func (sc *Scan) digest(d Digester) (size int, err error) {
+	skipTo, err := d.Add(sc.next)
+	if err == nil {
+		sc.next, err = sc.reader.nextFrom(skipTo)
 	}
-	for sc.next != nil && (piece.Points == 0 || d.Size() < r.engine.options.PieceBytes) {
-		piece.Points += sc.next.Count()
-		skipTo, err := d.Add(sc.next)
-		if err == nil {
-			sc.next, err = r.nextFrom(skipTo)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := r.runs.Err(); err != nil {
-		return err
-	}
-	end := sc.span.End
-	if sc.next != nil {
-		end = sc.next.Key()
-	}
-	piece.Parts, piece.Covered, piece.Last = [][]byte{d.End(end)}, keys.Span{Start: sc.covered, End: end}, sc.next == nil
-	sc.covered = end
-	return nil
+	return d.Size(), err
 }
 
 // nextFrom returns the next run whose series is not before the given one.
@@ -77,6 +45,7 @@ func (r *reader) nextFrom(series []byte) (*run.Run, error) {
 	}
 	// Opening the cursors again borrows each file a second time.
 	borrowed := len(r.borrowed)
+	r.skipping = true
 	r.segments, r.inputs, r.nHeads = r.segments[:0], r.inputs[:0], 0
 	err := r.start()
 	for _, f := range r.borrowed[borrowed:] {

@@ -22,7 +22,9 @@ type reader struct {
 	layers []*layer // held; lowest precedence first
 	live   layer
 
-	started  bool
+	started bool
+	// skipping says that little is read after each start, so reading ahead would be a waste.
+	skipping bool
 	borrowed []*file
 	segments []segment.Cursor
 	heads    []*head.Cursor
@@ -121,6 +123,9 @@ func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if r.skipping {
+		data.Prefetch = nil
+	}
 	r.borrowed = append(r.borrowed, l.file)
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
@@ -148,7 +153,7 @@ func (r *reader) close() {
 	}
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
-	r.engine, r.live, r.runs, r.nHeads, r.started = nil, layer{}, nil, 0, false
+	r.engine, r.live, r.runs, r.nHeads, r.started, r.skipping = nil, layer{}, nil, 0, false, false
 }
 
 // emptied returns s with no length, and nothing left in it to keep memory alive.

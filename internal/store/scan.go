@@ -125,12 +125,14 @@ func (sc *Scan) Span() keys.Span { return sc.span }
 
 // Next returns the next piece, or io.EOF after the last. If it finds damaged
 // data the error is ErrHole, and the store has gained that hole.
-func (sc *Scan) Next() (Piece, error) {
+func (sc *Scan) Next() (Piece, error) { return sc.nextPiece(nil) }
+
+func (sc *Scan) nextPiece(d Digester) (Piece, error) {
 	if sc.err != nil {
 		return Piece{}, sc.err
 	}
 	var piece Piece
-	if sc.err = sc.reader.guard(func() error { return sc.fill(&piece) }); sc.err != nil {
+	if sc.err = sc.reader.guard(func() error { return sc.fill(&piece, d) }); sc.err != nil {
 		return Piece{}, sc.err
 	}
 	if piece.Last {
@@ -139,25 +141,35 @@ func (sc *Scan) Next() (Piece, error) {
 	return piece, nil
 }
 
-func (sc *Scan) fill(piece *Piece) error {
-	b, runs, limit := &sc.builder, sc.reader.runs, sc.reader.engine.options.PieceBytes
-	b.reset()
+// fill lays out the next runs as a chunk, or as d's digest if there is a d.
+func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
+	b, r := &sc.builder, &sc.reader
+	if b.reset(); d != nil {
+		d.Begin(sc.covered)
+	}
 	var sample run.Run
 	sampleAt := -1
 	if sc.store != nil {
 		sampleAt = 0
 	}
 	if sc.next == nil {
-		sc.next = runs.Next()
+		sc.next = r.runs.Next()
 	}
-	for i := 0; sc.next != nil && b.bytes < limit; i++ {
+	for i, size := 0, 0; sc.next != nil && size < r.engine.options.PieceBytes; i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
-		b.add(sc.next)
-		sc.next = runs.Next()
+		if d == nil {
+			b.add(sc.next)
+			size, sc.next = b.bytes, r.runs.Next()
+			continue
+		}
+		b.points += sc.next.Count()
+		if size, err = sc.digest(d); err != nil {
+			return err
+		}
 	}
-	if err := runs.Err(); err != nil {
+	if err := r.runs.Err(); err != nil {
 		return err
 	}
 	if sample.Series != nil {
@@ -166,6 +178,9 @@ func (sc *Scan) fill(piece *Piece) error {
 	end := sc.span.End
 	if sc.next != nil {
 		end = sc.next.Key()
+	}
+	if d != nil {
+		b.parts = append(b.parts, d.End(end))
 	}
 	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Last: sc.next == nil}
 	sc.covered = end
