@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -35,7 +36,12 @@ type client struct {
 }
 
 func (w *world) newClient() *client {
-	router := route.New(route.Config{Seeds: w.seeds(), Rand: w.fork(), Patience: queryPatience})
+	seeds := w.seeds()
+	// A client that is given no live address can do nothing.
+	if at := slices.IndexFunc(w.machines, (*machine).sound); at >= 0 && !slices.Contains(seeds, w.machines[at].self.Addr) {
+		seeds = append(seeds, w.machines[at].self.Addr)
+	}
+	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})
 	return &client{w: w, number: len(w.clients), router: router}
 }
 

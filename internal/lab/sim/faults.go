@@ -13,10 +13,13 @@ import (
 // maxLostDisks is the most that the promises cover.
 const maxLostDisks = 2
 
+const ampleDisk = 1 << 40
+
 var allFaults = []func(*world){
 	crashOne, crashOne, crashSeveral, crashInDiskStep, pause, partition, badWeather,
 	takeImage, oldDisk, rollBackNewest, corruptSegment, corruptLog, fillDisk, stallDisk,
 	join, leave, destroy, stirRanges, stirRanges, newClient,
+	jamLinks, loseNarrowCommit, dieInChange, splitWithoutKeeper,
 }
 
 // victim returns a running machine, often a leader, or nil.
@@ -42,7 +45,7 @@ func (w *world) crash(m *machine, meanwhile func()) {
 	if meanwhile != nil {
 		meanwhile()
 	}
-	w.after(w.outage(), m.start)
+	w.later(w.outage(), m.start)
 }
 
 func crashOne(w *world) {
@@ -68,8 +71,12 @@ func crashInDiskStep(w *world) {
 	if m == nil {
 		return
 	}
-	w.note("disk error", m)
-	countdown := w.rand.IntN(30)
+	m.failDiskAfter(w.rand.IntN(30))
+}
+
+func (m *machine) failDiskAfter(countdown int) {
+	m.w.note("disk error", m)
+	m.failing = true
 	m.disk.SetHook(func(op vfs.Op, _ string) error {
 		if !op.Mutates() {
 			return nil
@@ -83,14 +90,20 @@ func crashInDiskStep(w *world) {
 
 func pause(w *world) {
 	if m := w.victim(); m != nil {
+		w.pause(m)
+	}
+}
+
+func (w *world) pause(m *machine) {
+	if m.process != nil {
 		w.note("pause", m)
 		m.paused = true
-		w.after(w.outage(), m.resume)
+		w.later(w.outage(), m.resume)
 	}
 }
 
 func partition(w *world) {
-	cut := map[[2]*machine]bool{}
+	cut := links{}
 	kind := pick(w, "partition", "one-way partition", "bridged partition", "scattered cuts")
 	bridge, share := pick(w, w.machines...), pick(w, 0.2, 0.5)
 	apart := slices.DeleteFunc(slices.Clone(w.machines), func(*machine) bool { return !w.chance(share) })
@@ -110,7 +123,18 @@ func partition(w *world) {
 	}
 	w.note(kind, apart...)
 	w.weather.cut = cut
-	w.after(w.outage(), func() { clear(cut) })
+	w.later(w.outage(), func() { clear(cut) })
+}
+
+// jamLinks lets heartbeats through from a machine, but not its entries.
+func jamLinks(w *world) {
+	if m := w.victim(); m != nil {
+		jammed := links{}
+		jammed.part([]*machine{m}, slices.DeleteFunc(w.running(), func(*machine) bool { return w.chance(0.5) }))
+		w.note("jammed links", m)
+		w.weather.jammed = jammed
+		w.later(w.outage(), func() { clear(jammed) })
+	}
 }
 
 func badWeather(w *world) {
@@ -119,7 +143,7 @@ func badWeather(w *world) {
 }
 
 func takeImage(w *world) {
-	for _, m := range w.machines {
+	for _, m := range w.running() {
 		m.images = append(m.images, m.disk.Clone())
 	}
 }
@@ -147,6 +171,13 @@ func (w *world) forgiveLosses() {
 
 func oldDisk(w *world) { w.rollBack(w.victim()) }
 
+func (m *machine) restore(image *vfs.Memory) {
+	m.w.note("old disk", m)
+	m.disk, m.lost = image.Clone(), true
+	m.disk.Crash(m.w.rand)
+	m.disk.SetCapacity(ampleDisk)
+}
+
 func (w *world) rollBack(m *machine) {
 	if !w.mayLose(m) {
 		return
@@ -157,10 +188,7 @@ func (w *world) rollBack(m *machine) {
 			m.disk = vfs.NewMemory()
 			return
 		}
-		w.note("old disk", m)
-		m.disk = pick(w, m.images...).Clone()
-		m.disk.Crash(w.rand)
-		m.disk.SetCapacity(1 << 40)
+		m.restore(pick(w, m.images...))
 	})
 }
 
@@ -180,8 +208,7 @@ func rollBackNewest(w *world) {
 		if i < maxLostDisks {
 			w.rollBack(m)
 		} else {
-			m.paused = true
-			w.after(w.outage(), m.resume)
+			w.pause(m)
 		}
 	}
 }
@@ -218,8 +245,14 @@ func fillDisk(w *world) {
 		w.note("full disk", m)
 		free, total, _ := m.disk.Space()
 		m.disk.SetCapacity(total - free + w.rand.Int64N(4096))
-		w.after(w.outage(), func() { m.disk.SetCapacity(1 << 40) })
+		m.full = true
+		w.later(w.outage(), m.makeRoom)
 	}
+}
+
+func (m *machine) makeRoom() {
+	m.disk.SetCapacity(ampleDisk)
+	m.full = false
 }
 
 func stallDisk(w *world) {
@@ -229,7 +262,7 @@ func stallDisk(w *world) {
 	}
 }
 
-const maxMachines = 14
+const maxMachines, maxForcedRanges = 14, 12
 
 func join(w *world) {
 	if len(w.machines) < maxMachines {
@@ -259,7 +292,7 @@ func leave(w *world) {
 func destroy(w *world) {
 	if m := w.replaceable(); w.mayLose(m) {
 		w.destroy(m)
-		w.after(w.outage(), func() { w.forget(m, false) })
+		w.later(w.outage(), func() { w.forget(m, false) })
 	}
 }
 
@@ -282,7 +315,7 @@ func (w *world) forget(gone *machine, acceptLoss bool) {
 		}
 		m.after(w.latency(), func() { m.node.Seats.Forget(m.clock(), &request) })
 	}
-	w.after(2*time.Second, func() { w.forget(gone, acceptLoss) })
+	w.later(2*time.Second, func() { w.forget(gone, acceptLoss) })
 }
 
 // stirRanges makes changes that no policy would, as far as the replication layer allows them.
@@ -296,7 +329,7 @@ func stirRanges(w *world) {
 			seat, to := pick(w, r.Descriptor.Seats...), pick(w, w.machines...)
 			switch w.rand.IntN(5) {
 			case 0, 1:
-				if len(w.newestRoutes()) < 12 && r.Split(w.chance(0.5), uint8(w.rand.IntN(3))) {
+				if len(w.newestRoutes()) < maxForcedRanges && r.Split(w.chance(0.5), uint8(w.rand.IntN(3))) {
 					w.note("forced split", m)
 				}
 			case 2:

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -29,9 +28,9 @@ func (w *world) lostDisks() int {
 func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, reply *protocol.WriteReply) {
 	at := w.rand.IntN(len(reply.Results))
 	result, id := reply.Results[at], request.Pieces[at].Range
-	held, _ := leader.node.Seats.Held(id)
+	route, _ := leader.node.Seats.Route(id)
 	// An acknowledgement of a repeat can name an entry from before the range split off.
-	if result.Fault.Code != protocol.OK || result.Index <= held.Route.Generation() || !w.chance(0.03) {
+	if result.Fault.Code != protocol.OK || result.Index <= route.Generation() || !w.chance(0.03) {
 		return
 	}
 	term, ok := leader.node.Log.Group(id).Term(result.Index)
@@ -40,7 +39,9 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 	}
 	copies := 0
 	for _, m := range w.machines {
-		if m.lost || m.holdsDurably(id, cluster.Position{Term: term, Index: result.Index}) {
+		// A process that has never heard of the range is not worth the look.
+		unrelated := m.process != nil && m.node.Log.Lookup(id) == nil
+		if copies < cluster.Quorum && (m.lost || !unrelated && m.holdsDurably(id, cluster.Position{Term: term, Index: result.Index})) {
 			copies++
 		}
 	}
@@ -51,42 +52,68 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 
 func (m *machine) holdsDurably(id cluster.RangeID, at cluster.Position) bool {
 	disk := m.disk.Clone()
-	disk.SetCapacity(1 << 40)
+	disk.SetCapacity(ampleDisk)
 	disk.Crash(m.w.rand)
 	log, err := wal.Open(disk, "log", m.w.shape.log)
 	if err != nil {
 		m.w.failf("%s: the log does not open after a power loss: %v", m, err)
 	}
 	defer log.Close()
-	group := log.Group(id)
-	term, _ := group.Term(at.Index)
-	return term == at.Term || group.Base().Index > at.Index
+	return holds(log.Group(id), at)
 }
 
-// checkFloors requires that no log is trimmed above its floor, and that three
-// disks hold every range's points up to it.
-func (w *world) checkFloors() {
-	for _, m := range w.running() {
+// inspect runs the checks that hold at every moment, unless an operator has accepted a loss.
+func (w *world) inspect() {
+	running := w.running()
+	for _, m := range running {
 		m.lookAtStores()
 	}
-	for _, m := range w.running() {
-		for _, id := range m.node.Seats.Ranges() {
-			route, _ := m.node.Seats.Route(id)
-			log := m.node.Log.Group(id)
-			floor := route.Floor
-			if log.Base().Index > floor {
-				// A snapshot is taken before the entry that raises the floor to it.
-				if state, _ := rangestate.Restore(log.Snapshot()); state.LastSplit != log.Base().Index || state.Sibling != 0 {
-					floor = log.Base().Index
-				}
-			}
-			for _, key := range [...]keys.Key{route.Span.Start, justBefore(route.Span.End)} {
-				if copies := w.filedCopies(key, floor); floor > replica.Genesis.Index && copies < cluster.Copies && !w.lossAccepted {
-					w.failf("%s has range %s trimmed or floored at %d, which only %d disks hold for %s", m, id, floor, copies, key)
-				}
+	seats := w.noteCommits(running...)
+	if !w.lossAccepted {
+		w.checkLogs(seats)
+		w.checkFloors(seats)
+	}
+}
+
+// checkFloors requires that three disks hold every range's points as far as any
+// seat has raised its floor or trimmed its log.
+func (w *world) checkFloors(seats []seatView) {
+	type claim struct {
+		span    keys.Span
+		through uint64
+	}
+	shown := map[cluster.RangeID]claim{}
+	for i := range seats {
+		s := &seats[i]
+		require := func(key keys.Key, through uint64) {
+			if copies := w.filedCopies(key, through); through > replica.Genesis.Index && copies < cluster.Copies {
+				w.failf("%s has range %s trimmed or floored at %d, which only %d disks hold for %s", s.on, s.route.ID, through, copies, key)
 			}
 		}
+		c, base := claim{s.route.Span, s.route.Floor}, s.base()
+		// A right half begins at its split. Until then, its points are in the left half's log.
+		if base != nil && (base.LastSplit != base.Applied.Index || base.Sibling != 0) {
+			c.through = max(c.through, base.Applied.Index)
+		}
+		if base != nil && base.Sibling != 0 {
+			require(base.Descriptor.Span.End, base.LastSplit)
+		}
+		if shown[s.route.ID] != c {
+			shown[s.route.ID] = c
+			require(c.span.Start, c.through)
+			require(justBefore(c.span.End), c.through)
+		}
 	}
+}
+
+// base returns the state at the base of the seat's log, or nil if it has none.
+func (s *seatView) base() *rangestate.State {
+	state := s.on.bases[s.route.ID]
+	if state == nil || state.Applied != s.log.Base() {
+		state, _ = rangestate.Restore(s.log.Snapshot())
+		s.on.bases[s.route.ID] = state
+	}
+	return state
 }
 
 // justBefore returns a key close below a range's end.
@@ -99,96 +126,26 @@ func justBefore(end keys.Key) keys.Key {
 	return keys.First(string(series) + "\xff\xff")
 }
 
+// filedCopies counts, up to three, the disks whose files hold a key's points through an index.
 func (w *world) filedCopies(key keys.Key, through uint64) (copies int) {
 	for _, m := range w.machines {
-		holds := func(s store.Status) bool {
-			holed := slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Span.Contains(key) && h.Since < through })
-			// The right half of a split that is not yet durable is still in the left half's files.
-			return s.Span.Contains(key) && (s.Flushed >= through || s.Flushed == 0 && s.Through >= through) && !holed
-		}
-		if m.lost || slices.ContainsFunc(m.stores, holds) {
-			copies++
+		if m.lost || m.hasFiled(key, through) {
+			if copies++; copies == cluster.Copies {
+				break
+			}
 		}
 	}
 	return copies
 }
 
-// newestRoutes returns the latest descriptor of each range that a running machine knows, in key order.
-func (w *world) newestRoutes() []cluster.Route {
-	var routes []cluster.Route
-	for _, m := range w.running() {
-		for _, id := range m.node.Seats.Ranges() {
-			route, _ := m.node.Seats.Route(id)
-			if at := slices.IndexFunc(routes, func(r cluster.Route) bool { return r.ID == id }); at < 0 {
-				routes = append(routes, route)
-			} else if route.Generation() > routes[at].Generation() {
-				routes[at] = route
-			}
+func (m *machine) hasFiled(key keys.Key, through uint64) bool {
+	for i := range m.stores {
+		s := &m.stores[i]
+		// The right half of a split that is not yet durable is still in the left half's files.
+		if (s.Flushed >= through || s.Flushed == 0 && s.Through >= through) && s.Span.Contains(key) &&
+			!slices.ContainsFunc(s.Holes, func(h store.Hole) bool { return h.Span.Contains(key) && h.Since < through }) {
+			return true
 		}
 	}
-	slices.SortFunc(routes, func(a, b cluster.Route) int { return a.Span.Start.Compare(b.Span.Start) })
-	return routes
-}
-
-// trouble returns why the cluster is not in full health, or nothing.
-func (w *world) trouble() string {
-	next := keys.Everything.Start
-	for _, route := range w.newestRoutes() {
-		if route.Span.Start != next {
-			return fmt.Sprintf("no range begins at %s", next)
-		}
-		next = route.Span.End
-		if problem := w.rangeTrouble(&route); problem != "" {
-			return fmt.Sprintf("range %s: %s", route.ID, problem)
-		}
-	}
-	if next != keys.Everything.End {
-		return fmt.Sprintf("no range begins at %s", next)
-	}
-	return ""
-}
-
-func (w *world) rangeTrouble(route *cluster.Route) string {
-	whole, led := 0, false
-	for _, seat := range route.Seats {
-		m := w.byAddr[seat.Node.Addr]
-		if seat.Standing == cluster.Learner {
-			continue
-		}
-		if m.process == nil {
-			return fmt.Sprint(m, " is down")
-		}
-		held, ok := m.node.Seats.Held(route.ID)
-		if !ok || held.Recovering {
-			return fmt.Sprint(m, " has no running seat: ", held.Stats.Problem)
-		}
-		led = led || held.Leading
-		if st := m.node.Stores.Store(route.ID); seat.Keeper && st != nil && st.Status().Whole && st.Status().Flushed >= route.Floor {
-			whole++
-		}
-	}
-	if !led || whole < cluster.Copies {
-		return fmt.Sprintf("led: %t, whole keepers: %d", led, whole)
-	}
-	return ""
-}
-
-// describe traces the state of every seat.
-func (w *world) describe() {
-	for _, m := range w.running() {
-		for _, id := range m.node.Seats.Ranges() {
-			held, _ := m.node.Seats.Held(id)
-			log := m.node.Log.Group(id)
-			var seats []string
-			for _, seat := range held.Route.Seats {
-				seats = append(seats, fmt.Sprintf("%s/%d/%t", seat.Node.Name, seat.Standing, seat.Keeper))
-			}
-			w.logf("%s %s base %v last %v commit %d floor %d version %v %v former %v leading %t: %s", m, id, log.Base(), log.Last(),
-				log.HardState().Commit, held.Route.Floor, held.Route.Changed, seats, held.Route.Former, held.Leading, held.Stats.Problem)
-		}
-		w.logf("%s status %+v", m, m.node.Status())
-		for _, st := range m.node.Stores.Stores() {
-			w.logf("%s store %s %+v", m, st.ID(), st.Status())
-		}
-	}
+	return false
 }

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
+	"meterline/internal/replica/rangestate"
 	"meterline/internal/store"
 	"meterline/internal/vfs"
 )
@@ -31,6 +32,7 @@ type machine struct {
 	// stores is what its disk held when it was last looked at.
 	stores       []store.Status
 	stalledUntil time.Duration
+	full         bool
 }
 
 // process is one start of a machine. It is nil while the machine is down.
@@ -46,6 +48,14 @@ type process struct {
 	onStop     []func()
 	ticks      int
 	dispatched bool
+	wakeAt     time.Duration
+	// failing means that its disk is about to return errors.
+	failing bool
+	trap    *trap
+	// owed is what had been committed when it began.
+	owed map[cluster.RangeID]cluster.Position
+	// bases caches what the snapshots at the bases of its logs say.
+	bases map[cluster.RangeID]*rangestate.State
 }
 
 func (m *machine) String() string { return m.self.Name }
@@ -80,7 +90,10 @@ func (m *machine) start() {
 		return
 	}
 	w.logf("start %s", m)
-	m.process = &process{began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), mending: map[cluster.RangeID]bool{}}
+	m.process = &process{
+		began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), owed: w.committed(),
+		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
+	}
 	var err error
 	m.node, err = node.Open(node.Config{
 		Self: m.self, Seeds: w.seeds(), Disk: m.disk, Rand: w.fork(), Heartbeat: node.DefaultHeartbeat,
@@ -98,6 +111,7 @@ func (m *machine) start() {
 func (m *machine) stop(powerLoss bool) {
 	if p := m.process; p != nil {
 		m.lookAtStores()
+		m.w.noteCommits(m)
 		m.process = nil
 		for _, notify := range p.onStop {
 			notify()
@@ -119,7 +133,7 @@ func (m *machine) diskFailed(err error) {
 	}
 	m.w.logf("%s stops: %v", m, err)
 	m.stop(m.w.chance(0.7))
-	m.w.after(m.w.upTo(2*time.Second), m.start)
+	m.w.later(m.w.upTo(2*time.Second), m.start)
 }
 
 // after runs work in this process, if it is still running then. A paused process runs it on waking.
@@ -129,14 +143,21 @@ func (m *machine) after(delay time.Duration, work func()) {
 		return
 	}
 	m.w.after(delay, func() {
-		switch {
-		case m.process != p:
-		case p.paused:
-			p.backlog = append(p.backlog, work)
-		default:
-			m.do(work)
+		if m.process == p {
+			m.now(work)
 		}
 	})
+}
+
+// now runs work in whichever process is there. It must not be called from inside one.
+func (m *machine) now(work func()) {
+	switch {
+	case m.process == nil:
+	case m.paused:
+		m.backlog = append(m.backlog, work)
+	default:
+		m.do(work)
+	}
 }
 
 func (m *machine) do(work func()) {
@@ -175,12 +196,21 @@ func (m *machine) resume() {
 
 func (m *machine) dispatch() {
 	w := m.w
-	for _, packet := range m.node.Flush(m.clock()) {
+	packets := m.node.Flush(m.clock())
+	if m.trap != nil && m.trap.sprung() {
+		m.spring(packets)
+		return
+	}
+	for _, packet := range packets {
 		w.carry(m, packet)
+	}
+	if at, wanted := m.node.Seats.WakeAt(); wanted && at != m.wakeAt {
+		m.wakeAt = at
+		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})
 	}
 	if _, needed := m.node.Seats.NeedsSync(); needed && m.syncBegan == 0 {
 		m.syncBegan = w.now
-		m.after(m.diskDelay(w.shape.slowDisk), m.sync)
+		m.after(w.shape.leastSync+m.diskDelay(w.shape.slowDisk), m.sync)
 	}
 	select {
 	case <-m.node.Stores.Wake():

@@ -17,8 +17,22 @@ import (
 // weather is the state of the network.
 type weather struct {
 	loss, duplication, straggling float64
-	// cut holds the links that drop all that goes from the first machine to the second.
-	cut map[[2]*machine]bool
+	// A cut link drops everything. A jammed one drops only the lane that carries log entries.
+	cut, jammed links
+	// intercept, if set, sees each call first, and may hold it back by returning true.
+	intercept func(to *machine, x *exchange) bool
+}
+
+// links is a set of directed links, each from the first machine to the second.
+type links map[[2]*machine]bool
+
+// part adds the links, both ways, between each of some machines and each of the others.
+func (l links) part(some, others []*machine) {
+	for _, a := range some {
+		for _, b := range others {
+			l[[2]*machine{a, b}], l[[2]*machine{b, a}] = true, true
+		}
+	}
 }
 
 func (w *world) latency() time.Duration {
@@ -31,7 +45,8 @@ func (w *world) latency() time.Duration {
 // carry delivers a packet to whichever process is at its address when it arrives.
 func (w *world) carry(from *machine, packet node.Packet) {
 	to := w.byAddr[packet.Addr]
-	if w.weather.cut[[2]*machine{from, to}] || w.chance(w.weather.loss) {
+	link := [2]*machine{from, to}
+	if w.weather.cut[link] || packet.Bulk && w.weather.jammed[link] || w.chance(w.weather.loss) {
 		return
 	}
 	if to.process == nil && w.chance(0.1) {
@@ -39,7 +54,7 @@ func (w *world) carry(from *machine, packet node.Packet) {
 	}
 	for again := true; again; again = w.chance(w.weather.duplication) {
 		w.after(w.latency(), func() {
-			to.after(0, func() {
+			to.now(func() {
 				envelope, err := node.DecodeEnvelope(packet.Data)
 				if err != nil {
 					w.failf("%s cannot decode a packet: %v", to, err)
@@ -104,11 +119,11 @@ func (w *world) call(addr string, x *exchange) {
 			x.broken(route.NotSent)
 			return
 		}
-		if w.chance(w.weather.loss / 4) {
+		if w.chance(w.weather.loss/4) || w.weather.intercept != nil && w.weather.intercept(to, x) {
 			return // a connection that has silently died
 		}
 		to.onStop = append(to.onStop, func() { x.broken(route.Broken) })
-		to.after(0, func() { to.serve(x) })
+		to.now(func() { to.serve(x) })
 	})
 }
 

@@ -19,6 +19,8 @@ type shape struct {
 	store                    store.Options
 	// slowDisk bounds the usual delay of a sync, and slowFlush that of a flush or a copied frame.
 	slowDisk, slowFlush time.Duration
+	// leastSync is added to every sync of the log.
+	leastSync           time.Duration
 	think               time.Duration
 	faultGap, faultsFor time.Duration
 	// faults has each kind of fault as often as its weight in this run.

@@ -3,8 +3,8 @@
 // code. A seed decides everything, so any failure can be replayed.
 //
 // A run founds a cluster and puts it under load and faults, checking safety
-// throughout. Then it heals the faults and requires service, first with all
-// machines and then with two of them dead.
+// throughout. It requires service in a lull of that storm, again after healing
+// the faults, and once more with two machines dead.
 package sim
 
 import (
@@ -14,6 +14,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"meterline/internal/cluster"
 )
 
 // violation is the value of the panic that ends a failed run.
@@ -25,14 +27,14 @@ type event struct {
 	run   func()
 }
 
-type agenda []event
+type agenda []*event
 
 func (a agenda) Len() int { return len(a) }
 func (a agenda) Less(i, j int) bool {
 	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
 }
 func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(e any)   { *a = append(*a, e.(event)) }
+func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
 func (a *agenda) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
@@ -54,6 +56,12 @@ type world struct {
 	clients  []*client
 	ledger   ledger
 	counts   Counts
+	commits  map[cluster.RangeID]*commit
+	seats    []seatView // reused by noteCommits
+	// lull holds every fault as it is: none begins and none ends.
+	lull bool
+	// heals counts the times that all faults were ended.
+	heals int
 	// lossAccepted lifts the checks that need three copies.
 	lossAccepted bool
 }
@@ -65,6 +73,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{},
+		commits: map[cluster.RangeID]*commit{}, weather: weather{cut: links{}, jammed: links{}},
 	}
 	w.shape = drawShape(w)
 	return w
@@ -72,7 +81,18 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 func (w *world) after(delay time.Duration, run func()) {
 	w.events++
-	heap.Push(&w.agenda, event{at: w.now + max(delay, 0), order: w.events, run: run})
+	heap.Push(&w.agenda, &event{at: w.now + max(delay, 0), order: w.events, run: run})
+}
+
+// later is after, for a step of a fault. It waits out a lull.
+func (w *world) later(delay time.Duration, step func()) {
+	w.after(delay, func() {
+		if w.lull {
+			w.later(500*time.Millisecond, step)
+		} else {
+			step()
+		}
+	})
 }
 
 // runUntil advances until done, which it asks every so often, or until limit has passed.
@@ -81,12 +101,12 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	for end := w.now + limit; w.now < end; {
 		next := w.now + askEvery
 		for len(w.agenda) > 0 && w.agenda[0].at <= next {
-			e := heap.Pop(&w.agenda).(event)
+			e := heap.Pop(&w.agenda).(*event)
 			w.now = e.at
 			e.run()
 		}
 		w.now = next
-		if w.checkFloors(); done() {
+		if w.inspect(); done() {
 			return true
 		}
 	}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/wal"
+)
+
+// A lost entry shows in an answer only if the wrong seats then win an election,
+// which is rare. These checks fail as soon as they could.
+
+// commit is the latest that any seat has known to be committed in a range.
+type commit struct {
+	at         cluster.Position
+	descriptor cluster.Descriptor
+	// lacking is the seats that did not have it at the latest look.
+	lacking []*seatView
+}
+
+type seatView struct {
+	on    *machine
+	route cluster.Route
+	log   *wal.Group
+}
+
+func holds(log *wal.Group, at cluster.Position) bool {
+	term, _ := log.Term(at.Index)
+	return term == at.Term || log.Base().Index > at.Index
+}
+
+func (s *seatView) votes() bool {
+	held, _ := s.on.node.Seats.Held(s.route.ID)
+	return !held.Recovering
+}
+
+// noteCommits returns the seats of running machines, valid until its next call.
+func (w *world) noteCommits(machines ...*machine) []seatView {
+	w.seats = w.seats[:0]
+	for _, m := range machines {
+		for _, id := range m.node.Seats.Ranges() {
+			route, _ := m.node.Seats.Route(id)
+			log := m.node.Log.Group(id)
+			w.seats = append(w.seats, seatView{m, route, log})
+			c := w.commits[id]
+			if c == nil {
+				c = new(commit)
+				w.commits[id] = c
+			}
+			index := log.HardState().Commit
+			if index >= c.at.Index && !holds(log, c.at) && c.at.Index > 0 && !w.lossAccepted {
+				w.failf("%s has committed another entry than %v in range %s", m, c.at, id)
+			}
+			if term, ok := log.Term(index); ok && index > c.at.Index {
+				c.at = cluster.Position{Term: term, Index: index}
+			}
+			if route.Generation() > c.descriptor.Generation() {
+				c.descriptor = route.Descriptor
+			}
+			c.lacking = c.lacking[:0]
+		}
+	}
+	return w.seats
+}
+
+func (w *world) committed() map[cluster.RangeID]cluster.Position {
+	positions := make(map[cluster.RangeID]cluster.Position, len(w.commits))
+	for id, c := range w.commits {
+		positions[id] = c.at
+	}
+	return positions
+}
+
+// checkLogs requires that no seat votes without all that was committed before
+// its process began, and that no voting majority lacks a committed entry.
+func (w *world) checkLogs(seats []seatView) {
+	for i := range seats {
+		s := &seats[i]
+		id := s.route.ID
+		if owed := s.on.owed[id]; owed.Index > 0 && !holds(s.log, owed) && s.votes() {
+			w.failf("%s votes in range %s without entry %v, which was committed before it started", s.on, id, owed)
+		}
+		c := w.commits[id]
+		if c.at.Index < c.descriptor.Generation() || holds(s.log, c.at) {
+			continue
+		}
+		c.lacking = append(c.lacking, s)
+		couldElect := func(seat cluster.Seat) bool {
+			return slices.ContainsFunc(c.lacking, func(s *seatView) bool {
+				own, _ := s.route.SeatOn(s.on.self.Name)
+				return own.ID == seat.ID && s.votes()
+			})
+		}
+		if len(c.lacking) >= cluster.Quorum && c.descriptor.Majority(couldElect) {
+			w.failf("a majority of range %s votes without committed entry %v", id, c.at)
+		}
+	}
+}

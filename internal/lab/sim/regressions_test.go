@@ -1,0 +1,218 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/replica"
+	"meterline/internal/vfs"
+)
+
+func (w *world) destroyAll(machines ...*machine) {
+	for _, m := range machines {
+		m.lost = true
+		w.destroy(m)
+	}
+}
+
+func (w *world) forgetAll(acceptLoss bool, machines ...*machine) {
+	for _, m := range machines {
+		w.forget(m, acceptLoss)
+	}
+}
+
+// acceptLossOf gives up machines, and what only they held.
+func (w *world) acceptLossOf(machines ...*machine) {
+	w.lossAccepted = true
+	w.ledger.writeOff()
+	w.forgetAll(true, machines...)
+	w.heal()
+	w.rebuildDirectory()
+	w.requireService("after accepting the loss")
+}
+
+func TestAMoveSurvivesTwoLossesBeforeItsEndIsKnown(t *testing.T) {
+	script(t, func(w *world) {
+		heir := w.spare()
+		var r *target
+		w.until("a move begins", func() bool {
+			r = w.settled(pointsRange)
+			heir = r.outsiders[0]
+			return r.move(r.witnesses[0], heir, false)
+		})
+		ended := func() bool {
+			route, _ := r.leader.node.Seats.Route(pointsRange)
+			_, stays := route.SeatOn(r.witnesses[0].self.Name)
+			return !stays
+		}
+		// Only the seat that leaves hears that the move has ended.
+		r.leader.trap = &trap{sprung: ended, lastHeardBy: r.witnesses[0], then: func() { r.keepers[0].stop(true) }}
+		w.until("the move ends", func() bool { return r.leader.process == nil })
+		w.runFor(failoverLimit)
+		w.requireService("with two machines lost")
+	})
+}
+
+func TestAKeeperThatMissedASplitStillGuardsTheRightHalf(t *testing.T) {
+	script(t, func(w *world) {
+		w.runFor(2 * time.Second)
+		r := w.settled(pointsRange)
+		w.weather.intercept = blockCopies
+		late := r.keepers[0]
+		late.stop(true)
+		w.insist(pointsRange, "a split", (*target).split)
+		right, heir := w.rightOf(r), w.spare()
+		w.replace(right, late, heir, true)
+		w.runUntil(3*time.Second, func() bool {
+			left := w.aimAt(pointsRange)
+			return left != nil && left.move(late, heir, true)
+		})
+		w.runFor(2 * time.Second)
+		late.start()
+		w.runFor(2 * time.Second)
+		w.destroyAll(r.leader, r.keepers[1])
+		w.forgetAll(false, r.leader, r.keepers[1])
+		w.heal()
+		w.requireService("after two losses")
+	})
+}
+
+func TestALeaderWithoutAMajorityLetsItsFollowerVote(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		r.witnesses[0].stop(true)
+		w.weather.cut.part([]*machine{r.leader}, r.keepers)
+		w.runFor(failoverLimit)
+		w.requireService("with one seat dead and the leader half cut off")
+	})
+}
+
+func TestSlowDisksStillElectALeader(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		w.shape.leastSync = 1200 * time.Millisecond
+		r.leader.stop(true)
+		w.until("a leader is elected", func() bool { return w.aimAt(pointsRange) != nil })
+	})
+}
+
+func TestConsentToOneLossDoesNotCoverTheNext(t *testing.T) {
+	script(t, func(w *world) {
+		first := w.settled(pointsRange).witnesses[0]
+		w.destroyAll(first)
+		w.forgetAll(true, first)
+		w.heal()
+		w.runFor(5 * time.Second)
+		w.forgiveLosses()
+		r := w.settled(pointsRange)
+		keepers := append(r.keepers, r.leader)
+		w.lossAccepted = true // by the simulator, though not by the operator
+		w.destroyAll(keepers...)
+		w.forgetAll(false, keepers...)
+		w.runFor(15 * time.Second)
+		if w.read() == nil {
+			w.failf("a query succeeded after all keepers were lost")
+		}
+	})
+}
+
+// stranded leaves a range's whole history with one former keeper, which is down.
+func (w *world) stranded() (former *machine, lost []*machine) {
+	w.complain(w.write(w.clients[0], w.spread()))
+	w.runFor(3 * time.Second)
+	r := w.settled(pointsRange)
+	w.weather.intercept = blockCopies
+	former, lost = r.keepers[0], []*machine{r.leader, r.keepers[1]}
+	former.stop(true)
+	w.runFor(2 * time.Second)
+	for _, route := range w.newestRoutes() {
+		if _, seated := route.SeatOn(former.self.Name); seated {
+			w.replace(route.ID, former, w.spare(), true)
+		}
+	}
+	w.runFor(time.Second)
+	w.destroyAll(lost...)
+	return former, lost
+}
+
+func TestAcceptingALossWaitsForAFormerKeeperThatHasTheHistory(t *testing.T) {
+	script(t, func(w *world) {
+		former, lost := w.stranded()
+		former.start()
+		w.forgetAll(true, lost...)
+		w.runFor(5 * time.Second) // copying takes a while
+		w.heal()
+		w.requireService("after two losses")
+	})
+}
+
+func TestAKeeperThatWasSalvagedFromRepairsLaterDamage(t *testing.T) {
+	script(t, func(w *world) {
+		w.runFor(3 * time.Second)
+		r := w.settled(pointsRange)
+		// All three keepers lose something, but this one keeps most.
+		w.lossAccepted = true
+		w.weather.intercept = blockCopies
+		salvaged := r.leader
+		salvaged.spoilSegments(1)
+		w.until("the damage is found", func() bool { _ = w.read(); return !salvaged.keepsWhole(&cluster.Route{Descriptor: r.Descriptor}) })
+		w.destroyAll(r.keepers...)
+		w.acceptLossOf(r.keepers...)
+		w.runFor(3 * time.Second)
+		w.settled(pointsRange)
+		w.complain(w.read()) // all that it has seen is owed from now on
+		salvaged.spoilSegments(100)
+		w.runFor(20 * time.Second)
+		for range 20 {
+			w.complain(w.read())
+		}
+	})
+}
+
+// spoilSegments restarts a machine without some of the files that hold a range's points.
+func (m *machine) spoilSegments(most int) {
+	t := m.w.aimAt(pointsRange)
+	var read []string
+	m.stop(false)
+	m.disk.SetHook(nil)
+	for _, name := range slices.Backward(m.disk.Files()) {
+		data, _ := vfs.ReadFile(m.disk, name)
+		series := keys.Series{Feeder: "0", Meter: "100", Channel: "kw"}.Key()
+		if t != nil && strings.HasPrefix(name, "points/") && strings.HasSuffix(name, ".seg") && strings.Contains(string(data), series) && len(read) < most {
+			read = append(read, name)
+			m.w.complain(m.disk.Remove(name))
+		}
+	}
+	if m.lost = true; len(read) == 0 {
+		m.w.failf("the story found no segment to remove among %v", m.disk.Files())
+	}
+	m.start()
+}
+
+func TestAWrittenOffSeatThatReturnsUndoesNoLaterWrite(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		majority := append(r.witnesses, r.leader)
+		w.weather.cut.part(r.keepers, majority)
+		for range 100 {
+			_ = w.write(w.clients[0], w.spread()) // to put the majority's log far ahead
+		}
+		promote := func(led *replica.LedRange) bool { return led.SetKeeper(r.seatOf(r.witnesses[0]), true) }
+		w.insist(pointsRange, "a new descriptor", func(r *target) bool { return r.order(promote) })
+		w.runFor(2 * time.Second)
+		for _, m := range majority {
+			m.stop(true)
+			m.gone = true
+			w.spare()
+		}
+		w.acceptLossOf(majority...)
+		r.leader.gone = false
+		r.leader.start()
+		w.runFor(5 * time.Second)
+		w.requireService("after a written-off machine has returned")
+	})
+}

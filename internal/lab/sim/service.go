@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+// A cluster that refused everything would pass every check of safety.
+
+// failoverLimit bounds the loss of service when two seats of a range go down.
+const failoverLimit = 3 * time.Second
+
+var everything = route.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []keys.Span{keys.Space(keys.SpacePoints)}}
+
+// requireService has one client write to all its meters, and a new one read everything both ways.
+func (w *world) requireService(when string) {
+	require := func(what string, start func(then func(error))) {
+		if err := w.await(start); err != nil {
+			w.failf("no service %s: %s: %v", when, what, err)
+		}
+	}
+	w.logf("require service %s", when)
+	w.counts["service required "+when]++
+	writer, reader := pick(w, w.clients...), w.newClient()
+	var points []point
+	for range 5 {
+		points = append(points, writer.drawPoints()...)
+	}
+	write := func(then func(error)) { writer.write(points, then) }
+	short := w.shortOfKeepers()
+	saved := w.await(write)
+	// The tiny limits of some runs reach two stated refusals, neither of which may last.
+	if errors.Is(saved, route.ErrUnknown) && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
+		w.counts["evicted writers"]++
+		saved = w.await(write)
+	}
+	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && short
+	if saved != nil && !logFull {
+		w.failf("no service %s: write: %v", when, saved)
+	}
+	require("read by feeder", func(then func(error)) { reader.query(everything, then) })
+	require("read by meter", func(then func(error)) { reader.query(w.everyMeter(), then) })
+	if logFull {
+		w.counts["full logs"]++
+		w.heal()
+		w.runFor(failoverLimit)
+		require("write once three keepers are whole", write)
+	}
+}
+
+func (w *world) everyMeter() route.Request {
+	request := route.Request{From: keys.MinTime, To: keys.MaxTime}
+	for _, c := range w.clients {
+		for i := range metersEach {
+			meter, _ := c.meter(i)
+			request.Meters = append(request.Meters, meter)
+		}
+	}
+	return request
+}
+
+func (w *world) await(start func(then func(error))) error {
+	outcome, ended := errors.New("it never ended"), false
+	start(func(err error) { outcome, ended = err, true })
+	w.runUntil(time.Minute, func() bool { return ended })
+	return outcome
+}
+
+func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
+
+// sound reports whether no fault is acting on the machine.
+func (m *machine) sound() bool {
+	return m.process != nil && !m.paused && !m.full && !m.failing && m.trap == nil && !m.unscrubbed && m.stalledUntil <= m.w.now
+}
+
+// serves reports whether a machine is sound and has been cleared in a range.
+func (m *machine) serves(id cluster.RangeID) bool {
+	if !m.sound() {
+		return false
+	}
+	held, seated := m.node.Seats.Held(id)
+	return seated && !held.Recovering
+}
+
+func (w *world) linked(a, b *machine) bool {
+	there, back := [2]*machine{a, b}, [2]*machine{b, a}
+	return a == b || !w.weather.cut[there] && !w.weather.cut[back] && !w.weather.jammed[there] && !w.weather.jammed[back]
+}
+
+// mostKeepers looks at each set of a range's seats that leaves out at most two,
+// and whose members all serve and reach each other. It returns the most whole keepers in one.
+func (w *world) mostKeepers(route *cluster.Route) (most int) {
+	var serving, whole uint
+	linked := make([]uint, len(route.Seats))
+	for i, seat := range route.Seats {
+		m := w.byAddr[seat.Node.Addr]
+		if !m.serves(route.ID) {
+			continue
+		}
+		if serving |= 1 << i; seat.Keeper && seat.Standing != cluster.Learner && m.keepsWhole(route) {
+			whole |= 1 << i
+		}
+		for j, other := range route.Seats {
+			if w.linked(m, w.byAddr[other.Node.Addr]) {
+				linked[i] |= 1 << j
+			}
+		}
+	}
+	for set := serving; set > 0; set = (set - 1) & serving {
+		connected := bits.OnesCount(set) >= len(route.Seats)-2
+		for i := range route.Seats {
+			connected = connected && (set&(1<<i) == 0 || set&^linked[i] == 0)
+		}
+		if connected {
+			most = max(most, bits.OnesCount(set&whole))
+		}
+	}
+	return most
+}
+
+// shortOfKeepers reports whether some range cannot raise its floor.
+func (w *world) shortOfKeepers() bool {
+	return slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return w.mostKeepers(&r) < cluster.Copies })
+}
+
+// owesService reports whether no range has more than two seats down, counting
+// those that are still recovering, and each has a whole keeper among the rest.
+func (w *world) owesService() bool {
+	next := keys.Everything.Start
+	for _, route := range w.newestRoutes() {
+		if route.Span.Start != next || w.mostKeepers(&route) == 0 || w.commits[route.ID].descriptor.Generation() > route.Generation() {
+			return false
+		}
+		next = route.Span.End
+	}
+	return next == keys.Everything.End
+}
+
+// requireServiceInLull requires service with the storm's faults left as they
+// are. Only the random loss and delay of messages stops meanwhile.
+func (w *world) requireServiceInLull() {
+	impaired := func(m *machine) bool {
+		return !m.gone && (!m.sound() || slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }))
+	}
+	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
+		return
+	}
+	was, heals := w.weather, w.heals
+	w.weather.loss, w.weather.straggling = 0, 0
+	w.runFor(failoverLimit)
+	if w.requireService("in the storm"); w.heals == heals {
+		w.weather = was
+	}
+}
+
+// loseTwo kills or pauses two machines under load, often in the middle of a move or split.
+func (w *world) loseTwo() {
+	// Damage that nobody has found yet is a third failure.
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.unscrubbed && !m.gone }) {
+		return
+	}
+	var lostAt time.Duration
+	lose := func(victims ...*machine) {
+		lostAt = w.now
+		for _, m := range victims {
+			if w.note("final loss", m); m.process == nil || w.chance(0.5) {
+				m.stop(true)
+			} else {
+				m.paused = true
+			}
+		}
+	}
+	w.lull = true // a restart left over from the storm would make up for a loss
+	w.underLoad(func() {
+		if t := w.aim(); t != nil && w.chance(0.5) && t.trapChange(func() { lose(t.keepers[1]) }) {
+			if !w.runUntil(2*time.Second, func() bool { return lostAt > 0 }) {
+				t.leader.trap = nil
+			}
+		}
+		if lostAt == 0 {
+			stirRanges(w)
+			w.runFor(w.upTo(500*time.Millisecond) + 1)
+			w.after(w.upTo(100*time.Millisecond), func() { lose(pick(w, w.running()...), pick(w, w.running()...)) })
+		}
+		w.runFor(w.upTo(failoverLimit/2) + 100*time.Millisecond)
+	})
+	w.runFor(lostAt + failoverLimit - w.now)
+	w.requireService("with two machines lost")
+}

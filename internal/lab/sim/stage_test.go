@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+)
+
+// pointsRange is the founding range that holds the leftmost points.
+const pointsRange = cluster.RootRange + 1
+
+// tell runs a story on a calm, loaded cluster of seven, under several seeds.
+func tell(t *testing.T, story func(*world)) {
+	t.Helper()
+	tellShaped(t, func(s *shape) { s.machines = 7 }, story)
+}
+
+// script runs a story that needs the ranges to stay as it arranges them. With
+// five machines and no splits by size, the balancer has nothing to move.
+func script(t *testing.T, story func(*world)) {
+	t.Helper()
+	tellShaped(t, func(s *shape) {
+		s.machines, s.policy.MinSplitBytes, s.store.PieceBytes = cluster.Voters, 1<<30, 100
+		s.slowDisk, s.slowFlush = min(s.slowDisk, 10*time.Millisecond), min(s.slowFlush, 100*time.Millisecond)
+		s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 2000, time.Second
+	}, story)
+}
+
+func tellShaped(t *testing.T, reshape func(*shape), story func(*world)) {
+	t.Helper()
+	t.Parallel()
+	whole := func(w *world) {
+		w.shape.zones, w.shape.tuning.MaxLogBytes = 0, 1<<20
+		w.shape.policy.RepairAfter, w.shape.tuning.RetryWriters = time.Hour, 100
+		reshape(&w.shape)
+		w.found()
+		w.underLoad(func() { w.runFor(2 * time.Second) })
+		w.requireHealth()
+		story(w)
+	}
+	for seed := uint64(1); seed <= 8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := play(seed, nil, whole); err != nil {
+				var trace strings.Builder
+				_, _ = play(seed, &trace, whole)
+				lines := strings.Split(trace.String(), "\n")
+				t.Fatalf("%v\n%s", err, strings.Join(lines[max(0, len(lines)-300):], "\n"))
+			}
+		})
+	}
+}
+
+// until is a step of a story that must come to pass.
+func (w *world) until(what string, done func() bool) {
+	if !done() && !w.runUntil(30*time.Second, done) {
+		w.failf("the story is stuck before %s", what)
+	}
+}
+
+// settled waits until a range is at rest, with a keeper leading.
+func (w *world) settled(id cluster.RangeID) (t *target) {
+	w.until("the range settles", func() bool {
+		t = w.aimAt(id)
+		return t != nil && t.usual() && t.order(func(r *replica.LedRange) bool { return r.Settled && !r.Stats.UnderReplicated })
+	})
+	return t
+}
+
+// insist repeats an order to whoever leads a range until it is begun.
+func (w *world) insist(id cluster.RangeID, what string, order func(*target) bool) {
+	w.until(what, func() bool {
+		t := w.aimAt(id)
+		return t != nil && order(t)
+	})
+}
+
+// replace moves a seat, and waits for the move to end.
+func (w *world) replace(id cluster.RangeID, from, to *machine, keeper bool) {
+	w.insist(id, "a move ends", func(t *target) bool {
+		if _, stays := t.SeatOn(from.self.Name); stays {
+			t.move(from, to, keeper)
+			return false
+		}
+		return true
+	})
+}
+
+// spare adds a machine that has joined the cluster.
+func (w *world) spare() *machine {
+	m := w.addMachine()
+	m.start()
+	w.until("a machine joins", m.node.Ready)
+	return m
+}
+
+// rightOf waits for a range to have split, and returns the right half.
+func (w *world) rightOf(before *target) (right cluster.RangeID) {
+	w.until("the split", func() bool {
+		for _, route := range w.newestRoutes() {
+			if route.ID != before.ID && before.Span.Contains(route.Span.Start) {
+				right = route.ID
+			}
+		}
+		return right != 0
+	})
+	return right
+}
+
+// spread returns one new reading for each of the first client's meters, which lie on all feeders.
+func (w *world) spread() (points []point) {
+	c := w.clients[0]
+	c.latest++
+	for i := range metersEach {
+		meter, feeder := c.meter(i)
+		points = append(points, point{keys.Series{Feeder: fmt.Sprint(feeder), Meter: meter, Channel: "kw"}, c.latest * int64(10*time.Minute)})
+	}
+	return points
+}
+
+func (w *world) write(c *client, points []point) error {
+	return w.await(func(then func(error)) { c.write(points, then) })
+}
+
+func (w *world) read() error {
+	return w.await(func(then func(error)) { w.newClient().query(everything, then) })
+}
+
+// openScan asks one machine for a range's points, as a client with an old route would.
+func (m *machine) openScan(t *target) (frames *node.Frames, fault protocol.Fault) {
+	request := protocol.ScanRequest{Range: t.ID, Selection: keys.Selection{Span: t.Span, From: keys.MinTime, To: keys.MaxTime}}
+	m.now(func() {
+		m.node.Seats.Read(m.clock(), t.ID, t.Span.Start, func(grant replica.ReadGrant) {
+			frames, fault = m.node.OpenScan(&request, &grant), grant.Fault
+		})
+	})
+	m.w.until("a read check ends", func() bool { return frames != nil })
+	return frames, fault
+}
+
+func drain(frames *node.Frames) (all []byte) {
+	defer frames.Close()
+	for {
+		parts, last := frames.Next()
+		if all = append(all, bytes.Join(parts, nil)...); last {
+			return all
+		}
+	}
+}
+
+func blockCopies(_ *machine, x *exchange) bool { return x.method == protocol.MethodCopy }
+
+// seatsOfLastRange returns the machines of the rightmost range, keepers first.
+func (w *world) seatsOfLastRange() (keepers, witnesses []*machine) {
+	var last cluster.Route
+	w.runUntil(time.Minute, func() bool {
+		routes := w.newestRoutes()
+		last = routes[len(routes)-1]
+		return !last.Moving() && len(last.Former) == 0
+	})
+	for _, seat := range last.Seats {
+		if m := w.byAddr[seat.Node.Addr]; seat.Keeper {
+			keepers = append(keepers, m)
+		} else {
+			witnesses = append(witnesses, m)
+		}
+	}
+	return keepers, witnesses
+}
+
+func (w *world) requireRefusal(words string) {
+	err := w.await(func(then func(error)) { w.newClient().query(everything, then) })
+	if !says(err, words) {
+		w.failf("the query should fail and say %q, but gave: %v", words, err)
+	}
+}
+
+// rebuildDirectory does what the operator must, once the ranges are back after a loss.
+func (w *world) rebuildDirectory() {
+	c := w.newClient()
+	var entries batch.Builder
+	for _, e := range w.ledger.ordered {
+		entries.Add(keys.AppendDirectoryEntry(nil, e.Key()), 0, 0)
+	}
+	write := c.router.Write(c, &entries, writeTimeout)
+	w.complain(w.await(func(then func(error)) { c.run(write, writeTimeout, func() {}, func() { then(write.Err()) }) }))
+}
+
+func (w *world) blackout() {
+	for _, m := range w.running() {
+		m.stop(true)
+	}
+}
