@@ -13,8 +13,8 @@ import (
 )
 
 func TestEveryPairOfNodesKilledUnderLoad(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
-	f := c.fill(1).live(1)
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2).live(1)
 	for i, a := range c.nodes {
 		for _, b := range c.nodes[:i] {
 			kill(a, b)
@@ -29,7 +29,7 @@ func TestEveryPairOfNodesKilledUnderLoad(t *testing.T) {
 }
 
 func TestTwoKeepersOfTwelveNodesDestroyedUnderLoad(t *testing.T) {
-	c := startCluster(t, setup{nodes: 12, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 12, splitBytes: smallRanges})
 	f := c.fill(3).live(1)
 	var victims []*node
 	eventually(t, "a keeper to lead the last range", func() error {
@@ -43,7 +43,7 @@ func TestTwoKeepersOfTwelveNodesDestroyedUnderLoad(t *testing.T) {
 }
 
 func TestAllNodesKilledUnderLoad(t *testing.T) {
-	c := startCluster(t, setup{nodes: 8, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	f := c.fill(2).live(2)
 	f.outage.Store(true)
 	for range 3 {
@@ -122,7 +122,7 @@ func TestThreeOfFiveSeatsDown(t *testing.T) {
 		"frozen": {(*node).pause, (*node).resume},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, setup{nodes: 8, flags: smallRanges()})
+			c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 			f := c.fill(2)
 			victims := majorityOfSomeRanges(t, c.settle())
 			for _, n := range victims {

@@ -48,7 +48,7 @@ func startSecured(t *testing.T) (*cluster, *node) {
 	secrets, roots := makeCredentials(t), x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(secret(t, secrets, "read", "ca.crt")))
 	trusting := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
-	c := newCluster(t, setup{secrets: secrets, flags: smallRanges("--credentials", filepath.Join(secrets, "node")), prepare: func(n *node) {
+	c := newCluster(t, setup{secrets: secrets, splitBytes: smallRanges, flags: []string{"--credentials", filepath.Join(secrets, "node")}, prepare: func(n *node) {
 		n.scheme, n.web.Transport = "https", asAdmin{trusting, secret(t, secrets, "admin", "token")}
 	}}).found()
 	visitor := *c.nodes[0]

@@ -28,8 +28,8 @@ func TestOldOrEmptyDiskNeitherVotesNorAnswersUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	for name, restored := range map[string]bool{"old": true, "empty": false} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, setup{flags: smallRanges()})
-			f := c.fill(1)
+			c := startCluster(t, setup{splitBytes: smallRanges})
+			f := c.fill(2)
 			forgetful := c.settle()[0].leader
 			others := without(c.nodes, forgetful)
 			informed, ignorant := others[:2], others[2:]
@@ -61,7 +61,7 @@ func TestOldOrEmptyDiskNeitherVotesNorAnswersUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestTwoEmptiedDisksRefillUnderLoad(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2)
 	emptied := c.settle()[0].keepers[:2]
 	f.live(1)
@@ -105,7 +105,7 @@ func corrupt(t *testing.T, path string, from, to int64) {
 }
 
 func TestCorruptBlockIsNeverServed(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2)
 	keepers := c.settle()[0].keepers
 	rotten, copied := keepers[0], keepers[0].copied()
@@ -122,16 +122,24 @@ func TestCorruptBlockIsNeverServed(t *testing.T) {
 }
 
 func TestScrubFindsACorruptBlockBeforeAQueryDoes(t *testing.T) {
-	c := startCluster(t, setup{})
-	f := c.fill(2)
-	rotten := c.settle()[0].keepers[0]
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(0)
+	f.interval = time.Millisecond // so that there are few files, since the scrub reads one a second
+	f.grow(2)
+	// A split leaves dead parts in shared files. In a fresh copy every byte is in use.
+	rotten := c.busiest(c.settle())
+	destroy(rotten)
+	c.awaitSilent(rotten)
+	rotten.start()
+	c.stillFor(settleTime)
 	largest, sizes, copied := "", rotten.segments(), rotten.copied()
 	for path, size := range sizes {
 		if size > sizes[largest] {
 			largest = path
 		}
 	}
-	corrupt(t, largest, sizes[largest]/4, sizes[largest]*3/4)
+	check(t, expect(largest != "", "%s has no files", rotten))
+	corrupt(t, largest, sizes[largest]/2, sizes[largest]/2+1)
 	rotten.awaitMetric("meterline_repair_bytes_total", func(now float64) bool { return now > copied })
 	check(t, expect(rotten.metric("meterline_points_read_total") == 0, "a query came first"))
 	f.verifyCopy(rotten)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestForgetReplacesALostNodeAtOnce(t *testing.T) {
-	c := startCluster(t, setup{nodes: 6, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 6, splitBytes: smallRanges})
 	f := c.fill(2).live(1)
 	lost := c.nodes[0]
 	check(t, c.command("node", "forget", lost.name).is(1, "is running", "node leave"))
@@ -27,7 +27,7 @@ func TestForgetReplacesALostNodeAtOnce(t *testing.T) {
 }
 
 func TestBlackoutWaitsForAMissingNodeUntilItIsForgotten(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2).live(1)
 	f.outage.Store(true)
 	lost, rest := c.nodes[:2], c.nodes[2:]
@@ -46,7 +46,7 @@ func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 	t.Parallel()
 	for name, emptied := range map[string]bool{"gone for good": false, "back with empty disks": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, setup{flags: smallRanges()})
+			c := startCluster(t, setup{splitBytes: smallRanges})
 			f := c.fill(2)
 			spans := c.settle()
 			lost := spans[0].keepers

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,7 +21,9 @@ import (
 // setup describes a cluster. The zero value is five nodes with default settings.
 type setup struct {
 	nodes, zones int
-	flags        []string
+	// splitBytes is the size at which ranges split, if not the default.
+	splitBytes int
+	flags      []string
 	// faultyDisks runs nodes whose disks obey node.setDisk.
 	faultyDisks bool
 	// secrets is a folder made by `meterline credentials`.
@@ -29,10 +32,12 @@ type setup struct {
 	prepare func(*node)
 }
 
-// smallRanges makes a few megabytes enough for many ranges.
-func smallRanges(more ...string) []string {
-	return append([]string{"--split-bytes", "256KiB"}, more...)
-}
+const (
+	megabyte = 1 << 20
+	// smallRanges is a splitBytes at which a few megabytes make many ranges. A point
+	// counts as one byte until it is flushed, so the first split needs two megabytes.
+	smallRanges = megabyte / 4
+)
 
 type cluster struct {
 	setup
@@ -40,6 +45,8 @@ type cluster struct {
 	dir   string
 	nodes []*node
 	db    *client.Client
+	// filled is how many bytes the test has saved at least, which tells how many ranges to expect.
+	filled int
 }
 
 // startCluster runs the test in parallel, on a new and healthy cluster.
@@ -75,6 +82,9 @@ func (c *cluster) newNode() *node {
 		t: c.t, name: name, addr: freeAddr(c.t), binary: binary, flags: slices.Clone(c.flags),
 		dir: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"),
 		scheme: "http", web: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: patience}},
+	}
+	if c.splitBytes > 0 {
+		n.flags = append(n.flags, "--split-bytes", strconv.Itoa(c.splitBytes))
 	}
 	if c.zones > 0 {
 		n.flags = append(n.flags, "--zone", fmt.Sprintf("zone%d", len(c.nodes)%c.zones))
@@ -243,17 +253,25 @@ func (c *cluster) ranges() (spans []span) {
 	return spans
 }
 
-// settle waits until the cluster is healthy and has stopped splitting and moving, and returns its ranges.
-func (c *cluster) settle() (spans []span) {
+// settle waits until the cluster is healthy, with no split or move under way, and returns its ranges.
+func (c *cluster) settle() []span {
+	c.t.Helper()
+	return c.stillFor(time.Second)
+}
+
+// stillFor waits longer than settle. Even so a last move for balance may follow, at a random time.
+func (c *cluster) stillFor(still time.Duration) (spans []span) {
 	c.t.Helper()
 	layout, since := "", time.Now()
 	eventually(c.t, "the ranges to settle", func() error {
 		spans = c.ranges()
 		moving := slices.ContainsFunc(spans, func(s span) bool { return s.leader == nil || len(s.seats) != 5 || len(s.keepers) != 3 })
-		if now := fmt.Sprint(layoutOf(spans)); now != layout || moving {
+		unsplit := c.splitBytes > 0 && len(spans) < c.filled/c.splitBytes
+		unspread := len(spans) >= len(c.nodes) && slices.ContainsFunc(c.running(), func(n *node) bool { return len(keptBy(spans, n)) == 0 })
+		if now := fmt.Sprint(layoutOf(spans)); now != layout || moving || unsplit || unspread {
 			layout, since = now, time.Now()
 		}
-		if time.Since(since) < settleTime {
+		if time.Since(since) < still {
 			return fmt.Errorf("they are %s", layout)
 		}
 		return c.healthy()

@@ -37,8 +37,10 @@ func reading(meter int, slot int64) float64 {
 // Each write adds slots to channel "kw", and corrects the one point of channel
 // "latest" to the number of slots so far, which exposes a stale or undone write.
 type fleet struct {
-	c      *cluster
-	meters [fleetSize]history
+	c *cluster
+	// interval is the time between slots.
+	interval time.Duration
+	meters   [fleetSize]history
 	// abandoned holds the values of "latest" whose writes failed, and so may take effect late.
 	abandoned sync.Map
 	// outage excuses errors, but never a wrong answer.
@@ -52,7 +54,7 @@ type history struct{ sent, acked, seen atomic.Int64 }
 
 // fill saves a fleet's history.
 func (c *cluster) fill(megabytes int) *fleet {
-	f := &fleet{c: c, stop: func() {}}
+	f := &fleet{c: c, interval: 10 * time.Second, stop: func() {}}
 	f.grow(megabytes)
 	return f
 }
@@ -62,6 +64,7 @@ func (f *fleet) grow(megabytes int) {
 	for i := range 8 * megabytes {
 		check(f.c.t, f.write(f.c.t.Context(), i%2, slotsPerMegabyte/4))
 	}
+	f.c.filled = int(f.meters[0].acked.Load()) * fleetSize * 8
 }
 
 // write sends more slots for the even or the odd meters, so that each batch meets every range.
@@ -73,7 +76,7 @@ func (f *fleet) write(ctx context.Context, half int, slots int64) error {
 		f.meters[meter].sent.Store(to)
 		p := client.Point{Feeder: strconv.Itoa(meter / metersPerFeeder), Meter: strconv.Itoa(meter), Channel: "kw"}
 		for slot := from; slot < to; slot++ {
-			p.Time, p.Value = slotTime(slot), reading(meter, slot)
+			p.Time, p.Value = slotTime(0)+slot*int64(f.interval), reading(meter, slot)
 			points = append(points, p)
 		}
 		p.Channel, p.Time, p.Value = "latest", slotTime(0), float64(to)
@@ -165,8 +168,8 @@ func (f *fleet) count(meter int, got *tally, run *client.Columns) error {
 		return nil
 	}
 	for i, at := range run.Times {
-		slot := (at - slotTime(0)) / int64(10*time.Second)
-		if run.Channel != "kw" || got.latest != 0 || at != slotTime(slot) || slot < got.end || slot >= sent || run.Values[i] != reading(meter, slot) {
+		slot, offGrid := (at-slotTime(0))/int64(f.interval), (at-slotTime(0))%int64(f.interval) != 0
+		if run.Channel != "kw" || got.latest != 0 || offGrid || slot < got.end || slot >= sent || run.Values[i] != reading(meter, slot) {
 			return wrong("meter %d channel %s has %v in slot %d, after %+v", meter, run.Channel, run.Values[i], slot, *got)
 		}
 		if got.end = slot + 1; slot < got.acked {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestNewNodeTakesItsShareGivenOneAddress(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(4).live(1)
 	// The second knows only the first, which is itself still joining.
 	newcomers := []*node{c.add(), c.add()}
@@ -24,8 +24,8 @@ func TestNewNodeTakesItsShareGivenOneAddress(t *testing.T) {
 }
 
 func TestRestartedNodeFindsPeersWhenItsSeedsAreGone(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
-	f := c.fill(1).live(1)
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2).live(1)
 	seed := c.nodes[4]
 	late := c.add()
 	late.awaitMetric("meterline_keeper_seats", positive)
@@ -65,7 +65,10 @@ func TestInitWaitsForFiveNodes(t *testing.T) {
 	check(t, c.nodes[0].get("/health").is(http.StatusServiceUnavailable))
 	check(t, c.nodes[0].post("power,meter=1 kw=1").is(http.StatusServiceUnavailable, "meterline init"))
 	c.add()
-	c.found().fill(1).verify()
+	check(t, c.command("init").is(0, "founded"))
+	check(t, c.command("status").is(0))
+	c.awaitHealthy()
+	c.fill(1).verify()
 }
 
 func TestSecondInitFoundsNothing(t *testing.T) {

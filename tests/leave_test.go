@@ -18,7 +18,7 @@ func (c *cluster) retire(n *node) outcome {
 }
 
 func TestLeaveHandsOverEverySeat(t *testing.T) {
-	c := startCluster(t, setup{nodes: 6, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 6, splitBytes: smallRanges})
 	f := c.fill(2)
 	leaver := c.busiest(c.settle())
 	f.live(1)
@@ -40,7 +40,7 @@ func TestLeaveIsRefusedWithNoSpareNode(t *testing.T) {
 }
 
 func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2)
 	leader := c.settle()[0].leader
 	f.live(1)
@@ -64,8 +64,8 @@ func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
 }
 
 func TestReplacingEveryNodeChangesNoAnswer(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
-	f := c.fill(1).live(1)
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2).live(1)
 	for _, old := range c.running() {
 		c.add()
 		c.retire(old)
@@ -76,17 +76,18 @@ func TestReplacingEveryNodeChangesNoAnswer(t *testing.T) {
 }
 
 func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
-	f := c.fill(4)
-	leaver := c.busiest(c.settle())
+	c := startCluster(t, setup{splitBytes: megabyte / 2})
+	f := c.fill(5)
+	spans := c.stillFor(settleTime)
+	leaver := c.busiest(spans)
 	// Slow every node down, so that no copy is finished, by the target or by a stand-in.
 	for _, n := range c.nodes {
-		n.flags = append(n.flags, "--repair-rate", "16KiB")
+		n.flags = append(n.flags, "--repair-rate", "1KiB")
 	}
 	kill(c.nodes...)
 	start(c.nodes...)
 	c.awaitHealthy()
-	target := c.add("--repair-rate", "16KiB")
+	target := c.add("--repair-rate", "1KiB")
 	eventually(t, "the target to join", func() error { return c.command("status", "--json").is(0, `"nodes": 6`) })
 	leave := []string{"node", "leave", leaver.name, "--timeout", "3s"}
 	check(t, c.command(leave...).is(1, "still needed"))
@@ -98,10 +99,10 @@ func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
 	target.start()
 	eventually(t, "the target to vote again", func() error { return c.command("status", "--json").is(0, `"silent_nodes": []`) })
 
-	// With two other keepers gone, only the retiring node can answer for this range.
-	kept := keptBy(c.ranges(), leaver)
-	check(t, expect(len(kept) > 0, "%s keeps nothing", leaver))
 	target.awaitMetric("meterline_seats", positive)
-	kill(without(kept[0].keepers, leaver, target)[:2]...)
-	f.verify()
+
+	// With the two other keepers of a range gone, only the retiring node can answer for it.
+	// The tiny directory may have been handed over, so this reads by feeder.
+	kill(without(keptBy(spans, leaver)[0].keepers, leaver)...)
+	check(t, f.read(t.Context(), c.connect(c.running()...), wholeFleet()))
 }

@@ -86,7 +86,7 @@ func TestQueryPastALimitIsAnErrorAndNeverACutAnswer(t *testing.T) {
 }
 
 func TestAnswerThatFailsHalfWayBreaksTheConnection(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	c.fill(8)
 	response, err := http.ReadResponse(bufio.NewReader(dial(t, c.nodes[0], getRequest("/v1/points?feeder=0..7"))), nil)
 	check(t, err)

@@ -2,9 +2,12 @@ package tests
 
 import (
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,7 +36,7 @@ func (c *cluster) awaitSplit() *node {
 
 // Each batch of the load meets every range, so the retries that a dead leader causes have to find both halves.
 func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(0).live(16)
 	for delay := range 5 {
 		leader := c.awaitSplit()
@@ -48,7 +51,7 @@ func TestRetriedWritesReachBothHalvesOfASplit(t *testing.T) {
 }
 
 func TestBlackoutInMidSplitLeavesNoBrokenReplica(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(0).live(16)
 	f.outage.Store(true)
 	for _, delay := range []time.Duration{0, 1, 2, 4, 8, 16, 32} {
@@ -62,7 +65,7 @@ func TestBlackoutInMidSplitLeavesNoBrokenReplica(t *testing.T) {
 }
 
 func TestBatchFromAStaleClientIsRoutedByEveryKey(t *testing.T) {
-	c := startCluster(t, setup{nodes: 7, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 7, splitBytes: smallRanges})
 	f := c.fill(0)
 	check(t, f.write(t.Context(), 0, 1))
 	stale := c.db // it knows one range for all points
@@ -74,9 +77,43 @@ func TestBatchFromAStaleClientIsRoutedByEveryKey(t *testing.T) {
 	f.verify()
 }
 
+func TestSummariesHoldStillThroughSplits(t *testing.T) {
+	c := startCluster(t, setup{nodes: 7, splitBytes: 16 << 10})
+	// Four series of 40 KB each, so that ranges end inside series and inside buckets.
+	const meters, slots = 4, 5000
+	var points []client.Point
+	sum := 0.0
+	for meter := range meters {
+		for _, point := range series(strconv.Itoa(meter), "kw", slots) {
+			point.Value = float64(math.Float64bits(point.Value) >> 26) // whole, so that sums are exact in any order
+			points, sum = append(points, point), sum+point.Value
+		}
+	}
+	check(t, c.db.Write(t.Context(), points))
+	summarize := func() string {
+		answer := c.nodes[0].get("/v1/summary?feeder=1&every=1d")
+		check(t, answer.is(http.StatusOK))
+		return answer.text
+	}
+	first := summarize()
+	rows, err := csv.NewReader(strings.NewReader(first)).ReadAll()
+	check(t, errors.Join(err, expect(len(rows) == 1+meters, "%s", first)))
+	for _, row := range rows[1:] {
+		part, err := strconv.ParseFloat(row[7], 64)
+		check(t, errors.Join(err, expect(row[4] == strconv.Itoa(slots) && part == sum/meters, "want the sum %v in %v", sum/meters, row)))
+	}
+	eventually(t, "splits inside every series", func() error {
+		ranges := len(c.ranges())
+		if again := summarize(); again != first {
+			t.Fatalf("the summary changed from\n%s\nto\n%s", first, again)
+		}
+		return expect(ranges >= 2*meters, "there are %d ranges", ranges)
+	})
+}
+
 func TestCountAndSumHoldStillThroughSplits(t *testing.T) {
-	c := startCluster(t, setup{nodes: 7, flags: smallRanges()})
-	f := c.fill(1)
+	c := startCluster(t, setup{nodes: 7, splitBytes: smallRanges})
+	f := c.fill(2)
 	past := wholeFleet().query
 	past.Channels, past.To = []string{"kw"}, time.Unix(0, slotTime(slotsPerMegabyte))
 	count, sum := countAndSum(t, c.db, past)
@@ -92,7 +129,7 @@ func TestCountAndSumHoldStillThroughSplits(t *testing.T) {
 }
 
 func TestDirectoryHasNoHoleWhileItSplits(t *testing.T) {
-	c := startCluster(t, setup{flags: []string{"--split-bytes", "64KiB"}})
+	c := startCluster(t, setup{splitBytes: 64 << 10})
 	random, installed := rand.New(rand.NewPCG(1, 2)), 0
 	name := func(meter int) string { return fmt.Sprintf("%x", reading(meter, 0)) }
 	eventually(t, "the directory to split several times", func() error {
@@ -178,18 +215,28 @@ func TestOldOwnerServesNoReadAfterItIsReplaced(t *testing.T) {
 }
 
 func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
-	c := startCluster(t, setup{flags: []string{"--split-bytes", "64KiB"}})
+	c := startCluster(t, setup{splitBytes: 64 << 10})
 	f := c.fill(3)
-	before := c.settle()
+	before := c.stillFor(settleTime)
 	check(t, expect(len(before) >= 48, "only %d ranges", len(before)))
 	blipping := before[0].leader
+	// The balancer may pass a lead on at any time, but it says so.
+	passes := func(id string) float64 {
+		return c.total(func(n *node) float64 {
+			return float64(strings.Count(n.logged(), `"passing the lead" range=`+id+" why=balance"))
+		})
+	}
 	blipping.pause()
+	passed := map[string]float64{}
+	for _, s := range before {
+		passed[s.id] = passes(s.id)
+	}
 	c.awaitSilent(blipping)
 	eventually(t, "its ranges to have new leaders", func() error {
 		return expect(!slices.ContainsFunc(c.ranges(), func(s span) bool { return s.leader == nil || s.leader == blipping }), "some have none")
 	})
 	for i, s := range c.ranges() {
-		check(t, expect(before[i].leader == blipping || s.leader == before[i].leader, "range %s changed its leader", s.id))
+		check(t, expect(before[i].leader == blipping || s.leader == before[i].leader || passes(s.id) > passed[s.id], "range %s changed its leader", s.id))
 	}
 	blipping.resume()
 	c.settle()
@@ -205,8 +252,8 @@ func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
 
 // Nodes restart again and again while the others survey them, and two come back empty each time.
 func TestRecoveryCountsNoReplyFromANodeThatHasSinceRestarted(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
-	f := c.fill(1).live(1)
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	f := c.fill(2).live(1)
 	f.outage.Store(true)
 	for round := range 3 {
 		order := slices.Concat(c.nodes[round:], c.nodes[:round])

@@ -6,8 +6,6 @@ import (
 	"time"
 )
 
-const megabyte = 1 << 20
-
 func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 	t.Parallel()
 	for name, absence := range map[string]struct {
@@ -21,15 +19,16 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			// There are spare nodes, which an impatient cluster would copy to.
 			c := startCluster(t, setup{nodes: 7})
 			f := c.fill(16)
-			absent := c.busiest(c.settle())
-			held, before := absent.stored(), c.total((*node).copied)
+			absent := c.busiest(c.stillFor(settleTime))
+			held, before := absent.stored(), absent.copied()
 			if name == "reboot" {
-				before -= absent.copied() // its counter starts again
+				before = 0 // its counter starts again
 			}
 			slotsBefore := f.meters[0].acked.Load()
 			f.live(1)
 			absence.leave(absent)
 			c.awaitSilent(absent)
+			before += c.total((*node).copied) // nothing copied so far is due to the absence
 			throughout(t, absence.lasts, func() error { f.progress(); return nil })
 			f.stop()
 			absence.rejoin(absent)
@@ -47,9 +46,9 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 
 func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 	const repairAfter = 6 * time.Second
-	c := startCluster(t, setup{nodes: 9, flags: smallRanges("--repair-after", repairAfter.String())})
+	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges, flags: []string{"--repair-after", repairAfter.String()}})
 	f := c.fill(4)
-	lost := c.busiest(c.settle())
+	lost := c.busiest(c.stillFor(settleTime))
 	before := map[*node]float64{}
 	for _, n := range without(c.nodes, lost) {
 		before[n] = n.copied()
@@ -70,7 +69,7 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 }
 
 func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
-	c := startCluster(t, setup{nodes: 8, flags: smallRanges()}) // it would wait ten minutes
+	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges}) // it would wait ten minutes
 	f := c.fill(4)
 	before := c.settle()
 	lost := before[0].keepers[:2]
@@ -97,10 +96,9 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 
 func TestRepairIsThrottledAndResumes(t *testing.T) {
 	const rate = megabyte / 2
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(10)
-	spans := c.settle()
-	emptied := c.busiest(spans)
+	emptied := c.busiest(c.stillFor(settleTime))
 	held := emptied.stored()
 	destroy(emptied)
 	emptied.flags = append(emptied.flags, "--repair-rate", "512KiB")
@@ -124,7 +122,7 @@ func TestRepairIsThrottledAndResumes(t *testing.T) {
 }
 
 func TestRepairOutlivesItsSource(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(4)
 	spans := c.settle()
 	emptied := c.busiest(spans)
@@ -141,7 +139,7 @@ func TestRepairOutlivesItsSource(t *testing.T) {
 }
 
 func TestLosingAWholeZoneLosesNothing(t *testing.T) {
-	c := startCluster(t, setup{nodes: 9, zones: 3, flags: smallRanges()})
+	c := startCluster(t, setup{nodes: 9, zones: 3, splitBytes: smallRanges})
 	f := c.fill(4)
 	c.settle()
 	f.live(1)

@@ -57,6 +57,7 @@ func TestAwkwardLinesGetTheRightAnswer(t *testing.T) {
 	t.Run("two values for one key", func(t *testing.T) {
 		save(t, n, "b", "0=1", "10=5", "0=2")
 		wantPoints(t, n, "meter=b", "0=2", "10=5")
+		check(t, n.get("/v1/summary?meter=b&every=1h").is(http.StatusOK, "\n1,b,power.w,2026-01-01T00:00:00Z,2,2,5,7,3.5,2,5\n"))
 	})
 	t.Run("now then seven days ago", func(t *testing.T) {
 		recent, late := fmt.Sprintf("%d=1", now), fmt.Sprintf("%d=2", now-7*86400)
@@ -95,7 +96,7 @@ func series(meter, channel string, count int64) (points []client.Point) {
 }
 
 // flusher makes the keepers of a meter's channel "power.w" write it to their
-// files, by filling its range until that splits. It needs smallRanges.
+// files, by filling its range until that splits. It needs small ranges.
 func (c *cluster) flusher(meter string) func() {
 	fillers := 0
 	holder := func() span {
@@ -118,7 +119,7 @@ func (c *cluster) flusher(meter string) func() {
 }
 
 func TestOverlappingWritesAcrossFlushRestartAndSplit(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	n, flush := c.nodes[0], c.flusher("1")
 	save(t, n, "1", "0=1", "10=2")
 	flush()
@@ -136,7 +137,7 @@ func (c *cluster) blackout() {
 }
 
 func TestOutlierDisturbsNoNeighbourThroughFlushAndCompaction(t *testing.T) {
-	c := startCluster(t, setup{flags: smallRanges()})
+	c := startCluster(t, setup{splitBytes: smallRanges})
 	n, flush := c.nodes[0], c.flusher("1")
 	want := []string{"0=0.125", "10=0.25", "20=1.8e+19", "30=0.375"}
 	save(t, n, "1", want...)
@@ -186,18 +187,19 @@ func TestDaySentAgainLeavesNoLastingGrowth(t *testing.T) {
 	}
 	eventually(t, "three copies of one day", func() error {
 		copies := c.total((*node).stored) / dayBytes
-		return expect(copies > 2 && copies < 3.5, "the files hold %.1f: %v", copies, c.nodes[0].segments())
+		return expect(copies > 2 && copies < 3.5, "the files hold %.1f", copies)
 	})
 	again, sumAgain := countAndSum(t, c.db, feederOne)
 	check(t, expect(count == 4*8640 && again == count && sumAgain == sum, "%d points, then %d", count, again))
 }
 
 func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
-	c := startCluster(t, setup{})
+	c := startCluster(t, setup{splitBytes: megabyte / 2})
 	const slots, corrections = 90 * 8640, 100
 	points := series("1", "kw", slots+corrections)
 	check(t, c.db.Write(t.Context(), points[:slots]))
-	c.settle()
+	c.filled = 8 * slots
+	c.stillFor(settleTime)
 	files := func() map[string]int64 {
 		all := map[string]int64{}
 		for _, n := range c.nodes {
@@ -206,8 +208,9 @@ func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
 		return all
 	}
 	var before map[string]int64
+	var copied float64
 	eventually(t, "compaction to end", func() error {
-		before = files()
+		copied, before = c.total((*node).copied), files()
 		time.Sleep(time.Second) // two turns of the compactor
 		return expect(maps.Equal(before, files()) && len(before) > 0, "the files are changing")
 	})
@@ -231,6 +234,7 @@ func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
 		for path, size := range files() {
 			written += size - before[path]
 		}
+		written -= int64(c.total((*node).copied) - copied) // a move for balance writes files too
 		return expect(written < slots*8/10, "%d bytes of new files", written)
 	})
 	var want uint64
