@@ -103,7 +103,9 @@ const (
 	// PlanEvery is how often the caller should call Plan.
 	PlanEvery = 250 * time.Millisecond
 	// A range that has not been seen for maxGap starts a new history.
-	maxGap        = 4 * PlanEvery
+	maxGap = 2 * time.Second
+	// reportsIn is how long a new leader allows for its seats' first reports.
+	reportsIn     = time.Second
 	askAgainAfter = 30 * time.Second
 )
 

@@ -219,8 +219,12 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 	return q
 }
 
-// crowding is capped, or the founders of a large cluster could not hand anything on.
-func crowding(m *cluster.Machine) int { return min(max(m.Ties.Len()-freePartners, 0), 3*freePartners) }
+// crowding counts a machine's partners beyond the free ones, and thrice those beyond
+// twice as many. It is capped, or the founders of a large cluster could hand nothing on.
+func crowding(m *cluster.Machine) int {
+	beyond := max(m.Ties.Len()-freePartners, 0)
+	return min(beyond+2*max(beyond-freePartners, 0), 4*freePartners)
+}
 
 // tieCost is the price of one more range shared by two machines. It falls
 // steeply with the number that they share already, so weak ties wither.

@@ -89,6 +89,33 @@ func (l *layout) exposure() exposure {
 
 func (e exposure) total() int { return e.seats + e.copies }
 
+// leastExposure is the best that the known zones allow.
+func (b *Balancer) leastExposure(present *layout) int {
+	var zones []string
+	ample := func(m *cluster.Machine) bool {
+		if zone := m.Node.Zone; zone == "" || !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
+		}
+		return len(zones) >= cluster.Copies
+	}
+	for _, p := range present {
+		if ample(p.machine) {
+			return 0
+		}
+	}
+	for _, group := range [...][]cluster.Machine{b.around.Partners, b.around.Strangers} {
+		for i := range group {
+			if ample(&group[i]) {
+				return 0
+			}
+		}
+	}
+	return cluster.Voters - maxZoneSeats*len(zones) + cluster.Copies - len(zones)
+}
+
+// logRoom is the least free space that a new seat should find for its log.
+const logRoom = 8 << 20
+
 func unwanted(m *cluster.Machine) bool { return m.Leaving || m.Full }
 
 // outsiders returns the machines that could take a seat of the range, partners first.
@@ -105,9 +132,15 @@ func (b *Balancer) outsiders(r *Range) (machines []*cluster.Machine, partners in
 	return machines, partners
 }
 
-func (b *Balancer) wasAsked(r *Range, m *cluster.Machine) bool {
+// doubtful reports whether a machine is nearly full, or was lately offered a seat
+// of the range and does not have it. It is then only a last resort.
+func (b *Balancer) doubtful(r *Range, m *cluster.Machine) bool {
 	_, asked := b.asked[attempt{r.Descriptor.ID, m.Node.Name}]
-	return asked
+	if asked {
+		_, seated := r.Descriptor.SeatOn(m.Node.Name)
+		asked = !seated
+	}
+	return asked || m.Capacity-m.Bytes < 2*r.Stats.Bytes+logRoom
 }
 
 // change is the first step from a range's layout to another. It alters one seat.

@@ -23,7 +23,7 @@ const (
 // These outrank every price of balance, and each outranks those below it.
 const (
 	unwantedCost = 1e5
-	askedCost    = 1e4
+	doubtfulCost = 1e4
 	exposureCost = 1e3
 )
 
@@ -98,8 +98,8 @@ func (b *Balancer) placementCost(r *Range, goal *layout) float64 {
 			if cost += unwantedCost; p.keeper {
 				cost += unwantedCost
 			}
-		} else if !seated && b.wasAsked(r, p.machine) {
-			cost += askedCost
+		} else if (!seated || p.keeper && !r.Members[i].Keeper) && b.doubtful(r, p.machine) {
+			cost += doubtfulCost
 		}
 	}
 	return cost
@@ -180,7 +180,9 @@ func (b *Balancer) promote(r *Range) bool {
 
 // vacate moves seats off machines that are leaving or full.
 func (b *Balancer) vacate(r *Range) bool {
-	staying := r.count(func(m *replica.Member) bool { return m.Keeper && !b.lost(r, m) && !(m.Running && unwanted(&m.Machine)) })
+	staying := r.count(func(m *replica.Member) bool {
+		return m.Keeper && !b.lost(r, m) && (!m.Running || !unwanted(&m.Machine))
+	})
 	for i := range r.Members {
 		m := &r.Members[i]
 		if !m.Running || !unwanted(&m.Machine) {

@@ -131,7 +131,7 @@ func (b *Balancer) readShare(r *Range, keepers int) float64 {
 
 func (b *Balancer) needsKeepers(r *Range) bool {
 	// A new leader has yet to hear of the reads.
-	return b.now-r.since < maxGap && r.count(ails) > 0 || b.readShare(r, r.count(whole)-1) >= keepShare
+	return b.now-r.since < reportsIn && r.count(ails) > 0 || b.readShare(r, r.count(whole)-1) >= keepShare
 }
 
 func (b *Balancer) addReader(r *Range) bool {

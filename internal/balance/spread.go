@@ -43,12 +43,12 @@ func (b *Balancer) noteSilences() {
 
 // spread may make one change to a healthy range, for zones or for balance.
 func (b *Balancer) spread(r *Range) bool {
-	if b.now-r.since < maxGap {
+	if b.now-r.since < reportsIn {
 		return false
 	}
 	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }
 	present := r.layout()
-	if present.exposure().total() > 0 && due(lookEvery/4) && b.mendZones(r) {
+	if due(lookEvery/4) && present.exposure().total() > b.leastExposure(&present) && b.mendZones(r) {
 		return true
 	}
 	period := lookEvery
@@ -86,10 +86,23 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 			targets = append(targets, p.machine)
 		}
 	}
-	for _, at := range b.rand.Perm(len(targets)) {
+	order := b.rand.Perm(len(targets))
+	if crowding(present[i].machine) > freePartners/2 && b.rand.IntN(2) == 0 {
+		// Few targets would save a tie, so half of the looks go to those that might.
+		strangeness := make([]int, len(targets))
+		for at, to := range targets {
+			for j, p := range present {
+				if j != i && p.machine != to && p.machine.Ties.Shared(to.Node.Name) == 0 {
+					strangeness[at]++
+				}
+			}
+		}
+		slices.SortStableFunc(order, func(x, y int) int { return strangeness[x] - strangeness[y] })
+	}
+	for _, at := range order {
 		to := targets[at]
 		c := b.handOver(r, i, to, 0)
-		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.wasAsked(r, to) {
+		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.doubtful(r, to) {
 			continue
 		}
 		price, chance := seatPrice, 1.0
@@ -166,7 +179,7 @@ func (b *Balancer) mendZones(r *Range) bool {
 	for i, p := range present {
 		b.eachSuccessor(r, i, func(c *choice) {
 			to := c.goal[c.seat].machine
-			if c.goal.exposure().total() < present.exposure().total() && !(p.keeper && b.busyCopying(to)) && !b.wasAsked(r, to) {
+			if c.goal.exposure().total() < present.exposure().total() && (!p.keeper || !b.busyCopying(to)) && !b.doubtful(r, to) {
 				best.consider(c.seat, c.goal, c.cost)
 			}
 		})

@@ -139,9 +139,9 @@ func TestMovingTailMakesFewRanges(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := settled(seed, 24, 0)
 		for at := 5000; at < 5600; at++ {
-			w.edit(at, at+1, func(c *cell) { c.writes += 1 })
+			w.edit(at, at+1, func(c *cell) { c.writes++ })
 			w.run(2 * PlanEvery)
-			w.edit(at, at+1, func(c *cell) { c.writes -= 1 })
+			w.edit(at, at+1, func(c *cell) { c.writes-- })
 		}
 		w.require(t, w.changes["split"] <= 20, "few splits in five minutes")
 	})

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// unknownRoom stands in for a disk that does not tell its size.
+	unknownRoom = 1 << 40
+
 	describeEvery = 500 * time.Millisecond
 	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
 	leaveQuiet = 2 * time.Second
@@ -54,6 +57,9 @@ func (n *Node) SetGauges(g Gauges) {
 		n.describeAt = 0
 	}
 	n.gauges, n.full, n.room = g, full, max(g.Free-reserve, 0)
+	if g.Total == 0 {
+		n.room = unknownRoom
+	}
 	n.Seats.SetDiskFull(full)
 }
 

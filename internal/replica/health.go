@@ -93,7 +93,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		stats.Unavailable = true
 		return "no live keeper holds its history; start its keepers, or if they are gone for good run `meterline node forget --accept-loss NAME`"
 	case len(silent) > 0:
-		return fmt.Sprintf("no answer from %s; it is replaced if it stays away and there is a spare node, or at once by `meterline node forget %s`",
+		return fmt.Sprintf("no answer from %s; it is replaced if it stays away and there is a spare node in a zone with under two of its seats, or at once by `meterline node forget %s`",
 			nodeNames(silent), silent[0].Node.Name)
 	case len(full) > 0:
 		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))

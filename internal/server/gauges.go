@@ -44,9 +44,10 @@ func processCPU() time.Duration {
 }
 
 var (
-	keptBytes = prometheus.NewDesc("meterline_kept_bytes", "Bytes that this node's copies will take once flushed.", nil, nil)
-	loadCores = prometheus.NewDesc("meterline_load_cores", "Cores that this node keeps busy, as the balancer estimates them.", nil, nil)
-	workCores = prometheus.NewDesc("meterline_work_cores", "Cores that this node's counted reads and writes should take.", nil, nil)
+	keptBytes    = prometheus.NewDesc("meterline_kept_bytes", "Bytes that this node's copies will take once flushed.", nil, nil)
+	loadCores    = prometheus.NewDesc("meterline_load_cores", "Cores that this node keeps busy, as the balancer estimates them.", nil, nil)
+	workCores    = prometheus.NewDesc("meterline_work_cores", "Cores that this node's counted reads and writes should take.", nil, nil)
+	copyingSeats = prometheus.NewDesc("meterline_copying_seats", "Keepers on this node that are still copying history.", nil, nil)
 )
 
 // burdenCollector exports the figures that the balancer goes by.
@@ -56,6 +57,7 @@ func (c burdenCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- keptBytes
 	out <- loadCores
 	out <- workCores
+	out <- copyingSeats
 }
 
 func (c burdenCollector) Collect(out chan<- prometheus.Metric) {
@@ -65,5 +67,6 @@ func (c burdenCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(keptBytes, prometheus.GaugeValue, float64(m.Bytes))
 		out <- prometheus.MustNewConstMetric(loadCores, prometheus.GaugeValue, m.Load*float64(m.Cores))
 		out <- prometheus.MustNewConstMetric(workCores, prometheus.GaugeValue, m.Work)
+		out <- prometheus.MustNewConstMetric(copyingSeats, prometheus.GaugeValue, float64(m.Copying))
 	}
 }

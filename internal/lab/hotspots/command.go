@@ -31,6 +31,8 @@ type Config struct {
 	Points, Queries float64
 	// Before and After the shift, the cluster is sampled once a Window.
 	Before, After, Window time.Duration
+	// Until, if set, ends the run at the first window after the shift that it accepts.
+	Until func(*Window) bool
 }
 
 // Command returns `meterlab balance`.
@@ -58,7 +60,7 @@ func Command() *cobra.Command {
 	flags.StringArrayVar(&config.Cluster.Args, "node-arg", nil, "extra flag for each node; may be repeated")
 	flags.Uint64Var(&config.Seed, "seed", 1, "decides the fleet and its readings")
 	flags.IntVar(&config.Meters, "meters", 200000, "meters in the fleet")
-	flags.IntVar(&config.History, "history", 2, "hours of history that every meter has, except in new-cluster")
+	flags.IntVar(&config.History, "history", 1, "hours of history that every meter has, except in new-cluster")
 	flags.Float64Var(&config.Points, "points", 200000, "points written a second")
 	flags.Float64Var(&config.Queries, "queries", 400, "queries a second")
 	flags.DurationVar(&config.Before, "before", 50*time.Second, "steady load before the shift")
@@ -67,14 +69,15 @@ func Command() *cobra.Command {
 	return command
 }
 
-// Run plays a scenario, prints a table as it goes, and returns the windows after the shift.
+// Run plays a scenario, prints a table as it goes, and returns the windows after
+// the shift. It fails if a request did, or if the history does not read back as written.
 func Run(ctx context.Context, name string, config Config, out io.Writer) ([]Window, error) {
 	at := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })
 	if at < 0 {
 		return nil, fmt.Errorf("there is no scenario %q; see --help", name)
 	}
-	if config.Points <= 0 || config.Queries <= 0 || config.Window <= 0 || config.History < 0 {
-		return nil, errors.New("--points, --queries and --window must be above zero, and --history not below")
+	if config.Points <= 0 || config.Queries <= 0 || config.Window <= 0 || config.History <= 0 {
+		return nil, errors.New("--points, --queries, --history and --window must be above zero")
 	}
 	fleet, err := meters.New(meters.Config{Seed: config.Seed, Meters: config.Meters, Now: epoch})
 	if err != nil {

@@ -52,6 +52,8 @@ type run struct {
 	work                     sync.WaitGroup
 	done, failed, pointsRead atomic.Int64
 	firstFailure             atomic.Pointer[error]
+	// history is the checksum of the history that was written.
+	history atomic.Uint64
 	// rounds counts the readings that the steady stream has sent for each meter.
 	rounds atomic.Int64
 }
@@ -78,6 +80,9 @@ func (r *run) play(ctx context.Context, s *scenario) ([]Window, error) {
 	if failure := r.firstFailure.Load(); failure != nil {
 		err = errors.Join(err, *failure)
 	}
+	if s.shift != nil && ctx.Err() == nil {
+		err = errors.Join(err, r.checkHistory(ctx))
+	}
 	return windows, errors.Join(err, r.cluster.Failure())
 }
 
@@ -92,7 +97,7 @@ func installMeters(ctx context.Context, r *run) error {
 		points := make([]client.Point, batchPoints)
 		for i := range points {
 			points[i] = client.Point{
-				Feeder: r.fleet.FeederName(r.fleet.Feeders() + (first+i)/perFeeder), Meter: strconv.Itoa(1e9 + first + i),
+				Feeder: strconv.Itoa(r.fleet.Feeders() + 1 + (first+i)/perFeeder), Meter: strconv.Itoa(1e9 + first + i),
 				Channel: meters.Power.String(), Time: epoch.Add(time.Duration(n) * time.Second).UnixNano(), Value: float64(rand.IntN(500)),
 			}
 		}

@@ -2,7 +2,9 @@ package hotspots
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -65,7 +67,7 @@ func (r *run) loadHistory(ctx context.Context) error {
 	began := time.Now()
 	loaders, ctx := errgroup.WithContext(ctx)
 	loaders.SetLimit(4)
-	for first := 0; first < r.Meters && r.History > 0; first += group {
+	for first := 0; first < r.Meters; first += group {
 		loaders.Go(func() error {
 			return r.write(ctx, first, first+group, r.historyStart(), meters.SlotOf(epoch.UnixNano()))
 		})
@@ -94,10 +96,12 @@ func (r *run) write(ctx context.Context, first, end int, from, to meters.Slot) e
 	batch.Reset()
 	var times []int64
 	var values []float64
+	var sum uint64
 	for i := first; i < min(end, r.Meters); i++ {
 		m := r.fleet.Meter(i)
 		p := client.Point{Feeder: r.fleet.FeederName(m.Home), Meter: m.Name(), Channel: meters.Power.String()}
 		times, values = m.Append(times[:0], values[:0], meters.Power, from, to)
+		sum += checksum(times, values)
 		for j := range times {
 			p.Time, p.Value = times[j], values[j]
 			if err := batch.Add(p); err != nil {
@@ -105,7 +109,30 @@ func (r *run) write(ctx context.Context, first, end int, from, to meters.Slot) e
 			}
 		}
 	}
+	if from == r.historyStart() && to == meters.SlotOf(epoch.UnixNano()) {
+		r.history.Add(sum)
+	}
 	return r.store.WriteBatch(ctx, batch)
+}
+
+func checksum(times []int64, values []float64) (sum uint64) {
+	for i, t := range times {
+		sum += (uint64(t) ^ math.Float64bits(values[i])) * 0x9e3779b97f4a7c15 >> 1
+	}
+	return sum
+}
+
+func (r *run) checkHistory(ctx context.Context) error {
+	all := client.FeederSpan{First: r.fleet.FeederName(0), Last: r.fleet.FeederName(r.fleet.Feeders() - 1)}
+	rows := r.store.Query(ctx, client.Query{Feeders: []client.FeederSpan{all}, From: time.Unix(0, r.historyStart().Start()), To: epoch})
+	var sum uint64
+	for rows.Next() {
+		sum += checksum(rows.Columns().Times, rows.Columns().Values)
+	}
+	if rows.Err() == nil && sum != r.history.Load() {
+		return errors.New("the history does not read back as it was written")
+	}
+	return rows.Err()
 }
 
 // query reads a meter's last hour, or the last five minutes of its feeder.

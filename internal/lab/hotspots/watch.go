@@ -2,6 +2,7 @@ package hotspots
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/lab/bench/usage"
 )
 
@@ -26,7 +28,11 @@ type Window struct {
 	// Changes by the balancers, counted from the logs.
 	Splits, Moves, Leads    int
 	Ranges, UnderReplicated int
-	Done, Failed, Read      int64
+	// Crowded ranges have three seats in one zone, and Exposed ones running keepers in under three zones.
+	Crowded, Exposed int
+	// Thin ranges have under three keepers on running nodes. Copying counts keepers that are not whole.
+	Thin, Copying      int
+	Done, Failed, Read int64
 }
 
 func total(figures []float64) (sum float64) {
@@ -44,13 +50,13 @@ func OverMean(figures []float64) float64 {
 	return slices.Max(figures) * float64(len(figures)) / total(figures)
 }
 
-const heading = "     s  cores counted max/median 6th/median  kept max/mean min/mean  files max/mean  ranges short  splits moves leads  copied MB by  partners  requests/s failed  M read/s"
+const heading = "     s  cores counted max/median 6th/median  kept max/mean min/mean  files max/mean  ranges short thin copying crowded exposed  splits moves leads  copied MB by  partners  requests/s failed  M read/s"
 
 func (w *Window) line(seconds float64) string {
 	n := len(w.Cores)
-	return fmt.Sprintf("%6.0f %6.2f %7.2f %10.2f %10.2f %14.2f %8.2f %15.2f %7d %5d %7d %5d %5d %10.1f %2d %5.0f-%-3.0f %11.0f %6d %9.1f",
+	return fmt.Sprintf("%6.0f %6.2f %7.2f %10.2f %10.2f %14.2f %8.2f %15.2f %7d %5d %4d %7d %7d %7d %7d %5d %5d %10.1f %2d %5.0f-%-3.0f %11.0f %6d %9.1f",
 		w.End.Seconds(), total(w.Cores), w.Work, OverMedian(w.Cores), w.Cores[max(n-6, 0)]/w.Cores[n/2],
-		OverMean(w.KeptBytes), w.KeptBytes[0]*float64(n)/total(w.KeptBytes), OverMean(w.FileBytes), w.Ranges, w.UnderReplicated,
+		OverMean(w.KeptBytes), w.KeptBytes[0]*float64(n)/total(w.KeptBytes), OverMean(w.FileBytes), w.Ranges, w.UnderReplicated, w.Thin, w.Copying, w.Crowded, w.Exposed,
 		w.Splits, w.Moves, w.Leads, w.Copied/1e6, w.Copiers, w.Partners[0], w.Partners[n-1], float64(w.Done)/seconds, w.Failed, float64(w.Read)/seconds/1e6)
 }
 
@@ -98,6 +104,7 @@ func (r *run) watch(ctx context.Context, from, to time.Duration) ([]Window, erro
 		}
 		after := r.sample(ctx)
 		w := Window{End: end, Done: r.done.Swap(0), Failed: r.failed.Swap(0), Read: r.pointsRead.Swap(0)}
+		r.inspect(ctx, &w)
 		for i := range before {
 			w.add(&before[i], &after[i])
 		}
@@ -108,9 +115,43 @@ func (r *run) watch(ctx context.Context, from, to time.Duration) ([]Window, erro
 			slices.Sort(figures)
 		}
 		fmt.Fprintln(r.out, w.line(r.Window.Seconds()))
-		windows = append(windows, w)
+		if windows = append(windows, w); end > 0 && r.Until != nil && r.Until(&w) {
+			break
+		}
 	}
 	return windows, nil
+}
+
+// inspect leaves -1 in its counts if the ranges cannot be listed.
+func (r *run) inspect(ctx context.Context, w *Window) {
+	running := map[string]bool{}
+	for i, addr := range r.cluster.Addrs() {
+		running[addr] = r.cluster.PID(i) != 0
+	}
+	ranges, err := r.store.Ranges(ctx)
+	if err != nil {
+		w.Crowded, w.Exposed, w.Thin = -1, -1, -1
+	}
+	for _, each := range ranges {
+		seats, kept, most, keepers := map[string]int{}, map[string]bool{}, 0, 0
+		for _, seat := range each.Seats {
+			if zone := cmp.Or(seat.Node.Zone, seat.Node.Name); seat.Standing == "voter" || seat.Standing == "incoming" {
+				seats[zone]++
+				if most = max(most, seats[zone]); seat.Role == "keeper" && running[seat.Node.Addr] {
+					kept[zone], keepers = true, keepers+1
+				}
+			}
+		}
+		if most >= cluster.Quorum {
+			w.Crowded++
+		}
+		if keepers < cluster.Copies {
+			w.Thin++
+		}
+		if len(kept) < cluster.Copies {
+			w.Exposed++
+		}
+	}
 }
 
 func (w *Window) add(before, after *sample) {
@@ -129,6 +170,7 @@ func (w *Window) add(before, after *sample) {
 	w.KeptBytes = append(w.KeptBytes, now["meterline_kept_bytes"])
 	w.FileBytes = append(w.FileBytes, now["meterline_segment_bytes"])
 	w.Partners = append(w.Partners, now["meterline_partners"])
+	w.Copying += int(now["meterline_copying_seats"])
 	w.Work += now["meterline_work_cores"]
 	if copied := grown("meterline_repair_bytes_total"); copied > 0 {
 		w.Copied, w.Copiers = w.Copied+copied, w.Copiers+1
