@@ -54,6 +54,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 		if err != nil && ctx.Err() != nil {
 			return interrupted(ctx, last)
 		}
+		if err == nil {
+			c.awaitStatus(ctx)
+		}
 		if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
@@ -63,6 +66,18 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 		last = err
 		if err := pause(ctx, last); err != nil {
 			return err
+		}
+	}
+}
+
+// awaitStatus gives a new cluster a moment to elect its leaders and add up its summaries.
+func (c *Client) awaitStatus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for {
+		status, err := c.Status(ctx)
+		if err == nil && status.RangesUnavailable == 0 || pause(ctx, ErrUnavailable) != nil {
+			return
 		}
 	}
 }

@@ -36,6 +36,7 @@ func TestInitWaitsOnOneNode(t *testing.T) {
 		}
 		return answer(&protocol.Fault{Code: protocol.Invalid, Message: "already founded"})
 	})
+	f.on(protocol.MethodStatus, func(call) ([][]byte, error) { return answer(&protocol.StatusReply{}) })
 	var reasons []string
 	must(t, c.Init(t.Context(), client.InitOptions{Waiting: func(reason string) { reasons = append(reasons, reason) }}))
 	if len(reasons) != 1 {
@@ -148,8 +149,8 @@ func TestForget(t *testing.T) {
 		told = append(told, c.node)
 		return answer(&protocol.Fault{})
 	})
-	wantError(t, c.Forget(t.Context(), "n7", true), client.ErrInvalid)
-	wantError(t, c.Forget(t.Context(), "n99", true), client.ErrInvalid)
+	wantError(t, c.Forget(t.Context(), "n7", false), client.ErrInvalid)
+	wantError(t, c.Forget(t.Context(), "n99", false), client.ErrInvalid)
 	f.kill(6, 7)
 	must(t, c.Forget(t.Context(), "n7", true))
 	mu.Lock()

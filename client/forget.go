@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 )
@@ -17,17 +20,26 @@ import (
 // Forget declares a node gone for good, so that ranges that are waiting to hear
 // from it count it as an empty disk. It refuses if the node answers. With
 // acceptLoss, those ranges restart from what is left even if acknowledged
-// points may be lost.
+// points may be lost. The node may then be one that runs with an empty disk.
+// Forget waits for the ranges, and rebuilds the meter directory from what they hold.
 func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error {
 	routes, walkErr := c.routesNaming(ctx, name)
-	if len(routes) == 0 && walkErr == nil {
+	if len(routes) == 0 && walkErr == nil && !acceptLoss {
 		return fmt.Errorf("%w: no range has a seat on a node named %q", ErrInvalid, name)
 	}
-	var lostAddrs []string
+	running, err := c.answers(ctx, name, routes)
+	if err != nil {
+		return err
+	}
+	if running && !acceptLoss {
+		return fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", ErrInvalid, name)
+	}
 	requests := map[string]*protocol.ForgetRequest{}
 	for _, r := range routes {
 		lost, _ := r.SeatOn(name)
-		lostAddrs = append(lostAddrs, lost.Node.Addr)
+		if running {
+			lost.ID = 0 // its seat stays
+		}
 		forgotten := protocol.ForgottenSeat{Range: r.ID, Seat: lost.ID}
 		for _, seat := range r.Seats {
 			if seat.ID == lost.ID {
@@ -41,15 +53,6 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 			}
 		}
 	}
-	slices.Sort(lostAddrs)
-	for _, addr := range slices.Compact(lostAddrs) {
-		hello, err := c.hello(ctx, addr)
-		if err == nil && hello.Node.Name == name {
-			return fmt.Errorf("%w: node %q is running at %s; use `meterline node leave` for a node that works", ErrInvalid, name, addr)
-		} else if err != nil && !errors.Is(err, ErrUnavailable) {
-			return err
-		}
-	}
 	told, err := c.tell(ctx, requests)
 	if err != nil {
 		return err
@@ -59,7 +62,66 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 			return fmt.Errorf("%w: no other node of range %s answered; start one and try again", ErrUnavailable, r.ID)
 		}
 	}
-	return walkErr
+	if walkErr != nil || !acceptLoss {
+		return walkErr
+	}
+	return c.rebuildDirectory(ctx)
+}
+
+// answers reports whether a node runs at any address that the routes give for it.
+func (c *Client) answers(ctx context.Context, name string, routes []cluster.Route) (bool, error) {
+	var addrs []string
+	for _, r := range routes {
+		if seat, ok := r.SeatOn(name); ok && !slices.Contains(addrs, seat.Node.Addr) {
+			addrs = append(addrs, seat.Node.Addr)
+		}
+	}
+	for _, addr := range addrs {
+		hello, err := c.hello(ctx, addr)
+		if err == nil && hello.Node.Name == name {
+			return true, nil
+		} else if err != nil && !errors.Is(err, ErrUnavailable) {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// rebuildPatience is how long the ranges get to come back after a loss is accepted.
+const rebuildPatience = 45 * time.Second
+
+// rebuildDirectory lists every meter in the directory again. A leader asks for
+// an entry only if it has no points of the meter, so a lost entry would hide
+// even the meter's later readings from queries by number.
+func (c *Client) rebuildDirectory(ctx context.Context) error {
+	for began := time.Now(); ; {
+		err := c.listMetersInDirectory(ctx)
+		if err == nil {
+			return nil
+		}
+		if time.Since(began) > rebuildPatience || pause(ctx, err) != nil {
+			return fmt.Errorf("the loss is accepted, but the meter directory is not yet rebuilt; "+
+				"forget any other lost nodes, and then run this again: %w", err)
+		}
+	}
+}
+
+func (c *Client) listMetersInDirectory(ctx context.Context) error {
+	const entriesEach = 100_000
+	var entries Batch
+	meters := c.List(ctx, ListQuery{Level: Meters})
+	defer meters.Close()
+	for meters.Next() {
+		name := meters.Name()
+		entries.series = keys.AppendSeries(entries.series[:0], name.Feeder, name.Meter, "")
+		if entries.points.Add(keys.AppendDirectoryEntry(nil, entries.series), 0, 0); entries.Len() == entriesEach {
+			if err := c.WriteBatch(ctx, &entries); err != nil {
+				return err
+			}
+			entries.Reset()
+		}
+	}
+	return cmp.Or(meters.Err(), c.WriteBatch(ctx, &entries))
 }
 
 // tell sends the requests, and says which nodes took theirs. Others may well be lost too.
@@ -86,12 +148,12 @@ func (c *Client) tell(ctx context.Context, requests map[string]*protocol.ForgetR
 	return told, err
 }
 
-// routesNaming returns every version of a range that gives the node a seat.
+// routesNaming returns every version of a range that gives the node a seat, or names it as a former keeper.
 func (c *Client) routesNaming(ctx context.Context, name string) ([]cluster.Route, error) {
 	var routes []cluster.Route
 	silent := map[string]bool{}
 	consider := func(r cluster.Route) {
-		if _, ok := r.SeatOn(name); ok {
+		if _, ok := r.SeatOn(name); ok || slices.ContainsFunc(r.Former, func(n cluster.Node) bool { return n.Name == name }) {
 			routes = append(routes, r)
 		}
 	}

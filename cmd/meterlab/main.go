@@ -15,6 +15,7 @@ import (
 	"meterline/internal/lab/check"
 	"meterline/internal/lab/hotspots"
 	"meterline/internal/lab/sim"
+	"meterline/internal/lab/treesim"
 )
 
 func main() {
@@ -29,6 +30,7 @@ func main() {
 		hotspots.Command(),
 		check.Command(),
 		sim.Command(),
+		treesim.Command(),
 	)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

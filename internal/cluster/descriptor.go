@@ -81,14 +81,16 @@ type Descriptor struct {
 	Level uint8
 	// Changed is the entry that made this version.
 	Changed Position
-	Seats   []Seat
+	// Epoch counts the losses that an operator has accepted, which may have taken the log back.
+	Epoch uint64
+	Seats []Seat
 	// Former lists past keepers whose files may still be needed for repair.
 	Former []Node
 }
 
 // Generation orders versions: of two descriptors whose spans overlap, the
 // greater generation is the newer.
-func (d *Descriptor) Generation() uint64 { return d.Changed.Index }
+func (d *Descriptor) Generation() uint64 { return d.Epoch<<48 | d.Changed.Index }
 
 // Seat finds a seat by its id.
 func (d *Descriptor) Seat(id SeatID) (Seat, bool) {

@@ -139,9 +139,9 @@ func (c *Cluster) launch(i int) (*node, error) {
 	return &node{process: p}, err
 }
 
-// coresEach lets a busy node take four times its share of the machine. If each
-// assumed that it had every core, their idle threads and caches would fill it.
-func coresEach(cores, nodes int) int { return max(2, min(cores, 4*cores/nodes)) }
+// coresEach gives each node its share of the machine. If each assumed that it had
+// every core, their idle threads would cost more than their work.
+func coresEach(cores, nodes int) int { return max(2, min(cores, cores/nodes)) }
 
 // Addrs returns every node's address, whether it runs or not.
 func (c *Cluster) Addrs() []string {

@@ -16,6 +16,7 @@ const (
 	describeEvery = 500 * time.Millisecond
 	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
 	leaveQuiet = 2 * time.Second
+	countLag   = 4 * time.Second
 )
 
 // Gauges are the measurements that only the node's driver can make.
@@ -39,7 +40,7 @@ type housekeeping struct {
 
 	describeAt, balanceAt time.Duration
 	// neededAt is when a leaving node was last found to be of use.
-	neededAt time.Duration
+	neededAt, refusedLeaveAt time.Duration
 }
 
 // SetGauges gives new measurements.
@@ -65,25 +66,32 @@ func (n *Node) SetGauges(g Gauges) {
 
 // Leave starts handing over all seats, and reports the progress. It lasts until the node stops.
 func (n *Node) Leave() protocol.LeaveReply {
+	reply, status := protocol.LeaveReply{Seats: len(n.Seats.Ranges())}, n.Status()
+	if !n.leaving && reply.Seats > 0 && status.Status.Nodes <= cluster.Voters {
+		// The count of nodes lags, so one that has just been added gets a moment to show.
+		if n.refusedLeaveAt == 0 || n.now-n.refusedLeaveAt > 2*countLag {
+			n.refusedLeaveAt = n.now
+		}
+		reply.Fault = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
+		if n.now-n.refusedLeaveAt > countLag {
+			reply.Fault.Code = protocol.Invalid
+		}
+		return reply
+	}
 	n.leaving = true
 	n.Seats.SetDraining(true)
-	reply := protocol.LeaveReply{Seats: len(n.Seats.Ranges())}
 	for _, st := range n.Stores.Stores() {
 		reply.Stores++
 		reply.Bytes += st.Status().Bytes
 	}
 	// Holding nothing is not enough: a wiped node has seats that it has yet to
 	// hear of, and a range that has just dropped it may not have synced that.
-	status := n.Status()
 	sure := status.Fault.Code == protocol.OK && status.Status.RangesUnavailable == 0 &&
 		!slices.Contains(status.Status.SilentNodes, n.Self.Name)
 	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || n.neededAt == 0 {
 		n.neededAt = n.now
 	}
 	reply.Done = n.now-n.neededAt >= leaveQuiet
-	if nodes := status.Status.Nodes; reply.Seats > 0 && nodes > 0 && nodes <= cluster.Voters {
-		reply.Fault = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
-	}
 	return reply
 }
 

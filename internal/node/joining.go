@@ -34,6 +34,8 @@ type joining struct {
 	claimedFor   string
 	claimedUntil time.Duration
 	founding     *founding
+	// charterTicket is the sync that makes this node's founding seats durable.
+	charterTicket uint64
 }
 
 // founding is an init under way. It first claims the five founders, so that of
@@ -106,8 +108,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		reply.Claimed = g.Claim
 	}
 	if current && g.Charter != nil && g.Settings.ID == n.settings.ID {
-		n.acceptCharter(g.Charter)
-		reply.Founded = n.settings.ID
+		if n.acceptCharter(g.Charter); n.Seats.Durable(n.charterTicket) {
+			reply.Founded = n.settings.ID
+		}
 	}
 	if g.Asking {
 		n.greet(from, reply)
@@ -139,11 +142,12 @@ func (n *Node) claim(id string) bool {
 }
 
 func (n *Node) acceptCharter(charter *Charter) {
-	if slices.Contains(charter.Founders, n.peers.Incarnation(n.Self.Name)) {
+	if n.charterTicket == 0 && slices.Contains(charter.Founders, n.peers.Incarnation(n.Self.Name)) {
 		for _, descriptor := range charter.Ranges {
 			n.Seats.Found(descriptor)
 			n.index.Learn(cluster.Route{Descriptor: descriptor})
 		}
+		n.charterTicket, _ = n.Seats.NeedsSync()
 	}
 }
 
@@ -227,7 +231,7 @@ func (n *Node) tickFounding() {
 	}
 	founded := n.settings.ID == f.settings.ID
 	switch {
-	case founded && (len(f.unsent) == 0 || n.now >= f.deadline && len(f.unsent) < cluster.Quorum):
+	case founded && n.Seats.Durable(n.charterTicket) && (len(f.unsent) == 0 || n.now >= f.deadline && len(f.unsent) < cluster.Quorum):
 		n.endFounding(protocol.Fault{}) // a founder that has missed the charter joins like an empty disk
 	case founded:
 		for _, node := range f.unsent {

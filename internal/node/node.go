@@ -86,6 +86,9 @@ func Open(config Config, now time.Duration) (*Node, error) {
 	n.seeds = config.Seeds
 	n.peers = peers.New(n.Self, peers.Incarnation(n.rand.Uint64()|1), config.Heartbeat, now)
 	n.index = index{node: n, Tree: tree.New(tree.Config{Self: n.Self, Rand: n.rand, Seeds: config.Seeds, Hints: hints})}
+	if err := n.index.HintsError(); err != nil {
+		n.logger.Warn("starting without the stored hints", "error", err)
+	}
 	n.balancer = balance.New(config.Policy, n.rand, n.logger)
 	n.Seats, err = replica.Open(replica.Config{
 		Self: n.Self, Rand: n.rand, Log: n.Log, Stores: n.Stores, Peers: n.peers,

@@ -19,7 +19,9 @@ const (
 	// forgetAfter drops peers that are neither watched nor heard.
 	forgetAfter  = time.Minute
 	machineEvery = time.Second
-	maxRetired   = 4
+	// stallMemory keeps the lead from going round and round among slow disks.
+	stallMemory = 10 * time.Second
+	maxRetired  = 4
 )
 
 type peer struct {
@@ -59,8 +61,9 @@ type Table struct {
 	now         time.Duration
 	ticked      time.Duration
 
-	machine cluster.Machine
-	stalled bool
+	machine      cluster.Machine
+	stalled      bool
+	stalledUntil time.Duration
 
 	byName map[string]*peer
 	sorted []*peer
@@ -76,7 +79,10 @@ func New(self cluster.Node, incarnation Incarnation, interval, now time.Duration
 
 // SetSelf sets what this node tells its peers of itself.
 func (t *Table) SetSelf(machine cluster.Machine, stalled bool) {
-	t.machine, t.stalled = machine, stalled
+	if stalled {
+		t.stalledUntil = t.now + stallMemory
+	}
+	t.machine, t.stalled = machine, t.now < t.stalledUntil
 }
 
 func (t *Table) get(node cluster.Node) *peer {

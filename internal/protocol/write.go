@@ -28,7 +28,7 @@ type WritePiece struct {
 	Range cluster.RangeID
 	// Generation is that of the sender's route. If it is old, even an OK brings a new one.
 	Generation uint64
-	// Since is a committed index of the range (a WriteResult.Index or a generation)
+	// Since is a committed index of the range (a WriteResult.Index or Changed.Index)
 	// learnt before the piece was first sent. If the range has evicted writers since then it
 	// answers Forgotten. The piece may then go again with a newer Since, unless
 	// an earlier attempt may have been saved: that outcome stays unknown.

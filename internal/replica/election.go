@@ -10,6 +10,9 @@ import (
 	"meterline/internal/peers"
 )
 
+// maxBackoff is how often the wait between elections may double.
+const maxBackoff = 4
+
 // follower is what a seat knows of its leader.
 type follower struct {
 	lead cluster.SeatID
@@ -18,10 +21,14 @@ type follower struct {
 	leadHeardAt time.Duration
 	// campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
+	// elections counts those that the seat has taken part in since it last had a leader.
+	elections int
 	// ledAt is when the seat last had a live leader.
 	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
 	hearsay cluster.Position
+	// hindrance is why another seat says that it cannot be cleared.
+	hindrance string
 
 	reported   Report
 	reportedAt time.Duration
@@ -40,8 +47,12 @@ func (s *seat) roleChanged(soft *raft.SoftState) {
 	s.setLead(cluster.SeatID(soft.Lead))
 	// Raft may have lost and regained the lead between two Readys, so start afresh.
 	s.stepDown()
-	if soft.RaftState == raft.StateLeader {
+	switch soft.RaftState {
+	case raft.StateLeader:
 		s.takeLead()
+	case raft.StateCandidate:
+		s.elections++
+		s.postponeCampaign()
 	}
 }
 
@@ -53,7 +64,10 @@ func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message) {
 			s.leadHeardAt, s.campaignAt = s.host.now, 0
 			s.leadStart = s.host.Peers.Incarnation(sender.Node.Name)
 		}
-	case pb.MsgVote, pb.MsgTimeoutNow:
+	case pb.MsgVote:
+		s.elections++
+		s.postponeCampaign()
+	case pb.MsgTimeoutNow:
 		s.postponeCampaign()
 	}
 }
@@ -66,7 +80,7 @@ func (s *seat) hasLiveLeader() bool {
 	node, known := s.nodeOf(s.lead)
 	others := s.host.Peers
 	return known && s.host.now-s.leadHeardAt < leaderExpiry &&
-		others.Alive(node.Name) && !others.Stalled(node.Name) && others.Incarnation(node.Name) == s.leadStart
+		others.Alive(node.Name) && others.Incarnation(node.Name) == s.leadStart
 }
 
 func (s *seat) hasLiveMajority() bool {
@@ -112,7 +126,9 @@ func (s *seat) campaignDelay() time.Duration {
 }
 
 func (s *seat) postponeCampaign() {
-	s.campaignAt = s.host.now + resendAfter + time.Duration(s.host.Rand.Int64N(int64(2*resendAfter)))
+	// A vote waits for a sync, so on slow disks an election needs longer.
+	wait := resendAfter << min(max(s.elections-1, 0), maxBackoff)
+	s.campaignAt = s.host.now + wait + time.Duration(s.host.Rand.Int64N(int64(2*wait)))
 }
 
 func (s *seat) campaign() {
@@ -127,7 +143,7 @@ func (s *seat) campaign() {
 func (s *seat) audit() {
 	h := s.host
 	if s.hasLiveLeader() {
-		s.ledAt = h.now
+		s.ledAt, s.elections, s.hindrance = h.now, 0, ""
 	} else if h.now >= max(s.ledAt, s.auditAt)+auditAfter {
 		s.auditAt = h.now
 		h.Index.Find(s.known().Span.Start)

@@ -75,6 +75,10 @@ func (s *seat) feed(budget int) {
 	if s.store == nil {
 		s.attachStore()
 	}
+	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
+		s.meta.FedIn = epoch
+		s.saveMeta()
+	}
 	for applied := s.state.Applied.Index; s.fed < applied && budget > 0; {
 		for _, e := range s.entries(s.fed+1, applied+1, min(budget, feedBudget)) {
 			s.feedEntry(e)
@@ -88,10 +92,10 @@ func (s *seat) feed(budget int) {
 func (s *seat) attachStore() {
 	stores := s.host.Stores
 	if s.meta.FedAs != s.id {
-		if s.state.LossAccepted > 0 && stores.Store(s.rangeID) != nil {
+		if s.known().Epoch > s.meta.FedIn && stores.Store(s.rangeID) != nil {
 			stores.Drop(s.rangeID) // it may hold entries that the range has since written off
 		}
-		s.meta.FedAs = s.id
+		s.meta.FedAs, s.meta.FedIn = s.id, s.known().Epoch
 		s.saveMeta()
 	}
 	if s.store = stores.Store(s.rangeID); s.store == nil {
@@ -176,6 +180,6 @@ func (s *seat) repair(hole store.Hole) Repair {
 	slices.Reverse(nodes) // former keepers are probably down
 	return Repair{
 		Range: s.rangeID, Store: s.store, Hole: hole, Sources: nodes, Urgent: urgent,
-		WrittenOff: s.state.Salvager == s.id && hole.Through < s.state.LossAccepted,
+		WrittenOff: s.raft != nil && s.state.Salvager == s.id && hole.Through < s.state.LossAccepted,
 	}
 }

@@ -12,22 +12,35 @@ import (
 	"meterline/internal/wal"
 )
 
+// consentLasts ties the acceptance of a loss to the incident that it was given for.
+const consentLasts = time.Minute
+
 // Forget records an operator's word that seats are gone for good. A forgotten
 // seat counts as an empty disk in a survey, and is replaced at once. Should it
 // turn out to be running, it is ignored until it has been through recovery.
 func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	h.now = now
+	var consent time.Duration
+	if request.AcceptLoss {
+		consent = consentLasts
+	}
 	for _, gone := range request.Seats {
 		if s := h.seats[gone.Range]; s != nil {
-			s.forget([]cluster.SeatID{gone.Seat}, request.AcceptLoss)
+			s.forget([]cluster.SeatID{gone.Seat}, consent)
 		}
 	}
 }
 
-func (s *seat) forget(seats []cluster.SeatID, acceptLoss bool) {
-	s.acceptLoss = s.acceptLoss || acceptLoss
+func (s *seat) consent() time.Duration { return max(0, s.consentUntil-s.host.now) }
+
+func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
+	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
+	if consent > s.consent()+consentLasts/4 {
+		s.consentUntil = s.host.now + consent
+		s.host.Index.Changed(s.rangeID) // the former keepers become partners
+	}
 	for _, id := range seats {
-		if id == s.id || slices.Contains(s.meta.Forgotten, id) {
+		if id == 0 || id == s.id || slices.Contains(s.meta.Forgotten, id) {
 			continue
 		}
 		s.meta.Forgotten = append(slices.DeleteFunc(slices.Clone(s.meta.Forgotten), func(old cluster.SeatID) bool {
@@ -40,7 +53,7 @@ func (s *seat) forget(seats []cluster.SeatID, acceptLoss bool) {
 			s.recovery.survey.restart(s.host.Rand.Uint64())
 		}
 	}
-	if s.acceptLoss && !s.survivorsCanVote() {
+	if s.consent() > 0 && !s.survivorsCanVote() {
 		s.fenced() // only a survey can give the range new seats
 	}
 }
@@ -76,7 +89,7 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 		return held != nil && held.Last == own.Last && other.ID < s.id
 	})
 	self, _ := s.known().Seat(s.id)
-	if !s.acceptLoss || own.Last != best.Last || outranked || self.Standing == cluster.Learner {
+	if s.consent() == 0 || own.Last != best.Last || outranked || self.Standing == cluster.Learner {
 		return false
 	}
 	seats := slices.DeleteFunc(voters(s.known()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })
@@ -105,8 +118,13 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 
 // salvage writes off the history that no keeper holds, once an operator has accepted the loss.
 func (s *seat) salvage() {
-	if !s.acceptLoss {
+	if s.consent() == 0 || len(s.liveFormer()) > 0 {
 		return
+	}
+	for _, node := range s.state.Descriptor.Former {
+		if !s.host.Peers.Alive(node.Name) && s.host.Peers.Silence(node.Name) < auditAfter {
+			return // it is not yet known to be down
+		}
 	}
 	var fullest cluster.Seat
 	bytes := int64(-1)
@@ -116,8 +134,7 @@ func (s *seat) salvage() {
 		case report == nil && !slices.Contains(s.meta.Forgotten, other.ID):
 			return // it may hold the history
 		case report == nil || !other.Keeper:
-		case report.Whole:
-			s.acceptLoss = false
+		case report.Whole || other.ID == s.state.Salvager:
 			return
 		case report.Bytes > bytes:
 			fullest, bytes = other, report.Bytes
@@ -125,8 +142,18 @@ func (s *seat) salvage() {
 	}
 	if bytes >= 0 && s.proposeChange(&rangestate.Change{Action: rangestate.Salvage, Seat: fullest}) {
 		s.logger.Warn("writing off history that no keeper holds")
-		s.acceptLoss = false
 	}
+}
+
+// liveFormer returns the former keepers that answer, and so may still supply history.
+func (s *seat) liveFormer() []string {
+	var names []string
+	for _, node := range s.state.Descriptor.Former {
+		if s.host.Peers.Alive(node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // NewSeatID draws a seat id that Raft does not reserve.

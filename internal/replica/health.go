@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"meterline/internal/cluster"
@@ -58,7 +60,7 @@ func (s *seat) stats() cluster.RangeStats {
 	case !s.hasLiveMajority():
 		stats.Unavailable, problem = true, s.majorityProblem()
 	case !s.hasLiveLeader() && s.host.now-s.ledAt > reportGrace:
-		stats.Unavailable, problem = true, "electing a leader"
+		stats.Unavailable, problem = true, cmp.Or(s.hindrance, "electing a leader")
 	case s.leader != nil:
 		problem = s.addReports(&stats, silent)
 	}
@@ -91,7 +93,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	switch {
 	case whole == 0:
 		stats.Unavailable = true
-		return "no live keeper holds its history; start its keepers, or if they are gone for good run `meterline node forget --accept-loss NAME`"
+		return s.historyProblem()
 	case len(silent) > 0:
 		return fmt.Sprintf("no answer from %s; it is replaced if it stays away and there is a spare node in a zone with under two of its seats, or at once by `meterline node forget %s`",
 			nodeNames(silent), silent[0].Node.Name)
@@ -103,4 +105,22 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return "a seat is catching up after a restart; nothing need be done"
 	}
 	return ""
+}
+
+func (s *seat) historyProblem() string {
+	d := &s.state.Descriptor
+	var names []string
+	for _, node := range d.Former {
+		names = append(names, node.Name)
+	}
+	for _, other := range d.Seats {
+		if other.Keeper {
+			names = append(names, other.Node.Name)
+		}
+	}
+	if live := s.liveFormer(); len(live) > 0 {
+		return fmt.Sprintf("no live keeper holds its history, but former keeper %s may; wait for the copy, or stop it if it has lost its data", live[0])
+	}
+	return fmt.Sprintf("no live keeper holds its history; start any of %s with its data, or if that is gone for good run `meterline node forget --accept-loss NAME` for each",
+		strings.Join(names, ", "))
 }

@@ -186,6 +186,9 @@ func (h *Host) WakeAt() (at time.Duration, wanted bool) {
 // NeedsSync returns the log ticket that is waited for, if it is not yet durable.
 func (h *Host) NeedsSync() (ticket uint64, needed bool) { return h.needed, h.needed > h.synced }
 
+// Durable reports whether a ticket from NeedsSync has been synced.
+func (h *Host) Durable(ticket uint64) bool { return ticket <= h.synced }
+
 // Synced reports that the log is durable through ticket.
 func (h *Host) Synced(now time.Duration, ticket uint64) {
 	h.now, h.synced = now, max(h.synced, ticket)
@@ -230,6 +233,9 @@ func (h *Host) Partners() []cluster.Node {
 	for _, s := range byAge {
 		for _, other := range s.known().Seats {
 			nodes = append(nodes, other.Node)
+		}
+		if s.leader != nil && s.consent() > 0 {
+			nodes = append(nodes, s.state.Descriptor.Former...)
 		}
 		if leader, known := s.nodeOf(s.lead); known {
 			nodes = append(nodes, leader)

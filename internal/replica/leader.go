@@ -30,6 +30,8 @@ type leader struct {
 	// lastAtCheck is the last index at the previous check for lagging followers.
 	lastAtCheck uint64
 	woken       bool
+	// lonelyTicks counts the ticks without a live majority.
+	lonelyTicks int
 	transferAt  time.Duration
 	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
 	linksChangedAt time.Duration
@@ -78,8 +80,13 @@ func (s *seat) tickLeader() {
 	}
 	if !s.hasLiveMajority() {
 		s.abandonWrites(&l.writeQueue, s.fault(protocol.Unavailable, s.majorityProblem()))
+		// A follower that still hears this leader would vote for no other.
+		if l.lonelyTicks++; l.lonelyTicks > int(linksSettle/TickInterval) {
+			s.startRaft()
+		}
 		return
 	}
+	l.lonelyTicks = 0
 	if len(l.queued) > 0 {
 		s.touch()
 	}
@@ -251,7 +258,7 @@ func (s *seat) successor() cluster.SeatID {
 // keepsUp reports whether a seat was close behind the leader at the last check.
 func (s *seat) keepsUp(id cluster.SeatID) bool {
 	match := s.leader.progressOf(id).match
-	return match+maxInflight >= s.leader.lastAtCheck && match >= s.state.Descriptor.Generation()
+	return match+maxInflight >= s.leader.lastAtCheck && match >= s.state.Descriptor.Changed.Index
 }
 
 func (s *seat) yieldIfUnfit() {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"meterline/internal/cluster"
 )
 
@@ -31,7 +33,7 @@ const (
 	KindRejoin
 	KindAdmitted
 	// KindSurvey asks what the node holds of Route's range, in round Nonce, and
-	// gives the Forgotten seats. KindHolding answers it.
+	// gives the Forgotten seats and, in Data, why the last round failed. KindHolding answers it.
 	KindSurvey
 	KindHolding
 	// KindFetch asks for the log from index Nonce on, as far as Position.
@@ -54,12 +56,13 @@ type Message struct {
 	Position cluster.Position
 	Data     []byte `msg:",zerocopy"`
 
-	Route      *cluster.Route
-	Report     *Report
-	Holding    *Holding
-	Excerpt    *Excerpt
-	Forgotten  []cluster.SeatID
-	AcceptLoss bool
+	Route     *cluster.Route
+	Report    *Report
+	Holding   *Holding
+	Excerpt   *Excerpt
+	Forgotten []cluster.SeatID
+	// Consent is how much longer an operator's acceptance of a loss lasts.
+	Consent time.Duration
 }
 
 // Report is a running seat's account of itself.

@@ -407,7 +407,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.AcceptLoss)
+	o = msgp.AppendDuration(o, z.Consent)
 	return
 }
 
@@ -564,9 +564,9 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.AcceptLoss, bts, err = msgp.ReadBoolBytes(bts)
+	z.Consent, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "AcceptLoss")
+		err = msgp.WrapError(err, "Consent")
 		return
 	}
 	o = bts
@@ -600,7 +600,7 @@ func (z *Message) Msgsize() (s int) {
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.DurationSize
 	return
 }
 

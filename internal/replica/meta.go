@@ -29,8 +29,9 @@ type seatMeta struct {
 	Intact keys.Span
 	// Forgotten lists the seats that an operator has declared gone.
 	Forgotten []cluster.SeatID
-	// FedAs is the seat under which the range's store was last fed.
+	// FedAs is the seat under which the range's store was last fed, and FedIn the range's epoch then.
 	FedAs cluster.SeatID
+	FedIn uint64
 }
 
 // vouchesFor reports whether a seat split off from this one, and so cannot have

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -47,6 +47,7 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FedAs")
 		return
 	}
+	o = msgp.AppendUint64(o, z.FedIn)
 	return
 }
 
@@ -58,8 +59,8 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.ID.UnmarshalMsg(bts)
@@ -109,6 +110,11 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FedAs")
 		return
 	}
+	z.FedIn, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FedIn")
+		return
+	}
 	o = bts
 	return
 }
@@ -119,6 +125,6 @@ func (z *seatMeta) Msgsize() (s int) {
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}
-	s += z.FedAs.Msgsize()
+	s += z.FedAs.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -99,6 +99,8 @@ func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
 	switch {
 	case !m.Keeper || m.Forgotten:
 		return true
+	case !s.siblingIsSafe():
+		return false // it may have missed the split, and only this log can take it past that
 	case m.Whole:
 		return s.wholeKeepers(id) >= cluster.Copies
 	}

@@ -72,7 +72,7 @@ func (h *Host) learn(route *cluster.Route) {
 	stale := buried && route.Generation() < tombstone.Known.Generation()
 	if seated && !stale && !h.awaitsSplit(&route.Descriptor) {
 		// New seats and wiped ones look alike from here, so both go through recovery.
-		h.addSeat(seatMeta{ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), FedAs: tombstone.FedAs})
+		h.addSeat(seatMeta{ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), FedAs: tombstone.FedAs, FedIn: tombstone.FedIn})
 	}
 }
 
@@ -107,7 +107,7 @@ func (s *seat) retire(successor cluster.Route) {
 	s.stop()
 	s.retired, s.store = true, nil
 
-	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, FedAs: s.meta.FedAs}
+	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn}
 	s.log.Reset(cluster.Position{}, nil)
 	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
 	s.log.SetMeta(tombstone.encode())
@@ -122,13 +122,13 @@ func (s *seat) retire(successor cluster.Route) {
 func (s *seat) admit(sender cluster.Seat, m *Message) bool {
 	s.noteVersion(m.Version)
 	d := s.known()
-	if _, listed := d.Seat(sender.ID); !listed && m.Version.Index < d.Generation() && m.Route == nil {
+	if _, listed := d.Seat(sender.ID); !listed && (m.Version.Index < d.Changed.Index || d.Epoch > 0) {
 		s.sendNews(sender)
 	}
 	if m.Kind == KindRejoin {
 		s.unforget(sender.ID)
 	}
-	if slices.Contains(s.meta.Forgotten, sender.ID) {
+	if m.Kind != KindFenced && slices.Contains(s.meta.Forgotten, sender.ID) {
 		s.sendTo(sender, Message{Kind: KindFenced})
 		return false
 	}

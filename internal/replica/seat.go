@@ -35,9 +35,10 @@ type seat struct {
 	recovery *recovery // nil when running
 	// clearedAt is the last index when the seat was cleared. An earlier start
 	// may have applied entries up to it, and none after.
-	clearedAt  uint64
-	acceptLoss bool
-	admissions map[cluster.SeatID]admission
+	clearedAt uint64
+	// consentUntil is when an operator's acceptance of a loss runs out.
+	consentUntil time.Duration
+	admissions   map[cluster.SeatID]admission
 
 	raft *raft.RawNode // nil when recovering
 	durability
@@ -138,7 +139,7 @@ func (s *seat) send(to cluster.SeatID, m Message) {
 }
 
 func (s *seat) sendTo(to cluster.Seat, m Message) {
-	m.Range, m.From, m.To = s.rangeID, s.id, to.ID
+	m.Range, m.From, m.To, m.Consent = s.rangeID, s.id, to.ID, s.consent()
 	if s.state != nil {
 		m.Version = s.state.Descriptor.Changed
 	}
@@ -158,6 +159,9 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	sender := cluster.Seat{ID: m.From, Node: from}
 	if !s.admit(sender, m) {
 		return
+	}
+	if m.Consent > 0 {
+		s.forget(nil, m.Consent)
 	}
 	s.touch()
 	switch m.Kind {
@@ -198,6 +202,9 @@ func (s *seat) tick() {
 		s.tickLeader()
 	default:
 		s.tickFollower()
+	}
+	if s.retired {
+		return
 	}
 	s.tickReads()
 	s.audit()

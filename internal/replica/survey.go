@@ -70,8 +70,8 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	held := &Holding{Suspect: true}
 	if s := h.seats[m.Range]; s != nil {
 		s.unforget(m.From)
-		s.forget(m.Forgotten, m.AcceptLoss)
-		held = s.holding()
+		s.forget(m.Forgotten, m.Consent)
+		held, s.hindrance = s.holding(), string(m.Data)
 	} else if tombstone, buried := h.tombstones[m.Range]; buried {
 		d := &tombstone.Known.Descriptor
 		held = &Holding{
@@ -81,7 +81,11 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	} else if h.awaitsSplit(&m.Route.Descriptor) {
 		return // this disk is not empty, only late
 	}
-	h.reply(from, m, Message{Kind: KindHolding, Nonce: m.Nonce, Holding: held, Route: held.Route})
+	answer := Message{Kind: KindHolding, Nonce: m.Nonce, Holding: held}
+	if route, ok := h.Route(m.Range); ok {
+		answer.Route = &route // the asker must not settle for a log that ends before it
+	}
+	h.reply(from, m, answer)
 }
 
 // better orders logs as an election does. Of two that end alike, the one that
@@ -125,7 +129,7 @@ func (s *seat) askSurvey() {
 	for _, other := range s.unheard() {
 		s.sendTo(other, Message{
 			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route,
-			Forgotten: s.meta.Forgotten, AcceptLoss: s.acceptLoss,
+			Forgotten: s.meta.Forgotten, Data: []byte(s.recovery.survey.refusal),
 		})
 	}
 }
@@ -157,14 +161,14 @@ func (s *seat) concludeSurvey() bool {
 	}
 	own := s.holding()
 	best, g := own, &goal{last: own.Last, term: own.Term, commit: own.Commit}
-	var lost []string
+	var lost []cluster.Seat
 	for _, other := range s.surveyed() {
 		held := v.holdings[other.Node.Name]
 		if other.Node.Name == s.host.Self.Name {
 			held = own
 		}
 		if held == nil || held.Suspect {
-			lost = append(lost, other.Node.Name)
+			lost = append(lost, other)
 		}
 		if held == nil {
 			continue
@@ -175,9 +179,8 @@ func (s *seat) concludeSurvey() bool {
 		}
 	}
 	switch {
-	case len(lost) > maxLostDisks && !s.acceptLoss:
-		v.refusal = fmt.Sprintf("nodes %s have lost their disks or been forgotten, so acknowledged writes may be gone; "+
-			"bring one back with its data, or run `meterline node forget --accept-loss %s`", strings.Join(lost, ", "), lost[0])
+	case len(lost) > maxLostDisks && s.consent() == 0:
+		v.refusal = lossProblem(lost)
 	case best.Tombstone || best.Route == nil || best.Last.Less(s.known().Changed):
 		v.refusal = "no seat holds the range's log"
 	case v.pointer != nil && v.pointer.Last != best.Last && better(v.pointer, best):
@@ -208,6 +211,11 @@ func (s *seat) recoveryProblem() string {
 		return refusal
 	}
 	return "recovering after a restart"
+}
+
+func lossProblem(lost []cluster.Seat) string {
+	return fmt.Sprintf("nodes %s have lost their disks or been forgotten, so acknowledged writes may be gone; "+
+		"bring one back with its data, or run `meterline node forget --accept-loss %s`", nodeNames(lost), lost[0].Node.Name)
 }
 
 func nodeNames(seats []cluster.Seat) string {

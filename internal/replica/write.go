@@ -183,7 +183,11 @@ func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
 
 func (s *seat) majorityProblem() string {
 	silent := s.silentSeats()
-	return fmt.Sprintf("no majority: %d of its %d seats do not answer (%s); start those nodes or mend the network",
+	if !s.survivorsCanVote() && len(silent) > 0 {
+		return "no majority: " + lossProblem(silent)
+	}
+	return fmt.Sprintf("no majority: %d of its %d seats do not answer (%s); start those nodes or mend the network, or "+
+		"for each that is gone for good run `meterline node forget NAME`",
 		len(silent), len(s.known().Seats), nodeNames(silent))
 }
 

@@ -123,7 +123,7 @@ func (p *piece) locate(e *env) {
 func (p *piece) prepare(at place) protocol.WritePiece {
 	// Whatever this range saves from now on has a greater index than known. The
 	// index of another range says nothing here, as two halves count on separately.
-	known := max(at.index, at.route.Generation())
+	known := max(at.index, at.route.Changed.Index)
 	if !p.maybeSaved() || known < p.since {
 		p.since = known
 	}

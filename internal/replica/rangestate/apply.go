@@ -75,6 +75,9 @@ func (s *State) change(c *Change) {
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:
 		s.Floor = max(s.Floor, c.Number)
+		if s.Floor >= s.LossAccepted {
+			s.Salvager = 0 // its later holes are to be filled like any other's
+		}
 		if s.Floor >= s.KeeperLeft && len(s.Descriptor.Former) > 0 {
 			s.edit().Former = nil
 		}
@@ -100,11 +103,14 @@ func (s *State) change(c *Change) {
 			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
 		}
 	case Salvage:
-		s.edit().Former = nil
+		d := s.edit()
+		d.Former = nil
+		d.Epoch++
 		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, c.Seat.ID, s.Applied.Index
 	case Reseat:
 		d := s.edit()
 		d.Seats, d.Former, s.Replaces = c.Seats, nil, 0
+		d.Epoch++
 		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	}
 }

@@ -51,12 +51,14 @@ func Open(disk vfs.FS, dir string) (*Manifest, error) {
 	if m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
-	// A killed process may have left its last edit in the page cache alone.
+	// A killed process may have left its last edit in the page cache alone. After a
+	// failed fsync Linux counts those pages as clean, so they are written again.
 	file, err := disk.Open(m.name)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(file.Sync(), file.Close(), disk.SyncDir(dir)); err != nil {
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(dir)); err != nil {
 		return nil, err
 	}
 	return m, nil
