@@ -36,7 +36,6 @@ func TestInitWaitsOnOneNode(t *testing.T) {
 		}
 		return answer(&protocol.Fault{Code: protocol.Invalid, Message: "already founded"})
 	})
-	f.on(protocol.MethodStatus, func(call) ([][]byte, error) { return answer(&protocol.StatusReply{}) })
 	var reasons []string
 	must(t, c.Init(t.Context(), client.InitOptions{Waiting: func(reason string) { reasons = append(reasons, reason) }}))
 	if len(reasons) != 1 {

@@ -91,8 +91,11 @@ func (f *fake) honest(c call) ([][]byte, error) {
 // on answers one method with h, and the others honestly.
 func (f *fake) on(method protocol.Method, h handler) {
 	f.handle(func(c call) ([][]byte, error) {
-		if c.method == method {
+		switch c.method {
+		case method:
 			return h(c)
+		case protocol.MethodStatus:
+			return answer(&protocol.StatusReply{})
 		}
 		return f.honest(c)
 	})

@@ -52,6 +52,10 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	// The whole body comes first: the last line of a cut one could pass for another reading.
 	body, err := a.readBody(r, lease)
 	if err != nil {
+		if errors.Is(err, errTooLarge) && r.ContentLength <= int64(a.limits.bodyBytes) {
+			// Closing on a sender in mid-body resets the connection, and it never sees the 413.
+			_, _ = io.CopyN(io.Discard, r.Body, int64(a.limits.bodyBytes))
+		}
 		a.refuseBody(w, err)
 		return
 	}

@@ -116,7 +116,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		return
 	}
 	// An earlier start may have applied this split, and voted in the right half.
-	fresh := s.raft != nil && right.Applied.Index > s.clearedAt
+	fresh := s.recovery == nil && right.Applied.Index > s.clearedAt
 	half := h.addSeat(seatMeta{
 		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Forgotten: slices.Clone(s.meta.Forgotten),
 		Intact: h.intactSpan(s.id, &right.Descriptor),

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,10 @@ const reportGrace = time.Second
 
 func (s *seat) stats() cluster.RangeStats {
 	stats := cluster.RangeStats{Bytes: s.reported.Bytes, WriteRate: s.usage.writeRate, Load: s.usage.writeWork().total()}
-	silent := s.silentSeats()
+	// A node that has just been given a seat has yet to be met.
+	silent := slices.DeleteFunc(s.silentSeats(), func(other cluster.Seat) bool {
+		return s.host.Peers.Incarnation(other.Node.Name) == 0 && s.host.Peers.Silence(other.Node.Name) < reportGrace
+	})
 	for _, other := range silent {
 		stats.Silent = append(stats.Silent, other.Node.Name)
 	}
@@ -73,7 +77,7 @@ func (s *seat) stats() cluster.RangeStats {
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
 	running := 0
-	var full []cluster.Seat
+	var full, stalled []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
 			stats.Bytes = max(stats.Bytes, report.Bytes)
@@ -84,12 +88,15 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		if !s.hasRoom(other) {
 			full = append(full, other)
 		}
+		if s.host.Peers.Stalled(other.Node.Name) {
+			stalled = append(stalled, other)
+		}
 	}
 	whole := s.wholeKeepers(0)
 	if s.host.now-s.leader.since < reportGrace {
 		return ""
 	}
-	stats.UnderReplicated = running < cluster.Voters || whole < cluster.Copies
+	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies
 	switch {
 	case whole == 0:
 		stats.Unavailable = true
@@ -99,6 +106,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			nodeNames(silent), silent[0].Node.Name)
 	case len(full) > 0:
 		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))
+	case len(stalled) > 0:
+		return fmt.Sprintf("the disk of %s is stalled: a sync has taken over a second; check it, or stop the node", nodeNames(stalled))
 	case whole < cluster.Copies:
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
 	case stats.UnderReplicated:

@@ -83,7 +83,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer disk.Close()
-	listener, err := net.Listen("tcp", config.Listen)
+	// Multipath sockets refuse the option that notices a vanished peer.
+	var plainTCP net.ListenConfig
+	plainTCP.SetMultipathTCP(false)
+	listener, err := plainTCP.Listen(ctx, "tcp", config.Listen)
 	if err != nil {
 		return err
 	}

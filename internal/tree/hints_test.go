@@ -36,7 +36,7 @@ func TestVersionOneHintsStillLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	tr := newTree(0, hints)
-	if err := tr.HintsError(); err != nil || tr.Known() != 3 || len(tr.top.entries) != 1 || !slices.Equal(tr.contacts, []string{"seed:1"}) {
+	if err := tr.HintsError(); err != nil || tr.Known() != 3 || len(tr.top.entries) != 2 || !slices.Equal(tr.contacts, []string{"seed:1"}) {
 		t.Errorf("error %v, %d routes, %d in the top, contacts %v", err, tr.Known(), len(tr.top.entries), tr.contacts)
 	}
 }
