@@ -50,14 +50,22 @@ func Append(dst []byte, times []int64, values []float64) []byte {
 		return append(dst, origin...)
 	}
 	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	decimal, misses, ok := e.quantize(values)
+	if ok && len(misses) == 0 && n < QuickPoints {
+		if out, ok := AppendQuick(dst, times, e.digits[:n], decimal); ok {
+			return out
+		}
+	}
 	e.out = e.out[:0]
+	if ok {
+		e.decimalValues(values, decimal, misses)
+	} else {
+		e.rawValues(values)
+	}
 	h := header{count: n, first: times[0], last: times[n-1]}
-	e.values(values)
 	e.times(&h, times)
-	start := len(dst)
-	dst = seal(h.append(dst, e.out), start)
-	encoders.Put(e)
-	return dst
+	return seal(h.append(dst, e.out), len(dst))
 }
 
 func seal(dst []byte, start int) []byte {
@@ -115,12 +123,13 @@ func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, erro
 		return times, values, errUnreadable
 	}
 	t, v, n := len(times), len(values), r.header.count
-	if n == 1 {
-		if value, ok := r.onlyValue(); ok {
-			return append(times, r.header.first), append(values, value), nil
-		}
+	if r.header.clock == originClock && r.finished() {
+		return append(times, 0), append(values, 0), nil
 	}
 	times, values = slices.Grow(times, n), slices.Grow(values, n)
+	if n < QuickPoints && r.decodeQuick(times[t:t+n], values[v:v+n]) {
+		return times[:t+n], values[:v+n], nil
+	}
 	d := r.decoder()
 	defer d.close()
 	var column valueColumn

@@ -29,16 +29,16 @@ type valueColumn struct {
 	raw, patched bool
 }
 
-func (e *encoder) values(values []float64) {
-	decimal, misses, ok := e.quantize(values)
-	if !ok {
-		e.byte(rawBits << roundingShift)
-		e.out = binary.LittleEndian.AppendUint64(e.out, math.Float64bits(values[0]))
-		if len(values) > 1 {
-			e.valueColumn(e.narrow(bitsOf(values)))
-		}
-		return
+func (e *encoder) rawValues(values []float64) {
+	e.byte(rawBits << roundingShift)
+	e.out = binary.LittleEndian.AppendUint64(e.out, math.Float64bits(values[0]))
+	if len(values) > 1 {
+		e.valueColumn(e.narrow(bitsOf(values)))
 	}
+}
+
+// decimalValues appends values whose digits quantize has left in e.digits.
+func (e *encoder) decimalValues(values []float64, decimal kernel.Decimal, misses []uint32) {
 	digits, patches := e.digits[:len(values)], e.patches[:len(misses)]
 	for i, place := range misses {
 		if !isNear(decimal, values[place]) && place > 0 {
@@ -98,14 +98,6 @@ func (r *reader) valuesHead(v *valueColumn) (form byte) {
 		v.first = int64(binary.LittleEndian.Uint64(pattern))
 	}
 	return form
-}
-
-// onlyValue reads the value of a one-point block, if it is a plain decimal.
-// That needs no working memory. It leaves the caller's reader where it was.
-func (r reader) onlyValue() (value float64, ok bool) {
-	var v valueColumn
-	form := r.valuesHead(&v)
-	return v.decimal.Float(v.first), !v.raw && form&(formPatched|formSummary) == 0 && r.finished()
 }
 
 // floats writes out the values that d.values began to read.

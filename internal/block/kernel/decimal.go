@@ -65,6 +65,21 @@ func (d Decimal) Float(digits int64) float64 {
 	}
 }
 
+// Floats sets dst[i] to d.Float(digits[i]). The two may be the same memory.
+func (d Decimal) Floats(dst []float64, digits []int64) {
+	dst = dst[:len(digits)]
+	if d.Rounding != Divided {
+		for i, x := range digits {
+			dst[i] = d.Float(x)
+		}
+		return
+	}
+	power := d.Power()
+	for i, x := range digits {
+		dst[i] = float64(x) / power
+	}
+}
+
 // Digits returns the integer nearest to value times 10^Exponent, or 0 if that is too large.
 func (d Decimal) Digits(value float64) int64 {
 	const rounder = 3 << 51 // adding it leaves no bits for a fraction
