@@ -103,7 +103,7 @@ func BenchmarkHeads(b *testing.B) {
 		{"map", func() func(batch.Batch) { return mapHead{}.apply }},
 		{"streams", func() func(batch.Batch) {
 			h := head.NewFamily(2048).New()
-			return func(b batch.Batch) { h.Apply(b, func([]byte, []int64) {}) }
+			return func(b batch.Batch) { h.Apply(b, batch.MaxPoints, nil) }
 		}},
 	}
 	for _, pattern := range []string{"district", "scattered", "reshuffled"} {

@@ -93,6 +93,9 @@ func readValid(t *testing.T, b Batch) (readings []reading) {
 			t.Fatalf("series %q after %q: %v", series, before, err)
 		}
 		times, values := r.Points()
+		if series[0] == keys.SpaceDirectory && (len(times) > 1 || times[0] != 0 || math.Float64bits(values[0]) != 0) {
+			t.Fatalf("directory entry %q has points %v, %v", series, times, values)
+		}
 		for i, time := range times {
 			if time == keys.MaxTime || i > 0 && time <= times[i-1] {
 				t.Fatalf("bad time %d", time)
@@ -102,6 +105,9 @@ func readValid(t *testing.T, b Batch) (readings []reading) {
 	}
 	if first, last := b.Bounds(); b.Len() != len(readings) || first != readings[0].Key || last != readings[len(readings)-1].Key {
 		t.Fatalf("%d points, but Len is %d and Bounds are %v, %v", len(readings), b.Len(), first, last)
+	}
+	if !slices.Equal(walked(b), readings) {
+		t.Fatal("Walk and Reader disagree")
 	}
 	return readings
 }

@@ -35,6 +35,10 @@ type parser struct {
 	values []float64
 
 	key [keyLead + keys.MaxSeriesLength]byte
+
+	// Working memory for Walk.
+	patterns [tableSize]ShortKey
+	readings [MaxReadings]Reading
 }
 
 // An extent is a stretch of a byte slice that is known from context.
@@ -52,64 +56,41 @@ func (r *parser) start(b Batch) {
 
 func (r *parser) series() []byte { return r.key[keyLead:r.keyEnd:r.keyEnd] }
 
-// next reads a series. It takes the usual record, one reading of the next meter or
-// channel, without a branch that depends on the reading.
-func (r *parser) next() bool {
-	if r.at >= r.end || r.at+usualRoom > len(r.data) {
-		return r.nextAny()
+func (r *parser) points() ([]int64, []float64) {
+	if len(r.times) == 0 {
+		return r.time[:], r.value[:]
 	}
-	record := (*[usualRoom]byte)(r.data[r.at:])
-	word := binary.LittleEndian.Uint64(record[:])
-	size, code, form := word&pairMask, word>>timeShift&timeMask, word>>formShift&15
-	tail := r.tail ^ (r.tail^word>>16)&lowBytes(int(size))
-	how := uint(word >> channelShift & 3)
-	if size == pairLiteral || how == channelNamed || code == timeSame || code > timeMillis || form >= formZero ||
-		tail <= r.tail && size > 0 || int(size) > r.pairEnd-keyLead {
-		return r.nextAny()
-	}
-	binary.BigEndian.PutUint64(r.key[r.pairEnd-8:], tail)
-	at, offset, millis := 2+size, code*second, uint64(binary.LittleEndian.Uint16(record[2+size:]))*millisecond
-	isMillis := (code + 32 - timeMillis) >> 5 & 1
-	offset, at = offset^(offset^millis)&-isMillis, at+2*isMillis
-	digitsSize := word>>sizeShift&3 + 1
-	r.value[0] = valueOf(form, binary.LittleEndian.Uint32(record[at&15:]), digitsSize)
-	r.time[0], r.tail, r.control, r.times = r.base+int64(offset), tail, uint(word&0xffff), r.times[:0]
-	r.at, r.left = r.at+int(at+digitsSize), r.left-1
-	if how != channelSame {
-		r.readChannel(how)
-	}
-	return r.finishSeries()
+	return r.times, r.values
 }
 
-// usualRoom covers every load from a usual record.
-const usualRoom = 20
-
-// valueOf gives the same as decimals[form].Float, by arithmetic alone.
+// valueOf gives the same as decimals[form].Float, or 0 for formZero, by arithmetic alone.
 func valueOf(form uint64, word uint32, size uint64) float64 {
 	unused, s := (32-8*size)&31, &scalings[form&15]
 	value := float64(int32(word<<unused)>>unused) / s.divisor * s.factor
 	double, single := math.Float64bits(value), math.Float64bits(float64(float32(value)))
-	return math.Float64frombits(double ^ (double^single)&s.single)
+	return math.Float64frombits(double&s.double | single&s.single)
 }
 
 var scalings = func() (table [16]struct {
 	divisor, factor float64
-	single          uint64 // a mask
+	double, single  uint64 // masks
 }) {
+	table[formZero].divisor = 1
 	for form, d := range decimals {
 		s := &table[form]
-		s.divisor, s.factor = d.Power(), 1
+		s.divisor, s.factor, s.double = d.Power(), 1, math.MaxUint64
 		switch d.Rounding {
 		case kernel.Multiplied:
 			s.divisor, s.factor = 1, d.Float(1)
 		case kernel.Single:
-			s.single = math.MaxUint64
+			s.double, s.single = 0, math.MaxUint64
 		}
 	}
 	return table
 }()
 
-func (r *parser) nextAny() bool {
+// next reads a series.
+func (r *parser) next() bool {
 	if r.at >= r.end {
 		return false
 	}
@@ -120,10 +101,6 @@ func (r *parser) nextAny() bool {
 	} else {
 		r.readPoint(control, r.base)
 	}
-	return r.finishSeries()
-}
-
-func (r *parser) finishSeries() bool {
 	if r.continues() {
 		r.readRest()
 	}

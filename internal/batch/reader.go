@@ -37,10 +37,4 @@ func (r *Reader) finish() bool {
 func (r *Reader) Series() []byte { return r.parser.series() }
 
 // Points returns the current series' points in time order, valid as long as Series.
-func (r *Reader) Points() ([]int64, []float64) {
-	p := r.parser
-	if len(p.times) == 0 {
-		return p.time[:], p.value[:]
-	}
-	return p.times, p.values
-}
+func (r *Reader) Points() ([]int64, []float64) { return r.parser.points() }

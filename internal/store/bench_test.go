@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
@@ -166,43 +168,55 @@ func BenchmarkScanHead(b *testing.B) {
 }
 
 // BenchmarkLiveHour takes a little over an hour of readings, 1% of them late, and
-// times each stage. Flush and compaction include their waits for the disk.
+// gives each stage's CPU time, which leaves out the background collector.
 func BenchmarkLiveHour(b *testing.B) {
 	for _, c := range []struct {
-		name               string
-		series, flushEvery int
-		scattered          bool
+		name                string
+		series, flushEvery  int
+		scattered, shifting bool
 	}{
-		{"district/flush360", 30_000, 360, false},
-		{"district/flush30", 100_000, 30, false},
-		{"scattered/flush30", 100_000, 30, true},
-		{"district/flush5", 30_000, 5, false},
+		{"district/flush360", 30_000, 360, false, false},
+		{"district/flush30", 30_000, 30, false, false},
+		{"scattered/flush30", 100_000, 30, true, false},
+		{"shifting/flush30", 100_000, 30, true, true},
+		{"district/flush5", 30_000, 5, false, false},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				newBench(b, c.series).liveHour(c.flushEvery, c.scattered)
+				newBench(b, c.series).liveHour(c.flushEvery, c.scattered, c.shifting)
 			}
 		})
 	}
 }
 
-func (w *bench) liveHour(flushEvery int, scattered bool) {
+func threadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+	return time.Duration(now.Nano())
+}
+
+func (w *bench) liveHour(flushEvery int, scattered, shifting bool) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	const collectorMeters, slots = 5000, slotsPerHour + 60
 	rng := rand.New(rand.NewPCG(1, 1))
 	order := count(len(w.series))
 	if scattered {
 		order = rng.Perm(len(order))
 	}
-	var applying, asking, flushing, compacting time.Duration
+	var validating, applying, asking, flushing, compacting time.Duration
 	timed := func(total *time.Duration, work func()) {
-		start := time.Now()
+		start := threadTime()
 		work()
-		*total += time.Since(start)
+		*total += threadTime() - start
 	}
 	points := 0
 	var late [12][]int
 	for i := range slots {
 		slot := w.now + meters.Slot(i)
+		if shifting {
+			order = rng.Perm(len(order))
+		}
 		var batches []batch.Batch
 		if overdue := late[i%len(late)]; len(overdue) > 0 {
 			batches = append(batches, w.batch(overdue, slot-meters.Slot(len(late)), slot-meters.Slot(len(late))+1))
@@ -221,6 +235,7 @@ func (w *bench) liveHour(flushEvery int, scattered bool) {
 		}
 		for _, b := range batches {
 			points += b.Len()
+			timed(&validating, func() { must(w, b.Validate()) })
 			timed(&applying, func() { w.apply(b) })
 		}
 		for _, b := range batches {
@@ -232,6 +247,7 @@ func (w *bench) liveHour(flushEvery int, scattered bool) {
 			timed(&compacting, func() { drain(w, w.engine.Compact) })
 		}
 	}
+	w.ReportMetric(float64(validating)/float64(points), "validate-ns/point")
 	w.ReportMetric(float64(applying)/float64(points), "apply-ns/point")
 	w.ReportMetric(float64(asking)/float64(points), "unregistered-ns/point")
 	w.ReportMetric(float64(flushing)/float64(points), "flush-ns/point")

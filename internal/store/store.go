@@ -90,11 +90,7 @@ func (e *Engine) markDirty(s *Store) {
 func (s *Store) Apply(_ uint64, b batch.Batch) {
 	v := s.view.Load()
 	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
-	v.head.Apply(b, func(series []byte, times []int64) {
-		for untilSample -= len(times); untilSample < 0; {
-			untilSample += s.load.add(series, times[len(times)+untilSample])
-		}
-	})
+	v.head.Apply(b, untilSample, s.load.add)
 }
 
 // Advance says that every entry through index has been given.

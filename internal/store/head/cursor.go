@@ -3,6 +3,7 @@ package head
 import (
 	"slices"
 
+	"meterline/internal/block"
 	"meterline/internal/keys"
 	"meterline/internal/store/run"
 )
@@ -11,7 +12,8 @@ import (
 // at least what was applied before Reset. It copies a few streams at a time
 // under the lock, and decodes them outside it.
 type Cursor struct {
-	// Encode asks for every run as a block, which later cursors may then reuse.
+	// Encode asks for every run as a block, made for speed and not for size,
+	// which later cursors may then reuse.
 	Encode bool
 
 	head *Head
@@ -23,8 +25,11 @@ type Cursor struct {
 	next   int
 	arena  arena
 
-	room    run.Points
-	encoded []byte
+	room *looseRoom
+	// spare is unused memory for blocks. None is reused, as a block must outlive the next call.
+	spare   []byte
+	touched ref
+	tail    run.Run
 	runs    []run.Run // of the current series
 	chains  []run.Slice
 	inputs  []run.Cursor
@@ -40,10 +45,11 @@ type copiedStream struct {
 
 // Reset starts a read of h, and keeps c's memory. A nil h only lets go of the last head.
 func (c *Cursor) Reset(h *Head, sel keys.Selection) {
-	clear(c.copied[:cap(c.copied)])
+	clear(c.copied)
 	clear(c.runs[:cap(c.runs)])
 	clear(c.chains[:cap(c.chains)])
 	c.merger.Reset(nil, 0, 0)
+	c.tail = run.Run{}
 	c.head, c.sel, c.done, c.series, c.arena = h, sel, h == nil, nil, arena{}
 	c.resume, c.copied, c.next = append(c.resume[:0], sel.Span.Start.Series...), c.copied[:0], 0
 }
@@ -62,12 +68,15 @@ func (c *Cursor) Next() *run.Run {
 		}
 		switch {
 		case c.next < len(c.copied):
-			c.openSeries(&c.copied[c.next])
 			c.next++
+			if r := c.openSeries(c.next - 1); r != nil {
+				return r
+			}
 		case c.done:
 			return nil
 		default:
 			c.copyStreams()
+			c.warm()
 		}
 	}
 }
@@ -76,30 +85,69 @@ func (c *Cursor) copyStreams() {
 	h, t := c.head, c.head.table
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	clear(c.copied)
 	c.copied, c.next, c.arena = c.copied[:0], 0, h.arena
 	if c.done = h.minTime >= c.sel.To || h.maxTime < c.sel.From; c.done {
 		return
 	}
-	p := t.seek(c.resume)
+	p, end := t.seek(c.resume), prefixOf([]byte(c.sel.Span.End.Series))
 	for visited := 0; ; visited, p.at = visited+1, p.at+1 {
-		i := t.idAt(&p)
-		if c.done = i == none || string(t.name(i)) > c.sel.Span.End.Series; c.done {
+		e := t.order.entryAt(&p)
+		if c.done = e == nil || uint64(e.high)<<32|uint64(e.low) >= end && string(t.name(e.id)) > c.sel.Span.End.Series; c.done {
 			return
 		}
 		if visited == lockedSeries {
-			c.resume = append(c.resume[:0], t.name(i)...)
+			c.resume = append(c.resume[:0], t.name(e.id)...)
 			return
 		}
-		if s := h.stream(i); s != nil && !s.empty() {
-			c.copied = append(c.copied, copiedStream{t.name(i), i, *s})
+		if s := h.stream(e.id); s != nil && !s.empty() {
+			c.copied = append(c.copied, copiedStream{t.name(e.id), e.id, *s})
 		}
 	}
 }
 
-func (c *Cursor) openSeries(s *copiedStream) {
-	from, to := c.sel.Window(s.name)
-	if from == to {
-		return
+// warm loads the copied streams' latest spills side by side, so that the cache misses overlap.
+func (c *Cursor) warm() {
+	var links [lockedSeries]ref
+	for i := range c.copied {
+		links[i] = c.copied[i].spilled
+	}
+	depth := 2
+	if c.sel.From == keys.MinTime {
+		depth = maxLoose
+	}
+	for more := ref(1); more != 0 && depth > 0; depth-- {
+		more = 0
+		for i, link := range links[:len(c.copied)] {
+			if link != 0 {
+				spill := c.arena.at(link)
+				links[i] = ref(words.Uint32(spill))
+				more, c.touched = more|links[i], c.touched+ref(spill[linkBytes+tokenBytes-1])
+			}
+		}
+	}
+}
+
+// openSeries returns the only run of a copied stream, or else sets c.series if it has any.
+func (c *Cursor) openSeries(i int) *run.Run {
+	s, from, to := &c.copied[i], c.sel.From, c.sel.To
+	if i == 0 || i == len(c.copied)-1 || len(c.sel.Channels) > 0 {
+		from, to = c.sel.Window(s.name)
+	}
+	if from >= to {
+		return nil
+	}
+	hasTail := s.count > 0 && s.newest >= from
+	if hasTail {
+		if c.Encode {
+			c.cachedTail(s, from)
+		} else {
+			c.looseTail(s, from)
+		}
+		hasTail = c.tail.First < to
+	}
+	if s.sealed == 0 && hasTail {
+		return &c.tail
 	}
 	c.runs = c.runs[:0]
 	for at := s.sealed; at != 0; {
@@ -110,29 +158,39 @@ func (c *Cursor) openSeries(s *copiedStream) {
 		at = earlier
 	}
 	slices.Reverse(c.runs)
-	if s.count > 0 && s.newest >= from {
-		var tail run.Run
-		if c.Encode {
-			tail = c.cachedTail(s, from)
-		} else {
-			tail = c.looseTail(s, from)
-		}
-		if tail.First < to {
-			c.runs = append(c.runs, tail)
-		}
+	if hasTail {
+		c.runs = append(c.runs, c.tail)
 	}
 	c.chainRuns(from, to)
+	return nil
 }
 
-// looseTail returns the loose points from a time on. There must be some.
-func (c *Cursor) looseTail(s *copiedStream, from int64) run.Run {
-	if c.room.Times == nil {
-		c.room = looseRoom()
+// looseTail sets c.tail to the loose points from a time on. There must be some.
+func (c *Cursor) looseTail(s *copiedStream, from int64) {
+	if c.room == nil {
+		c.room = new(looseRoom)
 	}
-	loose := s.decode(&c.arena, from, c.room)
-	loose = loose.Between(from, keys.MaxTime)
-	return run.OfPoints(s.name, loose.Times, loose.Values)
+	points := s.decode(&c.arena, from, c.room)
+	n, t := len(points.times), &c.tail
+	t.Series, t.First, t.Last, t.Block, t.Times, t.Values = s.name, points.times[0], s.newest, nil, nil, nil
+	if !c.Encode && n >= block.QuickPoints {
+		t.Times, t.Values = points.times, points.form.floats(points.numbers)
+		return
+	}
+	if need := block.QuickRoom(n); cap(c.spare) < need {
+		c.spare = make([]byte, 0, max(spareBytes, need))
+	}
+	b, quick := c.spare, false
+	if points.form != formBits {
+		b, quick = block.AppendQuick(b, points.times, points.numbers, points.form.decimal())
+	}
+	if !quick {
+		b = block.Append(b, points.times, points.form.floats(points.numbers))
+	}
+	t.Block, c.spare = b[:len(b):len(b)], b[len(b):]
 }
+
+const spareBytes = 16 << 10
 
 // chainRuns cuts the runs, which are in order of arrival, into ascending
 // chains, and merges those if there are several.

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	pageStreams = 64
+	pageSeries = 64
 	// A run of sealRun points skips the stream. A stream is sealed at minLoose
 	// to maxLoose points, by its id, so that series do not all seal at once.
 	sealRun  = 64
@@ -37,17 +38,20 @@ type Head struct {
 	inherited int64 // the table's size when this head began
 
 	// Guarded by table.mu.
-	pages            []*[pageStreams]stream // by id
+	pages            []*[pageSeries]stream // by id
 	arena            arena
 	minTime, maxTime int64
 	points           int64
 	samples          []sample // one for each sampleGap points
 	sampleGap        int64
+	streams          int64 // that are not empty
+	streamBytes      int64
 
 	series, bytes atomic.Int64
-	streamBytes   int64
 
-	scratch run.Points
+	// The writer's working memory.
+	walk    walk
+	key     batch.ShortKey
 	encoded []byte
 }
 
@@ -69,7 +73,7 @@ func (f *Family) over(t *table) *Head {
 // Successor returns the head that takes writes after h, which takes no more.
 // It knows h's series, unless most of those have fallen silent.
 func (h *Head) Successor() *Head {
-	if 2*h.Series() <= len(h.table.rows) || h.table.name(0)[0] == keys.SpaceDirectory {
+	if 2*h.Series() <= h.table.count || h.table.name(0)[0] == keys.SpaceDirectory {
 		return h.family.New()
 	}
 	return h.family.over(h.table)
@@ -81,15 +85,53 @@ func (h *Head) Series() int { return int(h.series.Load()) }
 // Bytes returns the memory that writes to h have taken.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
 
-// Apply adds a batch, and shows each series' points to visit, which must not call h.
-func (h *Head) Apply(b batch.Batch, visit func(series []byte, times []int64)) {
+// Apply adds a batch. It shows pick the point after the first skip, and goes on
+// by as many points as pick returns. Pick must not call h.
+func (h *Head) Apply(b batch.Batch, skip int, pick func(series []byte, time int64) int) {
 	h.table.mu.Lock()
 	defer h.unlock()
-	w := walk{previous: none}
-	for r := b.Reader(); r.Next(); {
-		times, values := r.Points()
-		h.addPoints(h.table.intern(r.Series(), &w), times, values)
-		visit(r.Series(), times)
+	w := &h.walk
+	*w = walk{previous: none}
+	b.Walk(func(readings []batch.Reading) {
+		h.addReadings(readings, w)
+		for ; skip < len(readings); skip += pick(readings[skip].Key().Series(), readings[skip].Time) {
+		}
+		skip -= len(readings)
+	}, func(series []byte, times []int64, values []float64) {
+		h.addPoints(h.table.intern(nameOf(series, &h.key), w), times, values)
+		for ; skip < len(times); skip += pick(series, times[skip]) {
+		}
+		skip -= len(times)
+	})
+}
+
+func (h *Head) addReadings(readings []batch.Reading, w *walk) {
+	var room [batch.MaxReadings]id
+	ids := room[:len(readings)]
+	h.table.resolve(readings, ids, w, (*table).intern)
+	// A loop of its own lets the streams' cache misses overlap.
+	var streams [batch.MaxReadings]*stream
+	var touched uint16
+	for j, i := range ids {
+		if streams[j] = h.stream(i); streams[j] == nil {
+			streams[j] = h.addPage(i)
+		}
+		touched += streams[j].count
+	}
+	w.touched = uint64(touched)
+	first, last := h.minTime, h.maxTime
+	for j, i := range ids {
+		r, s := &readings[j], streams[j]
+		if s.count >= minLoose || !s.appendUsual(r.Time, r.Value) {
+			h.addPoint(i, s, r.Time, r.Value)
+		}
+		first, last = min(first, r.Time), max(last, r.Time)
+	}
+	h.minTime, h.maxTime = first, last
+	before := h.points
+	for h.points += int64(len(ids)); h.points > h.nextSample(); {
+		j := max(h.nextSample()-before, 0)
+		h.addSample(sample{ids[j], readings[j].Time})
 	}
 }
 
@@ -97,7 +139,7 @@ func (h *Head) Apply(b batch.Batch, visit func(series []byte, times []int64)) {
 func (h *Head) AddRun(r *run.Run) {
 	h.table.mu.Lock()
 	defer h.unlock()
-	i := h.table.intern(r.Series, &walk{previous: none})
+	i := h.table.intern(nameOf(r.Series, &h.key), &walk{previous: none})
 	if r.Block == nil {
 		h.addPoints(i, r.Times, r.Values)
 		return
@@ -108,6 +150,7 @@ func (h *Head) AddRun(r *run.Run) {
 }
 
 func (h *Head) unlock() {
+	h.series.Store(h.streams)
 	h.bytes.Store(h.arena.bytes + h.streamBytes + h.table.bytes() - h.inherited)
 	h.table.mu.Unlock()
 }
@@ -116,21 +159,25 @@ func (h *Head) unlock() {
 func (h *Head) touch(i id, first, last int64, n int) *stream {
 	s := h.stream(i)
 	if s == nil {
-		page := int(i / pageStreams)
-		h.pages = append(h.pages, make([]*[pageStreams]stream, max(page+1-len(h.pages), 0))...)
-		h.pages[page] = new([pageStreams]stream)
-		h.streamBytes += int64(unsafe.Sizeof(*h.pages[page]))
-		s = h.stream(i)
-	}
-	if s.empty() {
-		h.series.Add(1)
+		s = h.addPage(i)
 	}
 	h.minTime, h.maxTime = min(h.minTime, first), max(h.maxTime, last)
-	for h.points += int64(n); h.points > int64(len(h.samples))*h.sampleGap; {
+	for h.points += int64(n); h.points > h.nextSample(); {
 		h.addSample(sample{i, last})
 	}
 	return s
 }
+
+// addPage makes room for a series' stream, and returns it.
+func (h *Head) addPage(i id) *stream {
+	page := int(i / pageSeries)
+	h.pages = append(h.pages, make([]*[pageSeries]stream, max(page+1-len(h.pages), 0))...)
+	h.pages[page] = new([pageSeries]stream)
+	h.streamBytes += int64(unsafe.Sizeof(*h.pages[page]))
+	return h.stream(i)
+}
+
+func (h *Head) nextSample() int64 { return int64(len(h.samples)) * h.sampleGap }
 
 func (h *Head) addSample(s sample) {
 	if h.samples = append(h.samples, s); len(h.samples) < maxSamples {
@@ -145,8 +192,8 @@ func (h *Head) addSample(s sample) {
 
 // stream returns nil or an empty stream for a series with no points.
 func (h *Head) stream(i id) *stream {
-	if page := int(i / pageStreams); page < len(h.pages) && h.pages[page] != nil {
-		return &h.pages[page][i%pageStreams]
+	if page := int(i / pageSeries); page < len(h.pages) && h.pages[page] != nil {
+		return &h.pages[page][i%pageSeries]
 	}
 	return nil
 }
@@ -161,9 +208,19 @@ func (h *Head) addPoints(i id, times []int64, values []float64) {
 		return
 	}
 	for j, time := range times {
-		if s.append(&h.arena, time, values[j]); id(s.count) >= minLoose+i%(maxLoose-minLoose) {
-			h.seal(s)
-		}
+		h.addPoint(i, s, time, values[j])
+	}
+}
+
+func (h *Head) addPoint(i id, s *stream, time int64, value float64) {
+	if s.empty() {
+		h.streams++
+	}
+	if !s.appendUsual(time, value) {
+		s.append(&h.arena, time, value, &h.table.row(i).form)
+	}
+	if id(s.count) >= minLoose+1+i%(maxLoose-minLoose) {
+		h.seal(s)
 	}
 }
 
@@ -172,17 +229,14 @@ func (h *Head) seal(s *stream) {
 	if s.count == 0 {
 		return
 	}
-	if h.scratch.Times == nil {
-		h.scratch = looseRoom()
-	}
-	points := s.decode(&h.arena, keys.MinTime, h.scratch)
+	room := looseRooms.Get().(*looseRoom)
+	defer looseRooms.Put(room)
+	points := s.decode(&h.arena, keys.MinTime, room)
+	h.addBlocks(s, points.times, points.form.floats(points.numbers))
 	*s = stream{sealed: s.sealed}
-	h.addBlocks(s, points.Times, points.Values)
 }
 
-func looseRoom() run.Points {
-	return run.Points{Times: make([]int64, maxLoose), Values: make([]float64, maxLoose)}
-}
+var looseRooms = sync.Pool{New: func() any { return new(looseRoom) }}
 
 func (h *Head) addBlocks(s *stream, times []int64, values []float64) {
 	for len(times) > 0 {
@@ -194,6 +248,9 @@ func (h *Head) addBlocks(s *stream, times []int64, values []float64) {
 }
 
 func (h *Head) addBlock(s *stream, b block.Block) {
+	if s.empty() {
+		h.streams++
+	}
 	at, room := h.arena.alloc(linkBytes + len(b))
 	binary.LittleEndian.PutUint32(room, uint32(s.sealed))
 	copy(room[linkBytes:], b)
@@ -217,7 +274,7 @@ func (h *Head) Present() int64 {
 	h.table.mu.RLock()
 	defer h.table.mu.RUnlock()
 	var times []int64
-	for i, gap := 0, len(h.table.rows)/(maxSamples/2)+1; i < len(h.table.rows); i++ {
+	for i, gap := 0, h.table.count/(maxSamples/2)+1; i < h.table.count; i++ {
 		s := h.stream(id(i))
 		if s == nil || s.empty() {
 			continue
@@ -250,16 +307,27 @@ const lockedSeries = 128
 func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []byte)) {
 	h.table.mu.RLock()
 	defer h.table.mu.RUnlock()
-	w, position := walk{previous: none}, uint32(0)
-	for r := b.Reader(); r.Next(); position++ {
-		if h.table.find(r.Series(), &w) == none {
-			report(position, r.Series())
+	t, w, position := h.table, &walk{previous: none}, uint32(0)
+	note := func(i id, series []byte) {
+		if i == none {
+			report(position, series)
 		}
-		if position%lockedSeries == lockedSeries-1 {
-			h.table.mu.RUnlock()
-			h.table.mu.RLock()
+		if position++; position%lockedSeries == 0 {
+			t.mu.RUnlock()
+			t.mu.RLock()
 		}
 	}
+	var key batch.ShortKey
+	b.Walk(func(readings []batch.Reading) {
+		var room [batch.MaxReadings]id
+		ids := room[:len(readings)]
+		t.resolve(readings, ids, w, (*table).find)
+		for j, i := range ids {
+			note(i, readings[j].Key().Series())
+		}
+	}, func(series []byte, _ []int64, _ []float64) {
+		note(t.find(nameOf(series, &key), w), series)
+	})
 }
 
 // Knows reports whether h or a predecessor has seen a series that starts with prefix.
@@ -267,6 +335,6 @@ func (h *Head) Knows(prefix []byte) bool {
 	h.table.mu.RLock()
 	defer h.table.mu.RUnlock()
 	p := h.table.seek(prefix)
-	i := h.table.idAt(&p)
-	return i != none && bytes.HasPrefix(h.table.name(i), prefix)
+	e := h.table.order.entryAt(&p)
+	return e != nil && bytes.HasPrefix(h.table.name(e.id), prefix)
 }

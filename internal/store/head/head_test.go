@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -18,14 +19,18 @@ import (
 type model map[keys.Key]uint64
 
 func (m model) apply(h *Head, points model) {
+	maps.Copy(m, points)
+	h.Apply(encode(points), math.MaxInt, nil)
+}
+
+func encode(points model) batch.Batch {
 	var b batch.Builder
 	for key, bits := range points {
 		b.Add([]byte(key.Series), key.Time, math.Float64frombits(bits))
-		m[key] = bits
 	}
 	b.Sort()
 	encoded, _ := b.Encode(nil, 0, b.Len(), math.MaxInt32)
-	h.Apply(encoded, func([]byte, []int64) {})
+	return encoded
 }
 
 func (m model) check(t rapid.TB, h *Head, sel keys.Selection, encode bool) {
@@ -55,11 +60,12 @@ func (m model) check(t rapid.TB, h *Head, sel keys.Selection, encode bool) {
 }
 
 func series(meter int) string {
-	return keys.Series{Feeder: "1", Meter: strconv.Itoa(meter), Channel: "kw"}.Key()
+	// The lengths lie on both sides of batch.MaxShortKey.
+	return keys.Series{Feeder: "1", Meter: strconv.Itoa(meter), Channel: strings.Repeat("k", meter%5*meter%32)}.Key()
 }
 
 func TestAnyPointsComeBackBitForBit(t *testing.T) {
-	odd := []float64{math.Copysign(0, -1), math.Inf(1), 1.8e19, -1 << 63, 1 << 62, 5e-324, 0.45399999999999996, math.Float64frombits(0x7ff8000000000123)}
+	odd := []float64{math.Copysign(0, -1), math.Inf(1), 1.8e19, -1 << 63, 1 << 62, 5e-324, 0.45399999999999996, float64(float32(0.123)), 1 << 47, math.Float64frombits(0x7ff8000000000123)}
 	rapid.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		oddOneIn := rapid.IntRange(1, 60).Draw(t, "oddOneIn")
@@ -88,6 +94,44 @@ func TestAnyPointsComeBackBitForBit(t *testing.T) {
 			m.check(t, h, keys.All(keys.Everything), encode)
 		}
 	})
+}
+
+func TestCollectorsFindTheirSeries(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 1))
+	h, m, known := NewFamily(100).New(), model{}, map[string]bool{}
+	order := rng.Perm(1200)
+	for round := range int64(45) {
+		if round%10 == 9 {
+			order = rng.Perm(len(order))
+		}
+		for members := range slices.Chunk(order, 400) {
+			points, strangers := model{}, 0
+			for _, meter := range members {
+				if rng.IntN(20) == 0 {
+					continue
+				}
+				name, digits := series(meter), float64(rng.IntN(3000))
+				time := round*10e9 + []int64{0, rng.Int64N(2) * 1e9, rng.Int64N(999) * 1e6}[meter%3] - rng.Int64N(50)/49*30e9
+				value := []float64{digits / 1000, digits * 0.001, float64(float32(digits / 1000)), digits}[meter%4]
+				if points[keys.Key{Series: name, Time: time}] = math.Float64bits(value); !known[name] {
+					strangers++
+				}
+			}
+			h.Strangers(encode(points), func(_ uint32, name []byte) {
+				if known[string(name)] {
+					t.Fatalf("%q is no stranger", name)
+				}
+				known[string(name)], strangers = true, strangers-1
+			})
+			if m.apply(h, points); strangers != 0 || h.Series() != len(known) {
+				t.Fatalf("%d strangers were missed; %d series of %d", strangers, h.Series(), len(known))
+			}
+		}
+	}
+	m.check(t, h, keys.All(keys.Everything), false)
+	for range 3 {
+		m.check(t, h, keys.Selection{Span: keys.Everything, From: 200e9, To: keys.MaxTime}, true)
+	}
 }
 
 func TestSeriesStayInOrderAcrossCheckpoints(t *testing.T) {

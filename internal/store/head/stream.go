@@ -3,218 +3,252 @@ package head
 import (
 	"encoding/binary"
 	"math"
-
-	"meterline/internal/store/run"
+	"math/bits"
 )
 
-// stream is one series' loose points, in order of arrival. It holds the newest
-// point plainly, and for each other point a token that steps back to it from
-// its successor. So a query for the last minutes decodes only those, and an
-// append touches only this struct until its inline bytes spill to the arena.
+// stream is one series' loose points, in order of arrival, and fills one cache
+// line. Each point but the first has a token, which leads from the state after
+// it to the state before. So a query for the last minutes decodes only those,
+// and an append touches only this struct until its tokens spill to the arena.
 //
-// A token is a uvarint of payload<<2 | flags. The payload is the zigzag change
-// in number or, with flagRebase, the earlier scale, followed by the earlier
-// number in 8 bytes. With flagTime a uvarint of change<<3 | unit<<1 | late
-// follows: the zigzag change in step in one of timeUnits or, for unitRaw, 8 more bytes.
+// A token is 16-bit words, and is read from its last. The low four bits of that
+// are the step in time, as 1 to 14 seconds or stepMillis, and the rest the change
+// in number. If those four bits are zero, the word is padding or ends a long token.
 type stream struct {
-	time, step int64
-	number     int64 // the value times 10^scale, or its bits
-	newest     int64 // the greatest time of any loose point
-	spilled    ref   // earlier tokens: a link and a copy of used and inline
-	sealed     ref   // the series' blocks, newest first: a link and a block
-	count      uint16
-	scale      uint8
-	used       uint8 // tokens fill inline from its end, newest first
-	inline     [inlineBytes]byte
+	newest  int64 // the greatest time of any loose point
+	number  int64 // the last value to arrive, in form
+	spilled ref   // earlier tokens: a link and a copy of tokens
+	sealed  ref   // the series' blocks, newest first: a link and a block
+	count   uint16
+	form    form
+	used    uint8
+	tokens  [tokenBytes]byte
 }
 
 const (
-	inlineBytes = 51 // makes a stream 96 bytes, and a spill 56
-	linkBytes   = 4
+	tokenBytes = 36
+	linkBytes  = 4
 
-	flagTime   = 1
-	flagRebase = 2
-	unitRaw    = 3
+	stepBits   = 4
+	stepMillis = 1<<stepBits - 1 // the word before holds the step
+	maxChange  = 1 << (15 - stepBits)
 
-	scaleBits = uint8(len(powersOfTen))
-	// A series of arbitrary floats looks for a decimal scale again this often.
-	rescaleEvery = 8
+	// A long token is the earlier form if it changed, the zigzag change in
+	// number, the step, and a word with these flags and two-bit fields.
+	longToken        = 1 << 15
+	longLate         = 1 << 4 // the step is back from newest, which stays
+	longForm         = 1 << 5
+	unitShift        = 6 // a place in timeUnits
+	stepWordsShift   = 8 // less one
+	changeWordsShift = 10
+
+	// A series whose values are no decimals, or jump about, looks for a better form this often.
+	reformEvery = 8
 )
 
 var (
-	powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
-	timeUnits   = [...]int64{1e9, 1e6, 1}
+	timeUnits = [4]uint64{1e9, 1e6, 1}
+	words     = binary.LittleEndian
 )
 
-func zigzag(n int64) uint64   { return uint64(n<<1) ^ uint64(n>>63) }
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-
-// toNumber returns the number from which toValue gives back value's exact bits, if there is one.
-func toNumber(value float64, scale uint8) (int64, bool) {
-	if scale >= scaleBits {
-		return int64(math.Float64bits(value)), true
+// appendUsual adds a point if its token is short and fits. It does not branch on the kind of clock.
+func (s *stream) appendUsual(time int64, value float64) bool {
+	step, used := uint64(time-s.newest), uint(s.used)
+	if s.count == 0 || s.form == formBits || time <= s.newest || step > math.MaxUint16*1e6 {
+		return false
 	}
-	number := int64(math.RoundToEven(value * powersOfTen[scale]))
-	return number, math.Float64bits(toValue(number, scale)) == math.Float64bits(value)
+	decimal := s.form.decimal()
+	number, millis := decimal.Digits(value), step/1e6
+	change, seconds := number-s.number, uint32(millis)/1000
+	long := uint(min(uint32(millis)-seconds*1000+seconds/stepMillis, 1))
+	if math.Float64bits(decimal.Float(number)) != math.Float64bits(value) || millis*1e6 != step ||
+		uint64(change+maxChange) >= 2*maxChange || used+2*long > tokenBytes-2 {
+		return false
+	}
+	words.PutUint16(s.tokens[used:], uint16(millis))
+	words.PutUint16(s.tokens[used+2*long:], uint16(change)<<stepBits|uint16(uint(seconds)|-long)&stepMillis)
+	s.newest, s.number, s.used, s.count = time, number, uint8(used+2+2*long), s.count+1
+	return true
 }
 
-func toValue(number int64, scale uint8) float64 {
-	if scale >= scaleBits {
-		return math.Float64frombits(uint64(number))
-	}
-	return float64(number) / powersOfTen[scale]
-}
-
-func findScale(value float64) (int64, uint8) {
-	for scale := uint8(0); ; scale++ {
-		if number, ok := toNumber(value, scale); ok {
-			return number, scale
+// append adds any point. usual is the decimal form that last suited the series.
+func (s *stream) append(a *arena, time int64, value float64, usual *form) {
+	if s.count > 0 && s.used > tokenBytes-4 {
+		if s.spill(a); s.appendUsual(time, value) {
+			return
 		}
 	}
-}
-
-func (s *stream) append(a *arena, time int64, value float64) {
-	number, ok := toNumber(value, s.scale)
-	scale := s.scale
-	if !ok || scale == scaleBits && s.count%rescaleEvery == 0 {
-		number, scale = findScale(value)
-	}
-	step, late := time-s.time, time <= s.newest
-	change := zigzag(number - s.number)
+	f, reform := *usual, s.count%reformEvery == 0
+	number, ok := f.digits(value)
 	switch {
-	case s.count == 0:
-		step, s.newest = 0, time
-	case step == s.step && !late && scale == s.scale && change < 1<<12 && s.used <= inlineBytes-2:
-		// The usual token, of one or two bytes, written without a branch on which.
-		token := uint16(change << 2)
-		long := uint8((0x7f - int32(token)) >> 31 & 1)
-		at := inlineBytes - s.used
-		s.inline[at-1] = byte(token >> 7)
-		s.used += 1 + long
-		s.inline[at-1-long] = byte(token)&0x7f | long<<7
+	case ok && reform && s.count > 0 && uint64(number-s.number+1<<15) >= 1<<16:
+		f, number = findForm(value, 0)
+	case ok:
+	case s.form == formBits && !reform:
+		f, number = formBits, int64(math.Float64bits(value))
 	default:
-		s.appendToken(a, change, scale, step-s.step, late)
+		f, number = findForm(value, f&15)
 	}
-	s.time, s.step, s.number, s.scale, s.newest = time, step, number, scale, max(s.newest, time)
-	s.count++
-}
-
-func (s *stream) appendToken(a *arena, change uint64, scale uint8, stepChange int64, late bool) {
-	var buffer [32]byte
-	var token []byte
-	var flags uint64
-	if stepChange != 0 || late {
-		flags = flagTime
+	if f != formBits {
+		*usual = f
 	}
-	if scale == s.scale && change < 1<<61 {
-		token = binary.AppendUvarint(buffer[:0], change<<2|flags)
+	if s.count == 0 {
+		s.newest = time
 	} else {
-		token = binary.LittleEndian.AppendUint64(append(buffer[:0], s.scale<<2|flagRebase|byte(flags)), uint64(s.number))
+		s.appendLong(a, time, number-s.number, f)
 	}
-	if flags != 0 {
-		token = appendStepChange(token, stepChange, late)
-	}
-	if int(s.used)+len(token) > inlineBytes {
-		spill, room := a.alloc(linkBytes + 1 + inlineBytes)
-		binary.LittleEndian.PutUint32(room, uint32(s.spilled))
-		room[linkBytes] = s.used
-		copy(room[linkBytes+1:], s.inline[:])
-		s.spilled, s.used = spill, 0
-	}
-	s.used += uint8(len(token))
-	copy(s.inline[inlineBytes-s.used:], token)
+	s.newest, s.number, s.form, s.count = max(s.newest, time), number, f, s.count+1
 }
 
-func appendStepChange(token []byte, change int64, late bool) []byte {
-	var flags uint64
-	if late {
-		flags = 1
+func (s *stream) appendLong(a *arena, time, change int64, f form) {
+	var room [32]byte
+	token, last, step := room[:0], uint16(longToken), uint64(time-s.newest)
+	if f != s.form {
+		token, last = words.AppendUint16(token, uint16(s.form)), last|longForm
+	}
+	if time <= s.newest {
+		step, last = -step, last|longLate
 	}
 	switch {
-	case change%1e9 == 0:
-		return binary.AppendUvarint(token, zigzag(change/1e9)<<3|flags)
-	case change%1e6 == 0:
-		return binary.AppendUvarint(token, zigzag(change/1e6)<<3|1<<1|flags)
-	case zigzag(change) < 1<<60:
-		return binary.AppendUvarint(token, zigzag(change)<<3|2<<1|flags)
+	case step%1e9 == 0:
+		step /= 1e9
+	case step%1e6 == 0:
+		step, last = step/1e6, last|1<<unitShift
+	default:
+		last |= 2 << unitShift
 	}
-	return binary.LittleEndian.AppendUint64(append(token, byte(unitRaw<<1|flags)), uint64(change))
+	token, changeWords := appendWords(token, uint64(change<<1^change>>63))
+	token, stepWords := appendWords(token, step)
+	token = words.AppendUint16(token, last|changeWords<<changeWordsShift|stepWords<<stepWordsShift)
+	if int(s.used)+len(token) > tokenBytes {
+		s.spill(a)
+	}
+	s.used += uint8(copy(s.tokens[s.used:], token))
 }
 
-// uvarint reads a number that this package wrote, and returns the next position.
-func uvarint(b []byte, at int) (uint64, int) {
-	var n uint64
-	for shift := uint(0); ; shift += 7 {
-		c := b[at]
-		at++
-		if n |= uint64(c&0x7f) << (shift & 63); c < 0x80 {
-			return n, at
+func appendWords(token []byte, number uint64) (out []byte, lessOne uint16) {
+	extra := (bits.Len64(number|1) - 1) / 16
+	return words.AppendUint64(token, number)[:len(token)+2+2*extra], uint16(extra)
+}
+
+// takeWords reads the number that ends at `at`, and returns where it starts.
+func takeWords(tokens *[tokenBytes]byte, at uint, lessOne uint16) (number uint64, start uint) {
+	for range lessOne&3 + 1 {
+		at -= 2
+		number = number<<16 | uint64(words.Uint16(tokens[at:]))
+	}
+	return number, at
+}
+
+func (s *stream) spill(a *arena) {
+	at, room := a.alloc(linkBytes + tokenBytes)
+	words.PutUint32(room, uint32(s.spilled))
+	copy(room[linkBytes:], s.tokens[:s.used]) // the rest is zeros: padding
+	s.spilled, s.used = at, 0
+}
+
+// loose is points with their values as numbers in one form.
+type loose struct {
+	times, numbers []int64
+	form           form
+}
+
+type looseRoom struct{ times, numbers [maxLoose]int64 }
+
+// decode returns the loose points from a time on, in time order, with the last
+// arrival for each time. There must be some.
+func (s *stream) decode(a *arena, from int64, room *looseRoom) loose {
+	count := int(s.count)
+	times, numbers := room.times[:count], room.numbers[:count]
+	time, number, f := s.newest, s.number, s.form
+	tokens, at, spilled := &s.tokens, uint(s.used), s.spilled
+	// Points are written from the end. Those from `converted` on are in formBits.
+	i, converted, firstLate := count, count, count
+	for time >= from {
+		if at == 0 {
+			if spilled == 0 {
+				i--
+				times[i], numbers[i] = time, number
+				break
+			}
+			spill := a.at(spilled)
+			tokens, at, spilled = (*[tokenBytes]byte)(spill[linkBytes:]), tokenBytes, ref(words.Uint32(spill))
+		}
+		var taken int
+		if taken, at, time, number = takeShort(times[:i], numbers[:i], tokens, at, time, number, from); taken > 0 {
+			i -= taken
+			continue
+		}
+		at -= 2
+		last := words.Uint16(tokens[at:])
+		if last == 0 {
+			continue
+		}
+		var step, change uint64
+		step, at = takeWords(tokens, at, last>>stepWordsShift)
+		change, at = takeWords(tokens, at, last>>changeWordsShift)
+		other := time - int64(step*timeUnits[last>>unitShift&3])
+		if last&longLate == 0 {
+			i--
+			times[i], numbers[i], time = time, number, other
+		} else if other >= from {
+			i--
+			times[i], numbers[i], firstLate = other, number, i
+		}
+		if number -= int64(change>>1) ^ -int64(change&1); last&longForm != 0 {
+			f.floats(numbers[i:converted])
+			at -= 2
+			f, converted = form(tokens[at]), i
 		}
 	}
+	if converted < count {
+		f.floats(numbers[i:converted])
+		f = formBits
+	}
+	points := loose{times[i:], numbers[i:], f}
+	if firstLate < count {
+		points.sortArrivals(max(firstLate-i, 1))
+	}
+	return points
 }
 
-// decode returns the loose points in time order, the last arrival for each
-// time. It may leave out points before from. Room must hold s.count points.
-func (s *stream) decode(a *arena, from int64, room run.Points) run.Points {
-	times, values := room.Times[:s.count], room.Values[:s.count]
-	time, step, number, scale := s.time, s.step, s.number, s.scale
-	tokens, at, spilled := s.inline[:], inlineBytes-int(s.used), s.spilled
-	i, sorted := len(times)-1, true
-	for ; ; i-- {
-		times[i], values[i] = time, toValue(number, scale)
-		if i == 0 {
+// takeShort decodes short tokens into the end of times and numbers, while their points are not before from.
+func takeShort(times, numbers []int64, tokens *[tokenBytes]byte, at uint, time, number, from int64) (taken int, _ uint, _, _ int64) {
+	i := len(times)
+	for numbers = numbers[:i]; at-2 <= tokenBytes-2 && i > 0 && time >= from; {
+		last := words.Uint16(tokens[at-2:])
+		step := int64(last&stepMillis) * 1e9
+		if step == 0 {
 			break
 		}
-		if at == inlineBytes {
-			spill := a.at(spilled)
-			tokens, at = spill[linkBytes+1:], inlineBytes-int(spill[linkBytes])
-			spilled = ref(binary.LittleEndian.Uint32(spill))
+		if at -= 2; last&stepMillis == stepMillis {
+			at -= 2
+			step = int64(words.Uint16(tokens[at:])) * 1e6
 		}
-		var token, timing uint64
-		if token, at = uvarint(tokens, at); token&flagRebase == 0 {
-			number -= unzigzag(token >> 2)
-		} else {
-			scale, number, at = uint8(token>>2), int64(binary.LittleEndian.Uint64(tokens[at:])), at+8
-		}
-		earlier := time - step
-		if token&flagTime != 0 {
-			if timing, at = uvarint(tokens, at); timing>>1&3 == unitRaw {
-				step, at = step-int64(binary.LittleEndian.Uint64(tokens[at:])), at+8
-			} else {
-				step -= unzigzag(timing>>3) * timeUnits[timing>>1&3]
-			}
-		}
-		if timing&1 != 0 {
-			sorted = false
-		} else if time < from {
-			break // a point that was not late is newer than all that came before it
-		}
-		time = earlier
+		i--
+		times[i], numbers[i] = time, number
+		time, number = time-step, number-int64(int16(last)>>stepBits)
 	}
-	points := run.Points{Times: times[i:], Values: values[i:]}
-	if sorted {
-		return points
-	}
-	return sortArrivals(points)
+	return len(times) - i, at, time, number
 }
 
-// sortArrivals is an insertion sort, since a stream is short and few points are late.
-func sortArrivals(p run.Points) run.Points {
-	n := 1
-	for i := 1; i < len(p.Times); i++ {
-		time, value := p.Times[i], p.Values[i]
+// sortArrivals is an insertion sort, since a stream is short and few points are late. The first n are in order.
+func (p *loose) sortArrivals(n int) {
+	times, numbers := p.times, p.numbers[:len(p.times)]
+	for i := n; i < len(times); i++ {
+		time, number := times[i], numbers[i]
 		at := n
-		for at > 0 && p.Times[at-1] >= time {
+		for at > 0 && times[at-1] >= time {
 			at--
 		}
 		if at == n {
 			n++
-		} else if p.Times[at] != time {
-			copy(p.Times[at+1:], p.Times[at:n])
-			copy(p.Values[at+1:], p.Values[at:n])
+		} else if times[at] != time {
+			copy(times[at+1:], times[at:n])
+			copy(numbers[at+1:], numbers[at:n])
 			n++
 		}
-		p.Times[at], p.Values[at] = time, value
+		times[at], numbers[at] = time, number
 	}
-	return run.Points{Times: p.Times[:n], Values: p.Values[:n]}
+	p.times, p.numbers = times[:n], numbers[:n]
 }

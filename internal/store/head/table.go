@@ -2,10 +2,13 @@ package head
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
-	"slices"
-	"sort"
+	"math/bits"
 	"sync"
+	"unsafe"
+
+	"meterline/internal/batch"
 )
 
 // id numbers a table's series in order of arrival. A collector sends the same
@@ -13,10 +16,9 @@ import (
 type id = uint32
 
 const (
-	none    = ^id(0)
-	maxLeaf = 512
-	// maxGuesses lets find step over a meter that has not reported.
-	maxGuesses = 2
+	none = ^id(0)
+	// maxGuesses lets find step over meters that have not reported.
+	maxGuesses = 3
 	patience   = 4
 	retryEvery = 16
 )
@@ -28,86 +30,202 @@ type table struct {
 	// for a few microseconds at a time.
 	mu sync.RWMutex
 
-	names arena
-	rows  []row
+	pages     []*[pageSeries]row // by id
+	count     int
+	longNames arena
 	// slots is an open-addressed hash table of hash<<32 | id+1. Nothing
-	// iterates over it, so its random seed decides no order.
+	// iterates over it, so its random seeds decide no order.
 	slots []uint64
 	seed  maphash.Seed
-	// leaves holds all ids in key order, in non-empty pieces.
-	leaves [][]id
-	finger place // just after the last insertion
+	salts [4]uint64
+	order order
 }
 
 type row struct {
-	name ref
+	// key never changes. For a long name it holds the name's ref and length, and longMark.
+	key batch.ShortKey
 	// next is the series that usually follows this one in a batch. It changes
 	// only when wrong twice running, so one missing or late reading does not spoil it.
 	next   id
-	length uint16
 	missed bool
+	// form last suited the series' values.
+	form form
 }
 
-// place is a position in table.leaves, valid while the lock is held.
-type place struct{ leaf, at int }
+const longMark = 0xff
 
-func newTable() *table { return &table{seed: maphash.MakeSeed()} }
+// A name is a series key in one of two ways.
+type name struct {
+	short *batch.ShortKey
+	long  []byte
+}
 
+func nameOf(series []byte, room *batch.ShortKey) name {
+	if len(series) > batch.MaxShortKey {
+		return name{long: series}
+	}
+	room.Set(series)
+	return name{short: room}
+}
+
+func word(k *batch.ShortKey, i int) uint64 { return binary.LittleEndian.Uint64(k[8*i:]) }
+
+func sameKey(a, b *batch.ShortKey) bool {
+	return *(*[16]byte)(a[:]) == *(*[16]byte)(b[:]) && *(*[16]byte)(a[16:]) == *(*[16]byte)(b[16:])
+}
+
+func newTable() *table {
+	t := &table{seed: maphash.MakeSeed()}
+	for i := range t.salts {
+		t.salts[i] = maphash.Comparable(t.seed, i)
+	}
+	return t
+}
+
+func (t *table) row(i id) *row { return &t.pages[i/pageSeries][i%pageSeries] }
+
+// name returns bytes that never change.
 func (t *table) name(i id) []byte {
-	r := &t.rows[i]
-	return t.names.at(r.name)[:r.length:r.length]
+	key := &t.row(i).key
+	if key[batch.MaxShortKey] != longMark {
+		return key.Series()
+	}
+	length := word(key, 1)
+	return t.longNames.at(ref(word(key, 0)))[:length:length]
+}
+
+func (t *table) has(i id, n name) bool {
+	if n.short != nil {
+		return sameKey(&t.row(i).key, n.short)
+	}
+	return bytes.Equal(t.name(i), n.long)
 }
 
 func (t *table) bytes() int64 {
-	return t.names.bytes + int64(12*cap(t.rows)+8*len(t.slots)+6*len(t.rows))
+	return t.longNames.bytes + int64(len(t.pages)*int(unsafe.Sizeof(*t.pages[0]))+8*len(t.slots)+orderBytes*t.count)
 }
 
 // walk is one pass over a batch.
 type walk struct {
 	previous id
 	misses   int // guesses that failed in a row
+	touched  uint64
+}
+
+// follow finds the ids of readings for as long as each is the first guess, and returns how many.
+func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
+	if w.previous == none || w.misses >= patience {
+		return 0
+	}
+	for previous := t.row(w.previous); n < len(readings) && previous.next != none && !previous.missed; n++ {
+		guess := previous.next
+		if previous = t.row(guess); !sameKey(&previous.key, readings[n].Key()) {
+			break
+		}
+		ids[n] = guess
+	}
+	if n > 0 {
+		w.previous, w.misses = ids[n-1], 0
+	}
+	return n
+}
+
+// resolve gives each reading the id that identify does, but faster.
+func (t *table) resolve(readings []batch.Reading, ids []id, w *walk, identify func(*table, name, *walk) id) {
+	warm := false
+	for i := 0; ; i++ {
+		if i += t.follow(readings[i:], ids[i:], w); i == len(readings) {
+			return
+		}
+		if w.misses >= patience && !warm {
+			w.touched, warm = t.warm(readings[i:]), true
+		}
+		ids[i] = identify(t, name{short: readings[i].Key()}, w)
+	}
+}
+
+// warm loads what looking up the readings will, so that the cache misses overlap. Its result means nothing.
+func (t *table) warm(readings []batch.Reading) (sum uint64) {
+	if len(t.slots) == 0 {
+		return 0
+	}
+	var found [batch.MaxReadings]uint32
+	mask := uint32(len(t.slots) - 1)
+	for i := range readings {
+		found[i] = t.hash(name{short: readings[i].Key()})
+	}
+	for _, hash := range found[:len(readings)] {
+		sum += t.slots[hash&mask]
+	}
+	for i, hash := range found[:len(readings)] {
+		found[i] = uint32(t.slots[t.probe(hash, hash)])
+	}
+	for _, i := range found[:len(readings)] {
+		r := t.row(max(i, 1) - 1)
+		sum += uint64(r.key[0]) + uint64(r.next)
+	}
+	return sum
 }
 
 // find returns the id of the next series of a walk, or none.
-func (t *table) find(series []byte, w *walk) id {
+func (t *table) find(n name, w *walk) id {
 	// A wrong guess costs cache misses, so a batch in no familiar order gets few.
 	if w.misses < patience || w.misses%retryEvery == 0 {
 		for guess, tries := w.previous, 0; guess != none && tries < maxGuesses; tries++ {
-			if guess = t.rows[guess].next; guess != none && bytes.Equal(t.name(guess), series) {
-				*w = walk{previous: guess}
+			if guess = t.row(guess).next; guess != none && t.has(guess, n) {
+				w.previous, w.misses = guess, 0
 				return guess
 			}
 		}
 	}
 	w.misses++
-	w.previous = t.lookUp(series)
+	w.previous = t.lookUp(n)
 	return w.previous
 }
 
-func (t *table) lookUp(series []byte) id {
+func (t *table) lookUp(n name) id {
 	if len(t.slots) == 0 {
 		return none
 	}
-	hash, mask := t.hash(series), uint32(len(t.slots)-1)
-	for i := hash & mask; t.slots[i] != 0; i = (i + 1) & mask {
-		if slot := t.slots[i]; uint32(slot>>32) == hash && bytes.Equal(t.name(id(slot)-1), series) {
-			return id(slot) - 1
+	hash := t.hash(n)
+	for at := t.probe(hash, hash); t.slots[at] != 0; at = t.probe(at+1, hash) {
+		if i := id(t.slots[at]) - 1; t.has(i, n) {
+			return i
 		}
 	}
 	return none
 }
 
-func (t *table) hash(series []byte) uint32 { return uint32(maphash.Bytes(t.seed, series)) }
+// probe returns the first slot from at on that is empty or has the hash.
+func (t *table) probe(at, hash uint32) uint32 {
+	for mask := uint32(len(t.slots) - 1); ; at++ {
+		if slot := t.slots[at&mask]; uint32(slot>>32) == hash || slot == 0 {
+			return at & mask
+		}
+	}
+}
+
+func (t *table) hash(n name) uint32 {
+	if k := n.short; k != nil {
+		return uint32(mix(mix(word(k, 0)^t.salts[0], word(k, 1)^t.salts[1])^word(k, 2), word(k, 3)^t.salts[2]) * (t.salts[3] | 1) >> 32)
+	}
+	return uint32(maphash.Bytes(t.seed, n.long))
+}
+
+func mix(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
+}
 
 // intern is find that adds a missing series, and remembers the succession.
-func (t *table) intern(series []byte, w *walk) id {
+func (t *table) intern(n name, w *walk) id {
 	previous := w.previous
-	if t.find(series, w) == none {
-		w.previous = t.add(series)
+	if t.find(n, w) == none {
+		w.previous = t.add(n)
 	}
 	i := w.previous
 	if previous != none {
-		r := &t.rows[previous]
+		r := t.row(previous)
 		if r.missed || r.next == none {
 			r.next = i
 		}
@@ -116,12 +234,21 @@ func (t *table) intern(series []byte, w *walk) id {
 	return i
 }
 
-func (t *table) add(series []byte) id {
-	i := id(len(t.rows))
-	name, room := t.names.alloc(len(series))
-	copy(room, series)
-	t.rows = append(t.rows, row{name: name, next: none, length: uint16(len(series))})
-	if 4*len(t.rows) > 3*len(t.slots) {
+func (t *table) add(n name) id {
+	i := id(t.count)
+	if t.count++; i%pageSeries == 0 {
+		t.pages = append(t.pages, new([pageSeries]row))
+	}
+	r := t.row(i)
+	if r.next = none; n.short != nil {
+		r.key = *n.short
+	} else {
+		at, room := t.longNames.alloc(len(n.long))
+		binary.LittleEndian.PutUint64(r.key[:], uint64(at))
+		binary.LittleEndian.PutUint64(r.key[8:], uint64(copy(room, n.long)))
+		r.key[batch.MaxShortKey] = longMark
+	}
+	if 4*t.count > 3*len(t.slots) {
 		old := t.slots
 		t.slots = make([]uint64, max(2*len(old), 16))
 		for _, slot := range old {
@@ -130,8 +257,8 @@ func (t *table) add(series []byte) id {
 			}
 		}
 	}
-	t.addSlot(uint64(t.hash(series))<<32 | uint64(i+1))
-	t.addInOrder(series, i)
+	t.addSlot(uint64(t.hash(n))<<32 | uint64(i+1))
+	t.addInOrder(i)
 	return i
 }
 
@@ -142,46 +269,4 @@ func (t *table) addSlot(slot uint64) {
 		i = (i + 1) & mask
 	}
 	t.slots[i] = slot
-}
-
-func (t *table) addInOrder(series []byte, i id) {
-	if len(t.leaves) == 0 {
-		t.leaves, t.finger = [][]id{{i}}, place{0, 1}
-		return
-	}
-	p := t.finger
-	following := t.idAt(&place{p.leaf, p.at})
-	if bytes.Compare(t.name(t.leaves[p.leaf][p.at-1]), series) > 0 || following != none && bytes.Compare(t.name(following), series) < 0 {
-		p = t.seek(series)
-	}
-	leaf := slices.Insert(t.leaves[p.leaf], p.at, i)
-	t.leaves[p.leaf], t.finger = leaf, place{p.leaf, p.at + 1}
-	if half := maxLeaf / 2; len(leaf) == maxLeaf {
-		t.leaves = slices.Insert(t.leaves, p.leaf+1, leaf)
-		t.leaves[p.leaf], t.leaves[p.leaf+1] = slices.Clone(leaf[:half]), leaf[:copy(leaf, leaf[half:])]
-		if p.at >= half {
-			t.finger = place{p.leaf + 1, p.at + 1 - half}
-		}
-	}
-}
-
-// seek returns the place of the first name that is at least series.
-func (t *table) seek(series []byte) place {
-	if len(t.leaves) == 0 {
-		return place{}
-	}
-	leaf := sort.Search(len(t.leaves)-1, func(i int) bool { return bytes.Compare(t.name(t.leaves[i+1][0]), series) > 0 })
-	ids := t.leaves[leaf]
-	return place{leaf, sort.Search(len(ids), func(i int) bool { return bytes.Compare(t.name(ids[i]), series) >= 0 })}
-}
-
-// idAt returns the id at p, or none at the end, moving p off the end of a leaf.
-func (t *table) idAt(p *place) id {
-	if p.leaf < len(t.leaves) && p.at == len(t.leaves[p.leaf]) {
-		*p = place{p.leaf + 1, 0}
-	}
-	if p.leaf == len(t.leaves) {
-		return none
-	}
-	return t.leaves[p.leaf][p.at]
 }
