@@ -44,6 +44,8 @@ const (
 	// Beyond softLevel, levels grow by their logarithm: a machine with a hot spot
 	// that cannot be spread must not be stripped of everything else.
 	softLevel = 1.5
+	// maxFriction bounds how far friction grows with the level.
+	maxFriction = 3
 
 	// A machine takes new partners freely up to freePartners. Then each costs
 	// more, reaching tiePrice at twice that number.
@@ -201,8 +203,10 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 		held, _ := b.holdings(m)
 		for k := range measures {
 			if amount := weights[k] * delta[k] / b.scale.means[k]; amount != 0 {
-				q.add(amount * soften(b.scale.level(m, k, held[k]+delta[k]/2)))
-				q.friction += math.Abs(amount) * margins[k] / 2
+				level := b.scale.level(m, k, held[k]+delta[k]/2)
+				q.add(amount * soften(level))
+				// Noise grows with the level, and a small change to a very hot machine is worth little.
+				q.friction += math.Abs(amount) * margins[k] / 2 * min(max(level, 1), maxFriction)
 			}
 		}
 	})

@@ -163,6 +163,17 @@ func TestOneHotSeriesIsSetApartAndGainsKeepers(t *testing.T) {
 	})
 }
 
+func (w *model) requireFairJoin(t *testing.T, within time.Duration) {
+	t.Helper()
+	joiner, most := w.add("z0"), 0.0
+	for range within / time.Second {
+		w.run(time.Second)
+		most = max(most, w.fillOf(joiner))
+	}
+	t.Logf("has %.2f of its share, and had at most %.2f", w.fillOf(joiner), most)
+	w.require(t, w.fillOf(joiner) >= 0.7 && most <= 1.3, "a fair share")
+}
+
 func TestJoinerTakesItsShareAndNoMore(t *testing.T) {
 	for name, bytes := range map[string]int64{"quick copies": 100 << 20, "slow copies": 30 << 30} {
 		t.Run(name, func(t *testing.T) {
@@ -170,13 +181,7 @@ func TestJoinerTakesItsShareAndNoMore(t *testing.T) {
 				w := settled(seed, 24, 3)
 				// The data grows in place, so that the copies need not be waited for twice.
 				w.edit(0, len(w.cells), func(c *cell) { c.bytes *= bytes / (100 << 20) })
-				joiner, most := w.add("z0"), 0.0
-				for range 60 + 2*bytes/copyRate {
-					w.run(time.Second)
-					most = max(most, w.fillOf(joiner))
-				}
-				t.Logf("has %.2f of its share, and had at most %.2f", w.fillOf(joiner), most)
-				w.require(t, w.fillOf(joiner) >= 0.7 && most <= 1.3, "a fair share")
+				w.requireFairJoin(t, time.Minute+time.Duration(2*bytes/copyRate)*time.Second)
 			})
 		})
 	}
@@ -309,5 +314,6 @@ func TestPartnersAreBounded(t *testing.T) {
 		}
 		partners := w.partners()
 		w.require(t, partners[0] >= 8 && slices.Max(partners) <= 3*freePartners && w.byteSkew() <= 1.3 && w.cpuSkew() <= 1.5, "bounded and even")
+		w.requireFairJoin(t, time.Minute)
 	})
 }
