@@ -33,6 +33,15 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 
 func (s *seat) consent() time.Duration { return max(0, s.consentUntil-s.host.now) }
 
+// shareConsent spreads an operator's consent to new seats, and ends it when the leader has found no need for it.
+func (s *seat) shareConsent(m *Message) {
+	if m.Consent > 0 && (s.leader == nil || s.wholeKeepers(0) == 0) {
+		s.forget(nil, m.Consent)
+	} else if m.Consent == 0 && m.From == s.lead {
+		s.consentUntil = 0
+	}
+}
+
 func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
 	if consent > s.consent()+consentLasts/4 {
@@ -118,6 +127,9 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 
 // salvage writes off the history that no keeper holds, once an operator has accepted the loss.
 func (s *seat) salvage() {
+	if s.consent() > 0 && s.wholeKeepers(0) > 0 {
+		s.consentUntil, s.leader.woken = 0, true
+	}
 	if s.consent() == 0 || len(s.liveFormer()) > 0 {
 		return
 	}

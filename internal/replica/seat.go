@@ -160,9 +160,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	if !s.admit(sender, m) {
 		return
 	}
-	if m.Consent > 0 {
-		s.forget(nil, m.Consent)
-	}
+	s.shareConsent(m)
 	s.touch()
 	switch m.Kind {
 	case KindRaft, KindAppend:
