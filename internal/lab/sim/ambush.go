@@ -150,6 +150,7 @@ func loseNarrowCommit(w *world) {
 	cut, heals := links{}, w.heals
 	cut.part([]*machine{t.keepers[1], t.witnesses[1]}, w.machines)
 	w.note("narrow commit", t.leader, t.keepers[0], last)
+	w.rouse()
 	if w.weather.cut = cut; len(t.outsiders) > 0 && w.chance(0.5) && t.move(last, t.outsiders[0], false) {
 		last = t.outsiders[0]
 	}

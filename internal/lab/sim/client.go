@@ -17,6 +17,7 @@ const (
 	metersEach    = 6
 	writeTimeout  = 3 * time.Second
 	queryPatience = 2 * time.Second
+	rouseWithin   = 10 * time.Millisecond
 )
 
 // client does one thing after another. It alone writes its meters, with rising
@@ -28,6 +29,9 @@ type client struct {
 	// latest is the time of its newest readings.
 	latest int64
 	busy   bool
+	// active is set while it works. naps counts its pauses, so that a pause can be cut short.
+	active bool
+	naps   int
 	// op is the running operation, which ends at deadline.
 	op       route.Operation
 	deadline time.Duration
@@ -95,17 +99,31 @@ func (c *client) step(op route.Operation) {
 	}
 }
 
-// work keeps the client writing and reading for as long as active says.
-func (c *client) work(active *bool) {
+// workAfter starts the client's next operation after a pause, in place of any that was planned.
+func (c *client) workAfter(pause time.Duration) {
 	w := c.w
-	if !*active {
-		return
-	}
-	next := func(error) { w.after(w.upTo(w.shape.think), func() { c.work(active) }) }
-	if w.chance(0.5) {
-		c.write(c.drawPoints(), next)
-	} else {
-		c.query(c.drawQuery(), next)
+	c.naps++
+	nap := c.naps
+	w.after(pause, func() {
+		if !c.active || c.busy || c.naps != nap {
+			return
+		}
+		// Operations come in bursts, since most mistakes need two that are close together.
+		next := func(error) { c.workAfter(w.upTo(pick(w, w.shape.think, w.shape.think, rouseWithin))) }
+		if w.chance(0.5) {
+			c.write(c.drawPoints(), next)
+		} else {
+			c.query(c.drawQuery(), next)
+		}
+	})
+}
+
+// rouse makes idle clients act at once, so that a fault meets operations in flight.
+func (w *world) rouse() {
+	for _, c := range w.clients {
+		if c.active && !c.busy && w.chance(0.6) {
+			c.workAfter(w.upTo(rouseWithin))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -36,6 +37,8 @@ func Command() *cobra.Command {
 }
 
 func runMany(command *cobra.Command, out io.Writer, first, runs uint64) error {
+	// A run holds a few megabytes, so the collector would otherwise run all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var lock sync.Mutex
 	total, finished, failed := Counts{}, 0, 0
 	var group errgroup.Group

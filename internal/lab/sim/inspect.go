@@ -30,7 +30,7 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 	result, id := reply.Results[at], request.Pieces[at].Range
 	route, _ := leader.node.Seats.Route(id)
 	// An acknowledgement of a repeat can name an entry from before the range split off.
-	if result.Fault.Code != protocol.OK || result.Index <= route.Generation() || !w.chance(0.03) {
+	if result.Fault.Code != protocol.OK || result.Index <= route.Changed.Index || !w.chance(0.05) {
 		return
 	}
 	term, ok := leader.node.Log.Group(id).Term(result.Index)

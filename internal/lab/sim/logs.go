@@ -81,7 +81,7 @@ func (w *world) checkLogs(seats []seatView) {
 			w.failf("%s votes in range %s without entry %v, which was committed before it started", s.on, id, owed)
 		}
 		c := w.commits[id]
-		if c.at.Index < c.descriptor.Generation() || holds(s.log, c.at) {
+		if c.at.Index < c.descriptor.Changed.Index || holds(s.log, c.at) {
 			continue
 		}
 		c.lacking = append(c.lacking, s)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
@@ -158,14 +157,17 @@ func TestAKeeperThatWasSalvagedFromRepairsLaterDamage(t *testing.T) {
 		w.lossAccepted = true
 		w.weather.intercept = blockCopies
 		salvaged := r.leader
-		salvaged.spoilSegments(1)
-		w.until("the damage is found", func() bool { _ = w.read(); return !salvaged.keepsWhole(&cluster.Route{Descriptor: r.Descriptor}) })
+		w.until("some of the range is lost", func() bool {
+			salvaged.loseSegments(1)
+			return len(salvaged.node.Stores.Store(pointsRange).Status().Holes) > 0
+		})
+		w.until("the keeper is cleared", func() bool { return salvaged.serves(pointsRange) && salvaged.serves(cluster.RootRange) })
 		w.destroyAll(r.keepers...)
 		w.acceptLossOf(r.keepers...)
 		w.runFor(3 * time.Second)
 		w.settled(pointsRange)
 		w.complain(w.read()) // all that it has seen is owed from now on
-		salvaged.spoilSegments(100)
+		salvaged.loseSegments(100)
 		w.runFor(20 * time.Second)
 		for range 20 {
 			w.complain(w.read())
@@ -173,23 +175,16 @@ func TestAKeeperThatWasSalvagedFromRepairsLaterDamage(t *testing.T) {
 	})
 }
 
-// spoilSegments restarts a machine without some of the files that hold a range's points.
-func (m *machine) spoilSegments(most int) {
-	t := m.w.aimAt(pointsRange)
-	var read []string
+// loseSegments restarts a machine without its newest segment files.
+func (m *machine) loseSegments(count int) {
 	m.stop(false)
-	m.disk.SetHook(nil)
 	for _, name := range slices.Backward(m.disk.Files()) {
-		data, _ := vfs.ReadFile(m.disk, name)
-		series := keys.Series{Feeder: "0", Meter: "100", Channel: "kw"}.Key()
-		if t != nil && strings.HasPrefix(name, "points/") && strings.HasSuffix(name, ".seg") && strings.Contains(string(data), series) && len(read) < most {
-			read = append(read, name)
+		if strings.HasSuffix(name, ".seg") && count > 0 {
 			m.w.complain(m.disk.Remove(name))
+			count--
 		}
 	}
-	if m.lost = true; len(read) == 0 {
-		m.w.failf("the story found no segment to remove among %v", m.disk.Files())
-	}
+	m.lost = true
 	m.start()
 }
 
@@ -201,8 +196,11 @@ func TestAWrittenOffSeatThatReturnsUndoesNoLaterWrite(t *testing.T) {
 		for range 100 {
 			_ = w.write(w.clients[0], w.spread()) // to put the majority's log far ahead
 		}
-		promote := func(led *replica.LedRange) bool { return led.SetKeeper(r.seatOf(r.witnesses[0]), true) }
-		w.insist(pointsRange, "a new descriptor", func(r *target) bool { return r.order(promote) })
+		flip := func(led *replica.LedRange) bool {
+			seat, _ := led.Descriptor.Seat(r.seatOf(r.witnesses[0]))
+			return led.SetKeeper(seat.ID, !seat.Keeper) || led.SetKeeper(r.seatOf(r.keepers[0]), false)
+		}
+		w.insist(pointsRange, "a new descriptor", func(r *target) bool { return r.order(flip) })
 		w.runFor(2 * time.Second)
 		for _, m := range majority {
 			m.stop(true)
@@ -214,5 +212,32 @@ func TestAWrittenOffSeatThatReturnsUndoesNoLaterWrite(t *testing.T) {
 		r.leader.start()
 		w.runFor(5 * time.Second)
 		w.requireService("after a written-off machine has returned")
+	})
+}
+
+// Two seats miss a move and a write, and two of the three that saw both are restored.
+// Only the seat that left can then tell the old four that there is a fifth.
+func TestATombstoneLeadsOldDisksToTheSeatsThatMoved(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		restored, left := []*machine{r.leader, r.keepers[0]}, r.witnesses[0]
+		images := []*vfs.Memory{restored[0].disk.Clone(), restored[1].disk.Clone()}
+		r.keepers[1].stop(true)
+		r.witnesses[1].stop(true)
+		heir := w.spare()
+		w.replace(pointsRange, left, heir, false)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(2 * time.Second)
+		heir.paused = true
+		for i, m := range restored {
+			m.stop(true)
+			m.restore(images[i])
+		}
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.heal()
+		w.requireService("after the restore")
 	})
 }

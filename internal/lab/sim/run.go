@@ -78,12 +78,14 @@ func (w *world) found() {
 
 // underLoad runs a story while the clients work, and then lets them finish.
 func (w *world) underLoad(story func()) {
-	active := true
 	for _, c := range w.clients {
-		c.work(&active)
+		c.active = true
+		c.workAfter(0)
 	}
 	story()
-	active = false
+	for _, c := range w.clients {
+		c.active = false
+	}
 	if !w.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(w.clients, func(c *client) bool { return c.busy }) }) {
 		w.failf("a client's operation never ended")
 	}
@@ -92,7 +94,7 @@ func (w *world) underLoad(story func()) {
 func (w *world) storm() {
 	rage := func(length time.Duration) {
 		for end := w.now + length; w.now < end && len(w.shape.faults) > 0; {
-			w.later(w.upTo(100*time.Millisecond), func() { pick(w, w.shape.faults...)(w) })
+			w.strike(pick(w, w.shape.faults...))
 			w.runFor(w.upTo(w.shape.faultGap) + 1)
 			w.forgiveLosses()
 		}
@@ -101,11 +103,23 @@ func (w *world) storm() {
 	w.underLoad(func() {
 		w.runFor(w.upTo(2 * time.Second))
 		rage(beforeLull)
+		w.runFor(100 * time.Millisecond)
 		w.lull = true
 	})
 	w.requireServiceInLull()
 	w.lull = false
-	w.underLoad(func() { rage(w.shape.faultsFor - beforeLull) })
+	w.underLoad(func() {
+		rage(w.shape.faultsFor - beforeLull)
+		w.runFor(100 * time.Millisecond) // for the last strike to land
+	})
+}
+
+// strike begins a fault at about the moment that some clients begin operations.
+func (w *world) strike(fault func(*world)) {
+	w.after(w.upTo(50*time.Millisecond), func() {
+		w.rouse()
+		w.later(w.upTo(rouseWithin+w.shape.slowDisk), func() { fault(w) })
+	})
 }
 
 func (w *world) heal() {

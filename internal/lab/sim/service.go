@@ -187,6 +187,7 @@ func (w *world) loseTwo() {
 		if lostAt == 0 {
 			stirRanges(w)
 			w.runFor(w.upTo(500*time.Millisecond) + 1)
+			w.rouse()
 			w.after(w.upTo(100*time.Millisecond), func() { lose(pick(w, w.running()...), pick(w, w.running()...)) })
 		}
 		w.runFor(w.upTo(failoverLimit/2) + 100*time.Millisecond)

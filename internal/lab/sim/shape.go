@@ -41,15 +41,22 @@ func drawShape(w *world) shape {
 		},
 		policy: balance.Policy{
 			RepairAfter: pick(w, time.Second, 3*time.Second, time.Hour),
-			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 2000, 8000, 1<<30),
+			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 8000, 16000, 1<<30),
 		},
 		log:       wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1},
 		store:     store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
 		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		slowFlush: pick(w, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond),
-		think:     pick(w, 50*time.Millisecond, 200*time.Millisecond),
+		think:     pick(w, 300*time.Millisecond, 2*time.Second),
 		faultGap:  pick(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		faultsFor: pick(w, 5*time.Second, 15*time.Second),
+	}
+	// Runs with very many ranges or operations cost ten times the rest, so they are few and short.
+	switch w.rand.IntN(20) {
+	case 0:
+		s.policy.MinSplitBytes, s.faultsFor = 2000, 5*time.Second
+	case 1:
+		s.think, s.faultsFor = 50*time.Millisecond, 5*time.Second
 	}
 	for _, fault := range allFaults {
 		for range pick(w, 0, 1, 1, 4) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,33 +16,39 @@ import (
 	"meterline/internal/replica"
 )
 
+var traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
+
 // pointsRange is the founding range that holds the leftmost points.
 const pointsRange = cluster.RootRange + 1
 
 // tell runs a story on a calm, loaded cluster of seven, under several seeds.
 func tell(t *testing.T, story func(*world)) {
 	t.Helper()
-	tellShaped(t, func(s *shape) { s.machines = 7 }, story)
+	tellShaped(t, func(w *world) {
+		w.shape.machines, w.shape.policy.MinSplitBytes = 7, pick[int64](w, 2000, 8000, 1<<30)
+	}, story)
 }
 
 // script runs a story that needs the ranges to stay as it arranges them. With
 // five machines and no splits by size, the balancer has nothing to move.
 func script(t *testing.T, story func(*world)) {
 	t.Helper()
-	tellShaped(t, func(s *shape) {
+	tellShaped(t, func(w *world) {
+		s := &w.shape
 		s.machines, s.policy.MinSplitBytes, s.store.PieceBytes = cluster.Voters, 1<<30, 100
 		s.slowDisk, s.slowFlush = min(s.slowDisk, 10*time.Millisecond), min(s.slowFlush, 100*time.Millisecond)
 		s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 2000, time.Second
 	}, story)
 }
 
-func tellShaped(t *testing.T, reshape func(*shape), story func(*world)) {
+func tellShaped(t *testing.T, reshape, story func(*world)) {
 	t.Helper()
 	t.Parallel()
 	whole := func(w *world) {
 		w.shape.zones, w.shape.tuning.MaxLogBytes = 0, 1<<20
 		w.shape.policy.RepairAfter, w.shape.tuning.RetryWriters = time.Hour, 100
-		reshape(&w.shape)
+		w.shape.think = pick(w, 50*time.Millisecond, 200*time.Millisecond)
+		reshape(w)
 		w.found()
 		w.underLoad(func() { w.runFor(2 * time.Second) })
 		w.requireHealth()
@@ -54,7 +61,7 @@ func tellShaped(t *testing.T, reshape func(*shape), story func(*world)) {
 				var trace strings.Builder
 				_, _ = play(seed, &trace, whole)
 				lines := strings.Split(trace.String(), "\n")
-				t.Fatalf("%v\n%s", err, strings.Join(lines[max(0, len(lines)-300):], "\n"))
+				t.Fatalf("%v\n%s", err, strings.Join(lines[max(0, len(lines)-*traceLines):], "\n"))
 			}
 		})
 	}
@@ -184,7 +191,7 @@ func (w *world) requireRefusal(words string) {
 	}
 }
 
-// rebuildDirectory does what the operator must, once the ranges are back after a loss.
+// rebuildDirectory does what `node forget --accept-loss` does once the ranges are back.
 func (w *world) rebuildDirectory() {
 	c := w.newClient()
 	var entries batch.Builder

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The checks are worth something only if they can fail. TestPlantedBugs builds
+// this package's tests once more, against a copy of the product in which each of
+// these bugs can be switched on by name. The shipped code holds none of it.
+
+// plantedBug replaces a piece of a file. In the new text, BUG is true when it is switched on.
+type plantedBug struct {
+	name, file, old, new string
+	// story must catch it, if storms seldom do. Otherwise one of the first seeds must.
+	story string
+	// sign, if set, is what the failure must say, since the bug also does other harm.
+	sign string
+}
+
+var plantedBugs = []plantedBug{
+	{
+		name: "acknowledge on two copies", file: "replica/ready.go", old: "s.heardRaft(sender, m)",
+		new: `s.heardRaft(sender, m)
+		if l := s.leader; BUG && l != nil && m.GetType() == pb.MsgAppResp && !m.GetReject() && s.durable == s.log.Last() && m.GetIndex() == s.durable.Index && len(l.proposed) == 1 {
+			for _, w := range l.proposed[0].writes {
+				result := s.result(&w, s.state.Judge(&w.Write))
+				result.Index = m.GetIndex()
+				w.Done(result)
+			}
+			l.proposed = nil
+		}`,
+		sign: "2 durable copies",
+	},
+	{
+		name: "skip fsync", file: "wal/sync.go", old: "if err := seg.file.Sync(); err != nil {",
+		new: "if BUG {\n} else if err := seg.file.Sync(); err != nil {",
+	},
+	{
+		name: "skip the read check", file: "replica/read.go", old: "s.reads.count++",
+		new: "s.reads.count++\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}",
+	},
+	{
+		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
+		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
+	},
+	{
+		name: "trim above the floor", file: "replica/floor.go", old: "func (s *seat) trim() {",
+		new: "func (s *seat) trim() {\nif BUG && s.state != nil {\ndefer func(floor uint64) { s.state.Floor = floor }(s.state.Floor)\ns.state.Floor = s.state.Applied.Index\n}",
+	},
+	{
+		name: "drop one half after a split", file: "replica/feed.go", old: "case note.right != nil:",
+		new: "case BUG && note.right != nil && s.host.Stores.Store(note.right.ID) == nil:\n" +
+			"s.host.Stores.Create(note.right.ID, note.right.Span).Checkpoint(e.Index)\nfallthrough\ncase note.right != nil:",
+	},
+	{
+		name: "apply a retry twice", file: "replica/rangestate/retries.go", old: "at, known := r.find(w.Writer)\n\tswitch {",
+		new: "at, known := r.find(w.Writer)\nswitch {\ncase BUG:\nreturn Saved",
+	},
+	{
+		name: "write a point before its directory entry", file: "replica/write.go", old: "case len(w.Unregistered) > 0:",
+		// The client still writes the entry, but the points no longer wait for it.
+		new:  "case len(w.Unregistered) > 0:\nif early := *w; BUG {\nearly.Done, early.Unregistered = func(protocol.WriteResult) {}, nil\nh.Write(h.now, early)\n}",
+		sign: "a point is missing",
+	},
+	{
+		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {", new: "if v.unsettled && !BUG {",
+		story: "TestRecoveryCountsNoRepliesFromNodesThatHaveSinceRestarted",
+	},
+	{
+		name: "survey four of five", file: "replica/survey.go", old: "func (s *seat) unheard() []cluster.Seat {",
+		new: "func (s *seat) unheard() []cluster.Seat {\nif all := s.allUnheard(); !BUG || len(all) > 1 {\nreturn all\n}\nreturn nil\n}\n" +
+			"func (s *seat) allUnheard() []cluster.Seat {",
+	},
+	{
+		name: "keep no tombstones", file: "replica/news.go", old: "h.tombstones[s.rangeID] = tombstone",
+		new:   "if h.tombstones[s.rangeID] = tombstone; BUG {\ndelete(h.tombstones, s.rangeID)\ns.log.SetMeta(nil)\n}",
+		story: "TestATombstoneLeadsOldDisksToTheSeatsThatMoved",
+	},
+	{
+		name: "read after two replies", file: "replica/read.go", old: "if s.state.Descriptor.Majority(",
+		new: "if BUG || s.state.Descriptor.Majority(",
+	},
+	{
+		name: "never commit on hearsay", file: "replica/election.go", old: "func (s *seat) commitOnHearsay() {",
+		new: "func (s *seat) commitOnHearsay() {\nif BUG {\nreturn\n}", story: "TestAMoveSurvivesTwoLossesBeforeItsEndIsKnown",
+	},
+	{
+		name: "raise the floor past an unsettled split", file: "replica/floor.go", old: "floor > s.state.Floor && s.siblingIsSafe()",
+		new: "floor > s.state.Floor && (BUG || s.siblingIsSafe())",
+	},
+	{
+		name: "delete a former keeper's files at once", file: "replica/orphans.go", old: "status, audit := st.Status(), h.orphans[st.ID()]",
+		new: "if BUG {\nh.Stores.Drop(st.ID())\ncontinue\n}\nstatus, audit := st.Status(), h.orphans[st.ID()]",
+	},
+	{
+		name: "start the right half of a replayed split", file: "replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
+	},
+}
+
+const (
+	plantedVariable = "METERLINE_PLANTED_BUG"
+	huntVerdict     = "%d caught it, first seed %d"
+)
+
+var (
+	huntSeeds = flag.Uint64("hunt-seeds", 400, "seeds in which a planted bug must be caught")
+	huntAll   = flag.Bool("hunt-all", false, "try every planted bug on all those seeds, and log how many catch it")
+)
+
+func TestPlantedBugs(t *testing.T) {
+	if at := slices.IndexFunc(plantedBugs, func(bug plantedBug) bool { return bug.name == os.Getenv(plantedVariable) }); at >= 0 {
+		hunt(t, plantedBugs[at].sign)
+		return
+	}
+	t.Parallel()
+	binary := buildWithBugs(t)
+	run := func(bug, test string) string {
+		command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast",
+			fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
+		command.Env = append(os.Environ(), plantedVariable+"="+bug, "GOMAXPROCS=1", "GOGC=400")
+		out, _ := command.CombinedOutput() // it is meant to fail
+		return string(out)
+	}
+	// A panic or a stuck story is no catch: some check must have seen the bug.
+	catch := regexp.MustCompile(`(?m)^.*\.go:\d+: (.*at \S+: .*)`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			test := "TestPlantedBugs"
+			if bug.story != "" && !*huntAll {
+				test = bug.story
+			}
+			out := run(bug.name, test)
+			caught := catch.FindStringSubmatch(out)
+			if caught == nil || strings.Contains(caught[1], "panic:") || strings.Contains(caught[1], "the story is stuck") {
+				t.Fatalf("not caught by %s:\n%.2000s", test, out)
+			}
+			t.Logf("%.250s", caught[1])
+			// A story's own test shows that it passes without the bug.
+			var count, seed uint64
+			if _, err := fmt.Sscanf(caught[1], huntVerdict, &count, &seed); err == nil {
+				if _, err := Run(seed, nil); err != nil {
+					t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+				}
+			}
+		})
+	}
+}
+
+// hunt runs in the binary with the bugs, and fails at the first seed that catches one.
+func hunt(t *testing.T, sign string) {
+	var first error
+	var caught, firstSeed uint64
+	for seed := uint64(1); seed <= *huntSeeds && (caught == 0 || *huntAll); seed++ {
+		if _, err := Run(seed, nil); says(err, sign) && !says(err, "panic:") {
+			if caught++; caught == 1 {
+				first, firstSeed = err, seed
+			}
+		}
+	}
+	if caught > 0 {
+		t.Fatalf(huntVerdict+" %v", caught, firstSeed, first)
+	}
+}
+
+func buildWithBugs(t *testing.T) (binary string) {
+	t.Helper()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	internal, err := filepath.Abs("../..")
+	must(err)
+	sources := map[string]string{}
+	for _, bug := range plantedBugs {
+		path := filepath.Join(internal, bug.file)
+		if sources[path] == "" {
+			source, err := os.ReadFile(path)
+			must(err)
+			sources[path] = string(source)
+		}
+		if n := strings.Count(sources[path], bug.old); n != 1 {
+			t.Fatalf("cannot plant %q: %s has %q %d times", bug.name, bug.file, bug.old, n)
+		}
+		switched := strings.ReplaceAll(bug.new, "BUG", fmt.Sprintf("(plantedBug == %q)", bug.name))
+		sources[path] = strings.Replace(sources[path], bug.old, switched, 1)
+		dir := filepath.Dir(path)
+		sources[filepath.Join(dir, "planted.go")] = fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", filepath.Base(dir), plantedVariable)
+	}
+	scratch, replace := t.TempDir(), map[string]string{}
+	for path, source := range sources {
+		replace[path] = filepath.Join(scratch, fmt.Sprint(len(replace), ".go"))
+		must(os.WriteFile(replace[path], []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replace})
+	must(err)
+	overlayFile, binary := filepath.Join(scratch, "overlay.json"), filepath.Join(scratch, "planted.test")
+	must(os.WriteFile(overlayFile, overlay, 0o600))
+	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", binary, ".").CombinedOutput(); err != nil {
+		t.Fatalf("building with the bugs: %v\n%s", err, out)
+	}
+	return binary
+}
