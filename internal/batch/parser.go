@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"meterline/internal/block"
-	"meterline/internal/block/kernel"
 	"meterline/internal/keys"
 )
 
@@ -63,31 +62,11 @@ func (r *parser) points() ([]int64, []float64) {
 	return r.times, r.values
 }
 
-// valueOf gives the same as decimals[form].Float, or 0 for formZero, by arithmetic alone.
-func valueOf(form uint64, word uint32, size uint64) float64 {
-	unused, s := (32-8*size)&31, &scalings[form&15]
-	value := float64(int32(word<<unused)>>unused) / s.divisor * s.factor
-	double, single := math.Float64bits(value), math.Float64bits(float64(float32(value)))
-	return math.Float64frombits(double&s.double | single&s.single)
+// digitsOf returns the digits at the low end of word, whose size is in a control word.
+func digitsOf(word uint32, control uint64) int32 {
+	unused := ^control >> (sizeShift - 3) & 24
+	return int32(word<<unused) >> unused
 }
-
-var scalings = func() (table [16]struct {
-	divisor, factor float64
-	double, single  uint64 // masks
-}) {
-	table[formZero].divisor = 1
-	for form, d := range decimals {
-		s := &table[form]
-		s.divisor, s.factor, s.double = d.Power(), 1, math.MaxUint64
-		switch d.Rounding {
-		case kernel.Multiplied:
-			s.divisor, s.factor = 1, d.Float(1)
-		case kernel.Single:
-			s.double, s.single = 0, math.MaxUint64
-		}
-	}
-	return table
-}()
 
 // next reads a series.
 func (r *parser) next() bool {
@@ -183,9 +162,8 @@ func (r *parser) readPoint(control uint, from int64) {
 	}
 	switch form, word := control>>formShift, load(r.data, r.at); {
 	case form < formZero:
-		size := control>>sizeShift&3 + 1
-		r.value[0] = valueOf(uint64(form), uint32(word), uint64(size))
-		r.at += int(size)
+		r.value[0] = decimals[form].Float(int64(digitsOf(uint32(word), uint64(control))))
+		r.at += int(control>>sizeShift&3 + 1)
 	case form == formZero:
 		r.value[0] = 0
 	default:

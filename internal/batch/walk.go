@@ -2,6 +2,9 @@ package batch
 
 import (
 	"encoding/binary"
+	"math"
+
+	"meterline/internal/block/kernel"
 )
 
 // MaxShortKey is the length of the longest series key that a ShortKey holds.
@@ -25,10 +28,37 @@ func (k *ShortKey) Series() []byte {
 
 // Reading is a series that has a short key and one point, as nearly all live ones do.
 type Reading struct {
-	key   [keyLead + MaxShortKey + 1]byte
-	Time  int64
-	Value float64
+	key  [keyLead + MaxShortKey + 1]byte
+	Time int64
+	// The value is kept as it was sent, since whoever stores it wants digits too.
+	number  int64
+	decimal kernel.Decimal
 }
+
+// noDecimal says that a Reading's number is the bits of its value.
+var noDecimal = kernel.Decimal{Exponent: math.MaxUint8}
+
+// usualForms gives the decimal of each form that has digits, and a mask for them.
+var usualForms = func() (forms [16]struct {
+	decimal kernel.Decimal
+	mask    int32
+}) {
+	for form, d := range decimals {
+		forms[form].decimal, forms[form].mask = d, -1
+	}
+	return forms
+}()
+
+// Value returns the reading's value.
+func (r *Reading) Value() float64 {
+	if r.decimal == noDecimal {
+		return math.Float64frombits(uint64(r.number))
+	}
+	return r.decimal.Float(r.number)
+}
+
+// Digits returns the value's digits in d, if that is how it was sent.
+func (r *Reading) Digits(d kernel.Decimal) (digits int64, ok bool) { return r.number, r.decimal == d }
 
 // Key returns the reading's series.
 func (r *Reading) Key() *ShortKey { return (*ShortKey)(r.key[keyLead:]) }
@@ -58,8 +88,9 @@ func (b Batch) Walk(readings func([]Reading), other func(series []byte, times []
 			return
 		}
 		if series := r.series(); len(r.times) == 0 && len(series) <= MaxShortKey {
-			r.readings[n].Key().Set(series)
-			r.readings[n].Time, r.readings[n].Value = r.time[0], r.value[0]
+			out := &r.readings[n]
+			out.Key().Set(series)
+			out.Time, out.number, out.decimal = r.time[0], int64(math.Float64bits(r.value[0])), noDecimal
 			n++
 		} else {
 			give()
@@ -145,7 +176,8 @@ func (r *parser) usualReadings(room []Reading) (n int) {
 		code, rest := word>>timeShift&timeMask, binary.LittleEndian.Uint64(record[2+word&pairMask:])
 		isMillis := -((code + 32 - timeMillis) >> 5 & 1)
 		out.Time = r.base + int64(code*second&^isMillis|rest&0xffff*millisecond&isMillis)
-		out.Value = valueOf(word>>formShift, uint32(rest>>(isMillis&16)), word>>sizeShift&3+1)
+		form := &usualForms[word>>formShift&15]
+		out.number, out.decimal = int64(digitsOf(uint32(rest>>(isMillis&16)), word)&form.mask), form.decimal
 	}
 	if n > 0 {
 		r.time[0] = room[n-1].Time

@@ -17,7 +17,7 @@ func walked(b Batch) (all []reading) {
 			if padded.Set(r.Key().Series()); padded != *r.Key() {
 				panic("a short key is not padded with zeros")
 			}
-			all = append(all, reading{keys.Key{Series: string(r.Key().Series()), Time: r.Time}, math.Float64bits(r.Value)})
+			all = append(all, reading{keys.Key{Series: string(r.Key().Series()), Time: r.Time}, math.Float64bits(r.Value())})
 		}
 	}, func(series []byte, times []int64, values []float64) {
 		for i, time := range times {

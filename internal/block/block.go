@@ -102,12 +102,19 @@ func (b Block) Verify() error {
 
 // Count returns the number of points, or 0 if the header is unreadable.
 func (b Block) Count() int {
+	if count, _ := usualCount(b); count > 0 {
+		return count
+	}
 	var r reader
 	return r.readCount(b)
 }
 
 // Times returns the first and last time.
 func (b Block) Times() (first, last int64) {
+	_, at := usualCount(b)
+	if first, last, end := usualTimes(b, at); end > 0 {
+		return first, last
+	}
 	var r reader
 	r.readHeader(b)
 	return r.header.first, r.header.last

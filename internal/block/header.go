@@ -1,6 +1,9 @@
 package block
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A block starts with a tag: its version, how its times are stored, and their scale.
 const (
@@ -81,9 +84,59 @@ func (r *reader) readCount(b Block) int {
 	return h.count
 }
 
+// usualHeaderRoom covers every load from a usual header, and a checksum after the fields.
+const usualHeaderRoom = 21 + checksumSize
+
+// usualCount reads as far as the count of a block that is not tiny, without a
+// branch on the size of a field. The count is 0 if the long way must be taken.
+func usualCount(b Block) (count int, at uint) {
+	if len(b) < usualHeaderRoom {
+		return 0, 0
+	}
+	word := binary.LittleEndian.Uint64(b)
+	long := uint(word >> 15 & 1)
+	fields := word >> (16 + 8*long)
+	many := uint(fields >> 7 & 1)
+	count = int(uint(fields&0x7f) | uint(fields&0xff00)>>1&-many)
+	if byte(word)>>(clockShift+1) != version<<(versionShift-clockShift-1) || uint(word>>23)&long != 0 || count < 2 || count > MaxPoints {
+		return 0, 0
+	}
+	return count, 3 + long + many
+}
+
+// wordUvarint reads the number at the low end of word. Its size is 9 if it does not end there.
+func wordUvarint(word uint64) (number uint64, size uint) {
+	stops := ^word & 0x8080808080808080
+	word &= stops ^ (stops - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x0fffffff | word&0x0fffffff00000000>>4, uint(bits.TrailingZeros64(stops))/8 + 1
+}
+
+// usualTimes goes on from usualCount. It returns where the values start, or 0 if the long way must be taken.
+func usualTimes(b Block, at uint) (first, last int64, end uint) {
+	if at == 0 {
+		return 0, 0, 0
+	}
+	scale := scales[b[0]&3]
+	code, firstSize := wordUvarint(binary.LittleEndian.Uint64(b[at:]))
+	span, spanSize := wordUvarint(binary.LittleEndian.Uint64(b[at+firstSize:]))
+	first = unzigzag(code) * scale
+	if last = first + int64(span)*scale; firstSize > 8 || spanSize > 8 || last <= first {
+		return 0, 0, 0
+	}
+	return first, last, at + firstSize + spanSize
+}
+
 // readHeader leaves a zero reader at b's values.
 func (r *reader) readHeader(b Block) bool {
 	h := &r.header
+	count, at := usualCount(b)
+	if first, last, end := usualTimes(b, at); end > 0 {
+		h.clock, h.scale, h.count, h.first, h.last = clock(b[0]>>clockShift&3), b[0]&3, count, first, last
+		r.data, r.at = b[:len(b)-checksumSize], int(end)
+		return true
+	}
 	if r.readCount(b) > 0 && h.clock != originClock {
 		h.first = r.varint() * scales[h.scale&3]
 		h.last = h.first

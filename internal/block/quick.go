@@ -96,6 +96,9 @@ func (u *quickUnit) quotient(number int64) uint64 {
 	return bits.RotateLeft64(uint64(number)*u.inverse, -u.twos)
 }
 
+// Inlined, deltaRange is compiled to branches, which readings mispredict.
+//
+//go:noinline
 func deltaRange(integers []int64) (least, greatest int64) {
 	if len(integers) < 2 {
 		return 0, 0

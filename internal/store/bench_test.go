@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -253,6 +254,48 @@ func (w *bench) liveHour(flushEvery int, scattered, shifting bool) {
 	w.ReportMetric(float64(flushing)/float64(points), "flush-ns/point")
 	w.ReportMetric(float64(compacting)/float64(points), "compact-ns/point")
 	w.ReportMetric(float64(w.engine.DiskBytes())/float64(points), "disk-B/point")
+}
+
+// BenchmarkFirstContact gives one store a million meters that it has never seen, and their directory entries.
+func BenchmarkFirstContact(b *testing.B) {
+	const series, collectorMeters = 1_000_000, 1000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for b.Loop() {
+		w, rng := newBench(b, series), rand.New(rand.NewPCG(1, 1))
+		var readings, entries []batch.Batch
+		for members := range slices.Chunk(rng.Perm(series), collectorMeters) {
+			var builder batch.Builder
+			for _, i := range members {
+				builder.Add(keys.AppendDirectoryEntry(nil, w.series[i]), 0, 0)
+			}
+			builder.Sort()
+			encoded, _ := builder.Encode(nil, 0, builder.Len(), math.MaxInt32)
+			readings, entries = append(readings, w.batch(members, w.now, w.now+1)), append(entries, encoded)
+		}
+		var longest time.Duration
+		stage := func(name string, batches []batch.Batch, work func(batch.Batch)) {
+			var total time.Duration
+			for _, each := range batches {
+				start := threadTime()
+				work(each)
+				total += threadTime() - start
+				if len(each) > 0 {
+					longest = max(longest, threadTime()-start)
+				}
+			}
+			b.ReportMetric(float64(total)/series, name+"-ns/series")
+		}
+		flush := func(batch.Batch) { w.checkpoint(); drain(w, w.engine.Flush) }
+		stage("entries", entries, w.apply)
+		stage("entries-flush", []batch.Batch{nil}, flush)
+		stage("readings", readings, w.apply)
+		stage("again", readings, w.apply)
+		w.store.Split(w.index, keys.First("\x21"), 2)
+		stage("readings-flush", []batch.Batch{nil}, flush)
+		stage("ask-after-split", readings, func(each batch.Batch) { w.store.Unregistered(each) })
+		b.ReportMetric(longest.Seconds()*1000, "longest-call-ms")
+	}
 }
 
 func BenchmarkHeadMemory(b *testing.B) {

@@ -40,6 +40,8 @@ type Engine struct {
 	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure atomic.Pointer[error]
 	damaged bool
+	// headBytes sums the stores' heads and the frozen ones.
+	headBytes atomic.Int64
 
 	// mu serialises changes of views, and guards the fields below. It is never held across disk work.
 	mu     sync.Mutex
@@ -117,6 +119,7 @@ func (e *Engine) drop(id cluster.RangeID) {
 	stores := slices.Delete(slices.Clone(e.Stores()), at, at+1)
 	e.stores.Store(&stores)
 	old := s.view.Load()
+	e.headBytes.Add(-old.head.Bytes())
 	s.change(&view{span: old.span, head: e.newHead(), epoch: old.epoch + 1, dropped: true})
 	for _, other := range stores {
 		other.tidy.Store(false) // it may now be the last user of a shared file
@@ -134,18 +137,7 @@ func (e *Engine) signal() {
 }
 
 // HeadBytes returns the memory that checkpointing and flushing every store would free.
-func (e *Engine) HeadBytes() int64 {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	var total int64
-	for _, s := range e.Stores() {
-		total += s.view.Load().head.Bytes()
-	}
-	for _, h := range e.frozen {
-		total += h.Bytes()
-	}
-	return total
-}
+func (e *Engine) HeadBytes() int64 { return e.headBytes.Load() }
 
 // DiskBytes returns the size of all segment files.
 func (e *Engine) DiskBytes() int64 { return e.files.bytes.Load() }

@@ -107,6 +107,7 @@ func (e *Engine) replaceHead(h *head.Head, files []*file) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.frozen = slices.Delete(e.frozen, 0, 1)
+	e.headBytes.Add(-h.Bytes())
 	for _, s := range e.Stores() {
 		at := indexOfHead(s.view.Load(), h)
 		if at < 0 {

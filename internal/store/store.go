@@ -89,8 +89,13 @@ func (e *Engine) markDirty(s *Store) {
 // for one key the later wins. It does not keep b.
 func (s *Store) Apply(_ uint64, b batch.Batch) {
 	v := s.view.Load()
+	if v.dropped {
+		return
+	}
+	before := v.head.Bytes()
 	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
 	v.head.Apply(b, untilSample, s.load.add)
+	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
 
 // Advance says that every entry through index has been given.

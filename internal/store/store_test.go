@@ -159,6 +159,40 @@ func TestUnregistered(t *testing.T) {
 	}
 }
 
+func TestUnregisteredFindsPairsInSeveralFiles(t *testing.T) {
+	r, rng := newRig(t, Options{PageBytes: 128}), rand.New(rand.NewPCG(1, 1))
+	const meters = 3000
+	name := func(meter int) string { return seriesKey(meter/100, meter, "kw") }
+	var held [meters]bool
+	for file := range int64(3) {
+		var points []point
+		for range 300 {
+			meter := int(file)*500 + rng.IntN(1500)
+			points, held[meter] = append(points, at(name(meter), epoch+file*hour, 1)), true
+		}
+		if r.write(points...); r.engine.HeadBytes() != r.store.Status().HeadBytes {
+			t.Fatalf("the engine counts %d bytes of heads, and its store %d", r.engine.HeadBytes(), r.store.Status().HeadBytes)
+		}
+		if r.flush(); r.engine.HeadBytes() != 0 {
+			t.Fatalf("%d bytes of heads after a flush", r.engine.HeadBytes())
+		}
+	}
+	r.crash()
+	for _, gap := range []int{1, 7, 90, 700} {
+		var asked []point
+		var want []uint32
+		for meter := rng.IntN(gap); meter < meters; meter += gap {
+			if !held[meter] {
+				want = append(want, uint32(len(asked)))
+			}
+			asked = append(asked, at(name(meter), epoch, 1))
+		}
+		if got := r.store.Unregistered(encode(asked)); !slices.Equal(got, want) {
+			t.Errorf("every %d meters: got %v, want %v", gap, got, want)
+		}
+	}
+}
+
 func TestSplitKeyByBytes(t *testing.T) {
 	var feeders []point
 	for feeder := range 10 {

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
 	"meterline/internal/batch"
 	"meterline/internal/keys"
+	"meterline/internal/store/head"
 )
 
 const (
@@ -20,52 +23,82 @@ const (
 // reads files only for series that are new since the last start or split.
 func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
-	var positions []uint32
-	var pairs []string
-	v.head.Strangers(b, func(position uint32, series []byte) {
-		if _, _, channel, ok := keys.Cut(series); ok && series[0] == keys.SpacePoints {
-			positions, pairs = append(positions, position), append(pairs, string(series[:len(series)-len(channel)]))
-		}
-	})
-	if len(positions) == 0 {
+	var unknown strangers
+	v.head.Strangers(b, unknown.add)
+	if len(unknown.list) == 0 {
 		return nil
 	}
+	unknown.dropKnown(v.head)
 	m := scanPool.Get().(*scanMemory)
 	defer scanPool.Put(m)
-	unknown, held := positions[:0], false
-	for i, pair := range pairs {
-		if i == 0 || pair != pairs[i-1] {
-			held = s.holdsPair(v, pair, &m.reader)
-		}
-		if !held {
-			unknown = append(unknown, positions[i])
-		}
-	}
-	return unknown
-}
-
-func (s *Store) holdsPair(v *view, pair string, r *reader) bool {
-	sel := keys.All(keys.Span{Start: keys.First(pair), End: keys.First(pair + "\xff")})
-	prefix := []byte(pair)
-	if v.head.Knows(prefix) {
-		return true
-	}
-	lookups := 0
 	for _, l := range slices.Backward(v.layers) {
 		switch {
-		case !l.meets(&sel):
+		case len(unknown.list) == 0:
 		case l.head != nil:
-			if l.head.Knows(prefix) {
-				return true
-			}
+			unknown.dropKnown(l.head)
 		case straysShare*l.file.index.Series >= int64(v.series):
-			if r.finds(s.engine, l, sel) {
-				return true
-			}
-			if lookups++; lookups == maxPairLookups {
-				return false
-			}
+			unknown.dropStored(s.engine, l, &m.reader)
 		}
 	}
-	return false
+	var positions []uint32
+	for _, stranger := range unknown.list {
+		positions = append(positions, stranger.position)
+	}
+	return positions
+}
+
+// strangers are the series of a batch whose pairs have not been found, in key order.
+type strangers struct {
+	list  []stranger
+	pairs []byte
+}
+
+type stranger struct {
+	pair     []byte
+	position uint32
+	lookups  uint8
+	found    bool
+}
+
+func (s *strangers) add(position uint32, series []byte) {
+	if _, _, channel, ok := keys.Cut(series); ok && series[0] == keys.SpacePoints {
+		start := len(s.pairs)
+		s.pairs = append(s.pairs, series[:len(series)-len(channel)]...)
+		s.list = append(s.list, stranger{pair: s.pairs[start:], position: position})
+	}
+}
+
+func (s *strangers) dropKnown(h *head.Head) {
+	s.list = slices.DeleteFunc(s.list, func(x stranger) bool { return h.Knows(x.pair) })
+}
+
+// dropStored makes one pass over a file, so neighbouring pairs share the cost of a page.
+func (s *strangers) dropStored(e *Engine, l *layer, r *reader) {
+	first := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair)+"\xff" > l.span.Start.Series })
+	end := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair) > l.span.End.Series })
+	inside := s.list[first:max(first, end)]
+	if !slices.ContainsFunc(inside, func(x stranger) bool { return x.lookups < maxPairLookups }) {
+		return
+	}
+	r.engine = e
+	r.sel = keys.All(keys.Span{Start: keys.First(string(inside[0].pair)), End: keys.First(string(inside[len(inside)-1].pair) + "\xff")})
+	defer r.close()
+	if !l.meets(&r.sel) || !r.hold(l) {
+		return
+	}
+	// After an error the remaining pairs stay unknown, which is always safe.
+	_ = r.guard(func() (err error) {
+		next := r.runs.Next()
+		for i := range inside {
+			x := &inside[i]
+			if next != nil && bytes.Compare(next.Series, x.pair) < 0 {
+				if next, err = r.nextFrom(x.pair); err != nil {
+					return err
+				}
+			}
+			x.found, x.lookups = next != nil && bytes.HasPrefix(next.Series, x.pair), min(x.lookups+1, maxPairLookups)
+		}
+		return r.runs.Err()
+	})
+	s.list = slices.DeleteFunc(s.list, func(x stranger) bool { return x.found })
 }

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
+	"meterline/internal/store/prefetch"
 	"meterline/internal/store/run"
 )
 
@@ -90,10 +91,10 @@ func (c *Cursor) copyStreams() {
 	if c.done = h.minTime >= c.sel.To || h.maxTime < c.sel.From; c.done {
 		return
 	}
-	p, end := t.seek(c.resume), prefixOf([]byte(c.sel.Span.End.Series))
+	p, end := t.seek(c.resume), targetOf([]byte(c.sel.Span.End.Series)).high
 	for visited := 0; ; visited, p.at = visited+1, p.at+1 {
 		e := t.order.entryAt(&p)
-		if c.done = e == nil || uint64(e.high)<<32|uint64(e.low) >= end && string(t.name(e.id)) > c.sel.Span.End.Series; c.done {
+		if c.done = e == nil || e.high >= end && string(t.name(e.id)) > c.sel.Span.End.Series; c.done {
 			return
 		}
 		if visited == lockedSeries {
@@ -110,7 +111,10 @@ func (c *Cursor) copyStreams() {
 func (c *Cursor) warm() {
 	var links [lockedSeries]ref
 	for i := range c.copied {
-		links[i] = c.copied[i].spilled
+		s := &c.copied[i]
+		if links[i] = s.spilled; s.sealed != 0 {
+			prefetch.Slice(c.arena.at(s.sealed)[:linkBytes+1])
+		}
 	}
 	depth := 2
 	if c.sel.From == keys.MinTime {

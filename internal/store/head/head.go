@@ -16,6 +16,7 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/block"
 	"meterline/internal/keys"
+	"meterline/internal/store/prefetch"
 	"meterline/internal/store/run"
 )
 
@@ -26,6 +27,8 @@ const (
 	sealRun  = 64
 	minLoose = 416
 	maxLoose = minLoose + 256
+	// streamsAhead is how many readings early a stream is fetched.
+	streamsAhead = 16
 	// maxSamples bounds the keys kept for choosing a split.
 	maxSamples = 128
 )
@@ -94,12 +97,14 @@ func (h *Head) Apply(b batch.Batch, skip int, pick func(series []byte, time int6
 	*w = walk{previous: none}
 	b.Walk(func(readings []batch.Reading) {
 		h.addReadings(readings, w)
-		for ; skip < len(readings); skip += pick(readings[skip].Key().Series(), readings[skip].Time) {
+		for skip < len(readings) {
+			skip += pick(readings[skip].Key().Series(), readings[skip].Time)
 		}
 		skip -= len(readings)
 	}, func(series []byte, times []int64, values []float64) {
 		h.addPoints(h.table.intern(nameOf(series, &h.key), w), times, values)
-		for ; skip < len(times); skip += pick(series, times[skip]) {
+		for skip < len(times) {
+			skip += pick(series, times[skip])
 		}
 		skip -= len(times)
 	})
@@ -109,21 +114,20 @@ func (h *Head) addReadings(readings []batch.Reading, w *walk) {
 	var room [batch.MaxReadings]id
 	ids := room[:len(readings)]
 	h.table.resolve(readings, ids, w, (*table).intern)
-	// A loop of its own lets the streams' cache misses overlap.
-	var streams [batch.MaxReadings]*stream
-	var touched uint16
-	for j, i := range ids {
-		if streams[j] = h.stream(i); streams[j] == nil {
-			streams[j] = h.addPage(i)
-		}
-		touched += streams[j].count
-	}
-	w.touched = uint64(touched)
 	first, last := h.minTime, h.maxTime
+	for _, i := range ids[:min(len(ids), streamsAhead)] {
+		prefetch.Value(h.stream(i))
+	}
 	for j, i := range ids {
-		r, s := &readings[j], streams[j]
-		if s.count >= minLoose || !s.appendUsual(r.Time, r.Value) {
-			h.addPoint(i, s, r.Time, r.Value)
+		if j+streamsAhead < len(ids) {
+			prefetch.Value(h.stream(ids[j+streamsAhead]))
+		}
+		r, s := &readings[j], h.stream(i)
+		if s == nil {
+			s = h.addPage(i)
+		}
+		if digits, ok := r.Digits(s.form.decimal()); !ok || s.count >= minLoose || !s.appendUsual(r.Time, digits) {
+			h.addPoint(i, s, r.Time, r.Value())
 		}
 		first, last = min(first, r.Time), max(last, r.Time)
 	}
@@ -192,8 +196,10 @@ func (h *Head) addSample(s sample) {
 
 // stream returns nil or an empty stream for a series with no points.
 func (h *Head) stream(i id) *stream {
-	if page := int(i / pageSeries); page < len(h.pages) && h.pages[page] != nil {
-		return &h.pages[page][i%pageSeries]
+	if at := int(i / pageSeries); at < len(h.pages) {
+		if page := h.pages[at]; page != nil {
+			return &page[i%pageSeries]
+		}
 	}
 	return nil
 }
@@ -216,9 +222,7 @@ func (h *Head) addPoint(i id, s *stream, time int64, value float64) {
 	if s.empty() {
 		h.streams++
 	}
-	if !s.appendUsual(time, value) {
-		s.append(&h.arena, time, value, &h.table.row(i).form)
-	}
+	s.append(&h.arena, time, value, &h.table.row(i).form)
 	if id(s.count) >= minLoose+1+i%(maxLoose-minLoose) {
 		h.seal(s)
 	}

@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+
+	"meterline/internal/store/prefetch"
 )
 
 const (
 	maxLeaf = 128
 	// orderBytes is about what one series takes in an order.
-	orderBytes = 17
+	orderBytes = 23
 )
 
 // order holds a table's ids in key order, in non-empty leaves. Each id lies
@@ -24,43 +26,50 @@ type order struct {
 type leaf struct{ entries []entry }
 
 type entry struct {
-	high, low uint32 // the key's prefix, in halves so that an entry takes 12 bytes
-	id        id
+	high uint64 // the key's first 12 bytes
+	low  uint32
+	id   id
 }
 
 // place is a position in an order, valid while the lock is held.
 type place struct{ leaf, at int }
 
-// prefixOf returns a number that never falls as keys rise.
-func prefixOf(series []byte) uint64 {
-	if len(series) >= 8 {
-		return binary.BigEndian.Uint64(series)
-	}
-	var padded [8]byte
+// A target is a key to compare entries with.
+type target struct {
+	entry
+	series []byte
+}
+
+func targetOf(series []byte) target {
+	var padded [12]byte
 	copy(padded[:], series)
-	return binary.BigEndian.Uint64(padded[:])
+	return target{entry{high: binary.BigEndian.Uint64(padded[:]), low: binary.BigEndian.Uint32(padded[8:])}, series}
 }
 
-// below reports whether e's key is less than series, which has the given prefix.
-func (t *table) below(e *entry, prefix uint64, series []byte) bool {
-	if own := uint64(e.high)<<32 | uint64(e.low); own != prefix {
-		return own < prefix
+// below reports whether e's key is less than the target.
+func (t *table) below(e *entry, key *target) bool {
+	switch {
+	case e.high != key.high:
+		return e.high < key.high
+	case e.low != key.low:
+		return e.low < key.low
 	}
-	return bytes.Compare(t.name(e.id), series) < 0
+	return bytes.Compare(t.name(e.id), key.series) < 0
 }
 
-func (t *table) countBelow(entries []entry, prefix uint64, series []byte) int {
-	return sort.Search(len(entries), func(i int) bool { return !t.below(&entries[i], prefix, series) })
+func (t *table) countBelow(entries []entry, key *target) int {
+	return sort.Search(len(entries), func(i int) bool { return !t.below(&entries[i], key) })
 }
 
 // seek returns the place of the first name that is at least series.
 func (t *table) seek(series []byte) place {
-	o, prefix := &t.order, prefixOf(series)
+	o, key := &t.order, targetOf(series)
 	if len(o.leaves) == 0 {
 		return place{}
 	}
-	i := t.countBelow(o.firsts[1:], prefix, series)
-	return place{i, t.countBelow(o.leaves[i].entries, prefix, series)}
+	i := t.countBelow(o.firsts[1:], &key)
+	prefetch.Slice(o.leaves[i].entries)
+	return place{i, t.countBelow(o.leaves[i].entries, &key)}
 }
 
 // entryAt returns the entry at p, or nil at the end, moving p off the end of a leaf.
@@ -76,15 +85,15 @@ func (o *order) entryAt(p *place) *entry {
 
 func (t *table) addInOrder(i id) {
 	o, series := &t.order, t.name(i)
-	prefix := prefixOf(series)
-	added := entry{uint32(prefix >> 32), uint32(prefix), i}
+	key := targetOf(series)
+	added := entry{key.high, key.low, i}
 	if len(o.leaves) == 0 {
 		*o = order{[]*leaf{{[]entry{added}}}, []entry{added}, place{0, 1}}
 		return
 	}
 	p := o.finger
 	following := o.entryAt(&place{p.leaf, p.at})
-	if following != nil && t.below(following, prefix, series) || !t.below(&o.leaves[p.leaf].entries[p.at-1], prefix, series) {
+	if following != nil && t.below(following, &key) || !t.below(&o.leaves[p.leaf].entries[p.at-1], &key) {
 		p = t.seek(series)
 	}
 	l := o.leaves[p.leaf]

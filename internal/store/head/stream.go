@@ -51,17 +51,14 @@ var (
 	words     = binary.LittleEndian
 )
 
-// appendUsual adds a point if its token is short and fits. It does not branch on the kind of clock.
-func (s *stream) appendUsual(time int64, value float64) bool {
+// appendUsual adds a point, whose value is number in s.form, if its token is
+// short and fits. It does not branch on the kind of clock.
+func (s *stream) appendUsual(time, number int64) bool {
 	step, used := uint64(time-s.newest), uint(s.used)
-	if s.count == 0 || s.form == formBits || time <= s.newest || step > math.MaxUint16*1e6 {
-		return false
-	}
-	decimal := s.form.decimal()
-	number, millis := decimal.Digits(value), step/1e6
+	millis := step / 1e6
 	change, seconds := number-s.number, uint32(millis)/1000
-	long := uint(min(uint32(millis)-seconds*1000+seconds/stepMillis, 1))
-	if math.Float64bits(decimal.Float(number)) != math.Float64bits(value) || millis*1e6 != step ||
+	long := uint((uint32(millis) - seconds*1000 + (stepMillis-1-seconds)>>31 + 1023) >> 10)
+	if s.count == 0 || time <= s.newest || millis > math.MaxUint16 || millis*1e6 != step ||
 		uint64(change+maxChange) >= 2*maxChange || used+2*long > tokenBytes-2 {
 		return false
 	}
@@ -73,11 +70,6 @@ func (s *stream) appendUsual(time int64, value float64) bool {
 
 // append adds any point. usual is the decimal form that last suited the series.
 func (s *stream) append(a *arena, time int64, value float64, usual *form) {
-	if s.count > 0 && s.used > tokenBytes-4 {
-		if s.spill(a); s.appendUsual(time, value) {
-			return
-		}
-	}
 	f, reform := *usual, s.count%reformEvery == 0
 	number, ok := f.digits(value)
 	switch {
@@ -92,9 +84,15 @@ func (s *stream) append(a *arena, time int64, value float64, usual *form) {
 	if f != formBits {
 		*usual = f
 	}
-	if s.count == 0 {
+	if s.used > tokenBytes-4 {
+		s.spill(a)
+	}
+	switch {
+	case s.count == 0:
 		s.newest = time
-	} else {
+	case f == s.form && s.appendUsual(time, number):
+		return
+	default:
 		s.appendLong(a, time, number-s.number, f)
 	}
 	s.newest, s.number, s.form, s.count = max(s.newest, time), number, f, s.count+1

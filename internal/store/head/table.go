@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"meterline/internal/batch"
+	"meterline/internal/store/prefetch"
 )
 
 // id numbers a table's series in order of arrival. A collector sends the same
@@ -21,6 +22,9 @@ const (
 	maxGuesses = 3
 	patience   = 4
 	retryEvery = 16
+	// A walk asks for the memory of fetchSeries at a time, lookAhead ids before it needs it.
+	fetchSeries = 8
+	lookAhead   = 8 * fetchSeries
 )
 
 // table names series. It only grows, and successive heads share it so that a
@@ -30,7 +34,7 @@ type table struct {
 	// for a few microseconds at a time.
 	mu sync.RWMutex
 
-	pages     []*[pageSeries]row // by id
+	pages     [][]row // by id; slices, since following a pointer to an array loads its first row too
 	count     int
 	longNames arena
 	// slots is an open-addressed hash table of hash<<32 | id+1. Nothing
@@ -82,7 +86,10 @@ func newTable() *table {
 	return t
 }
 
-func (t *table) row(i id) *row { return &t.pages[i/pageSeries][i%pageSeries] }
+func (t *table) row(i id) *row { return &t.rowsFrom(i)[0] }
+
+// rowsFrom returns the rest of i's page.
+func (t *table) rowsFrom(i id) []row { return t.pages[i/pageSeries][i%pageSeries:] }
 
 // name returns bytes that never change.
 func (t *table) name(i id) []byte {
@@ -102,7 +109,7 @@ func (t *table) has(i id, n name) bool {
 }
 
 func (t *table) bytes() int64 {
-	return t.longNames.bytes + int64(len(t.pages)*int(unsafe.Sizeof(*t.pages[0]))+8*len(t.slots)+orderBytes*t.count)
+	return t.longNames.bytes + int64(len(t.pages)*pageSeries*int(unsafe.Sizeof(row{}))+8*len(t.slots)+orderBytes*t.count)
 }
 
 // walk is one pass over a batch.
@@ -117,12 +124,20 @@ func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
 	if w.previous == none || w.misses >= patience {
 		return 0
 	}
-	for previous := t.row(w.previous); n < len(readings) && previous.next != none && !previous.missed; n++ {
-		guess := previous.next
-		if previous = t.row(guess); !sameKey(&previous.key, readings[n].Key()) {
+	// Stepping through a page, not from row to row, lets the processor run ahead.
+	var rows []row
+	for i, previous := w.previous, t.row(w.previous); n < len(readings) && previous.next != none && !previous.missed; n++ {
+		if i++; previous.next != i || len(rows) == 0 {
+			i = previous.next
+			rows = t.rowsFrom(i)
+		}
+		if i%fetchSeries == 0 && int(i+lookAhead) < t.count {
+			prefetch.Value((*[fetchSeries]row)(t.rowsFrom(i + lookAhead)))
+		}
+		if previous, rows = &rows[0], rows[1:]; !sameKey(&previous.key, readings[n].Key()) {
 			break
 		}
-		ids[n] = guess
+		ids[n] = i
 	}
 	if n > 0 {
 		w.previous, w.misses = ids[n-1], 0
@@ -237,7 +252,7 @@ func (t *table) intern(n name, w *walk) id {
 func (t *table) add(n name) id {
 	i := id(t.count)
 	if t.count++; i%pageSeries == 0 {
-		t.pages = append(t.pages, new([pageSeries]row))
+		t.pages = append(t.pages, make([]row, pageSeries))
 	}
 	r := t.row(i)
 	if r.next = none; n.short != nil {

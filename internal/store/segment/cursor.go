@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
+	"meterline/internal/store/prefetch"
 	"meterline/internal/store/run"
 )
 
@@ -36,6 +37,7 @@ type Cursor struct {
 
 	// The leaf tables and the pages below these offsets have been prefetched.
 	leavesAhead, pagesAhead int64
+	fetched                 int // the page that the processor was last asked for
 
 	page    []byte
 	pageSum uint32 // as it was when the page was opened
@@ -156,7 +158,7 @@ func (c *Cursor) openLeaf() {
 	if !c.wanted(root, i) {
 		return
 	}
-	c.prefetch(root, i, &c.leavesAhead)
+	c.announce(root, i, &c.leavesAhead)
 	encoded := root.extent(i, c.file.Bytes)
 	leaf, ok := parseTable(encoded)
 	if !ok || checksum(encoded) != root.sum(i) {
@@ -169,8 +171,8 @@ func (c *Cursor) openLeaf() {
 	}
 }
 
-// prefetch announces the wanted extents of t that follow on from extent i.
-func (c *Cursor) prefetch(t *table, i int, ahead *int64) {
+// announce tells the system of the wanted extents of t that follow on from extent i.
+func (c *Cursor) announce(t *table, i int, ahead *int64) {
 	from := t.offset(i)
 	if c.file.Prefetch == nil || from < *ahead {
 		return
@@ -184,12 +186,19 @@ func (c *Cursor) prefetch(t *table, i int, ahead *int64) {
 }
 
 func (c *Cursor) openPage(i int) {
-	c.prefetch(&c.leaf, i, &c.pagesAhead)
+	c.announce(&c.leaf, i, &c.pagesAhead)
 	c.page = c.leaf.extent(i, c.file.Bytes)
 	c.records = chunk.NewReader(c.page)
 	c.inside = len(c.sel.Channels) == 0 &&
 		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
 	c.from, c.to = c.sel.From, c.sel.To
+	// A checksum waits for memory most of the time, unless that was asked for a page earlier.
+	if i != c.fetched {
+		prefetch.Slice(c.page)
+	}
+	if c.fetched = i + 1; c.fetched < c.leaf.len() && c.leaf.offset(c.fetched) < c.pagesAhead {
+		prefetch.Slice(c.leaf.extent(c.fetched, c.file.Bytes))
+	}
 	c.pageSum = checksum(c.page)
 	if c.suspect = c.page == nil || c.pageSum != c.leaf.sum(i); !c.suspect {
 		return
