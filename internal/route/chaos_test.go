@@ -158,12 +158,14 @@ func runChaos(t *testing.T, seed uint64) (calls int, outcomes map[error]int) {
 		c.disturb()
 		request, rows := c.request(), c.batch()
 		query := c.startQuery(request)
-		timeout := []time.Duration{3 * ms, 100 * ms, 30 * time.Second}[c.rand.IntN(3)]
+		// Each lost reply costs seconds, so only the longest wait is sure to be enough.
+		const ample = 30 * time.Second
+		timeout := []time.Duration{3 * ms, 100 * ms, 5 * time.Second, ample}[c.rand.IntN(4)]
 		write := c.startWrite(rows, timeout)
 		checks = append(checks, func() {
 			query.check(routetest.Answer(history, request))
-			if err := write.op.Err(); timeout > time.Second && errors.Is(err, route.ErrTimeout) {
-				t.Fatalf("a write stalled although the faults ended: %v", err)
+			if err := write.op.Err(); timeout == ample && errors.Is(err, route.ErrTimeout) {
+				t.Fatalf("a write stalled although it had ample time: %v", err)
 			}
 			outcomes[c.checkWrite(rows, write.op.Err())]++
 		})
