@@ -94,12 +94,23 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 	f.verify()
 }
 
+// bytesIn is the size of the fleet's points in some ranges. A node's files may be
+// larger, since they keep parts of the ranges that its own were split from.
+func (f *fleet) bytesIn(spans []span) float64 {
+	meters := 0
+	for _, s := range spans {
+		meters += meterAt(s.to, fleetSize) - meterAt(s.from, 0)
+	}
+	return float64(meters*f.c.filled) / fleetSize
+}
+
 func TestRepairIsThrottledAndResumes(t *testing.T) {
 	const rate = megabyte / 2
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(10)
-	emptied := c.busiest(c.stillFor(settleTime))
-	held := emptied.stored()
+	spans := c.stillFor(settleTime)
+	emptied := c.busiest(spans)
+	held := f.bytesIn(keptBy(spans, emptied))
 	destroy(emptied)
 	emptied.flags = append(emptied.flags, "--repair-rate", "512KiB")
 	began := time.Now()
@@ -126,14 +137,14 @@ func TestRepairOutlivesItsSource(t *testing.T) {
 	f := c.fill(4)
 	spans := c.settle()
 	emptied := c.busiest(spans)
-	held := emptied.stored()
+	held := f.bytesIn(keptBy(spans, emptied))
 	destroy(emptied)
 	emptied.flags = append(emptied.flags, "--repair-rate", "256KiB")
 	emptied.start()
 	emptied.awaitMetric("meterline_repair_bytes_total", positive)
 	source := without(keptBy(spans, emptied)[0].keepers, emptied)[0]
 	source.pause()
-	emptied.awaitMetric("meterline_repair_bytes_total", func(copied float64) bool { return copied > 0.7*held })
+	emptied.awaitMetric("meterline_repair_bytes_total", func(copied float64) bool { return copied > 0.9*held })
 	source.resume()
 	f.verifyCopy(emptied)
 }
