@@ -161,12 +161,21 @@ func (w *world) mayLose(m *machine) bool {
 func (w *world) forgiveLosses() {
 	if w.lostDisks() > 0 && w.trouble() == "" {
 		for _, m := range w.machines {
-			if m.lost && !m.unscrubbed && (m.gone || m.process != nil) {
+			if m.lost && !m.unscrubbed && (m.gone || m.synced()) {
 				w.logf("%s is made up for", m)
 				m.lost = false
 			}
 		}
 	}
+}
+
+// synced reports whether the machine runs, and would keep through a power loss what it has caught up on.
+func (m *machine) synced() bool {
+	if m.process == nil {
+		return false
+	}
+	_, waiting := m.node.Seats.NeedsSync()
+	return !waiting
 }
 
 func oldDisk(w *world) { w.rollBack(w.victim()) }
@@ -326,15 +335,18 @@ func stirRanges(w *world) {
 	}
 	m.after(0, func() {
 		for _, r := range m.node.Seats.Led(m.clock()) {
-			seat, to := pick(w, r.Descriptor.Seats...), pick(w, w.machines...)
+			seat := pick(w, r.Descriptor.Seats...)
 			switch w.rand.IntN(5) {
 			case 0, 1:
 				if len(w.newestRoutes()) < maxForcedRanges && r.Split(w.chance(0.5), uint8(w.rand.IntN(3))) {
 					w.note("forced split", m)
 				}
 			case 2:
-				if !to.gone && r.Replace(seat.ID, to.self, w.chance(0.5)) {
-					w.note("forced move", m, to)
+				for _, i := range w.rand.Perm(len(w.machines)) {
+					if to := w.machines[i]; !to.gone && r.Replace(seat.ID, to.self, w.chance(0.5)) {
+						w.note("forced move", m, to)
+						break
+					}
 				}
 			case 3:
 				if r.SetKeeper(seat.ID, !seat.Keeper) {

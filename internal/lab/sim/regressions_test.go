@@ -34,15 +34,19 @@ func (w *world) acceptLossOf(machines ...*machine) {
 	w.requireService("after accepting the loss")
 }
 
+// beginWitnessMove starts to move the first witness to a new machine.
+func (w *world) beginWitnessMove() (r *target) {
+	w.spare()
+	w.until("a move begins", func() bool {
+		r = w.settled(pointsRange)
+		return r.move(r.witnesses[0], r.outsiders[0], false)
+	})
+	return r
+}
+
 func TestAMoveSurvivesTwoLossesBeforeItsEndIsKnown(t *testing.T) {
 	script(t, func(w *world) {
-		heir := w.spare()
-		var r *target
-		w.until("a move begins", func() bool {
-			r = w.settled(pointsRange)
-			heir = r.outsiders[0]
-			return r.move(r.witnesses[0], heir, false)
-		})
+		r := w.beginWitnessMove()
 		ended := func() bool {
 			route, _ := r.leader.node.Seats.Route(pointsRange)
 			_, stays := route.SeatOn(r.witnesses[0].self.Name)
@@ -87,6 +91,32 @@ func TestALeaderWithoutAMajorityLetsItsFollowerVote(t *testing.T) {
 		w.weather.cut.part([]*machine{r.leader}, r.keepers)
 		w.runFor(failoverLimit)
 		w.requireService("with one seat dead and the leader half cut off")
+	})
+}
+
+func TestALeaderWhoseEntriesDoNotGetThroughYields(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		r.witnesses[0].stop(true)
+		w.weather.jammed.part([]*machine{r.leader}, r.keepers)
+		w.runFor(failoverLimit)
+		w.requireService("with one seat dead and the leader's entries jammed")
+	})
+}
+
+// The seat that is leaving is alone in holding the newest entry, so it wins, and then removes itself.
+func TestNoSeatStaysLoyalToALeaderThatHasRemovedItself(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.beginWitnessMove()
+		joint := func() bool {
+			route, _ := r.leader.node.Seats.Route(pointsRange)
+			_, found := route.InStanding(cluster.Outgoing)
+			return found && r.leader.node.Log.Group(pointsRange).Last().Index > route.Changed.Index
+		}
+		r.leader.trap = &trap{sprung: joint, lastHeardBy: r.witnesses[0], then: func() { r.keepers[0].stop(true) }}
+		w.until("the leader dies", func() bool { return r.leader.process == nil })
+		w.runFor(failoverLimit)
+		w.requireService("with two machines lost")
 	})
 }
 

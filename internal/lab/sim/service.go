@@ -37,7 +37,9 @@ func (w *world) requireService(when string) {
 	short := w.shortOfKeepers()
 	saved := w.await(write)
 	// The tiny limits of some runs reach two stated refusals, neither of which may last.
-	if errors.Is(saved, route.ErrUnknown) && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
+	// If it is the directory that has evicted the writer, no point was sent, so the write is refused.
+	doubtful := errors.Is(saved, route.ErrUnknown) || says(saved, "listing new meters")
+	if doubtful && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
 		w.counts["evicted writers"]++
 		saved = w.await(write)
 	}
