@@ -45,6 +45,40 @@ func TestADaySentTwiceLeavesNoGrowth(t *testing.T) {
 	expectAll(t, r.store, r.model)
 }
 
+func TestRepeatsAreMergedAfterASplitOrARestart(t *testing.T) {
+	day := feederReadings(1, 4, epoch, epoch+oneDay, 10*second)
+	for name, interrupt := range map[string]func(*rig){
+		"split": func(r *rig) { r.store.Split(r.next(), keys.First(seriesKey(1, 2, "")), 2) },
+		"restart": func(r *rig) {
+			r.store.Checkpoint(r.next())
+			drain(t, r.engine.Flush)
+			r.crash()
+		},
+	} {
+		r := newRig(t, Options{})
+		r.write(day...)
+		r.flush()
+		before := r.engine.DiskBytes()
+		r.write(day...)
+		interrupt(r)
+		if settle(t, r.engine); r.engine.DiskBytes() > before*13/10 {
+			t.Errorf("%s: %d bytes became %d", name, before, r.engine.DiskBytes())
+		}
+	}
+}
+
+func TestAQuarterThatMovedAwayIsReclaimed(t *testing.T) {
+	r := newRig(t, Options{})
+	r.write(feederReadings(1, 100, epoch, epoch+3*hour, 10*second)...)
+	r.flush()
+	before := r.engine.DiskBytes()
+	r.store.Split(r.next(), keys.First(seriesKey(1, 75, "")), 2)
+	r.engine.Drop(2)
+	if settle(t, r.engine); r.engine.DiskBytes() > before*8/10 {
+		t.Fatalf("%d of %d bytes remain", r.engine.DiskBytes(), before)
+	}
+}
+
 func TestCorrectionsRewriteHistoryOnlyOnceReadsHavePaidForIt(t *testing.T) {
 	r := newRig(t, Options{})
 	r.write(readings(oneSeries, epoch-90*oneDay, epoch, 10*second)...)

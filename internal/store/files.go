@@ -23,8 +23,8 @@ type file struct {
 	set    *fileSet
 	number uint64
 	index  *segment.Index
-	// repeats says that the file seemed, when it was flushed, to hold points that were sent before.
-	repeats bool
+	// repeatCheck is guarded by Engine.compactMu.
+	repeatCheck repeatCheck
 
 	// holders counts the layers of live and saved views, scans and writers that
 	// need the file. Once it is zero it stays zero, and the file is deleted.

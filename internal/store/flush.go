@@ -52,21 +52,9 @@ func (e *Engine) flushOldest() (bool, error) {
 			return false, err
 		}
 		defer releaseFiles(files)
-		for _, f := range files {
-			first, last := f.index.Span.Start, f.index.Span.End
-			last.Time--
-			f.repeats = e.stored(owner, first) && e.stored(owner, last)
-		}
 	}
 	e.replaceHead(h, files)
 	return true, nil
-}
-
-// stored reports whether one of v's files has a point at key.
-func (e *Engine) stored(v *view, key keys.Key) bool {
-	sel := keys.Selection{Span: keys.Span{Start: key, End: key.Next()}, From: key.Time, To: key.Time + 1}
-	var r reader
-	return slices.ContainsFunc(v.layers, func(l *layer) bool { return l.file != nil && l.meets(&sel) && r.finds(e, l, sel) })
 }
 
 func indexOfHead(v *view, h *head.Head) int {

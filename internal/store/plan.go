@@ -42,7 +42,7 @@ func (e *Engine) plan(v *view) []*layer {
 		// only what lies above it would give back as many files, without end.
 		inputs := g.layers
 		if len(inputs) == 1 || g.window == l.window(g.first) {
-			inputs = g.choose(v)
+			inputs = g.choose(e, v)
 		}
 		if len(inputs) > len(best) {
 			best = inputs
@@ -81,7 +81,7 @@ func (v *view) groups(l layout) []group {
 }
 
 // choose returns consecutive layers of g that are worth merging, or nil.
-func (g group) choose(v *view) []*layer {
+func (g group) choose(e *Engine, v *view) []*layer {
 	var bytes, waste int64
 	for _, l := range g.layers {
 		bytes, waste = bytes+l.bytes, waste+l.file.waste.Load()
@@ -91,7 +91,7 @@ func (g group) choose(v *view) []*layer {
 	} else if waste > mergeCost+bytes/mergeBytesPerPoint {
 		return g.layers
 	}
-	busy := g.busy(v)
+	busy := g.busy(e, v)
 	for i, l := range g.layers[:len(g.layers)-1] {
 		bytes -= l.bytes
 		if busy && bytes >= (busyFanIn-1)*l.bytes && len(g.layers)-i >= busyFanIn/2 || !busy && settledRatio*bytes >= l.bytes {
@@ -102,23 +102,32 @@ func (g group) choose(v *view) []*layer {
 		return g.layers[len(g.layers)-busyFanIn:]
 	}
 	for i, l := range g.layers {
-		if l.file.frail.Load() || l.file.mostlyDead() {
+		if l.file.frail.Load() || l.file.partlyDead() {
 			return g.layers[i : i+1]
 		}
 	}
 	return nil
 }
 
-// busy reports whether more points are likely to come to g's window soon.
-func (g group) busy(v *view) bool {
+// busy reports whether more points are likely to come to g's window soon, and
+// waiting for them does not mean keeping points twice.
+func (g group) busy(e *Engine, v *view) bool {
 	newest := g.layers[len(g.layers)-1]
 	x := newest.file.index
-	loading := newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series
-	return (loading || g.contains(v.clock.now)) && !newest.file.repeats
+	if loading := newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series; !loading && !g.contains(v.clock.now) {
+		return false
+	}
+	for i := 1; i < len(g.layers); i++ {
+		// A few late readings lie among stored ones too, but take no room worth a merge.
+		if l := g.layers[i]; settledRatio*l.bytes >= g.layers[i-1].bytes && e.repeats(l, g.layers[:i]) {
+			return false
+		}
+	}
+	return true
 }
 
-// mostlyDead reports whether splits have left much of the file to no store on this machine.
-func (f *file) mostlyDead() bool { return 5*f.used.Load() < 3*f.index.Size }
+// partlyDead reports whether splits have left over a tenth of the file to no store on this machine.
+func (f *file) partlyDead() bool { return 10*f.used.Load() < 9*f.index.Size }
 
 // chargeWaste notes what a scan spent on merging, so that compaction goes where it is needed.
 func (s *Store) chargeWaste(r *reader) {

@@ -133,14 +133,17 @@ func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 	return cursor, nil
 }
 
-// finds reports whether l has a readable block that meets sel. The reader must be idle.
-func (r *reader) finds(e *Engine, l *layer, sel keys.Selection) (found bool) {
+// firstRunEnd returns the last key of l's first readable run that meets sel. The reader must be idle.
+func (r *reader) firstRunEnd(e *Engine, l *layer, sel keys.Selection) (key keys.Key, found bool) {
 	r.engine, r.sel = e, sel
 	defer r.close()
-	return r.hold(l) && r.guard(func() error {
-		found = r.runs.Next() != nil
+	ok := l.meets(&sel) && r.hold(l) && r.guard(func() error {
+		if first := r.runs.Next(); first != nil {
+			key, found = keys.Key{Series: string(first.Series), Time: first.Last}, true
+		}
 		return r.runs.Err()
-	}) == nil && found
+	}) == nil
+	return key, ok && found
 }
 
 func (r *reader) close() {
