@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// rangesPerMachine is how finely a machine's bytes are cut, so that they can be evened out.
-	rangesPerMachine = 14
-	// spareSeats is how many seats a machine may have beyond twice what its bytes
-	// call for. Ranges never merge, so then only SplitBytes splits them.
-	spareSeats = 200
+	// A machine's bytes are cut into fineCut ranges, so that they can be evened out.
+	// Ranges never merge, so beyond manySeats the cut coarsens, down to coarseCut.
+	fineCut, coarseCut = 14, 4
+	manySeats          = 60
+	// spareSeats is how many seats a machine may have, beyond twice what SplitBytes
+	// calls for, before splits for load stop.
+	spareSeats = 300
 
 	// A range is hot if it alone puts hotShare of the mean load on a machine above hotLevel.
 	hotShare, hotLevel = 0.3, 1.15
@@ -27,7 +29,7 @@ const (
 	// left half behind at once. It is split after tailProbes all the same.
 	tailProbes = 40
 
-	// A range that cannot split gains a keeper while each has reads of growShare
+	// A range that a split cannot help gains a keeper while each has reads of growShare
 	// of the mean load, and loses one when the rest would have under keepShare.
 	growShare, keepShare = 1, 0.5
 )
@@ -50,13 +52,14 @@ func (b *Balancer) roomy() bool {
 
 func (b *Balancer) splitLarge(r *Range) bool {
 	limit := b.policy.SplitBytes
-	if r.Stats.Bytes > b.policy.MinSplitBytes && b.roomy() {
+	if r.Stats.Bytes > b.policy.MinSplitBytes {
 		// A machine far above the mean should first give away what it has already cut.
 		level := 1.0
 		for i := range r.Members {
 			level = max(level, b.level(&r.Members[i].Machine, bytesHeld)/2)
 		}
-		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/rangesPerMachine), b.policy.MinSplitBytes))
+		cut := max(fineCut*min(manySeats/b.scale.means[seatsHeld], 1), coarseCut)
+		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/cut), b.policy.MinSplitBytes))
 	}
 	if !r.Settled || r.Stats.Bytes <= limit {
 		return false
@@ -106,9 +109,9 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	switch {
 	case r.probes < hotProbes:
 		return false
-	case ok && r.Stats.Bytes >= floor && b.roomy():
-		// A batch that spans the cut becomes two entries, so that part of the work is doubled, not shared.
-		return (r.steady || r.probes >= tailProbes) && b.hot(r, r.Do.Undivided(at)) && b.splitAt(r, at, "load")
+	// A batch or a query that spans the cut becomes two, so that part of the work is doubled, not shared.
+	case ok && r.Stats.Bytes >= floor && b.roomy() && b.hot(r, r.Do.Undivided(at)):
+		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
 	}
 	return b.addReader(r)
 }

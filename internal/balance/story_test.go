@@ -317,3 +317,18 @@ func TestPartnersAreBounded(t *testing.T) {
 		w.requireFairJoin(t, time.Minute)
 	})
 }
+
+// Ranges that were cut while the cluster was small never grow, and never merge.
+func TestImportInKeyOrderStaysEvenWithBoundedRanges(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newModel(seed, 8, 0)
+		const steps = 100
+		for step, bytes := 0, 1e6; step < steps; step, bytes = step+1, bytes*1.07 {
+			cells := len(w.cells) / steps
+			w.edit(step*cells, (step+1)*cells, func(c *cell) { c.bytes = int64(bytes) / int64(cells) })
+			w.run(2 * time.Second)
+		}
+		w.run(2 * time.Minute)
+		w.require(t, w.byteSkew() <= 1.3 && w.summary.MeanSeats < spareSeats, "even, with seats to spare for hot spots")
+	})
+}

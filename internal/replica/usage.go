@@ -25,6 +25,9 @@ const (
 	// usageHalfLife is how fast the rates forget.
 	usageHalfLife = 2 * time.Second
 
+	// A scan of widePoints is taken to run across a feeder's meters. One meter's
+	// long history is mistaken for it, but that costs by its points in any case.
+	widePoints = 1000
 	// extentEvery is how many writes there are to each one whose extent is noted.
 	extentEvery = 7
 
@@ -53,12 +56,15 @@ func (w WriteWork) total() float64 { return cluster.Voters*w.Log + cluster.Copie
 
 // ReadCounter counts a range's scans. It is goroutine-safe.
 type ReadCounter struct {
-	scans, points atomic.Int64
+	scans, wideScans, points atomic.Int64
 }
 
 // Add counts one scan.
 func (c *ReadCounter) Add(points int) {
 	c.scans.Add(1)
+	if points >= widePoints {
+		c.wideScans.Add(1)
+	}
 	c.points.Add(int64(points))
 }
 
@@ -70,6 +76,7 @@ type usage struct {
 
 	readRate, readLoad   float64
 	writeRate, entryRate float64
+	wideScanRate         float64
 
 	// extents is a ring of the first and last keys of some recent writes.
 	extents [16]keys.Span
@@ -107,7 +114,7 @@ func (u *usage) writeWork() WriteWork {
 }
 
 // Undivided returns the work that both halves would still have after a split at
-// a key: that of the entries, for as many writes as have points on both sides.
+// a key: the fixed costs of the writes and scans that have points on both sides.
 func (r *LedRange) Undivided(at keys.Key) WriteWork {
 	u := &r.seat.usage
 	noted, across := 0, 0
@@ -119,7 +126,11 @@ func (r *LedRange) Undivided(at keys.Key) WriteWork {
 		}
 	}
 	entries := u.entryRate * float64(across) / float64(max(noted, 1))
-	return WriteWork{Log: entries * logEntryCost, Lead: entries * leadEntryCost}
+	work := WriteWork{Log: entries * logEntryCost, Lead: entries * leadEntryCost}
+	if _, _, _, insideFeeder := keys.Cut(at.Series); insideFeeder && at.Series[0] == keys.SpacePoints {
+		work.Keep = u.wideScanRate * scanCost
+	}
+	return work
 }
 
 // size estimates the bytes that a store will have on disk once it is flushed.
@@ -151,6 +162,7 @@ func (s *seat) sampleUsage() {
 	blend := func(rate *float64, amount float64) { *rate = *rate*kept + amount/elapsed.Seconds()*(1-kept) }
 	scans, read := float64(u.Reads.scans.Swap(0)), float64(u.Reads.points.Swap(0))
 	blend(&u.readRate, read)
+	blend(&u.wideScanRate, float64(u.Reads.wideScans.Swap(0)))
 	blend(&u.readLoad, scans*scanCost+read*readPointCost)
 	blend(&u.writeRate, float64(u.points))
 	blend(&u.entryRate, float64(u.entries))

@@ -27,8 +27,10 @@ type Config struct {
 	Meters  int
 	// History is how many hours every meter has before the shift.
 	History int
-	// Points and Queries are the steady load, a second. A hot spot adds as much again.
+	// Points and Queries are the steady load, a second. A hot spot of writes adds as many points again.
 	Points, Queries float64
+	// Burst is the queries a second on a hot feeder.
+	Burst float64
 	// Before and After the shift, the cluster is sampled once a Window.
 	Before, After, Window time.Duration
 	// Until, if set, ends the run at the first window after the shift that it accepts.
@@ -63,6 +65,7 @@ func Command() *cobra.Command {
 	flags.IntVar(&config.History, "history", 1, "hours of history that every meter has, except in new-cluster")
 	flags.Float64Var(&config.Points, "points", 200000, "points written a second")
 	flags.Float64Var(&config.Queries, "queries", 400, "queries a second")
+	flags.Float64Var(&config.Burst, "burst", 2000, "queries a second on the feeder, in hot-feeder")
 	flags.DurationVar(&config.Before, "before", 50*time.Second, "steady load before the shift")
 	flags.DurationVar(&config.After, "after", 90*time.Second, "how long to watch after the shift")
 	flags.DurationVar(&config.Window, "window", 10*time.Second, "time between samples")

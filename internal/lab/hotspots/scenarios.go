@@ -27,7 +27,7 @@ var scenarios = []scenario{
 	{name: "new-meters", about: "meters are installed in number order, on new feeders", shift: installMeters},
 	{name: "backlog", about: "2% of the meters, all adjacent, drain a backlog", shift: drainBacklog},
 	{name: "fast-series", about: "one series is written as fast as all others together", shift: writeFastSeries},
-	{name: "hot-feeder", about: "one feeder gets five times all other queries", shift: queryOneFeeder},
+	{name: "hot-feeder", about: "one feeder gets --burst queries a second", shift: queryOneFeeder},
 	{name: "join", about: "an empty node joins", shift: func(_ context.Context, r *run) error {
 		_, err := r.cluster.Add()
 		return err
@@ -134,7 +134,7 @@ func writeFastSeries(ctx context.Context, r *run) error {
 // queryOneFeeder asks mostly for single meters, as analysts do in an outage.
 func queryOneFeeder(ctx context.Context, r *run) error {
 	first, end := r.fleet.Members(r.fleet.Meter(r.Meters / 2).Home)
-	r.flow(ctx, 5*r.Queries, func(ctx context.Context, n int64) error { return r.query(ctx, first+rand.IntN(end-first), n%10 < 3) })
+	r.flow(ctx, r.Burst, func(ctx context.Context, n int64) error { return r.query(ctx, first+rand.IntN(end-first), n%10 < 3) })
 	return nil
 }
 

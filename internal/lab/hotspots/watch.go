@@ -20,6 +20,8 @@ type Window struct {
 	End time.Duration
 	// Cores, KeptBytes, FileBytes and Partners have a figure for each node, sorted.
 	Cores, KeptBytes, FileBytes, Partners []float64
+	// Served has the points that each node sent to readers.
+	Served []float64
 	// Work is the cores that the nodes' counted reads and writes should take.
 	Work float64
 	// Copied is the bytes of history copied, and Copiers how many nodes took some.
@@ -50,14 +52,15 @@ func OverMean(figures []float64) float64 {
 	return slices.Max(figures) * float64(len(figures)) / total(figures)
 }
 
-const heading = "     s  cores counted max/median 6th/median  kept max/mean min/mean  files max/mean  ranges short thin copying crowded exposed  splits moves leads  copied MB by  partners  requests/s failed  M read/s"
+const heading = "     s  cores counted max/median 6th/median  kept max/mean min/mean  files max/mean  ranges short thin copying crowded exposed  splits moves leads  copied MB by  partners  requests/s failed  M read/s top share"
 
 func (w *Window) line(seconds float64) string {
 	n := len(w.Cores)
-	return fmt.Sprintf("%6.0f %6.2f %7.2f %10.2f %10.2f %14.2f %8.2f %15.2f %7d %5d %4d %7d %7d %7d %7d %5d %5d %10.1f %2d %5.0f-%-3.0f %11.0f %6d %9.1f",
+	return fmt.Sprintf("%6.0f %6.2f %7.2f %10.2f %10.2f %14.2f %8.2f %15.2f %7d %5d %4d %7d %7d %7d %7d %5d %5d %10.1f %2d %5.0f-%-3.0f %11.0f %6d %9.1f %9.2f",
 		w.End.Seconds(), total(w.Cores), w.Work, OverMedian(w.Cores), w.Cores[max(n-6, 0)]/w.Cores[n/2],
 		OverMean(w.KeptBytes), w.KeptBytes[0]*float64(n)/total(w.KeptBytes), OverMean(w.FileBytes), w.Ranges, w.UnderReplicated, w.Thin, w.Copying, w.Crowded, w.Exposed,
-		w.Splits, w.Moves, w.Leads, w.Copied/1e6, w.Copiers, w.Partners[0], w.Partners[n-1], float64(w.Done)/seconds, w.Failed, float64(w.Read)/seconds/1e6)
+		w.Splits, w.Moves, w.Leads, w.Copied/1e6, w.Copiers, w.Partners[0], w.Partners[n-1], float64(w.Done)/seconds, w.Failed, float64(w.Read)/seconds/1e6,
+		slices.Max(w.Served)/total(w.Served))
 }
 
 // sample is one node at one moment. Its metrics are nil if it did not answer.
@@ -171,6 +174,7 @@ func (w *Window) add(before, after *sample) {
 	w.FileBytes = append(w.FileBytes, now["meterline_segment_bytes"])
 	w.Partners = append(w.Partners, now["meterline_partners"])
 	w.Copying += int(now["meterline_copying_seats"])
+	w.Served = append(w.Served, grown("meterline_points_read_total"))
 	w.Work += now["meterline_work_cores"]
 	if copied := grown("meterline_repair_bytes_total"); copied > 0 {
 		w.Copied, w.Copiers = w.Copied+copied, w.Copiers+1
