@@ -21,6 +21,8 @@ const (
 	surveyPatience = time.Second
 	// maxInspections bounds the seats asked about one range, which may be moving.
 	maxInspections = 2 * cluster.Voters
+	// maxTries bounds the reports fetched for a range that keeps splitting, or whose seats are behind.
+	maxTries = 4
 	// surveyAhead is how many ranges are inspected at once on each side.
 	surveyAhead = 3
 )
@@ -38,6 +40,8 @@ type SurveyQuery struct {
 // Survey is neighbouring ranges in key order.
 type Survey struct {
 	Ranges []RangeReport `json:"ranges"`
+	// Centre is the index of the last range that begins at or before the place.
+	Centre int `json:"centre"`
 	// Before and After say whether the level goes on.
 	Before bool `json:"before"`
 	After  bool `json:"after"`
@@ -74,7 +78,7 @@ func (c *Client) Survey(ctx context.Context, q SurveyQuery) (Survey, error) {
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	s := &surveyor{client: c, query: q, reports: map[cluster.RangeID]RangeReport{}}
+	s := &surveyor{client: c, query: q, reports: map[cluster.RangeID]finding{}}
 	err := s.seek(ctx, q.Around.key())
 	// The root is on every level, so there is always a range at or before the place.
 	if err == nil && (len(s.lane) == 0 || q.Around.key().Less(s.lane[0].Span.Start)) {
@@ -99,9 +103,9 @@ func (c *Client) Survey(ctx context.Context, q SurveyQuery) (Survey, error) {
 				return Survey{}, err
 			}
 		} else {
-			survey := Survey{Before: s.lane[first].Span.Start != keys.Everything.Start, After: end < len(s.lane)}
+			survey := Survey{Centre: centre - first, Before: s.lane[first].Span.Start != keys.Everything.Start, After: end < len(s.lane)}
 			for _, r := range s.lane[first:end] {
-				survey.Ranges = append(survey.Ranges, s.reports[r.ID])
+				survey.Ranges = append(survey.Ranges, s.reports[r.ID].RangeReport)
 			}
 			return survey, nil
 		}
@@ -121,15 +125,25 @@ type surveyor struct {
 	query  SurveyQuery
 	// lane is the known ranges of the level, in key order.
 	lane    []cluster.Route
-	reports map[cluster.RangeID]RangeReport
+	reports map[cluster.RangeID]finding
 	sought  []keys.Key
 	// silent has the addresses that failed once, and are not waited for again.
 	silent sync.Map
 }
 
+// finding is a report, with where its range ended at the time.
+type finding struct {
+	RangeReport
+	end   keys.Key
+	tries int
+}
+
+// reported is false again if the range has split since it answered.
 func (s *surveyor) reported(r cluster.Route) bool {
-	_, ok := s.reports[r.ID]
-	return ok
+	found, ok := s.reports[r.ID]
+	i, _ := s.index(r.Span.Start)
+	overtaken := i+1 < len(s.lane) && s.lane[i+1].Span.Start.Less(found.end)
+	return ok && (!overtaken || found.tries >= maxTries)
 }
 
 func (s *surveyor) index(key keys.Key) (int, bool) {
@@ -240,12 +254,14 @@ func (s *surveyor) inspectAll(ctx context.Context, routes []cluster.Route) error
 			return errs[i]
 		}
 		s.learn(routes[i])
-		s.reports[routes[i].ID] = newRangeReport(&routes[i], reply)
+		found := finding{newRangeReport(&routes[i], reply), routes[i].Span.End, s.reports[routes[i].ID].tries + 1}
 		if reply != nil {
+			found.end = reply.Route.Span.End
 			for _, r := range append(reply.Near, reply.Route) {
 				s.learn(r)
 			}
 		}
+		s.reports[routes[i].ID] = found
 	}
 	return nil
 }

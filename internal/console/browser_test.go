@@ -6,14 +6,11 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
@@ -36,7 +33,17 @@ func load(t *testing.T, c *client.Client) {
 	for i, value := range []float64{1.5, math.NaN(), math.Inf(1), -math.MaxFloat64} {
 		points = append(points, client.Point{Feeder: markup, Meter: markup, Channel: markup, Time: now.Add(time.Duration(-i) * time.Hour).UnixNano(), Value: value})
 	}
+	for i := range 100 {
+		at := time.Date(2007, 2, 1, 0, i, 0, 0, time.UTC).UnixNano()
+		points = append(points, client.Point{Feeder: "15", Meter: "old", Channel: "w", Time: at, Value: 2})
+	}
 	must(t, c.Write(t.Context(), points))
+}
+
+func breakOff(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, `{"summaries":[`)
+	_ = http.NewResponseController(w).Flush()
+	panic(http.ErrAbortHandler)
 }
 
 func TestBrowserOnASecuredCluster(t *testing.T) {
@@ -65,17 +72,16 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 	})
 
 	b.run("a download has the window's readings", func(b tab) {
-		dir := b.t.TempDir()
-		_, err := chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir})
-		must(b.t, err)
-		b.do(chromedp.Click("#downloads a"))
-		var file []byte
-		b.until("the file", func() bool {
-			file, _ = os.ReadFile(filepath.Join(dir, "meter-8812-power.kw.csv"))
-			return len(file) > 0
-		})
-		if rows := strings.Count(string(file), "\n14,8812,power.kw,"); rows != 960 {
-			b.t.Errorf("%d rows in %.200s", rows, file)
+		if file := b.download("#downloads a[download$='power.kw.csv']"); strings.Count(file, "\n14,8812,power.kw,") != 960 {
+			b.t.Errorf("want 960 rows in %d bytes: %.200s", len(file), file)
+		}
+	})
+
+	b.run("a download that is cut short leaves no file", func(b tab) {
+		s.summary.Store(new(http.HandlerFunc(breakOff)))
+		defer s.summary.Store(nil)
+		if file := b.download("#downloads a[href*='/v1/summary']"); file != "" {
+			b.t.Errorf("the browser kept %q", file)
 		}
 	})
 
@@ -92,6 +98,12 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.visit("#readings?feeder=14&last=30d")
 		b.see("#figures", "Lowest total 1,000 Mean total 1,000 Highest total 1,000 Meters reporting 2")
 		b.see("#related", "8812 8813")
+	})
+
+	b.run("old readings are found", func(b tab) {
+		b.visit("#readings?meter=old&tz=UTC")
+		b.see("#window", "2007-02-01 00:00:00 to 2007-02-01 01:39:10")
+		b.see("#figures", "Readings 100")
 	})
 
 	b.run("names stay text, and odd values are owned up to", func(b tab) {
@@ -120,17 +132,15 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		})))
 		b.visit("#readings?meter=8812")
 		b.see("#stamp", "PARTIAL ANSWER")
-		b.see("#answer-notice", "From feeder 14 to end: its keepers are down")
+		b.see("#answer-notice", "From feeder 14 to end")
+		b.do(chromedp.Click("#answer-notice summary"))
+		b.see("#answer-notice", "its keepers are down")
 		b.see("#figures", "Readings (partial) 1")
 		b.seeNo("#downloads a")
 	})
 
 	b.run("an answer that is cut short shows nothing", func(b tab) {
-		s.summary.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_, _ = io.WriteString(w, `{"summaries":[`)
-			_ = http.NewResponseController(w).Flush()
-			panic(http.ErrAbortHandler)
-		})))
+		s.summary.Store(new(http.HandlerFunc(breakOff)))
 		b.visit("#readings?meter=8812&last=7d")
 		b.see("#answer-notice", "cut short")
 		b.see("#stamp", "NO ANSWER")
@@ -167,7 +177,7 @@ func TestBrowserAtFullSize(t *testing.T) {
 	m := newMock(t)
 	b := openTab(t, chromium)
 	b.do(chromedp.Navigate(m.gateway.URL + "/#cluster"))
-	b.see("#totals", "Nodes 1,000 Ranges 60,000")
+	b.see("#totals", "Live nodes 1,000 Ranges 60,000")
 	b.see("#tree-scope", "neighbours among 60,000 ranges")
 	chosen := func(i int) {
 		t.Helper()

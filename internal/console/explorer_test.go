@@ -49,7 +49,7 @@ func (m *mock) survey(t *testing.T, centre, level int) map[int]client.RangeRepor
 	first := max(min(sort.SearchInts(lane, centre+1)-1-screenful/2, len(lane)-screenful), 0)
 	want := lane[first:min(first+screenful, len(lane))]
 	if !slices.EqualFunc(got.Ranges, want, func(r client.RangeReport, i int) bool { return r.ID == m.routes[i].ID.String() }) ||
-		got.Before != (first > 0) || got.After != (first+screenful < len(lane)) {
+		first+got.Centre != sort.SearchInts(lane, centre+1)-1 || got.Before != (first > 0) || got.After != (first+screenful < len(lane)) {
 		t.Fatalf("around %d on level %d: want ranges %v, got %+v", centre, level, want, got)
 	}
 	reports := map[int]client.RangeReport{}
@@ -79,6 +79,13 @@ func TestAtFullSize(t *testing.T) {
 					t.Errorf("%d calls for %d ranges", calls, len(reports))
 				}
 			}
+		}
+	})
+
+	t.Run("a range that splits meanwhile is asked again", func(t *testing.T) {
+		m.splitting.Store(505)
+		if reports := m.survey(t, 500, 0); m.splitting.Load() != 0 || reports[505].To != reports[506].From {
+			t.Errorf("one range ends at %s, and the next begins at %s", reports[505].To, reports[506].From)
 		}
 	})
 

@@ -38,6 +38,8 @@ type mock struct {
 	nodes   []*mockNode
 	gateway *httptest.Server
 	calls   atomic.Int64
+	// splitting is a range that answers once as it was before the next split off it.
+	splitting atomic.Int64
 }
 
 type mockNode struct {
@@ -176,8 +178,12 @@ func (m *mock) answer(n *mockNode, method uint8, request []byte) (msgp.Marshaler
 		var inspect protocol.InspectRequest
 		_, err := inspect.UnmarshalMsg(request)
 		i := sort.Search(mockRanges, func(i int) bool { return inspect.Start.Less(m.routes[i].Span.End) })
+		route := m.routes[i]
+		if i > 0 && m.splitting.CompareAndSwap(int64(i), 0) {
+			route.Span.End = m.routes[i+1].Span.End
+		}
 		return &protocol.InspectReply{
-			Route: m.routes[i], Leading: m.routes[i].Seats[0].Node == n.Node, Near: node.Near(m.treeOf(n), inspect.Start, inspect.Level),
+			Route: route, Leading: m.routes[i].Seats[0].Node == n.Node, Near: node.Near(m.treeOf(n), inspect.Start, inspect.Level),
 			Stats: cluster.RangeStats{Bytes: mockBytes(i), Load: float64(m.routes[i].ID%100) / 2000},
 		}, err
 	}

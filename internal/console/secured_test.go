@@ -5,16 +5,19 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
-	"time"
 
 	"meterline/client"
 	"meterline/internal/auth"
@@ -36,10 +39,14 @@ type secured struct {
 func startSecured(t *testing.T) *secured {
 	s := &secured{secrets: filepath.Join(t.TempDir(), "secrets")}
 	must(t, auth.Create(s.secrets))
-	// All are held until the last is chosen, so that no two are the same.
+	// The ports are below those that the system hands out, or another socket
+	// could be given one between its choice here and its node's start.
 	var listeners []net.Listener
-	for range cluster.Voters {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+	for port := 10_000 + rand.IntN(5000); len(listeners) < cluster.Voters; port++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
 		must(t, err)
 		listeners, s.addrs = append(listeners, listener), append(s.addrs, listener.Addr().String())
 	}
@@ -67,12 +74,10 @@ func startSecured(t *testing.T) *secured {
 	s.client, err = client.New(client.Config{Addrs: s.addrs, Credentials: filepath.Join(s.secrets, "admin")})
 	must(t, err)
 	t.Cleanup(s.client.Close)
-	for deadline := time.Now().Add(stepPatience); ; time.Sleep(50 * time.Millisecond) {
-		if err = s.client.Init(t.Context(), client.InitOptions{}); err == nil || time.Now().After(deadline) {
-			must(t, err)
-			return s
-		}
-	}
+	ctx, cancel := context.WithTimeout(t.Context(), stepPatience)
+	defer cancel()
+	must(t, s.client.Init(ctx, client.InitOptions{}))
+	return s
 }
 
 func (s *secured) intercept(api http.Handler) http.Handler {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 )
@@ -99,6 +101,33 @@ func (b tab) shortcut(key string) {
 	b.t.Helper()
 	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: key, Text: key})
 	must(b.t, err)
+}
+
+// download clicks a link and returns the file, or nothing if the browser gave it up.
+func (b tab) download(link string) string {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, stepPatience)
+	defer cancel()
+	dir := b.t.TempDir()
+	_, err := chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{
+		Behavior: browser.SetDownloadBehaviorBehaviorAllowAndName, DownloadPath: dir, EventsEnabled: new(true),
+	})
+	must(b.t, err)
+	events := chromedp.BrowserEvents(ctx, browser.DownloadProgress)
+	b.do(chromedp.Click(link))
+	for progress, err := range events {
+		must(b.t, err)
+		switch progress.State {
+		case "canceled":
+			return ""
+		case "completed":
+			file, err := os.ReadFile(filepath.Join(dir, progress.GUID))
+			must(b.t, err)
+			return string(file)
+		}
+	}
+	b.t.Fatal("the download did not end")
+	return ""
 }
 
 // text is what a user can see of the elements that match.

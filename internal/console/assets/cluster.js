@@ -17,8 +17,9 @@ let rangeCount = 0;
 // traced is the searches for the view's subject; shown is the survey on screen.
 let traced = null;
 let shown = null;
-// selected is the start of the chosen range.
+// selected is the start of the chosen range, if that is not the centre. A change of measure keeps it.
 let selected = null;
+let shownMeasure;
 
 onSubject(byId("trace"), (subject) => {
   traced = null;
@@ -58,7 +59,8 @@ export function heardStatus(status) {
 export function show(view) {
   document.title = "Cluster · Meterline";
   showSubject(byId("trace"), subjectOf(view));
-  selected = view.around ?? null;
+  if (view.measure === shownMeasure) selected = null;
+  shownMeasure = view.measure;
   tree.classList.add("busy");
   tree.setAttribute("aria-busy", true);
   survey(view);
@@ -69,7 +71,8 @@ const topLevel = () => Math.max(Math.ceil(Math.log((1.25 * rangeCount) / columns
 
 function chosen() {
   const { ranges } = shown.survey;
-  return ranges.find((range) => range.start === selected) ?? ranges[shown.survey.before ? ranges.length >> 1 : 0];
+  const { range: named, around } = current().view;
+  return ranges.find((range) => (selected ? range.start === selected : !around && range.id === named)) ?? ranges[shown.survey.centre];
 }
 
 const centre = (range) => change({ around: range.start });
@@ -112,7 +115,6 @@ function survey(view) {
     const lowest = Number(view.level ?? 0);
     const found = await get("/console/ranges", { around, level: lowest, count: columnsIn(tree.clientWidth) }, signal);
     shown = { survey: found, lowest };
-    selected ??= around;
     settle();
   }, (error) => {
     shown = null;

@@ -41,7 +41,7 @@ function showStatus(s) {
   update(byId("status-notice"));
   update(byId("cluster-id"), `Cluster ${s.cluster}`);
   update(byId("totals"),
-    figure("Nodes", whole(s.nodes)),
+    figure("Live nodes", whole(s.nodes)),
     figure("Ranges", whole(s.ranges)),
     figure("Tree height", whole(s.tree_height)),
     figure("Short of copies", whole(short), short > 0 ? "warn" : null),
@@ -61,7 +61,7 @@ function showStatus(s) {
 
 // A problem begins with its range's bounds. Where those name plain ids, it links to that part of the tree.
 function problemItem(text) {
-  const [, directory, feeder, meter] = text.match(/^range \w+ \[(?:directory meter "([^"\\]+)"|feeder "([^"\\]*)"(?: meter "([^"\\]+)")?)/) ?? [];
+  const [, range, directory, feeder, meter] = text.match(/^range (\w+) \[(?:directory meter "([^"\\]+)"|feeder "([^"\\]*)"(?: meter "([^"\\]+)")?)/) ?? [];
   const view = directory ? { meter: directory } : feeder !== undefined && { feeder, meter };
-  return html("li", {}, prose(boundText(text)), " ", view && html("a", { href: link("cluster", view) }, "Show"));
+  return html("li", {}, prose(boundText(text)), " ", view && html("a", { href: link("cluster", { ...view, range }) }, "Show"));
 }

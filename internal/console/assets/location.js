@@ -23,6 +23,12 @@ export function change(parts) {
   go(page, { ...view, ...parts });
 }
 
+// redirect is change without a step for Back to return to.
+export function redirect(parts) {
+  const { page, view } = current();
+  location.replace(link(page, { ...view, ...parts }));
+}
+
 // subjectOf returns the meter or feeder that a view names, if any.
 export function subjectOf(view) {
   const kind = ["meter", "feeder"].find((name) => name in view);

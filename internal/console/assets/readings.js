@@ -4,9 +4,9 @@ import { address, Latest } from "./api.js";
 import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
 import { boundText, counted, idText, LOCAL_ZONE, moment, subjectText, whole } from "./format.js";
-import { change, current, onSubject, showSubject, subjectOf } from "./location.js";
+import { change, current, onSubject, redirect, showSubject, subjectOf } from "./location.js";
 import { fetchRelated, showRelated, showSuggestions } from "./related.js";
-import { fetchSeries, selection } from "./series.js";
+import { fetchSeries, findReadings, selection } from "./series.js";
 import { fixed, lengthOf, moved, PRESETS, windowOf, zoomed } from "./window.js";
 
 const MAX_GAPS_SHOWN = 5;
@@ -24,10 +24,12 @@ const shownWindow = () => windowOf(current().view);
 const zoom = (factor, about) => change(zoomed(shownWindow(), factor, about));
 const move = (share) => change(moved(shownWindow(), share));
 
-onSubject(byId("pick"), (subject) => {
+function changeAfresh(parts) {
   related = null;
-  change(subject);
-});
+  change(parts);
+}
+
+onSubject(byId("pick"), changeAfresh);
 fill(byId("moves"), action("← Earlier", () => move(-0.5)), action("Zoom out", () => zoom(3)), action("Zoom in", () => zoom(1 / 3)), action("Later →", () => move(0.5)));
 byId("values").addEventListener("toggle", () => showTable());
 byId("chart").addEventListener("dblclick", () => zoom(3, chart.pointedTime));
@@ -44,7 +46,7 @@ byId("chart").addEventListener("keydown", (event) => {
 setInterval(() => {
   const { page, view } = current();
   const { last } = windowOf(view);
-  const inUse = chart.pointedTime !== undefined || byId("values").open;
+  const inUse = chart.pointedTime !== undefined || byId("answer").querySelector("details[open]");
   if (page === "readings" && subjectOf(view) && last && lengthOf(last) <= LONGEST_LIVE && !document.hidden && !loading.running && !inUse) load(view);
 }, LIVE_EVERY_MS);
 
@@ -91,7 +93,7 @@ function load(view) {
     fill(byId("window"), `${moment(window.from, zone)} to ${moment(window.to, zone)} · ${zone}`);
   };
   loading.run(async (signal) => {
-    if (!related || related.missing.length > 0 || related.channels.length === 0) {
+    if (!related || related.channels.length === 0) {
       related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
     }
     // A listing that is cut or partial may lack the channel that was asked for.
@@ -109,6 +111,12 @@ function load(view) {
     showRelated(subject, related, view);
     const question = { subject, channel, window, zone, measure: view.measure, meters: related.seriesOn(channel) };
     const series = await fetchSeries(question, signal);
+    // Imported files are often years old. Unless a window was chosen, go to them.
+    const found = series.rows.length + series.missing.length === 0 && !view.last && !view.from && (await findReadings(question, signal));
+    if (found) {
+      redirect(fixed(found.from, found.to));
+      return;
+    }
     showWindow();
     showSeries(question, series);
   }, (error) => {
@@ -118,7 +126,7 @@ function load(view) {
   });
 }
 
-const retry = () => action("Try again", () => change({}));
+const retry = () => action("Try again", () => changeAfresh({}));
 
 function stamp(tone, text, ...more) {
   byId("stamp").hidden = !text;
@@ -135,12 +143,13 @@ function showNothing(tone, text, ...more) {
 }
 
 function showMissing(missing) {
-  const gapText = (gap) => html("li", {},
-    html("b", {}, gap.directory ? "The list of this meter's feeders" : `From ${boundText(gap.from)} to ${boundText(gap.to)}`), ": ", prose(gap.reason));
+  const gapView = (gap) => html("details", {},
+    html("summary", {}, gap.directory ? "The list of this meter's feeders" : `From ${boundText(gap.from)} to ${boundText(gap.to)}`),
+    html("p", {}, prose(gap.reason)));
   update(byId("answer-notice"), missing.length > 0 && notice("warn", "Partial answer: some readings could not be read",
-    html("p", {}, "The chart may lack readings, and totals may be too low. These keys are unavailable:"),
-    html("ul", {}, missing.slice(0, MAX_GAPS_SHOWN).map(gapText),
-      missing.length > MAX_GAPS_SHOWN && html("li", {}, `and ${whole(missing.length - MAX_GAPS_SHOWN)} more`)),
+    html("p", {}, "The chart may lack readings, and totals may be too low. These keys are unavailable; open one to see why."),
+    html("div", {}, missing.slice(0, MAX_GAPS_SHOWN).map(gapView)),
+    missing.length > MAX_GAPS_SHOWN && html("p", {}, `and ${whole(missing.length - MAX_GAPS_SHOWN)} more`),
     retry()));
 }
 
@@ -148,11 +157,8 @@ function showSeries(question, series) {
   const partial = series.missing.length > 0;
   showMissing(series.missing);
   if (series.rows.length === 0) {
-    const widen = question.window.to - question.window.from < lengthOf("90d")
-      ? action("Show the last 90 days", () => change({ last: "90d", from: null, to: null }))
-      : action("Show the last 30 years", () => change(fixed(Date.now() - lengthOf("10958d"), Date.now())));
     if (partial) showNothing("warn", "Partial answer");
-    else showNothing(undefined, "No readings in this window.", widen);
+    else showNothing(undefined, "No readings in this window.", action("Go to the latest readings", () => change({ last: null, from: null, to: null })));
     return;
   }
   stamp("warn", partial && "Partial answer");

@@ -3,9 +3,9 @@
 // A series has rows of {time, value, min, max, cells}, where cells are the
 // words for the tooltip and the table, under the series' headings.
 
-import { literal, read } from "./api.js";
+import { get, literal, read } from "./api.js";
 import { idText, rounded, whole } from "./format.js";
-import { bounds, bucketFor, lengthOf, lengthText } from "./window.js";
+import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText } from "./window.js";
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
@@ -29,6 +29,24 @@ export async function fetchSeries({ subject, channel, window, zone, measure, met
   if (count > MAX_POINTS || count === 0 || missing.length > 0) return { ...shared, ...meterSeries(summaries, lengthText(every), count) };
   const raw = await read("/v1/points", chosen, signal);
   return { summary, missing: raw.missing ?? [], ...pointSeries(raw.points) };
+}
+
+// findReadings returns the window of a channel's last 90 days of readings, or null if it has none.
+// It takes no partial answer, which could put the readings in the wrong place.
+export async function findReadings({ subject, channel }, signal) {
+  const edge = async (window, which) => {
+    for (const every of ["30d", "1h", "10s"]) {
+      const question = { ...selection(subject, channel, window), every, total: true, format: "json" };
+      const bucket = (await get("/v1/summary", question, signal)).summaries.at(which);
+      if (!bucket) return null;
+      const start = Date.parse(bucket.time);
+      window = { from: Math.max(start, window.from), to: Math.min(start + lengthOf(every), window.to) };
+    }
+    return window;
+  };
+  const last = await edge(ALL_TIME, -1);
+  const first = last && (await edge({ from: Math.max(last.to - lengthOf("90d"), ALL_TIME.from), to: last.to }, 0));
+  return first && { from: first.from, to: last.to };
 }
 
 const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)), 0);

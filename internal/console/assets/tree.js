@@ -5,7 +5,7 @@ import { boundText, bytes, compact, counted, levelText, ROOT_LEVEL } from "./for
 import { numberedHops } from "./path.js";
 
 const GUTTER = 132, RIGHT_MARGIN = 12, MIN_COLUMN = 20, MAX_COLUMN = 150;
-const LANE = 44, LOAD_HEIGHT = 72, SEAT_ROW = 18, LEADER_HEIGHT = 100, SECTION_GAP = 30, KEY_HEIGHT = 42;
+const LANE = 44, LOAD_HEIGHT = 72, SEAT_ROW = 18, LETTER = 6.4, SECTION_GAP = 30, KEY_HEIGHT = 42;
 // With more nodes than this, only leaders are named.
 const MAX_SEAT_ROWS = 16;
 const KEY_LABEL_WIDTH = 104, LABEL_LETTERS = 16;
@@ -19,9 +19,10 @@ export const MEASURES = {
 
 export const columnsIn = (width) => Math.max(Math.floor((width - GUTTER - RIGHT_MARGIN) / MIN_COLUMN), 16);
 
-export const toneOf = (range) => (range.unavailable ? "bad" : range.under_replicated ? "warn" : "good");
+export const toneOf = (range) => (range.unavailable ? "bad" : range.under_replicated || !range.load ? "warn" : "good");
 
-export const stateText = (range) => ({ bad: "unavailable", warn: "short of copies", good: "healthy" })[toneOf(range)];
+export const stateText = (range) =>
+  ({ bad: "unavailable", warn: range.load ? "short of copies" : "no leader answered", good: "healthy" })[toneOf(range)];
 
 // A parent is the nearest range to the left with a higher level. It is -1 if that is out of view.
 const parentOf = (ranges, i) => ranges.findLastIndex((other, j) => j < i && other.level > ranges[i].level);
@@ -54,8 +55,8 @@ export function drawTree({ survey, lowest, searches, measure, selected, width, c
     ranges.map((range, i) => svg("g", {
       id: `range-${range.id}`, class: `column ${toneOf(range)}`, role: "option", "aria-selected": range.id === selected, onclick: () => choose(range),
     },
-    svg("title", {}, `From ${boundText(range.from)}, ${levelText(range.level).toLowerCase()}, ${stateText(range)}, `,
-      range.load ? `${MEASURES[measure].text(MEASURES[measure].of(range.load))}, led by ${range.leader}` : "no leader answered"),
+    svg("title", {}, `From ${boundText(range.from)}, ${levelText(range.level).toLowerCase()}, ${stateText(range)}`,
+      range.load && `, ${MEASURES[measure].text(MEASURES[measure].of(range.load))}, led by ${range.leader}`),
     svg("rect", { class: "backdrop", x: frame.x(i) - column / 2, y: 0, width: column, height: height - KEY_HEIGHT, rx: 5 }),
     sections.map((section) => section.column?.(range, i)))));
 }
@@ -95,7 +96,7 @@ function towers({ ranges, before }, lowest, searches, { x, right }, top) {
       return [
         levels.filter((level) => level < range.level).map((level) => svg("circle", { class: "storey", cx: x(i), cy: y(level), r: 3.5 })),
         svg("circle", { class: "head", cx: x(i), cy: y(range.level), r: mark ? 8.5 : 7 }),
-        mark && label(x(i), y(range.level) + 1, mark, "middle"),
+        mark && label(x(i), y(range.level) + 1, mark, "middle mark"),
         hop && svg("g", { class: "hop" }, svg("circle", { cx: x(i), cy: y(range.level) - 21, r: 10 }), label(x(i), y(range.level) - 20, hop.number, "middle")),
       ];
     },
@@ -124,8 +125,8 @@ function owners(ranges, { x, right }, top) {
     .sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
   if (names.length > MAX_SEAT_ROWS) {
     return {
-      bottom: top + LEADER_HEIGHT - 16,
-      backdrop: [label(0, top + 16, "Leader", "heading"), label(0, top + 32, `${counted(names.length, "node")} in view`)],
+      bottom: top + LETTER * Math.max(9, ...ranges.map((range) => clip(range.leader).length)) - 16,
+      backdrop: [label(0, top, "Leader", "heading"), label(0, top + 16, `${counted(names.length, "node")} in view`)],
       column: (range, i) => svg("g", { transform: `translate(${x(i)} ${top - 16}) rotate(90)` },
         range.leader ? label(0, 0, clip(range.leader)) : label(0, 0, "no leader", "silent")),
     };

@@ -7,6 +7,8 @@ const BUCKETS = ["1s", "5s", "10s", "30s", "1m", "2m", "5m", "10m", "15m", "30m"
 // Times are int64 nanoseconds, which reach a little further than this.
 const EARLIEST = Date.UTC(1700, 0), LATEST = Date.UTC(2250, 0);
 
+export const ALL_TIME = { from: EARLIEST, to: LATEST };
+
 export const PRESETS = ["15m", "1h", "24h", "7d", "30d", "90d"];
 
 export const lengthOf = (text) => Number(text.slice(0, -1)) * UNITS[text.at(-1)][0];

@@ -1,0 +1,42 @@
+# Drawing a tree that no machine knows
+
+The console has to show the tree and its load at 1,000 nodes and 60,000 ranges. No machine
+holds either: a node knows its own ranges' links and the top of the tree, and only a range's
+leader knows its load. All figures here are from loopback on a shared 32-core machine.
+
+## Options
+
+| option | cost of one refresh | |
+|---|---|---|
+| Walk all ranges, as `status --ranges` does | 60,000 calls and about 50 MB of JSON (extrapolated from 850 bytes a range) | not built |
+| Carry a load histogram up with the summaries | every report grows, whether or not anyone is looking | not built |
+| Ask a screenful of neighbours on one level | 61 to 70 calls for 60 ranges | chosen |
+
+A skiplist already has the zoom levels. Level 2 is an ordered list of one range in 256, and
+each of those links to three more on each side. So a survey starts at a key, asks outward in
+both directions, and stops when the screen is full. On the mock, 56 ranges were 47 KB and took
+14 to 29 ms on each of levels 0 to 2, after a first request of 110 to 240 ms that also made the mock's nodes
+build their tables.
+
+The price is that a high level is a sample and not a sum. It cannot be trusted to show one hot
+range. The page says so, and problems come from the status, which counts every range.
+
+## What went wrong
+
+- **Dead ranges.** The first survey filled gaps with the client's ordinary search, which waits
+  3 s for a seat to confirm the range. Eight dead ranges in a row ran it past its 20 s limit.
+  It now stops at the first node that names the range, and the same test of three surveys takes 0.3 s.
+- **Splits.** On seven real nodes under writes, 4 of 125 surveys did not tile the key space. A range
+  can answer and then split, and a neighbour then names the new half. Such a range is now asked
+  again. In the next run, with the same load and pauses and 10 s more of splitting, all 134 tiled.
+- **No leader looked healthy.** A screenshot of the mock showed a range with a dead leader in the
+  healthy colour, because the follower that answered had no problem to report. A range whose leader
+  did not answer is now marked, whatever its followers say.
+
+## Summaries or points
+
+The chart does not choose by the window's length, since meters may report each second or each
+half hour. It always fetches summaries first, and fetches the points if the counts add up to 1,500
+or fewer. That is a second request when zoomed in, and no answer is ever large. From a change of
+view to the drawn chart took 35 to 71 ms for a meter's 90 days (772,000 readings), and 54 to 73 ms
+for its last hour (five runs each).
