@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
+	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
@@ -170,17 +171,28 @@ func loseNarrowCommit(w *world) {
 	})
 }
 
-// splitWithoutKeeper has a keeper miss a split, and the left half find another in its stead.
-func splitWithoutKeeper(w *world) {
+// replaceAbsentKeeper has a keeper go down, perhaps missing a split, and gives its
+// role to another that cannot yet copy the history. Then the first comes back.
+func replaceAbsentKeeper(w *world) {
 	t := w.aim()
-	if t == nil || len(w.newestRoutes()) >= maxForcedRanges || !t.split() {
+	if t == nil {
 		return
 	}
-	w.note("split without a keeper", t.keepers[0])
-	w.crash(t.keepers[0], nil)
-	w.later(w.upTo(1500*time.Millisecond), func() {
-		if outsiders := slices.DeleteFunc(t.outsiders, func(m *machine) bool { return m.gone }); len(outsiders) == 0 || !t.move(t.keepers[0], outsiders[0], true) {
+	absent := t.keepers[0]
+	if w.chance(0.5) && len(w.newestRoutes()) < maxForcedRanges && t.split() {
+		w.note("split without a keeper", absent)
+	}
+	w.note("absent keeper", absent)
+	absent.stop(true)
+	w.weather.intercept = blockCopies
+	w.later(w.upTo(2*time.Second), func() {
+		outsiders := slices.DeleteFunc(t.outsiders, func(m *machine) bool { return m.gone })
+		if len(outsiders) == 0 || !t.move(absent, outsiders[0], true) {
 			t.order(func(r *replica.LedRange) bool { return r.SetKeeper(t.seatOf(t.witnesses[0]), true) })
 		}
+		w.later(w.upTo(time.Second), absent.start)
+		w.later(w.upTo(4*time.Second), func() { w.weather.intercept = nil })
 	})
 }
+
+func blockCopies(_ *machine, x *exchange) bool { return x.method == protocol.MethodCopy }

@@ -99,7 +99,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "delete a former keeper's files at once", file: "replica/orphans.go", old: "status, audit := st.Status(), h.orphans[st.ID()]",
-		new: "if BUG {\nh.Stores.Drop(st.ID())\ncontinue\n}\nstatus, audit := st.Status(), h.orphans[st.ID()]",
+		new:   "if BUG {\nh.Stores.Drop(st.ID())\ncontinue\n}\nstatus, audit := st.Status(), h.orphans[st.ID()]",
+		story: "TestAFormerKeeperKeepsItsFilesUntilThreeOthersAreWhole",
 	},
 	{
 		name: "start the right half of a replayed split", file: "replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
@@ -112,7 +113,7 @@ const (
 )
 
 var (
-	huntSeeds = flag.Uint64("hunt-seeds", 400, "seeds in which a planted bug must be caught")
+	huntSeeds = flag.Uint64("hunt-seeds", 600, "seeds in which a planted bug must be caught")
 	huntAll   = flag.Bool("hunt-all", false, "try every planted bug on all those seeds, and log how many catch it")
 )
 

@@ -114,6 +114,7 @@ func TestNoSeatStaysLoyalToALeaderThatHasRemovedItself(t *testing.T) {
 			return found && r.leader.node.Log.Group(pointsRange).Last().Index > route.Changed.Index
 		}
 		r.leader.trap = &trap{sprung: joint, lastHeardBy: r.witnesses[0], then: func() { r.keepers[0].stop(true) }}
+		w.weather.duplication = 0.7 // one of its messages arrives after it is known to have left
 		w.until("the leader dies", func() bool { return r.leader.process == nil })
 		w.runFor(failoverLimit)
 		w.requireService("with two machines lost")
@@ -149,13 +150,13 @@ func TestConsentToOneLossDoesNotCoverTheNext(t *testing.T) {
 	})
 }
 
-// stranded leaves a range's whole history with one former keeper, which is down.
-func (w *world) stranded() (former *machine, lost []*machine) {
+// strandHistory leaves a range's whole history with one former keeper, and requires it back.
+func (w *world) strandHistory(acceptLoss bool) {
 	w.complain(w.write(w.clients[0], w.spread()))
 	w.runFor(3 * time.Second)
 	r := w.settled(pointsRange)
 	w.weather.intercept = blockCopies
-	former, lost = r.keepers[0], []*machine{r.leader, r.keepers[1]}
+	former, lost := r.keepers[0], []*machine{r.leader, r.keepers[1]}
 	former.stop(true)
 	w.runFor(2 * time.Second)
 	for _, route := range w.newestRoutes() {
@@ -165,18 +166,19 @@ func (w *world) stranded() (former *machine, lost []*machine) {
 	}
 	w.runFor(time.Second)
 	w.destroyAll(lost...)
-	return former, lost
+	former.start()
+	w.forgetAll(acceptLoss, lost...)
+	w.runFor(5 * time.Second) // copying takes a while
+	w.heal()
+	w.requireService("after two losses")
+}
+
+func TestAFormerKeeperKeepsItsFilesUntilThreeOthersAreWhole(t *testing.T) {
+	script(t, func(w *world) { w.strandHistory(false) })
 }
 
 func TestAcceptingALossWaitsForAFormerKeeperThatHasTheHistory(t *testing.T) {
-	script(t, func(w *world) {
-		former, lost := w.stranded()
-		former.start()
-		w.forgetAll(true, lost...)
-		w.runFor(5 * time.Second) // copying takes a while
-		w.heal()
-		w.requireService("after two losses")
-	})
+	script(t, func(w *world) { w.strandHistory(true) })
 }
 
 func TestAKeeperThatWasSalvagedFromRepairsLaterDamage(t *testing.T) {

@@ -55,9 +55,10 @@ func (w *world) found() {
 	attempt = func(m *machine) {
 		m.after(w.upTo(500*time.Millisecond), func() {
 			m.node.Init(m.clock(), protocol.InitRequest{}, func(outcome protocol.Fault) {
-				if outcome.Code == protocol.OK {
+				switch outcome.Code {
+				case protocol.OK:
 					successes++
-				} else if outcome.Code == protocol.Unavailable {
+				case protocol.Unavailable:
 					attempt(m)
 				}
 			})

@@ -164,8 +164,6 @@ func drain(frames *node.Frames) (all []byte) {
 	}
 }
 
-func blockCopies(_ *machine, x *exchange) bool { return x.method == protocol.MethodCopy }
-
 // seatsOfLastRange returns the machines of the rightmost range, keepers first.
 func (w *world) seatsOfLastRange() (keepers, witnesses []*machine) {
 	var last cluster.Route
