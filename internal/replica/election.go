@@ -19,10 +19,13 @@ type follower struct {
 	// leadStart is the leader's incarnation when it last spoke, at leadHeardAt.
 	leadStart   peers.Incarnation
 	leadHeardAt time.Duration
+	leadVersion cluster.Position
 	// campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
 	// elections counts those that the seat has taken part in since it last had a leader.
 	elections int
+	// unfitUntil keeps the lead from coming straight back to a seat whose entries did not get through.
+	unfitUntil time.Duration
 	// ledAt is when the seat last had a live leader.
 	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
@@ -57,11 +60,11 @@ func (s *seat) roleChanged(soft *raft.SoftState) {
 }
 
 // heardRaft notes a message that Raft has just taken.
-func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message) {
+func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Position) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if s.raft.BasicStatus().Lead == uint64(sender.ID) {
-			s.leadHeardAt, s.campaignAt = s.host.now, 0
+			s.leadHeardAt, s.leadVersion, s.campaignAt = s.host.now, version, 0
 			s.leadStart = s.host.Peers.Incarnation(sender.Node.Name)
 		}
 	case pb.MsgVote:
@@ -76,6 +79,9 @@ func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message) {
 func (s *seat) hasLiveLeader() bool {
 	if s.leader != nil {
 		return s.hasLiveMajority()
+	}
+	if _, seated := s.known().Seat(s.lead); !seated && s.leadVersion.Index <= s.known().Changed.Index {
+		return false // it has removed itself
 	}
 	node, known := s.nodeOf(s.lead)
 	others := s.host.Peers
@@ -114,7 +120,7 @@ func (s *seat) tickFollower() {
 func (s *seat) campaignDelay() time.Duration {
 	h := s.host
 	turn := 0
-	if !s.isKeeper() || h.draining || h.Peers.Stalled(h.Self.Name) {
+	if !s.isKeeper() || s.shunsLead() || h.Peers.Stalled(h.Self.Name) {
 		turn = cluster.Copies + h.Rand.IntN(cluster.Copies)
 	}
 	for _, other := range s.known().Seats {
@@ -124,6 +130,8 @@ func (s *seat) campaignDelay() time.Duration {
 	}
 	return time.Duration(turn)*2*TickInterval + 1
 }
+
+func (s *seat) shunsLead() bool { return s.host.draining || s.host.now < s.unfitUntil }
 
 func (s *seat) postponeCampaign() {
 	// A vote waits for a sync, so on slow disks an election needs longer.

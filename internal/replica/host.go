@@ -131,6 +131,9 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 	case m.Kind == KindSurvey:
 		h.answerSurvey(from, m)
 	case m.Kind == KindNews:
+		if s != nil && m.From == s.lead && m.Route != nil && m.Route.Leader != s.lead {
+			s.leadStart = 0 // it has resigned
+		}
 	case s != nil && s.id == m.To:
 		s.step(from, m)
 	default:

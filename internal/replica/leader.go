@@ -46,6 +46,8 @@ type progress struct {
 	activeAt   time.Duration
 	rejoining  uint64
 	match      uint64
+	// stuckChecks counts the checks at which the seat was behind, and no further than before.
+	stuckChecks int
 }
 
 func (l *leader) progressOf(id cluster.SeatID) *progress {
@@ -80,13 +82,16 @@ func (s *seat) tickLeader() {
 	}
 	if !s.hasLiveMajority() {
 		s.abandonWrites(&l.writeQueue, s.fault(protocol.Unavailable, s.majorityProblem()))
-		// A follower that still hears this leader would vote for no other.
 		if l.lonelyTicks++; l.lonelyTicks > int(linksSettle/TickInterval) {
-			s.startRaft()
+			s.resign()
 		}
 		return
 	}
-	l.lonelyTicks = 0
+	if l.lonelyTicks = 0; !s.state.Descriptor.Majority(s.takesEntries) {
+		s.unfitUntil = now + jamMemory
+		s.resign()
+		return
+	}
 	if len(l.queued) > 0 {
 		s.touch()
 	}
@@ -98,6 +103,27 @@ func (s *seat) tickLeader() {
 	s.salvage()
 }
 
+// takesEntries is false for a seat that is silent, or that answers heartbeats and
+// is well, yet gets no entries: large messages may fail where small ones pass.
+func (s *seat) takesEntries(other cluster.Seat) bool {
+	h, report := s.host, s.reportOf(other)
+	jammed := s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat)
+	excused := other.ID == s.id || report == nil || h.Peers.Stalled(other.Node.Name)
+	return h.Peers.Alive(other.Node.Name) && (excused || !jammed)
+}
+
+// resign gives up a lead that is of no use, and lets the others stand first.
+// A follower that still heard this leader would vote for no other.
+func (s *seat) resign() {
+	if s.startRaft(); s.retired {
+		return
+	}
+	s.elections = 3
+	s.postponeCampaign()
+	route := s.route()
+	s.broadcast(Message{Kind: KindNews, Route: &route})
+}
+
 // beatIfDue lets an idle range sleep: heartbeats are frequent only while a live
 // follower has not acknowledged what the leader had one check ago.
 func (s *seat) beatIfDue() {
@@ -105,10 +131,14 @@ func (s *seat) beatIfDue() {
 	lagging := l.woken || now < l.transferAt
 	var dead []uint64
 	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		l.progressOf(cluster.SeatID(id)).match = p.Match
+		known := l.progressOf(cluster.SeatID(id))
+		if known.stuckChecks++; p.Match != known.match || p.Match >= l.lastAtCheck || known.report == nil || known.report.Backlogged {
+			known.stuckChecks = 0
+		}
+		known.match = p.Match
 		node, _ := s.nodeOf(cluster.SeatID(id))
 		if !s.host.Peers.Alive(node.Name) {
-			dead = append(dead, id)
+			dead, known.stuckChecks = append(dead, id), 0
 		} else if p.Match < l.lastAtCheck || p.State != tracker.StateReplicate {
 			lagging = true
 		}
@@ -154,14 +184,15 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 
 func (s *seat) reportIfDue() {
 	now := s.host.now
-	report := Report{Pressed: s.pressed, Draining: s.host.draining, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
-	report.Hears = s.liveSeats()
+	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
+	report.Hears, report.Backlogged = s.liveSeats(), s.host.backlogged()
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 	}
 	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
-		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining && report.Hears == s.reported.Hears
+		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining &&
+		report.Hears == s.reported.Hears && report.Backlogged == s.reported.Backlogged
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
 		return
 	}

@@ -73,10 +73,12 @@ type Report struct {
 	Bytes   int64
 	// Pressed asks for a checkpoint, to free old log files.
 	Pressed bool
-	// Draining means that the machine is leaving or stopping, and should not lead.
+	// Draining means that the seat would rather not lead, as when its machine is leaving or stopping.
 	Draining bool
 	// Hears counts the range's seats that this one has a working link to, itself included.
 	Hears int
+	// Backlogged means that the machine takes no entries for now.
+	Backlogged bool
 	// ReadRate is points served a second, and ReadLoad the cores that this takes.
 	ReadRate, ReadLoad float64
 }

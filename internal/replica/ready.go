@@ -77,7 +77,7 @@ func (s *seat) raiseBarrier() {
 	s.host.needed = s.barrier
 }
 
-func (s *seat) stepRaft(sender cluster.Seat, data []byte) {
+func (s *seat) stepRaft(sender cluster.Seat, data []byte, version cluster.Position) {
 	m := new(pb.Message)
 	if s.raft == nil || proto.Unmarshal(data, m) != nil || m.GetFrom() != uint64(sender.ID) || m.GetTo() != uint64(s.id) {
 		return
@@ -96,7 +96,7 @@ func (s *seat) stepRaft(sender cluster.Seat, data []byte) {
 		return
 	}
 	_ = s.raft.Step(m) // fails only for a sender that is no longer a member
-	s.heardRaft(sender, m)
+	s.heardRaft(sender, m, version)
 }
 
 func (s *seat) handleReady() {

@@ -164,7 +164,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	s.touch()
 	switch m.Kind {
 	case KindRaft, KindAppend:
-		s.stepRaft(sender, m.Data)
+		s.stepRaft(sender, m.Data, m.Version)
 	case KindReadAsk:
 		s.answerRead(sender, m.Nonce)
 	case KindReadAnswer:

@@ -22,7 +22,7 @@ type Tuning struct {
 // DefaultTuning is what nodes run with.
 func DefaultTuning() Tuning {
 	return Tuning{
-		CheckpointBytes:  32 << 20,
+		CheckpointBytes:  64 << 20,
 		CheckpointAge:    time.Hour,
 		MaxLogBytes:      512 << 20,
 		MaxHeadBytes:     2 << 30,
@@ -52,6 +52,9 @@ const (
 	readPatience = time.Second
 	// linksSettle is how long the seats take to agree on who is silent.
 	linksSettle = 700 * time.Millisecond
+	// jamPatience is how long a leader's entries may fail to reach a healthy seat. It is above a stall.
+	jamPatience = 1500 * time.Millisecond
+	jamMemory   = time.Minute
 	// learnerPatience bounds a move whose target makes no progress.
 	learnerPatience = 10 * time.Second
 
