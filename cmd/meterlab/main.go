@@ -14,6 +14,7 @@ import (
 	"meterline/internal/lab/bench"
 	"meterline/internal/lab/check"
 	"meterline/internal/lab/hotspots"
+	"meterline/internal/lab/scale"
 	"meterline/internal/lab/sim"
 	"meterline/internal/lab/treesim"
 )
@@ -29,6 +30,7 @@ func main() {
 		bench.Command(),
 		hotspots.Command(),
 		check.Command(),
+		scale.Command(),
 		sim.Command(),
 		treesim.Command(),
 	)
