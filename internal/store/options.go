@@ -11,7 +11,7 @@ import (
 
 // Options tune an Engine. Zero values mean the defaults; small ones suit tests.
 type Options struct {
-	// BlockPoints is the most points that are put into a new block.
+	// BlockPoints is the most points that are put into a new block. Files of under a week get half as many.
 	BlockPoints int
 	// PageBytes is the unit in which a segment file is indexed and checked.
 	PageBytes int
@@ -45,7 +45,7 @@ var defaultTiers = []Tier{
 }
 
 func (o Options) withDefaults() (Options, error) {
-	o.BlockPoints = cmp.Or(o.BlockPoints, 2048)
+	o.BlockPoints = cmp.Or(o.BlockPoints, block.MaxPoints)
 	o.PageBytes = cmp.Or(o.PageBytes, 4<<10)
 	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
 	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)

@@ -32,11 +32,12 @@ type packer struct {
 
 type output struct {
 	window
-	number uint64
-	handle vfs.File
-	writer *segment.Writer
-	synced int64
-	index  *segment.Index
+	blockPoints int
+	number      uint64
+	handle      vfs.File
+	writer      *segment.Writer
+	synced      int64
+	index       *segment.Index
 }
 
 func (e *Engine) newPacker(c clock) *packer {
@@ -47,8 +48,8 @@ func (p *packer) add(r *run.Run) error {
 	if err := p.moveTo(r.Series, r.First); err != nil {
 		return err
 	}
-	if r.Block != nil && r.Last <= p.current.last {
-		large := 2*r.Block.Count() >= p.engine.options.BlockPoints
+	if count := r.Count(); r.Block != nil && r.Last <= p.current.last && count <= p.current.blockPoints {
+		large := 2*count > p.current.blockPoints
 		if large || p.lone == nil && len(p.points.Times) == 0 {
 			if err := p.drain(); err != nil {
 				return err
@@ -94,7 +95,7 @@ func (p *packer) gather(r *run.Run) error {
 		return err
 	}
 	// One block's worth stays behind, so that the last block is never tiny.
-	limit, written := p.engine.options.BlockPoints, 0
+	limit, written := p.current.blockPoints, 0
 	for ; len(p.points.Times)-written >= 2*limit; written += limit {
 		if err := p.encode(written, written+limit); err != nil {
 			return err
@@ -118,7 +119,7 @@ func (p *packer) drain() error {
 		return p.current.writer.Add(p.series, lone)
 	}
 	for lo, n := 0, len(p.points.Times); lo < n; {
-		hi := lo + run.EvenCut(n-lo, p.engine.options.BlockPoints)
+		hi := lo + run.EvenCut(n-lo, p.current.blockPoints)
 		if err := p.encode(lo, hi); err != nil {
 			return err
 		}
@@ -145,6 +146,10 @@ func (p *packer) pause() error {
 	return nil
 }
 
+// Files that span less than longBlockWindow have blocks of half the length. They
+// hold recent days, whose single hours are often read, and a read takes whole blocks.
+const longBlockWindow = 7 * day
+
 // moveTo makes the series and the output for time current.
 func (p *packer) moveTo(series []byte, time int64) error {
 	inWindow := p.current != nil && p.current.contains(time)
@@ -166,7 +171,11 @@ func (p *packer) moveTo(series []byte, time int64) error {
 			return err
 		}
 		writer := segment.NewWriter(handle, p.engine.options.PageBytes)
-		p.outputs = slices.Insert(p.outputs, at, &output{window: p.layout.window(time), number: number, handle: handle, writer: writer})
+		o := &output{window: p.layout.window(time), blockPoints: p.engine.options.BlockPoints, number: number, handle: handle, writer: writer}
+		if !apart(o.first, o.last, longBlockWindow) {
+			o.blockPoints = (o.blockPoints + 1) / 2
+		}
+		p.outputs = slices.Insert(p.outputs, at, o)
 	}
 	p.current = p.outputs[at]
 	return nil
