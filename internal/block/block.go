@@ -134,7 +134,7 @@ func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, erro
 		return append(times, 0), append(values, 0), nil
 	}
 	times, values = slices.Grow(times, n), slices.Grow(values, n)
-	if n < QuickPoints && r.decodeQuick(times[t:t+n], values[v:v+n]) {
+	if n < scalarPoints && r.decodeQuick(times[t:t+n], values[v:v+n]) {
 		return times[:t+n], values[:v+n], nil
 	}
 	d := r.decoder()

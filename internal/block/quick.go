@@ -17,6 +17,9 @@ import (
 // Such blocks are soon merged into longer ones, so time matters more than size.
 const QuickPoints = 64
 
+// From scalarPoints up, the vector loops repay their set-up even on a quick block.
+const scalarPoints = 24
+
 // maxQuickDelta keeps the sum of a block's differences within 32 bits.
 const maxQuickDelta = 1 << 18
 
