@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/tinylib/msgp/msgp"
@@ -45,6 +46,7 @@ type mock struct {
 type mockNode struct {
 	cluster.Node
 	server *transport.Server
+	port   heldPort
 	seats  []int
 	down   atomic.Bool
 
@@ -66,11 +68,17 @@ func newMock(t *testing.T) *mock {
 			encoded, _ := answer.MarshalMsg(nil)
 			return reply.Finish(encoded)
 		}})
-		go func() { _ = n.server.Serve(listener) }()
-		t.Cleanup(n.stop)
+		n.port = heldPort{listener.(*net.TCPListener)}
+		t.Cleanup(func() {
+			n.stop()
+			_ = listener.Close()
+		})
 		m.nodes = append(m.nodes, n)
 	}
 	m.placeRanges(rand.New(rand.NewPCG(1, 2)))
+	for _, n := range m.nodes {
+		go n.serve()
+	}
 
 	c, err := client.New(client.Config{Addrs: []string{m.nodes[0].Addr}})
 	must(t, err)
@@ -78,6 +86,21 @@ func newMock(t *testing.T) *mock {
 	m.gateway = httptest.NewServer(httpapi.New(httpapi.Config{Client: c, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(m.gateway.Close)
 	return m
+}
+
+// heldPort stays bound when its server closes it, or another test could be given the port and the calls meant for it.
+type heldPort struct{ *net.TCPListener }
+
+func (p heldPort) Close() error { return p.SetDeadline(time.Unix(1, 0)) }
+
+// serve drops every connection once the node has stopped.
+func (n *mockNode) serve() {
+	_ = n.server.Serve(n.port)
+	for n.port.SetDeadline(time.Time{}) == nil {
+		if conn, err := n.port.Accept(); err == nil {
+			_ = conn.Close()
+		}
+	}
 }
 
 func (n *mockNode) stop() {
