@@ -2,6 +2,7 @@ package tests
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -139,18 +140,35 @@ func (c *cluster) blackout() {
 func TestOutlierDisturbsNoNeighbourThroughFlushAndCompaction(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	n, flush := c.nodes[0], c.flusher("1")
-	want := []string{"0=0.125", "10=0.25", "20=1.8e+19", "30=0.375"}
+	want := []string{"-3600=0.125", "-3590=0.25", "-3580=1.8e+19", "-3570=0.375"}
 	save(t, n, "1", want...)
 	flush()
-	// The first range's first file holds the four points, so it goes only when they have been rewritten.
-	keeper := c.settle()[0].keepers[0]
-	first := slices.Min(slices.Collect(maps.Keys(keeper.segments())))
+	// The points lie on the day before the filler, so they get files of their own, and the only tiny ones.
+	holders := func(n *node) []string {
+		sizes := n.segments()
+		maps.DeleteFunc(sizes, func(_ string, size int64) bool { return size == 0 || size > 1000 })
+		return slices.Collect(maps.Keys(sizes))
+	}
+	flushed := map[*node][]string{}
+	eventually(t, "three keepers to flush", func() error {
+		for _, n := range c.nodes {
+			if files := holders(n); len(files) > 0 && flushed[n] == nil {
+				flushed[n] = files
+			}
+		}
+		return expect(len(flushed) >= 3, "%d have", len(flushed))
+	})
 	eventually(t, "a compaction", func() error {
-		want = append(want, fmt.Sprintf("%d=0.5", 10*len(want)))
+		want = append(want, fmt.Sprintf("%d=0.5", 10*len(want)-3600))
 		save(t, n, "1", want[len(want)-1])
 		flush()
 		wantPoints(t, n, "meter=1&channel=power.w", want...)
-		return expect(keeper.segments()[first] == 0, "%s is still there", first)
+		for keeper, files := range flushed {
+			if now := holders(keeper); len(now) > 0 && !slices.Contains(now, files[0]) {
+				return nil
+			}
+		}
+		return errors.New("no keeper has rewritten the points")
 	})
 	c.blackout()
 	wantPoints(t, n, "meter=1&channel=power.w", want...)
