@@ -83,8 +83,10 @@ func (r *runner) flush(ctx context.Context) error {
 	}
 }
 
-func every(ctx context.Context, interval time.Duration, step func() error) error {
-	for sleep(ctx, interval) {
+// every repeats a step at the multiples of an interval. Waking an idle process costs
+// more than the steps do, and on one grid they all share the tick's wake-up.
+func (r *runner) every(ctx context.Context, interval time.Duration, step func() error) error {
+	for sleep(ctx, r.untilNext(interval)) {
 		if err := step(); err != nil {
 			return err
 		}
@@ -92,8 +94,12 @@ func every(ctx context.Context, interval time.Duration, step func() error) error
 	return nil
 }
 
+func (r *runner) untilNext(interval time.Duration) time.Duration {
+	return interval - r.clock()%interval
+}
+
 func (r *runner) compact(ctx context.Context) error {
-	return every(ctx, 500*time.Millisecond, func() error {
+	return r.every(ctx, 500*time.Millisecond, func() error {
 		return r.drain(ctx, "compacting", func() (bool, error) {
 			more, err := r.node.Stores.Compact()
 			if errors.Is(err, syscall.ENOSPC) {
@@ -105,7 +111,7 @@ func (r *runner) compact(ctx context.Context) error {
 }
 
 func (r *runner) scrub(ctx context.Context) error {
-	return every(ctx, scrubEvery, func() error {
+	return r.every(ctx, scrubEvery, func() error {
 		return r.persist(ctx, "scrubbing", func() error {
 			_, err := r.node.Stores.Scrub()
 			return err
@@ -117,7 +123,7 @@ func (r *runner) scrub(ctx context.Context) error {
 func (r *runner) tidy(ctx context.Context) error {
 	var hints []byte
 	var hintsAt time.Duration
-	return every(ctx, time.Second, func() error {
+	return r.every(ctx, time.Second, func() error {
 		if now := r.clock(); now >= hintsAt && r.ready.Load() {
 			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
 			r.ballast.restore()

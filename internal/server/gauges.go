@@ -34,7 +34,7 @@ func (r *runner) gauge(ctx context.Context) error {
 		r.post(func(time.Duration) { r.node.SetGauges(measured) })
 		return nil
 	}
-	return every(ctx, gaugeEvery, measure)
+	return r.every(ctx, gaugeEvery, measure)
 }
 
 func processCPU() time.Duration {

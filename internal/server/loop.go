@@ -151,6 +151,7 @@ func (r *runner) runLoop(context.Context) error {
 
 // tick gives the node its time, and stops the loop when ctx ends.
 func (r *runner) tick(ctx context.Context) error {
+	sleep(ctx, r.untilNext(replica.TickInterval))
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	for {

@@ -38,6 +38,7 @@ func (r *runner) repair(ctx context.Context) error {
 		err error
 	}
 	finished := make(chan outcome, maxRepairs)
+	sleep(ctx, r.untilNext(repairEvery))
 	ticker := time.NewTicker(repairEvery)
 	defer ticker.Stop()
 	for {
