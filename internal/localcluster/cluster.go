@@ -33,6 +33,8 @@ type Config struct {
 	Zones int
 	// Args are extra flags for every node.
 	Args []string
+	// TuneFor, if above Nodes, gives each node only the Share that it would have among so many.
+	TuneFor int
 }
 
 // Cluster is a running cluster. Nodes count from zero. It is safe for concurrent use.
@@ -131,17 +133,17 @@ func (c *Cluster) launch(i int) (*node, error) {
 	if c.layout.Zones > 0 {
 		argv = append(argv, "--zone", "zone"+strconv.Itoa(i%c.layout.Zones))
 	}
+	share := ShareOf(runtime.GOMAXPROCS(0), max(c.layout.Nodes, c.config.TuneFor))
+	if share.Heartbeat != 0 {
+		argv = append(argv, "--heartbeat", share.Heartbeat.String())
+	}
 	env := os.Environ()
 	if os.Getenv("GOMAXPROCS") == "" {
-		env = append(env, "GOMAXPROCS="+strconv.Itoa(coresEach(runtime.GOMAXPROCS(0), c.layout.Nodes)))
+		env = append(env, "GOMAXPROCS="+strconv.Itoa(share.Cores))
 	}
 	p, err := c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))
 	return &node{process: p}, err
 }
-
-// coresEach gives each node its share of the machine. If each assumed that it had
-// every core, their idle threads would cost more than their work.
-func coresEach(cores, nodes int) int { return max(2, min(cores, cores/nodes)) }
 
 // Addrs returns every node's address, whether it runs or not.
 func (c *Cluster) Addrs() []string {

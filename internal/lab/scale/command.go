@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -28,6 +29,8 @@ type Config struct {
 	Patience time.Duration
 	// Window is how long the cluster must be still to be at rest, and how long it is then measured.
 	Window time.Duration
+	// Linger is the wait between rest and that measurement, in which unused connections close.
+	Linger time.Duration
 }
 
 // Command returns `meterlab scale`.
@@ -54,13 +57,14 @@ It needs Linux, and for 1,000 nodes about 32 cores, 64 GB of memory and 30 GB of
 	flags.Float64Var(&config.MiBEach, "mib-each", 3, "MiB of points for each node to keep")
 	flags.DurationVar(&config.Patience, "patience", 5*time.Minute, "the most to wait for each of the start, the load and rest")
 	flags.DurationVar(&config.Window, "window", 10*time.Second, "time between samples")
+	flags.DurationVar(&config.Linger, "linger", 2*time.Minute, "wait this long at rest before measuring, for unused connections to close")
 	return command
 }
 
 // Run measures each size in turn. With an error it returns what was measured before it.
 func Run(ctx context.Context, config Config, progress io.Writer) ([]Result, error) {
-	if config.MiBEach <= 0 || config.Window <= 0 || config.Patience <= 0 {
-		return nil, errors.New("--mib-each, --window and --patience must be above zero")
+	if len(config.Sizes) == 0 || slices.Min(config.Sizes) <= 0 || config.MiBEach <= 0 || config.Window <= 0 || config.Patience <= 0 {
+		return nil, errors.New("--nodes, --mib-each, --window and --patience must be above zero")
 	}
 	scratch, err := os.MkdirTemp("", "meterlab-scale-")
 	if err != nil {
@@ -75,6 +79,8 @@ func Run(ctx context.Context, config Config, progress io.Writer) ([]Result, erro
 			return nil, fmt.Errorf("give --binary, or run inside the module: %w", err)
 		}
 	}
+	// Sizes are comparable only if their nodes run with the same settings.
+	config.Cluster.TuneFor = slices.Max(config.Sizes)
 	var results []Result
 	for _, size := range config.Sizes {
 		r := &run{Config: config, progress: progress, data: datasetFor(size, config.MiBEach)}

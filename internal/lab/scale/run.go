@@ -67,6 +67,9 @@ func (r *run) exercise(ctx context.Context) (err error) {
 		r.result.Rested = r.watch(ctx, true)
 		return nil
 	})
+	lingering, cancel := context.WithTimeout(ctx, r.Linger)
+	defer cancel()
+	r.watch(lingering, false)
 	if err := r.measureIdle(ctx); err != nil {
 		return err
 	}
