@@ -179,19 +179,24 @@ func replaceAbsentKeeper(w *world) {
 		return
 	}
 	absent := t.keepers[0]
+	w.weather.intercept = blockCopies
 	if w.chance(0.5) && len(w.newestRoutes()) < maxForcedRanges && t.split() {
 		w.note("split without a keeper", absent)
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			var request protocol.CopyRequest
+			_, err := request.UnmarshalMsg(x.request)
+			return blockCopies(to, x) && err == nil && request.Span.Start != t.Span.Start // only the left half gets its copy
+		}
 	}
 	w.note("absent keeper", absent)
 	absent.stop(true)
-	w.weather.intercept = blockCopies
 	w.later(w.upTo(2*time.Second), func() {
 		outsiders := slices.DeleteFunc(t.outsiders, func(m *machine) bool { return m.gone })
 		if len(outsiders) == 0 || !t.move(absent, outsiders[0], true) {
 			t.order(func(r *replica.LedRange) bool { return r.SetKeeper(t.seatOf(t.witnesses[0]), true) })
 		}
-		w.later(w.upTo(time.Second), absent.start)
-		w.later(w.upTo(4*time.Second), func() { w.weather.intercept = nil })
+		w.later(w.upTo(3*time.Second), absent.start)
+		w.later(w.upTo(6*time.Second), func() { w.weather.intercept = nil })
 	})
 }
 

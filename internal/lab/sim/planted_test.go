@@ -28,8 +28,8 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		name: "acknowledge on two copies", file: "replica/ready.go", old: "s.heardRaft(sender, m)",
-		new: `s.heardRaft(sender, m)
+		name: "acknowledge on two copies", file: "replica/ready.go", old: "_ = s.raft.Step(m) // fails only for a sender",
+		new: `_ = s.raft.Step(m)
 		if l := s.leader; BUG && l != nil && m.GetType() == pb.MsgAppResp && !m.GetReject() && s.durable == s.log.Last() && m.GetIndex() == s.durable.Index && len(l.proposed) == 1 {
 			for _, w := range l.proposed[0].writes {
 				result := s.result(&w, s.state.Judge(&w.Write))
@@ -37,7 +37,7 @@ var plantedBugs = []plantedBug{
 				w.Done(result)
 			}
 			l.proposed = nil
-		}`,
+		} //`,
 		sign: "2 durable copies",
 	},
 	{

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -84,7 +83,7 @@ func TestCleanUpAfterAMoveDeletesNothingUnderARunningScan(t *testing.T) {
 		old := r.keepers[0]
 		prompt, _ := old.openScan(r)
 		slow, _ := old.openScan(r)
-		want := drain(prompt)
+		want := w.drain(prompt, r.Span)
 		w.until("the keeper's files are dropped", func() bool {
 			if r := w.aimAt(pointsRange); r != nil {
 				r.order(func(led *replica.LedRange) bool {
@@ -94,8 +93,8 @@ func TestCleanUpAfterAMoveDeletesNothingUnderARunningScan(t *testing.T) {
 			return old.node.Stores.Store(pointsRange) == nil
 		})
 		w.runFor(time.Second)
-		if got := drain(slow); slow.Points() == 0 || slow.Points() != prompt.Points() || !bytes.Equal(got, want) {
-			w.failf("the slow scan gave %d points, and the prompt one %d", slow.Points(), prompt.Points())
+		if got := w.drain(slow, r.Span); len(got) == 0 || !slices.Equal(got, want) {
+			w.failf("the slow scan gave %d points, and the prompt one %d", len(got), len(want))
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/chunk"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/node"
@@ -154,14 +155,30 @@ func (m *machine) openScan(t *target) (frames *node.Frames, fault protocol.Fault
 	return frames, fault
 }
 
-func drain(frames *node.Frames) (all []byte) {
+// drain reads a scan to its end, and returns its points, however they were cut into blocks.
+func (w *world) drain(frames *node.Frames, span keys.Span) (points []string) {
 	defer frames.Close()
-	for {
-		parts, last := frames.Next()
-		if all = append(all, bytes.Join(parts, nil)...); last {
-			return all
+	for next, last := span.Start, false; !last; {
+		var parts [][]byte
+		var frame protocol.ScanFrame
+		parts, last = frames.Next()
+		body, err := frame.UnmarshalMsg(bytes.Join(parts, nil))
+		if err != nil || frame.Fault.Code != protocol.OK || frame.Covered.Start != next || last && frame.Covered.End != span.End {
+			w.failf("a scan broke off at %s: %v %+v", next, err, frame)
 		}
+		next = frame.Covered.End
+		records := chunk.NewReader(body)
+		for records.Next() {
+			w.complain(records.Block().Verify())
+			times, values, err := records.Block().Decode(nil, nil)
+			w.complain(err)
+			for i := range times {
+				points = append(points, fmt.Sprint(records.Series(), times[i], values[i]))
+			}
+		}
+		w.complain(records.Err())
 	}
+	return points
 }
 
 // seatsOfLastRange returns the machines of the rightmost range, keepers first.
