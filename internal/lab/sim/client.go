@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -26,6 +27,8 @@ type client struct {
 	w      *world
 	number int
 	router *route.Router
+	// heardOf holds the addresses that it was given or has been told of.
+	heardOf []string
 	// latest is the time of its newest readings.
 	latest int64
 	busy   bool
@@ -46,7 +49,24 @@ func (w *world) newClient() *client {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
 	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})
-	return &client{w: w, number: len(w.clients), router: router}
+	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
+}
+
+func (c *client) noteAddresses(frame []byte) {
+	for _, m := range c.w.machines {
+		if addr := m.self.Addr; !slices.Contains(c.heardOf, addr) && bytes.Contains(frame, []byte(addr)) {
+			c.heardOf = append(c.heardOf, addr)
+		}
+	}
+}
+
+// restartIfStranded gives the client new seeds if every machine that it has ever heard of is away.
+func (c *client) restartIfStranded() {
+	if !slices.ContainsFunc(c.heardOf, func(addr string) bool { m := c.w.byAddr[addr]; return m.process != nil && !m.paused }) {
+		c.w.counts["stranded clients"]++
+		fresh := c.w.newClient()
+		c.router, c.heardOf = fresh.router, fresh.heardOf
+	}
 }
 
 // Start implements route.Network.
@@ -54,6 +74,7 @@ func (c *client) Start(call *route.Call) route.Stream {
 	w, op := c.w, c.op
 	x := &exchange{w: w, method: call.Method, request: call.Request, deadline: c.deadline}
 	x.deliver = func(frame []byte) {
+		c.noteAddresses(frame)
 		call.Deliver(w.now, frame)
 		c.step(op)
 	}

@@ -29,6 +29,7 @@ func (w *world) requireService(when string) {
 	w.logf("require service %s", when)
 	w.counts["service required "+when]++
 	writer, reader := pick(w, w.clients...), w.newClient()
+	writer.restartIfStranded()
 	var points []point
 	for range 5 {
 		points = append(points, writer.drawPoints()...)
