@@ -12,6 +12,7 @@
 //	recovery.go  every start may be an old disk, so no seat runs until it is cleared
 //	survey.go    clearing a seat when its range has no leader
 //	read.go      the leaderless check that a keeper is up to date
+//	census.go    committing a dead leader's last entry, so that reads need no election
 //	floor.go     how far the log may be trimmed
 //	feed.go      committed entries into the store, and when a keeper is whole
 //	news.go      learning of descriptors: new seats, lost seats, tombstones

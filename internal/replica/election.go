@@ -167,6 +167,18 @@ func (s *seat) commitOnHearsay() {
 	if at.Index <= s.log.HardState().Commit || !s.holds(at) {
 		return
 	}
+	if s.raft != nil && s.raft.HasReady() {
+		s.hearsay = at // Raft may have changed its log since it was last stored
+		return
+	}
+	if s.raft != nil && s.leader == nil {
+		// A follower takes it as a heartbeat, and so keeps its leader.
+		if status := s.raft.BasicStatus(); status.Lead != raft.None && status.RaftState == raft.StateFollower {
+			_ = s.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &status.Lead, To: &status.ID, Term: status.Term, Commit: &at.Index})
+			s.touch()
+			return
+		}
+	}
 	s.changeLog(func() { s.raiseCommit(at) })
 }
 

@@ -97,11 +97,11 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 		held := s.recovery.survey.holdings[other.Node.Name]
 		return held != nil && held.Last == own.Last && other.ID < s.id
 	})
-	self, _ := s.known().Seat(s.id)
-	if s.consent() == 0 || own.Last != best.Last || outranked || self.Standing == cluster.Learner {
+	seats := slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })
+	voter := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.ID == s.id })
+	if s.consent() == 0 || own.Last != best.Last || outranked || !voter {
 		return false
 	}
-	seats := slices.DeleteFunc(voters(s.known()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })
 	for _, node := range h.Index.Spares() {
 		taken := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.Node.Name == node.Name })
 		if len(seats) < cluster.Voters && !taken {

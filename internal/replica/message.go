@@ -19,7 +19,7 @@ const (
 	KindRaft Kind = iota + 1
 	KindAppend
 	// KindReadAsk asks for the last log position, for round Nonce of a read
-	// check. Round zero only wakes the leader. KindReadAnswer gives Position.
+	// check. KindReadAnswer gives Position.
 	KindReadAsk
 	KindReadAnswer
 	// KindReport tells the leader how the seat stands.
@@ -43,6 +43,9 @@ const (
 	KindExcerpt
 	// KindFenced tells a running seat that an operator has declared it gone.
 	KindFenced
+	// KindCensus asks how far the seat has synced in its present term. KindCounted gives that Position.
+	KindCensus
+	KindCounted
 )
 
 // Message goes from one seat to another seat of the same range.

@@ -22,6 +22,7 @@ type readChecks struct {
 	asking *readRound
 	// decided rounds wait for the log to be applied as far as their targets.
 	decided []*readRound
+	census  census
 	count   int
 	// inLine means that the seat waits for the next wave.
 	inLine bool
@@ -150,12 +151,8 @@ func (s *seat) askAll() {
 }
 
 func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
-	switch {
-	case s.raft == nil:
-	case nonce != 0:
+	if s.raft != nil {
 		s.sendTo(sender, Message{Kind: KindReadAnswer, Nonce: nonce, Position: s.durable})
-	case s.leader != nil:
-		s.leader.woken = true
 	}
 }
 
@@ -189,8 +186,8 @@ func (s *seat) tickReads() {
 	if r.asking != nil && now-r.asking.began >= TickInterval/4 {
 		s.askAll()
 	}
-	if len(r.decided) > 0 && s.leader == nil {
-		s.send(s.lead, Message{Kind: KindReadAsk})
+	if len(r.decided) > 0 && s.leader == nil && now-r.decided[0].began >= 2*hedgeAfter {
+		s.takeCensus()
 	}
 	patience, problem := readPatience, "the read check timed out waiting for the log"
 	if !s.hasLiveMajority() {

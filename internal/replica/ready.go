@@ -23,8 +23,10 @@ type durability struct {
 	barrier uint64
 	held    []heldMessages
 	// durable is the last position that this seat may have acknowledged.
-	durable   cluster.Position
-	isSyncing bool
+	durable cluster.Position
+	// durableSynced is false while durable is only an upper bound, after a start.
+	durableSynced bool
+	isSyncing     bool
 }
 
 type heldMessages struct {
@@ -61,7 +63,7 @@ func (s *seat) startRaft() {
 	if err != nil {
 		panic(err)
 	}
-	s.raft, s.durable = node, s.log.Last()
+	s.raft, s.durable, s.durableSynced = node, s.log.Last(), false
 	s.raiseBarrier()
 	s.touch()
 }
@@ -150,7 +152,7 @@ func (s *seat) releaseHeld() {
 	for len(s.held) > 0 && s.held[0].ticket <= s.host.synced {
 		next := s.held[0]
 		s.held[0] = heldMessages{}
-		s.held, s.durable = s.held[1:], next.last
+		s.held, s.durable, s.durableSynced = s.held[1:], next.last, true
 		s.deliver(next.messages)
 	}
 }

@@ -183,6 +183,10 @@ func (s *seat) step(from cluster.Node, m *Message) {
 		s.answerFetch(sender, m.Nonce, m.Position)
 	case KindExcerpt:
 		s.takeExcerpt(m)
+	case KindCensus:
+		s.answerCensus(sender)
+	case KindCounted:
+		s.counted(m.From, m.Position)
 	case KindFenced:
 		s.fenced()
 	}

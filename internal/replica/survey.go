@@ -48,15 +48,24 @@ func (s *seat) holding() *Holding {
 	held.Last = s.log.Last()
 	held.Route = &cluster.Route{Descriptor: s.state.Descriptor, Floor: s.state.Floor}
 	held.Voters = voters(&s.state.Descriptor)
-	for next := s.state.Applied.Index + 1; next <= held.Last.Index; {
-		for _, e := range s.entries(next, held.Last.Index+1, feedBudget) {
-			if command, _ := decodeEntry(e); command.Change != nil && command.Change.Action == rangestate.EnterJoint {
-				held.Voters = append(held.Voters, command.Change.Seat)
+	for _, change := range s.unappliedChanges(held.Last.Index) {
+		if change.Action == rangestate.EnterJoint && !slices.Contains(held.Voters, change.Seat) {
+			held.Voters = append(held.Voters, change.Seat)
+		}
+	}
+	return held
+}
+
+func (s *seat) unappliedChanges(through uint64) (changes []*rangestate.Change) {
+	for next := s.state.Applied.Index + 1; next <= through; {
+		for _, e := range s.entries(next, through+1, feedBudget) {
+			if command, _ := decodeEntry(e); command.Change != nil {
+				changes = append(changes, command.Change)
 			}
 			next++
 		}
 	}
-	return held
+	return changes
 }
 
 func voters(d *cluster.Descriptor) []cluster.Seat {

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/replica/rangestate"
+)
+
+// A leader that stops has usually sent its last entry to all of its followers,
+// and not yet told them that it is committed. Reads would wait for an election to
+// decide it. But the followers can apply the leader's own rule: an entry is
+// committed once a majority have synced it while in its term. So a keeper whose
+// reads are kept waiting takes a census, and counts the answers as the leader
+// counts acknowledgements.
+type census map[cluster.SeatID]cluster.Position
+
+// vouchedFor returns the position that this seat could acknowledge to the leader of its term.
+func (s *seat) vouchedFor() (cluster.Position, bool) {
+	return s.durable, s.raft != nil && s.durableSynced && s.durable.Term == s.log.HardState().Term
+}
+
+func (s *seat) takeCensus() {
+	s.reads.census = census{}
+	s.broadcast(Message{Kind: KindCensus})
+}
+
+func (s *seat) answerCensus(sender cluster.Seat) {
+	if s.leader != nil {
+		s.leader.woken = true // the asker may only have missed word of the commit
+	}
+	if at, ok := s.vouchedFor(); ok {
+		s.sendTo(sender, Message{Kind: KindCounted, Position: at})
+	}
+}
+
+func (s *seat) counted(from cluster.SeatID, at cluster.Position) {
+	votes := s.reads.census
+	own, ok := s.vouchedFor()
+	if votes == nil || !ok || s.leader != nil {
+		return
+	}
+	votes[from], votes[s.id] = at, own
+	var best cluster.Position
+	for _, candidate := range votes {
+		acknowledged := func(other cluster.Seat) bool {
+			return votes[other.ID].Term == own.Term && votes[other.ID].Index >= candidate.Index
+		}
+		if candidate.Term == own.Term && candidate.Index > best.Index && s.state.Descriptor.Majority(acknowledged) {
+			best = candidate
+		}
+	}
+	// Past a change of seats, a majority means something else.
+	if best.Index > s.state.Applied.Index && s.holds(best) &&
+		!slices.ContainsFunc(s.unappliedChanges(best.Index), (*rangestate.Change).AltersVoters) {
+		s.noteVersion(best)
+		s.commitOnHearsay()
+	}
+}
