@@ -1,0 +1,56 @@
+# Replication: five seats, three copies
+
+## The problem
+
+An acknowledged write must survive any two machines being destroyed at once, and any node may come back with an old or
+empty disk. Three-replica Raft acknowledges on two disks, so it fails the first. Ordinary Raft trusts what it finds on disk,
+so it fails the second. History is nearly all of the cost, so five full copies would be two thirds dearer than three.
+
+We began from a design with five voting seats, of which three keep history, and with rules for restarts and reads that a
+small model had checked. The floor, splits, forgetting, retries and unsynced writes had not been modelled. This entry is
+about what we chose where the design left room, and what was wrong with our first attempt.
+
+## Choices
+
+| question | options | chosen, and why |
+|---|---|---|
+| How does a new seat start? | A fresh Raft node with an id that it mints; or the same recovery as a wiped disk | Recovery. From the node's side the two look alike, and one path is exercised at every move instead of only after disasters. It costs one more log entry a move. |
+| How do snapshots travel? | Raft's own message; our own | Our own. Raft refuses a snapshot that does not list the receiver, and ours lie at the floor, before a new seat joined. |
+| How is a long log installed in recovery? | In one write; piece by piece | Committed entries go piece by piece, which is always safe and needs no memory. Only the uncommitted tail is one write, with the term and vote. |
+| Where may the floor lie? | At any index; at checkpoint entries | Logs are trimmed at checkpoints. The state at an arbitrary past index would need a second replay; at a checkpoint every seat just keeps a snapshot. The floor itself is an entry, so it needs no messages of its own. |
+| How is history copied? | Whole files; a scan | A scan, clipped to the hole. After a split the halves share files, so copying files would double the bytes at each split. A scan also resumes by key from any keeper. |
+| How does a keeper move? | Swap it, then copy; add a fourth first | Add a fourth. Three copies stay whole throughout, and a hot range can keep the extra. |
+| Who writes the directory entry? | The leader; the client, when the leader asks | The client. The order is the same, and a node needs no client inside its state machine. It costs a meter's first write one more round trip. |
+| What does the retry table hold? | A window of sequence numbers for each client; one number for each borrowed writer id | One number. A client lends an id to each write in flight, so a row is 24 bytes. |
+| How is an evicted writer told from a new one? | Register with each range; carry a log index from before the first attempt | The index. If nothing has been evicted since then, an unknown writer is new. No clock and no extra round trip. |
+| Which position does a read check report? | The log's end in memory; the synced end | The synced end. Nothing is acknowledged before that, and reads wait for fewer entries. |
+| How are heartbeats kept cheap? | One for each range; one for each pair of machines | Pairs, every 200 ms, with an echo that proves both directions. A range's own heartbeat runs every 2 s unless a follower lags. |
+
+These were decided by argument and then put through the simulator. Only the read check was built both ways: see
+[read-check.md](read-check.md).
+
+## What was wrong
+
+No fault test found a lost write or a stale read within the promise of two lost disks. They found plenty else. Each row has a
+story in `internal/lab/sim`, a test in `tests/`, or is reached by the fixed seeds.
+
+| found by | what happened | now |
+|---|---|---|
+| simulator | A wiped node, told to leave, said at once that it was safe to switch off. It had not yet heard of its seats. | It waits until no peer has asked after it for 2 s, and no range is unavailable. |
+| simulator | A node that was down during a split counted as an empty disk in the right half. With two real losses the range refused to start. | A disk vouches for ranges that split off a seat which it has held intact. |
+| simulator | A client that only ever reached the leader knew no live seat when that one paused. | Successful replies carry the route if the client's is old. |
+| simulator | After a failed fsync of the manifest, a restart read the edit from the page cache, deleted files, and lost the edit in the next power cut. | The manifest is written again at start, as the log's tail already was. |
+| simulator | After an accepted loss in the directory, meters with surviving points could not be found by number, and nor could their new readings. | Accepting a loss rebuilds the directory. |
+| simulator | A split that a survivor committed on hearsay sent its right half into recovery, which needs a leader or all five seats. 7% of seeds, once the simulator aimed its faults at splits. | Any cleared seat starts the half. |
+| simulator | A leader whose heartbeats passed and whose entries did not kept the lead for ever. | It resigns after 1.5 s, and shuns the lead for a minute. |
+| simulator | Followers stayed loyal for 6 s to a leader that had removed itself. | They drop it at once. |
+| fault run | In a bridged partition a leader kept its majority, but most gateways could not reach it. | The lead goes to the seat that hears most. We had first thought of forwarding writes, which would not have helped reads. |
+| review | A keeper that missed a split could be dropped from the left half, whose log alone could take it past the split. With two more losses the right half's last copy was unusable, and could be deleted. | It keeps its seat until the right half is safe. |
+| review | A leader without a majority kept one follower loyal, so three connected seats elected nobody. | It resigns. |
+| review | With syncs of about a second, every election timed out before its votes were synced. | Elections back off. |
+| review | Consent to one loss outlived it, and would have covered the next in silence. A keeper once salvaged from filled later holes with nothing. Salvage ignored a former keeper that had everything. New seats could lower a range's generation. | Consent lasts a minute at most. Salvage ends with the floor, and waits for former keepers. Descriptors have an epoch. |
+| review | `init` succeeded before the founders had synced their seats. | It waits. |
+
+The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
+modelled, and held. Nearly every bug was in liveness, or in accepting a loss, which we had written last and thought of as an
+operator's rare tool.
