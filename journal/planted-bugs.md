@@ -44,7 +44,7 @@ A survey in one round needs a report, a commit, a lost disk and another report i
 - **Cost was in the tail.** Runs with under ten ranges took 0.2 s and those with over fifty took 2 to 7 s, and clients
   spent most of their time between faults. Such runs are now rare and short, and each fault rouses the clients.
   Side by side, a seed fell from 0.59 to 0.20 CPU-seconds. It has half the operations and a third of the ranges that it had.
-  Per seed, the two bugs of splits and directory entries are caught somewhat less often; per second, no bug is.
+  Per seed, six of the bugs are caught less often than before (the directory entry by 8% of seeds, not 14%); per second, none is.
 
 Wrong turns:
 
@@ -63,7 +63,7 @@ The aimed faults and the demand for service in mid-storm found three:
 - A leader whose heartbeats got through, but not its entries, never yielded.
 - A follower stayed loyal for six seconds to a leader that had removed itself.
 
-Reading the code found the rest, and a story showed each before it was fixed:
+Reading the code found the rest, and each has a story that fails without the fixes:
 
 - A keeper that missed a split could be replaced in the left half, whose log alone could take its files past the split.
 - A leader without a majority kept one follower from voting.

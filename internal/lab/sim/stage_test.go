@@ -173,7 +173,7 @@ func (w *world) drain(frames *node.Frames, span keys.Span) (points []string) {
 			times, values, err := records.Block().Decode(nil, nil)
 			w.complain(err)
 			for i := range times {
-				points = append(points, fmt.Sprint(records.Series(), times[i], values[i]))
+				points = append(points, fmt.Sprintf("%q %d %v", records.Series(), times[i], values[i]))
 			}
 		}
 		w.complain(records.Err())
