@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Envelope
-//msgp:limit arrays:1048576
+//msgp:limit arrays:262144
 
 const envelopeVersion = 1
 

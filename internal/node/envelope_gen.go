@@ -13,7 +13,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zd663989dlimitArrays = 1048576
+	zd663989dlimitArrays = 262144
 )
 
 // MarshalMsg implements msgp.Marshaler
