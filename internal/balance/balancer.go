@@ -57,6 +57,8 @@ type history struct {
 	since, seenAt time.Duration
 	ailing        map[cluster.SeatID]ailment
 	urgent        bool
+	// cutAt is when to look again for a place to split by size.
+	cutAt time.Duration
 	heat
 }
 
@@ -90,6 +92,8 @@ type Balancer struct {
 	asked map[attempt]time.Duration
 	// shakenUntil holds back copies while loads are distorted by a node's short absence.
 	shakenUntil time.Duration
+	// Leads from before leadsHeldFrom are not passed on until leadsHeldUntil.
+	leadsHeldFrom, leadsHeldUntil time.Duration
 	// slidingUntil is when friction goes back up, unless this leader moves again.
 	slidingUntil time.Duration
 }

@@ -51,6 +51,8 @@ const (
 	// more, reaching tiePrice at twice that number.
 	freePartners = 20
 	tiePrice     = 0.3
+	// A machine whose bytes are under filledLevel is still filling.
+	filledLevel = 0.85
 
 	// reportLag is how long a finished move takes to show in the machines' reports.
 	reportLag = 3 * time.Second
@@ -212,10 +214,12 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 	})
 	for i := range goal {
 		if from, to := &r.Members[i].Machine, goal[i].machine; from != to {
+			// A machine far short of its share has to make new ties, so they come cheaper to it.
+			welcome := min(max(b.level(to, bytesHeld)/filledLevel, 0.5), 1)
 			for j, fellow := range goal {
 				if j != i {
 					q.add(-b.tieCost(from, fellow.machine, -1))
-					q.add(b.tieCost(to, fellow.machine, 0))
+					q.add(welcome * welcome * b.tieCost(to, fellow.machine, 0))
 				}
 			}
 		}

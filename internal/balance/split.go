@@ -18,6 +18,9 @@ const (
 	// calls for, before splits for load stop.
 	spareSeats = 300
 
+	// hugeMeter is in units of MinSplitBytes.
+	hugeMeter = 8
+
 	// A range is hot if it alone puts hotShare of the mean load on a machine above hotLevel.
 	hotShare, hotLevel = 0.3, 1.15
 	// A hot range splits down to these fractions of MinSplitBytes.
@@ -61,10 +64,17 @@ func (b *Balancer) splitLarge(r *Range) bool {
 		cut := max(fineCut*min(manySeats/b.scale.means[seatsHeld], 1), coarseCut)
 		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/cut), b.policy.MinSplitBytes))
 	}
-	if !r.Settled || r.Stats.Bytes <= limit {
+	if !r.Settled || r.Stats.Bytes <= limit || b.now < r.cutAt {
 		return false
 	}
 	at, ok := r.Do.Middle(false)
+	// Every cut in a meter adds a read check to its queries, so only a huge one is cut.
+	if r.Stats.Bytes <= min(b.policy.SplitBytes, max(2*limit, hugeMeter*b.policy.MinSplitBytes)) {
+		at, ok = betweenMeters(at, r.Descriptor.Span, ok)
+	}
+	if !ok {
+		r.cutAt = b.now + lookEvery
+	}
 	return ok && b.splitAt(r, at, "size")
 }
 
@@ -116,10 +126,24 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	return b.addReader(r)
 }
 
+// betweenMeters moves a cut out of a meter, to one of its ends.
+func betweenMeters(at keys.Key, span keys.Span, found bool) (keys.Key, bool) {
+	cuts := []keys.Key{keys.First(at.Series)}
+	if series, err := keys.ParseSeries(at.Series); err == nil && at.Series[0] == keys.SpacePoints {
+		meter := keys.Meter(series.Feeder, series.Meter)
+		cuts = []keys.Key{meter.Start, meter.End}
+	}
+	return firstInside(span, found, cuts...)
+}
+
 // betweenSeries moves a cut out of a series, to one of its ends. All of a series'
 // writes and most of its reads are at its tail, so a cut inside shares nothing.
 func betweenSeries(at keys.Key, span keys.Span, found bool) (keys.Key, bool) {
-	for _, cut := range [...]keys.Key{keys.First(at.Series), keys.First(at.Series + "\x00")} {
+	return firstInside(span, found, keys.First(at.Series), keys.First(at.Series+"\x00"))
+}
+
+func firstInside(span keys.Span, found bool, cuts ...keys.Key) (keys.Key, bool) {
+	for _, cut := range cuts {
 		if found && span.Start.Less(cut) && cut.Less(span.End) {
 			return cut, true
 		}

@@ -18,6 +18,8 @@ const (
 	lookEvery = 4 * time.Second
 	// Hot ranges are too few to make a herd.
 	hotLookEvery = 1500 * time.Millisecond
+	// Above fullLevel in bytes, a machine may shed them even to a hot one.
+	fullLevel = 1.2
 	// maxCopying leaves half of a machine's copy slots to repair.
 	maxCopying = 2
 	// A move has a fixed price too, in mean seats, so that empty ranges stay put.
@@ -36,8 +38,16 @@ const (
 )
 
 func (b *Balancer) noteSilences() {
-	if slices.ContainsFunc(b.around.Silences, func(d time.Duration) bool { return d > blip && d < shortAbsence }) {
-		b.shakenUntil = b.now + shakenFor
+	for _, silence := range b.around.Silences {
+		if silence == 0 || silence >= shortAbsence {
+			continue
+		}
+		if b.now >= b.leadsHeldUntil {
+			b.leadsHeldFrom = b.now - silence - maxGap
+		}
+		if b.leadsHeldUntil = b.now + shakenFor; silence > blip {
+			b.shakenUntil = b.leadsHeldUntil
+		}
 	}
 }
 
@@ -73,6 +83,10 @@ func (b *Balancer) pressing(from, to *cluster.Machine) bool {
 func (b *Balancer) tryLead(r *Range, to int) bool {
 	var c choice
 	c.consider(to, r.layout().withLeader(to), 0)
+	// A machine that was silent gets back the leads that it lost, and wakes no other range.
+	if b.now < b.leadsHeldUntil && r.since < b.leadsHeldFrom && b.level(&b.around.Self, coresBusy) <= softLevel {
+		return false
+	}
 	return !unwanted(c.goal[to].machine) && b.gamble(r, &c, 0, 1)
 }
 
@@ -110,6 +124,11 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 			price = copyPrice
 		}
 		if present[i].keeper && b.busyCopying(to) || b.now < b.shakenUntil && !b.pressing(present[i].machine, to) {
+			return false
+		}
+		// A hot machine that has shed bytes to cool down is not topped up with colder ones.
+		if b.level(to, coresBusy) > softLevel && b.level(present[i].machine, coresBusy) <= softLevel &&
+			b.level(present[i].machine, bytesHeld) < fullLevel {
 			return false
 		}
 		if slices.Contains(strangers, to) {
