@@ -2,7 +2,8 @@
 
 The head holds points between checkpoints. A keeper has millions of live series, each of which gets one point every 10 s, so
 nothing is in the processor's cache when its next point comes. The aims were 250 bytes a series, few pointers, and 50 ns a point
-for apply, flush and compaction together. The first two are met. The third is missed by 2.7 times or more.
+for apply, flush and compaction together. The first two are met. The third was missed by 2.7 times or more.
+This entry describes the first version; [the work on each point's cost](per-point-costs.md) kept its shape and changed its tokens and table.
 
 All figures are single runs on a 32-core AMD EPYC virtual machine shared with other work, at a load average of 20 to 40. The
 meters are generated, with mixed clocks, and 10% of them send floats that are not decimals.

@@ -71,7 +71,7 @@ No one rule fits both "a day sent twice leaves no growth" and "100 corrections d
 
 - **Still being written:** merge about eight layers of one size, so that a load is not rewritten at every flush.
 - **Settled:** newer layers merge into one of up to 32 times their size. So repeats waste about 3% at most, and corrections
-  stay apart. A flush whose first and last points are already stored counts as settled at once.
+  stay apart. A window with a layer that [repeats stored points](per-point-costs.md#a-day-sent-again) counts as settled at once.
 - **Much read:** scans charge their merging to the files. Once that equals the cost of a merge, it is made.
 
 Age is measured from the median latest time of a flush's series. The greatest time would let one meter that is years ahead

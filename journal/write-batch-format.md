@@ -29,7 +29,7 @@ each range as a handful of points, where column headers would cost most.
 
 Reading takes 13 to 20 ns a point, or 17 to 28 with three channels. Five reads are then 65 to 100 ns of a budget of 250. We had blamed
 mispredicted branches, as a tenth of the meters have another kind of clock and a tenth another kind of value. A path without those
-branches gained only about a quarter (from 17-23 ns to 14-19 over four alternating runs). Columns are the next thing to try.
+branches gained only about a quarter (from 17-23 ns to 14-19 over four alternating runs). [Reading many records in one loop](per-point-costs.md) came next.
 
 Validation adds 2 to 5 ns where only a meter number changes, since it then checks just that number. A change of feeder takes the full
 check of the key, so validating a scattered batch costs 36 to 59 ns a point.
