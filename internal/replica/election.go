@@ -11,7 +11,7 @@ import (
 )
 
 // maxBackoff is how often the wait between elections may double.
-const maxBackoff = 4
+const maxBackoff = 1
 
 // follower is what a seat knows of its leader.
 type follower struct {
@@ -110,6 +110,8 @@ func (s *seat) tickFollower() {
 	case s.campaignAt == 0:
 		s.campaignAt = now + s.campaignDelay()
 		s.host.Index.Changed(s.rangeID)
+	case len(s.held) > 0 && s.elections > 0:
+		s.postponeCampaign() // votes are still on their way to the disk, here and so perhaps elsewhere
 	case now >= s.campaignAt:
 		s.campaign()
 	}
