@@ -93,11 +93,18 @@ func (t *Tree) below() []sighting {
 
 func (t *Tree) lightBelow() []Sighting { return t.aged(t.pick(t.below(), lightPerReport, lightness)) }
 
-// lightFor draws a reply's sample: half from further up, half from beside.
+// lightFor draws a reply's sample: half from further up, half from beside. That
+// thins out any one machine at every step down. So one more place is kept for a
+// machine with no seat, which has no partners to notice it either.
 func (t *Tree) lightFor() []Sighting {
 	latest := t.market.heard[max(0, len(t.market.heard)-2*lightPerReply):]
 	drawn := t.pick(slices.Clone(latest), lightPerReply/2, byChance)
-	return t.aged(append(drawn, t.pick(t.below(), lightPerReply-len(drawn), byChance)...))
+	drawn = append(drawn, t.pick(t.below(), lightPerReply-len(drawn), byChance)...)
+	seatless := slices.DeleteFunc(append(t.below(), latest...), func(s sighting) bool { return s.machine.Seats > 0 })
+	if len(seatless) > 0 {
+		drawn = append(t.pick(seatless, 1, byChance), drawn...)
+	}
+	return t.aged(drawn)
 }
 
 func (t *Tree) hearLight(light []Sighting) {

@@ -24,6 +24,9 @@ type Result struct {
 }
 
 func meanAndMax(f Figures, unit float64) string {
+	if len(f) == 0 {
+		return "not measured"
+	}
 	return fmt.Sprintf("%.1f (%.1f)", f.Mean()/unit, f.Max()/unit)
 }
 

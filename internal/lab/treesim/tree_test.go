@@ -193,6 +193,22 @@ func TestCandidatesAreLightLiveAndVaried(t *testing.T) {
 	}
 }
 
+func TestASeatlessMachineIsWidelyKnown(t *testing.T) {
+	t.Parallel()
+	w := grown(t, Config{Machines: 200, Ranges: 400, Seed: 1})
+	joiner := w.join(0)
+	w.run(15 * time.Second)
+	knowing := 0
+	for _, m := range w.running() {
+		if slices.ContainsFunc(m.tree.Candidates(), func(c cluster.Machine) bool { return c.Node == joiner.node }) {
+			knowing++
+		}
+	}
+	if t.Logf("%d of 200 machines have it as a candidate", knowing); knowing < 60 {
+		t.Error("too few")
+	}
+}
+
 func TestLightMachineKeepsOfferingItself(t *testing.T) {
 	t.Parallel()
 	w := grown(t, Config{Machines: 40, Ranges: 100, Seed: 1})
