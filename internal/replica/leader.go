@@ -87,7 +87,7 @@ func (s *seat) tickLeader() {
 		}
 		return
 	}
-	if l.lonelyTicks = 0; !s.state.Descriptor.Majority(s.takesEntries) {
+	if l.lonelyTicks = 0; s.entriesAreJammed() {
 		s.unfitUntil = now + jamMemory
 		s.resign()
 		return
@@ -103,13 +103,15 @@ func (s *seat) tickLeader() {
 	s.salvage()
 }
 
-// takesEntries is false for a seat that is silent, or that answers heartbeats and
-// is well, yet gets no entries: large messages may fail where small ones pass.
-func (s *seat) takesEntries(other cluster.Seat) bool {
-	h, report := s.host, s.reportOf(other)
-	jammed := s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat)
-	excused := other.ID == s.id || report == nil || h.Peers.Stalled(other.Node.Name)
-	return h.Peers.Alive(other.Node.Name) && (excused || !jammed)
+// entriesAreJammed reports whether the leader lacks a majority because seats that
+// answer heartbeats, and are well, get no entries. Large messages may fail where small ones pass.
+func (s *seat) entriesAreJammed() bool {
+	jammed := func(other cluster.Seat) bool {
+		return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat) &&
+			s.reportOf(other) != nil && !s.host.Peers.Stalled(other.Node.Name)
+	}
+	d := &s.state.Descriptor
+	return slices.ContainsFunc(d.Seats, jammed) && !d.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil && !jammed(other) })
 }
 
 // resign gives up a lead that is of no use, and lets the others stand first.

@@ -19,6 +19,8 @@ const (
 	maxOpenScans = 8
 	// shunTime is how long a keeper that refused a range is asked last for it.
 	shunTime = time.Second
+	// maxOverloads is how many keepers may refuse a new query for overload.
+	maxOverloads = 2
 )
 
 // leg fetches one stretch of a scan, as far as the cache knows from one range.
@@ -52,6 +54,7 @@ type trouble struct {
 	route      *cluster.Route
 	tried      []string
 	rounds     int
+	overloads  int
 	retryAt    time.Duration
 	search     *search
 	complaints complaints
@@ -105,7 +108,8 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.tried, l.retryAt = nil, 0
 	}
 	l.route = at.route
-	if l.env.impatient(l.since) {
+	// Asking an overloaded range again adds to its load, so a query with nothing to lose ends at once.
+	if l.env.impatient(l.since) || l.overloads >= maxOverloads && len(l.calls) == 0 && len(l.env.trace.Visits) == 0 {
 		l.giveUp()
 	} else {
 		l.call(at)
@@ -289,6 +293,9 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 	}
 	l.env.router.learn(call.Addr, fault.Routes...)
 	l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
+	if fault.Code == protocol.Overloaded {
+		l.overloads++
+	}
 	call.err = nil
 	l.dismiss(i, FaultText(fault))
 	return nil

@@ -25,8 +25,9 @@ type runner struct {
 	epoch time.Time
 	*loop
 	// calls is held for reading by each call, which must end before the files are closed.
-	calls sync.RWMutex
-	ready atomic.Bool
+	calls   sync.RWMutex
+	ready   atomic.Bool
+	shedder shedder
 
 	syncWanted chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.

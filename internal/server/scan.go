@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/node"
@@ -22,15 +23,19 @@ func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) 
 	case r.scans <- struct{}{}:
 		defer func() { <-r.scans }()
 	default:
-		r.metrics.scansRefused.Inc()
-		return finish(reply, &protocol.ScanFrame{Last: true, Fault: protocol.Fault{
-			Code: protocol.Overloaded, Message: "node " + r.node.Self.Name + " is running too many scans",
-		}})
+		return r.refuseScan(reply, "is running too many scans")
 	}
+	if !r.shedder.admit(r.clock()) {
+		return r.refuseScan(reply, "is overloaded: it has no CPU for more queries")
+	}
+	var ready atomic.Int64
 	grant, err := await(ctx, r, func(now time.Duration, deliver func(replica.ReadGrant)) {
-		r.node.Seats.Read(now, request.Range, request.Selection.Span.Start, deliver)
+		r.node.Seats.Read(now, request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
+			ready.Store(int64(r.clock()))
+			deliver(grant)
+		})
 	})
-	if err != nil {
+	if r.shedder.started(time.Duration(ready.Load()), r.clock()); err != nil {
 		return err
 	}
 	frames := r.node.OpenScan(&request, &grant)
@@ -38,6 +43,12 @@ func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) 
 	r.metrics.scans.Inc()
 	r.metrics.pointsRead.Add(float64(frames.Points()))
 	return err
+}
+
+func (r *runner) refuseScan(reply *transport.Reply, why string) error {
+	r.metrics.scansRefused.Inc()
+	fault := protocol.Fault{Code: protocol.Overloaded, Message: "node " + r.node.Self.Name + " " + why}
+	return finish(reply, &protocol.ScanFrame{Last: true, Fault: fault})
 }
 
 func (r *runner) copy(data []byte, reply *transport.Reply) error {

@@ -14,6 +14,10 @@ const (
 	maxConnections = 512
 	maxDials       = 8
 	maxWaiters     = 4096
+	// After a burst, new connections are paced. A slow node makes calls pile up,
+	// and a handshake for each would make it slower still.
+	dialBurst = 64
+	dialEvery = 25 * time.Millisecond
 )
 
 const (
@@ -42,6 +46,8 @@ type host struct {
 	idle    []*clientConn // most recently used last
 	waiters []chan grant  // oldest first
 	dials   int
+	// dialledUntil is when the connections made so far would all be paid for, at one in dialEvery.
+	dialledUntil time.Duration
 }
 
 type grant struct {
@@ -139,12 +145,19 @@ func (p *Pool) takeOrQueue(addr string) (*clientConn, chan grant, error) {
 // or calls that are hedged and cancelled early would never get a connection.
 func (p *Pool) startDials(h *host) {
 	for h.dials < min(len(h.waiters), maxDials, maxConnections-len(h.open)) {
+		delay := h.dialledUntil + time.Duration(h.dials-dialBurst)*dialEvery - now()
 		h.dials++
-		p.workers.Go(func() { p.dial(h) })
+		p.workers.Go(func() { p.dial(h, delay) })
 	}
 }
 
-func (p *Pool) dial(h *host) {
+func (p *Pool) dial(h *host, delay time.Duration) {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-p.ctx.Done():
+		}
+	}
 	w, clock, err := p.security.dial(p.ctx, h.addr, callsPath)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -153,6 +166,7 @@ func (p *Pool) dial(h *host) {
 		h.refuseWaiters(h.dials, err) // the newest may yet be served by later dials
 		return
 	}
+	h.dialledUntil = max(h.dialledUntil, now()) + dialEvery
 	conn := &clientConn{wire: w, host: h, frames: newFrameReader(w), clock: clock}
 	h.open[conn] = struct{}{}
 	p.offer(conn)

@@ -55,7 +55,7 @@ func TestHistorySurvivesTheLossOfAMajorityIfOneKeeperDoes(t *testing.T) {
 		w.runFor(3 * time.Second)
 		keepers, witnesses := w.seatsOfLastRange()
 		w.lossAccepted = true
-		lost := slices.Concat(keepers[:1], witnesses)[:3]
+		lost := slices.Concat(keepers[:1], witnesses, keepers[1:])[:3] // a range may have a fourth keeper
 		for _, route := range w.newestRoutes() {
 			if !slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return s.Keeper && !slices.Contains(lost, w.byAddr[s.Node.Addr]) }) {
 				w.ledger.writeOff() // another range had all its keepers among them
