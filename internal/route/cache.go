@@ -74,11 +74,11 @@ func (c *cache) lookup(key keys.Key) place {
 	return place{entry: *e, span: at.span.Intersect(e.route.Span)}
 }
 
-// learn reports whether it kept the route. Between equal generations, a seat
+// learn keeps a route unless it has a newer one. Between equal generations, a seat
 // of the range has the last word on its leader and addresses.
-func (c *cache) learn(route cluster.Route, firsthand bool) bool {
+func (c *cache) learn(route cluster.Route, firsthand bool) {
 	if route.Span.Empty() || len(route.Seats) == 0 {
-		return false
+		return
 	}
 	i, found := c.find(route.Span.Start)
 	if !found {
@@ -87,12 +87,12 @@ func (c *cache) learn(route cluster.Route, firsthand bool) bool {
 		if len(c.entries) > c.limit {
 			c.evict()
 		}
-		return true
+		return
 	}
 	e := c.entries[i]
 	old := e.route
 	if route.Generation() < old.Generation() || route.Generation() == old.Generation() && !firsthand {
-		return false
+		return
 	}
 	if route.ID != old.ID {
 		*e = entry{lastUse: e.lastUse}
@@ -100,7 +100,6 @@ func (c *cache) learn(route cluster.Route, firsthand bool) bool {
 		route.Leader = old.Leader
 	}
 	e.route = &route
-	return true
 }
 
 // evict drops the eighth of the entries that has gone unused for longest.

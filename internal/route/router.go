@@ -69,11 +69,19 @@ func (r *Router) learn(addr string, routes ...cluster.Route) {
 	defer r.mu.Unlock()
 	for _, route := range routes {
 		_, firsthand := seatAt(&route, addr)
-		if r.cache.learn(route, firsthand) {
-			for _, seat := range route.Seats {
-				r.health.node(seat.Node.Addr)
-			}
+		r.cache.learn(route, firsthand)
+		for _, seat := range route.Seats {
+			r.health.node(seat.Node.Addr)
 		}
+	}
+}
+
+// noteNodes keeps addresses to fall back on, should all the seats that are cached be gone.
+func (r *Router) noteNodes(addrs []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, addr := range addrs {
+		r.health.node(addr)
 	}
 }
 

@@ -83,6 +83,7 @@ func (s *search) collect() error {
 
 func (s *search) follow(addr string, reply *protocol.LocateReply) {
 	s.env.router.learn(addr, reply.Routes...)
+	s.env.router.noteNodes(reply.Peers)
 	if len(reply.Routes) == 0 {
 		s.complaints.note(addr, "knows no range (has the cluster been founded with `meterline init`?)")
 	} else if best := &reply.Routes[0]; reply.Owner && best.Span.Contains(s.key) {

@@ -121,11 +121,31 @@ func (w *world) mostKeepers(route *cluster.Route) (most int) {
 		for i := range route.Seats {
 			connected = connected && (set&(1<<i) == 0 || set&^linked[i] == 0)
 		}
-		if connected {
+		if connected && !w.stillJoint(route, set) {
 			most = max(most, bits.OnesCount(set&whole))
 		}
 	}
 	return most
+}
+
+// stillJoint reports whether a set of seats cannot know that a move has ended, and
+// cannot reach the seat that it removed. To them, that is a third seat down.
+func (w *world) stillJoint(route *cluster.Route, set uint) bool {
+	for i, seat := range route.Seats {
+		if set&(1<<i) == 0 {
+			continue
+		}
+		m := w.byAddr[seat.Node.Addr]
+		own, _ := m.node.Seats.Route(route.ID)
+		outgoing, joint := own.InStanding(cluster.Outgoing)
+		if _, seated := route.Seat(outgoing.ID); !joint || seated {
+			return false
+		}
+		if removed := w.byAddr[outgoing.Node.Addr]; removed.sound() && w.linked(m, removed) {
+			return false
+		}
+	}
+	return bits.OnesCount(set) == cluster.Quorum
 }
 
 // shortOfKeepers reports whether some range cannot raise its floor.
