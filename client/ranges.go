@@ -35,24 +35,27 @@ var standings = map[cluster.Standing]string{
 	cluster.Voter: "voter", cluster.Learner: "learner", cluster.Incoming: "incoming", cluster.Outgoing: "outgoing",
 }
 
+func rangeOf(r *cluster.Route, silent bool) Range {
+	each := Range{ID: r.ID.String(), From: r.Span.Start.String(), To: r.Span.End.String(), Level: int(r.Level), Silent: silent}
+	for _, s := range r.Seats {
+		seat := Seat{Node: Node(s.Node), Role: "witness", Standing: standings[s.Standing]}
+		if s.Keeper {
+			seat.Role = "keeper"
+		}
+		if s.ID == r.Leader {
+			each.Leader = s.Node.Name
+		}
+		each.Seats = append(each.Seats, seat)
+	}
+	return each
+}
+
 // Ranges lists every range in key order. It makes a call for each, so it is for
 // operators and tools. With an error it returns the ranges found before it.
 func (c *Client) Ranges(ctx context.Context) ([]Range, error) {
 	var ranges []Range
 	err := c.walk(ctx, func(found route.Found) bool {
-		r := &found.Route
-		each := Range{ID: r.ID.String(), From: r.Span.Start.String(), To: r.Span.End.String(), Level: int(r.Level), Silent: !found.Confirmed}
-		for _, s := range r.Seats {
-			seat := Seat{Node: Node(s.Node), Role: "witness", Standing: standings[s.Standing]}
-			if s.Keeper {
-				seat.Role = "keeper"
-			}
-			if s.ID == r.Leader {
-				each.Leader = s.Node.Name
-			}
-			each.Seats = append(each.Seats, seat)
-		}
-		ranges = append(ranges, each)
+		ranges = append(ranges, rangeOf(&found.Route, !found.Confirmed))
 		return true
 	})
 	return ranges, err

@@ -37,18 +37,7 @@ type PlacedRange struct {
 }
 
 func placedRange(r *cluster.Route, silent bool) PlacedRange {
-	each := Range{ID: r.ID.String(), From: r.Span.Start.String(), To: r.Span.End.String(), Level: int(r.Level), Silent: silent}
-	for _, s := range r.Seats {
-		seat := Seat{Node: Node(s.Node), Role: "witness", Standing: standings[s.Standing]}
-		if s.Keeper {
-			seat.Role = "keeper"
-		}
-		if s.ID == r.Leader {
-			each.Leader = s.Node.Name
-		}
-		each.Seats = append(each.Seats, seat)
-	}
-	return PlacedRange{each, placeOf(r.Span.Start)}
+	return PlacedRange{rangeOf(r, silent), placeOf(r.Span.Start)}
 }
 
 // Search looks for the range that holds a place, as a client with nothing

@@ -41,6 +41,9 @@ func TestDemoRunsFromAnyFolderAndReopens(t *testing.T) {
 		lines, stop := launch(t, dir, args...)
 		for lines.Scan() {
 			if words := strings.Fields(lines.Text()); len(words) > 2 && words[0] == "ready" {
+				if lines.Scan(); !strings.Contains(lines.Text(), "http://"+words[2]+"/") {
+					t.Errorf("want the console's address, got %q", lines.Text())
+				}
 				return user{t, words[2]}, stop
 			}
 		}

@@ -100,6 +100,7 @@ func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Confi
 		})
 	}
 	sayf(stdout, "ready on %s with %d nodes; Ctrl-C stops them", addrs[0], len(addrs))
+	sayf(stdout, "the console is at http://%s/", addrs[0])
 	if withDemo {
 		printSuggestions(stdout, addrs[0])
 	}

@@ -186,10 +186,11 @@ func TestTableIsSafeInATerminal(t *testing.T) {
 	var out strings.Builder
 	w := NewWriter(&out, Table, true)
 	err := errors.Join(
-		w.Write(keys.Series{Feeder: "14", Meter: "\x1b[2J", Channel: "power.kw"}, []int64{1767225600e9}, []float64{1.25}),
+		w.Write(keys.Series{Feeder: "14", Meter: "\x1b[2J", Channel: "power.kw"}, []int64{1767225600e9, 1767225600123456789}, []float64{1.25, 2}),
 		w.Finish([]client.Gap{{From: "a", To: "b", Reason: "down"}}))
-	const want = `FEEDER  METER     CHANNEL       TIME                      VALUE
-14      \x1b[2J   power.kw      2026-01-01T00:00:00Z      1.25
+	const want = `FEEDER  METER     CHANNEL       TIME                            VALUE
+14      \x1b[2J   power.kw      2026-01-01T00:00:00Z            1.25
+14      \x1b[2J   power.kw      2026-01-01T00:00:00.123456789Z  2
 PARTIAL ANSWER: missing [a, b): down
 `
 	if err != nil || out.String() != want {

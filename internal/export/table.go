@@ -20,7 +20,8 @@ type tableWriter struct {
 	points int
 }
 
-const timeWidth = len("2006-01-02T15:04:05.000Z")
+// timeWidth fits any time, since nanoseconds may first appear long after the heading.
+const timeWidth = len("2006-01-02T15:04:05.000000000Z")
 
 func (w *tableWriter) Write(s keys.Series, times []int64, values []float64) error {
 	names := [3]string{safetext.Line(s.Feeder), safetext.Line(s.Meter), safetext.Line(s.Channel)}

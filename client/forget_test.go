@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meterline/client"
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route/routetest"
+)
+
+// lossWatcher records what a model cluster is sent while a loss is accepted.
+type lossWatcher struct {
+	mu      sync.Mutex
+	told    map[int]protocol.ForgetRequest
+	entries []string
+}
+
+// watchLoss gives the cluster three pairs of feeder and meter, and returns their directory entries in order.
+func watchLoss(f *fake) (w *lossWatcher, entries []string) {
+	spread(f)
+	for _, name := range []keys.Series{{Feeder: "1", Meter: "a"}, {Feeder: "9", Meter: "a"}, {Feeder: "8", Meter: "b"}} {
+		for _, name.Channel = range []string{"kw", "v"} {
+			f.Load(name, []int64{1}, []float64{1})
+		}
+		entries = append(entries, string(keys.AppendDirectoryEntry(nil, name.Key())))
+	}
+	w = &lossWatcher{told: map[int]protocol.ForgetRequest{}}
+	f.handle(func(c call) ([][]byte, error) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		switch c.method {
+		case protocol.MethodForget:
+			w.told[c.node] = *routetest.Decode[protocol.ForgetRequest](c.request)
+			return answer(&protocol.Fault{})
+		case protocol.MethodStatus:
+			return answer(&protocol.StatusReply{})
+		case protocol.MethodWrite:
+			for _, piece := range routetest.Decode[protocol.WriteRequest](c.request).Pieces {
+				for reader := batch.Batch(piece.Batch).Reader(); reader.Next(); {
+					w.entries = append(w.entries, string(reader.Series()))
+				}
+			}
+		}
+		return f.honest(c)
+	})
+	return w, entries
+}
+
+func (w *lossWatcher) wantEntries(t *testing.T, want []string) {
+	t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if got := slices.Compact(slices.Sorted(slices.Values(w.entries))); !slices.Equal(got, want) {
+		t.Errorf("wrote %q, want %q", got, want)
+	}
+}
+
+func TestAcceptingALossOnARunningNodeKeepsItsSeats(t *testing.T) {
+	f, c := start(t, 8)
+	w, entries := watchLoss(f)
+	must(t, c.Forget(t.Context(), "n7", true))
+	w.wantEntries(t, entries)
+	want := []protocol.ForgottenSeat{{Range: f.Route(keys.Feeders("8", "").Start).ID}, {Range: f.Route(keys.Feeders("9", "").Start).ID}}
+	for node := range 8 {
+		if request, told := w.told[node]; told != (node >= 3) || told && (!request.AcceptLoss || !slices.Equal(request.Seats, want)) {
+			t.Errorf("node %d got %+v", node, request)
+		}
+	}
+}
+
+// The node's seats may all have been replaced by the time that the command is run again.
+func TestAcceptingALossOnAnUnknownNodeOnlyRebuildsTheDirectory(t *testing.T) {
+	f, c := start(t, 8)
+	w, entries := watchLoss(f)
+	must(t, c.Forget(t.Context(), "n99", true))
+	if w.wantEntries(t, entries); len(w.told) > 0 {
+		t.Errorf("told %+v", w.told)
+	}
+}
+
+func TestForgettingWithoutALossWritesNothing(t *testing.T) {
+	f, c := start(t, 8)
+	w, _ := watchLoss(f)
+	f.kill(7)
+	must(t, c.Forget(t.Context(), "n7", false))
+	if w.wantEntries(t, nil); len(w.told) != 4 || w.told[3].AcceptLoss {
+		t.Errorf("told %+v", w.told)
+	}
+}
+
+func TestAnUnfinishedRebuildIsAnError(t *testing.T) {
+	f, c := start(t, 8)
+	watchLoss(f)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var scans atomic.Int32
+	f.on(protocol.MethodScan, func(call) ([][]byte, error) {
+		if scans.Add(1) == 3 {
+			cancel()
+		}
+		return nil, errors.New("the range is not back yet")
+	})
+	err := c.Forget(ctx, "n99", true)
+	if err == nil || errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("got %v", err)
+	}
+	wantMention(t, err.Error(), "not yet rebuilt")
+}
