@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"hash/crc32"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/cluster"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "store a fixture for a new version of the hints")
@@ -24,7 +28,11 @@ func TestHintsSurviveARestart(t *testing.T) {
 		t.Fatalf("error %v, ready %v", err, again.Ready())
 	}
 	if *writeFixture {
-		if err := os.WriteFile("testdata/hints-v1", hints, 0o644); err != nil {
+		path := fmt.Sprintf("testdata/hints-v%d", hintsVersion)
+		if _, err := os.Stat(path); err == nil {
+			t.Fatalf("%s must go on loading; a changed format needs a new version", path)
+		}
+		if err := os.WriteFile(path, hints, 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -37,7 +45,13 @@ func TestVersionOneHintsStillLoad(t *testing.T) {
 	}
 	tr := newTree(0, hints)
 	if err := tr.HintsError(); err != nil || tr.Known() != 3 || len(tr.top.entries) != 2 || !slices.Equal(tr.contacts, []string{"seed:1"}) {
-		t.Errorf("error %v, %d routes, %d in the top, contacts %v", err, tr.Known(), len(tr.top.entries), tr.contacts)
+		t.Fatalf("error %v, %d routes, %d in the top, contacts %v", err, tr.Known(), len(tr.top.entries), tr.contacts)
+	}
+	// Counts alone would miss fields that have changed places.
+	for i, want := range []*cluster.Route{routeAt(0, cluster.RootLevel, 0), routeAt(1, 0, 0), routeAt(2, 1, 5)} {
+		if got := tr.table.rows[i].route; !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
 	}
 }
 
