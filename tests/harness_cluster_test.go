@@ -303,3 +303,11 @@ func (c *cluster) total(measure func(*node) float64) (sum float64) {
 	}
 	return sum
 }
+
+// logged counts a phrase in the logs of all nodes, running or not.
+func (c *cluster) logged(phrase string) (count int) {
+	for _, n := range c.nodes {
+		count += strings.Count(n.logged(), phrase)
+	}
+	return count
+}

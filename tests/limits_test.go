@@ -49,9 +49,18 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 	const line = "power,meter=big kw=1 1767225600\n"
 	const limit = 32 * megabyte
 	tooMuch := strings.Repeat(line, limit/len(line)+1)
-	check(t, n.post(tooMuch, "Expect", "100-continue").is(http.StatusRequestEntityTooLarge, "smaller batches"))
 	check(t, n.post(zipped(tooMuch), "Content-Encoding", "gzip").is(http.StatusRequestEntityTooLarge, "after decompression"))
-	check(t, n.post(strings.Repeat(zipped(tooMuch), 64), "Content-Encoding", "gzip", "Expect", "100-continue").is(http.StatusRequestEntityTooLarge))
+	bomb := strings.Repeat(zipped(tooMuch), 64)
+	check(t, n.post(tooMuch, "Expect", "100-continue").is(http.StatusRequestEntityTooLarge, "smaller batches"))
+	check(t, n.post(bomb, "Content-Encoding", "gzip", "Expect", "100-continue").is(http.StatusRequestEntityTooLarge))
+	// Most senders do not ask first, and many read no answer until they have sent everything.
+	for encoding, body := range map[string]string{"identity": tooMuch, "gzip": bomb} {
+		request := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Encoding: %s\r\nContent-Length: %d\r\n\r\n%s", writePath, encoding, len(body), body)
+		response, err := http.ReadResponse(bufio.NewReader(dial(t, n, request)), nil)
+		check(t, err)
+		response.Body.Close()
+		check(t, expect(response.StatusCode == http.StatusRequestEntityTooLarge, "%s: status %s", encoding, response.Status))
+	}
 	wantPoints(t, n, "meter=big")
 	check(t, n.post(tooMuch[:limit]).is(http.StatusNoContent))
 
@@ -88,6 +97,7 @@ func TestQueryPastALimitIsAnErrorAndNeverACutAnswer(t *testing.T) {
 func TestAnswerThatFailsHalfWayBreaksTheConnection(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	c.fill(8)
+	c.settle() // until the ranges have split, the node can read all of them ahead
 	response, err := http.ReadResponse(bufio.NewReader(dial(t, c.nodes[0], getRequest("/v1/points?feeder=0..7"))), nil)
 	check(t, err)
 	defer response.Body.Close()

@@ -119,12 +119,16 @@ func TestCountAndSumHoldStillThroughSplits(t *testing.T) {
 	count, sum := countAndSum(t, c.db, past)
 	check(t, expect(count == slotsPerMegabyte*fleetSize, "%d points", count))
 	f.live(32)
-	eventually(t, "many splits", func() error {
+	// The wait is bounded by points and not by time: a range splits once it holds smallRanges of them, if not before.
+	const ranges = 24
+	for len(c.ranges()) < ranges {
+		check(t, expect(f.meters[0].acked.Load()*fleetSize < ranges*smallRanges, "too few splits"))
+		check(t, expect(!t.Failed(), "the load has stopped"))
+		time.Sleep(pollEvery)
 		if again, sumAgain := countAndSum(t, c.db, past); again != count || sumAgain != sum {
 			t.Fatalf("%d points became %d, or their sum changed", count, again)
 		}
-		return expect(len(c.ranges()) >= 24, "too few")
-	})
+	}
 	f.finish()
 }
 
@@ -217,27 +221,32 @@ func TestOldOwnerServesNoReadAfterItIsReplaced(t *testing.T) {
 func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: 64 << 10})
 	f := c.fill(3)
-	before := c.stillFor(settleTime)
+	c.stillFor(settleTime)
+	const passing = `"passing the lead" range=`
+	passes := func(spans []span) (counts []int) {
+		for _, s := range spans {
+			counts = append(counts, c.logged(passing+s.id+" why=balance"))
+		}
+		return counts
+	}
+	passedBefore, before := passes(c.ranges()), c.ranges()
 	check(t, expect(len(before) >= 48, "only %d ranges", len(before)))
 	blipping := before[0].leader
-	// The balancer may pass a lead on at any time, but it says so.
-	passes := func(id string) float64 {
-		return c.total(func(n *node) float64 {
-			return float64(strings.Count(n.logged(), `"passing the lead" range=`+id+" why=balance"))
-		})
-	}
 	blipping.pause()
-	passed := map[string]float64{}
-	for _, s := range before {
-		passed[s.id] = passes(s.id)
-	}
 	c.awaitSilent(blipping)
+	// Only a pass for balance that began before the blip was noticed is excused.
+	passed := passes(before)
 	eventually(t, "its ranges to have new leaders", func() error {
 		return expect(!slices.ContainsFunc(c.ranges(), func(s span) bool { return s.leader == nil || s.leader == blipping }), "some have none")
 	})
+	excused := 0
 	for i, s := range c.ranges() {
-		check(t, expect(before[i].leader == blipping || s.leader == before[i].leader || passes(s.id) > passed[s.id], "range %s changed its leader", s.id))
+		if before[i].leader != blipping && s.leader != before[i].leader {
+			check(t, expect(passed[i] > passedBefore[i], "range %s changed its leader", s.id))
+			excused++
+		}
 	}
+	check(t, expect(excused <= len(before)/10, "%d ranges changed their leaders", excused))
 	blipping.resume()
 	c.settle()
 	// Back at rest, no range writes anything.

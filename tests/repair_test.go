@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// replacing ends the reason that a leader logs when it replaces a seat or a keeper that it has given up.
+const replacing = ` is lost"`
+
 func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 	t.Parallel()
 	for name, absence := range map[string]struct {
@@ -28,7 +31,7 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			f.live(1)
 			absence.leave(absent)
 			c.awaitSilent(absent)
-			before += c.total((*node).copied) // nothing copied so far is due to the absence
+			before += c.total((*node).copied) // leaves out moves for balance that began before the absence
 			throughout(t, absence.lasts, func() error { f.progress(); return nil })
 			f.stop()
 			absence.rejoin(absent)
@@ -39,6 +42,7 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			t.Logf("it held %.0f bytes and missed at most %.0f; the cluster copied %.0f", held, missed, copied)
 			check(t, expect(held > 4*missed, "too little history to tell"))
 			check(t, expect(copied <= 2*missed, "history was copied"))
+			check(t, expect(c.logged(replacing) == 0, "a leader did not wait for it"))
 			f.verifyCopy(absent)
 		})
 	}
@@ -60,6 +64,7 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 	})
 	// Silence counts from the last ping, a little before the kill.
 	check(t, expect(time.Since(began) > repairAfter-time.Second, "replaced after only %v", time.Since(began)))
+	check(t, expect(c.logged(replacing) > 0, "no leader says why"))
 	f.live(1)
 	c.awaitHealthy()
 	helpers := slices.DeleteFunc(c.running(), func(n *node) bool { return n.copied() == before[n] })

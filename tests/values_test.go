@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/replica"
 )
 
 // wantPoints requires an answer, given as "seconds after the epoch=value".
@@ -188,50 +189,69 @@ func countAndSum(t *testing.T, db *client.Client, query client.Query) (count int
 
 var feederOne = client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}
 
-func TestDaySentAgainLeavesNoLastingGrowth(t *testing.T) {
-	c := startCluster(t, setup{})
+const dayPoints = 4 * 8640
+
+// aDay is a day of four meters, which begins so many days after the epoch.
+func aDay(t *testing.T, days int64) *client.Batch {
 	var day client.Batch
 	for meter := range 4 {
-		for _, point := range series(strconv.Itoa(meter), "kw", 8640) {
+		for _, point := range series(strconv.Itoa(meter), "kw", dayPoints/4) {
+			point.Time += days * int64(24*time.Hour)
 			check(t, day.Add(point))
 		}
 	}
-	// The day is sent until each keeper has flushed it twice, which a range does for every 32 MiB of log.
-	const dayBytes, sendings = 4 * 8640 * 8, 260
-	check(t, c.db.WriteBatch(t.Context(), &day))
-	count, sum := countAndSum(t, c.db, feederOne)
-	for range sendings {
-		check(t, c.db.WriteBatch(t.Context(), &day))
+	return &day
+}
+
+// sendUntilFlushed repeats a day for as much log as makes a range flush.
+func (c *cluster) sendUntilFlushed(day *client.Batch) {
+	for range replica.DefaultTuning().CheckpointBytes / (dayPoints * 8) * 11 / 10 {
+		check(c.t, c.db.WriteBatch(c.t.Context(), day))
 	}
+}
+
+func TestDaySentAgainLeavesNoLastingGrowth(t *testing.T) {
+	c := startCluster(t, setup{})
+	const dayBytes = dayPoints * 8
+	day := aDay(t, 0)
+	check(t, c.db.WriteBatch(t.Context(), day))
+	count, sum := countAndSum(t, c.db, feederOne)
+	c.sendUntilFlushed(day)
+	c.sendUntilFlushed(day)
 	eventually(t, "three copies of one day", func() error {
 		copies := c.total((*node).stored) / dayBytes
 		return expect(copies > 2 && copies < 3.5, "the files hold %.1f", copies)
 	})
 	again, sumAgain := countAndSum(t, c.db, feederOne)
-	check(t, expect(count == 4*8640 && again == count && sumAgain == sum, "%d points, then %d", count, again))
+	check(t, expect(count == dayPoints && again == count && sumAgain == sum, "%d points, then %d", count, again))
+}
+
+// flushedFiles waits until a node has a file that is not among the old ones, and has finished compacting.
+func (n *node) flushedFiles(old map[string]int64) (files map[string]int64) {
+	n.t.Helper()
+	since := time.Now()
+	eventually(n.t, "a flush, and compaction to end", func() error {
+		if now := n.segments(); maps.Equal(now, old) || !maps.Equal(now, files) {
+			files, since = now, time.Now()
+		}
+		return expect(time.Since(since) > settleTime, "%s has %v", n, files)
+	})
+	return files
 }
 
 func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
-	c := startCluster(t, setup{splitBytes: megabyte / 2})
+	c := startCluster(t, setup{})
+	// With a keeper down the range neither splits nor moves, either of which would write files too.
+	keepers := c.settle()[0].keepers
+	keeper, absent := keepers[0], keepers[1]
+	kill(absent)
+	c.awaitSilent(absent)
 	const slots, corrections = 90 * 8640, 100
-	points := series("1", "kw", slots+corrections)
+	points, filler := series("1", "kw", slots+corrections), aDay(t, -365)
 	check(t, c.db.Write(t.Context(), points[:slots]))
-	c.filled = 8 * slots
-	c.stillFor(settleTime)
-	files := func() map[string]int64 {
-		all := map[string]int64{}
-		for _, n := range c.nodes {
-			maps.Copy(all, n.segments())
-		}
-		return all
-	}
-	var before map[string]int64
-	var copied float64
-	eventually(t, "compaction to end", func() error {
-		copied, before = c.total((*node).copied), files()
-		time.Sleep(time.Second) // two turns of the compactor
-		return expect(maps.Equal(before, files()) && len(before) > 0, "the files are changing")
-	})
+	c.sendUntilFlushed(filler)
+	keeper.awaitMetric("meterline_segment_bytes", func(stored float64) bool { return stored > slots*7 })
+	before := keeper.flushedFiles(nil)
 
 	// The two kinds alternate, so that a busy machine slows both alike.
 	var fresh, corrected []time.Duration
@@ -247,18 +267,19 @@ func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
 	}
 	median := func(times []time.Duration) time.Duration { return slices.Sorted(slices.Values(times))[len(times)/2] }
 	check(t, expect(median(corrected) < 3*median(fresh), "a correction took %v, and a fresh write %v", median(corrected), median(fresh)))
-	throughout(t, settleTime, func() error {
-		var written int64
-		for path, size := range files() {
-			written += size - before[path]
-		}
-		written -= int64(c.total((*node).copied) - copied) // a move for balance writes files too
-		return expect(written < slots*8/10, "%d bytes of new files", written)
-	})
+	c.sendUntilFlushed(filler)
+	var written int64
+	for path, size := range keeper.flushedFiles(before) {
+		written += size - before[path]
+	}
+	t.Logf("%d bytes of new files, of which about %d are the filler", written, dayPoints*8)
+	check(t, expect(written < slots*8/10, "that is over a tenth of the history"))
 	var want uint64
 	for _, point := range points {
 		want += math.Float64bits(point.Value)
 	}
-	count, sum := countAndSum(t, c.db, feederOne)
+	history := feederOne
+	history.From = time.Unix(epoch, 0)
+	count, sum := countAndSum(t, c.db, history)
 	check(t, expect(count == len(points) && sum == want, "%d points, with a wrong sum or count", count))
 }

@@ -18,6 +18,9 @@ import (
 	"meterline/internal/lineproto"
 )
 
+// drainedBodies is how many times the size limit is read and dropped, so that a sender can finish and see its 413.
+const drainedBodies = 4
+
 const (
 	// writeOverhead is a write's memory apart from its body and points, mostly gzip's window.
 	writeOverhead = 64 << 10
@@ -52,9 +55,10 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	// The whole body comes first: the last line of a cut one could pass for another reading.
 	body, err := a.readBody(r, lease)
 	if err != nil {
-		if errors.Is(err, errTooLarge) && r.ContentLength <= int64(a.limits.bodyBytes) {
+		unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
+		if errors.Is(err, errTooLarge) && !unsent {
 			// Closing on a sender in mid-body resets the connection, and it never sees the 413.
-			_, _ = io.CopyN(io.Discard, r.Body, int64(a.limits.bodyBytes))
+			_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 		}
 		a.refuseBody(w, err)
 		return
