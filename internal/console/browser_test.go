@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strconv"
 	"strings"
@@ -169,6 +170,20 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.see("#tree-notice", "cannot be reached")
 		b.seeNo("#tree svg, #totals dd")
 	})
+}
+
+func TestBrowserRefusesToTurnTextIntoMarkup(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	page := httptest.NewServer(pageAlone(t))
+	t.Cleanup(page.Close)
+	b := openTab(t, chromium)
+	b.do(chromedp.Navigate(page.URL))
+	for _, breach := range []string{`document.body.innerHTML = "<b>"`, `trustedTypes.createPolicy("default", {createHTML: text => text})`} {
+		if got := b.evaluate(`(() => { try { %s; return "no error" } catch (e) { return e.name } })()`, breach); got != "TypeError" {
+			t.Errorf("%s: %s", breach, got)
+		}
+	}
 }
 
 func TestBrowserAtFullSize(t *testing.T) {

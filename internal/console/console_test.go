@@ -11,7 +11,8 @@ import (
 	"meterline/internal/console"
 )
 
-func TestEveryFileThatThePageNeedsIsEmbedded(t *testing.T) {
+// pageAlone serves the console with no cluster behind it.
+func pageAlone(t *testing.T) http.Handler {
 	mux := http.NewServeMux()
 	console.Register(nil, func(pattern, methods string, right auth.Right, serve http.HandlerFunc) {
 		if methods != http.MethodGet || right != auth.Read {
@@ -19,7 +20,11 @@ func TestEveryFileThatThePageNeedsIsEmbedded(t *testing.T) {
 		}
 		mux.Handle(pattern, serve)
 	})
-	node := httptest.NewServer(mux)
+	return mux
+}
+
+func TestEveryFileThatThePageNeedsIsEmbedded(t *testing.T) {
+	node := httptest.NewServer(pageAlone(t))
 	defer node.Close()
 
 	reference := regexp.MustCompile(`(?:src="|href="|from "\./)([^"#]+)"`)
