@@ -87,7 +87,8 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 		return expect(!alone, "%v", layoutOf(after))
 	})
 	check(t, expect(time.Since(began) < 30*time.Second, "it took %v", time.Since(began)))
-	for i, s := range before {
+	for _, s := range before {
+		i := slices.IndexFunc(after, func(a span) bool { return a.id == s.id }) // a late split shifts the list
 		if len(without(s.keepers, lost...)) == 2 && len(without(after[i].keepers, lost...)) > 2 {
 			t.Errorf("range %s had two copies, and did not wait: %v, then %v", s.id, s.keepers, after[i].keepers)
 		}

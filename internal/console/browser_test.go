@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,13 +178,15 @@ func TestBrowserRefusesToTurnTextIntoMarkup(t *testing.T) {
 	chromium := findChromium(t)
 	page := httptest.NewServer(pageAlone(t))
 	t.Cleanup(page.Close)
-	b := openTab(t, chromium)
+	var reports atomic.Int32
+	b := watchTab(t, chromium, func(string) { reports.Add(1) })
 	b.do(chromedp.Navigate(page.URL))
 	for _, breach := range []string{`document.body.innerHTML = "<b>"`, `trustedTypes.createPolicy("default", {createHTML: text => text})`} {
 		if got := b.evaluate(`(() => { try { %s; return "no error" } catch (e) { return e.name } })()`, breach); got != "TypeError" {
 			t.Errorf("%s: %s", breach, got)
 		}
 	}
+	b.until("the reports that would fail any other test", func() bool { return t.Failed() || reports.Load() >= 2 })
 }
 
 func TestBrowserAtFullSize(t *testing.T) {

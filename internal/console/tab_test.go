@@ -38,6 +38,10 @@ func findChromium(t *testing.T) string {
 
 // openTab fails the test on any exception, or any breach of the page's security policy.
 func openTab(t *testing.T, chromium string, more ...chromedp.ExecAllocatorOption) tab {
+	return watchTab(t, chromium, func(report string) { t.Errorf("the browser reports: %s", report) }, more...)
+}
+
+func watchTab(t *testing.T, chromium string, breach func(report string), more ...chromedp.ExecAllocatorOption) tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.WindowSize(1360, 1000),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		// The console must need no other host.
@@ -52,7 +56,7 @@ func openTab(t *testing.T, chromium string, more ...chromedp.ExecAllocatorOption
 				return
 			}
 			if m.IsException() || m.Source == "security" {
-				t.Errorf("the browser reports: %s", m)
+				breach(fmt.Sprint(m))
 			}
 		}
 	}()
