@@ -128,10 +128,18 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	b.forget()
 	b.noteSilences()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
+	repairs := 0
 	for i := range ranges {
 		r := &ranges[i]
 		b.observe(r)
-		if r.Descriptor.Moving() || b.repair(r) || b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
+		if r.Descriptor.Moving() || repairs == maxRepairsAtOnce {
+			continue
+		}
+		if b.repair(r) {
+			repairs++
+			continue
+		}
+		if b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
 			continue
 		}
 		if !b.relieveHot(r) {
@@ -139,6 +147,10 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 		}
 	}
 }
+
+// maxRepairsAtOnce spreads out the moves that follow a loss, worst-off ranges first,
+// since they come just when the survivors have least to spare.
+const maxRepairsAtOnce = 2
 
 func (b *Balancer) forget() {
 	maps.DeleteFunc(b.asked, func(_ attempt, at time.Duration) bool { return b.now-at > askAgainAfter })

@@ -25,7 +25,9 @@ One port carries HTTP, clients and peers. Beyond loopback it needs --credentials
 SIGTERM or Ctrl-C hands over leadership, then stops.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Logger = newLogger(cmd.ErrOrStderr(), logFormat, level)
+			log := newLogBuffer(cmd.ErrOrStderr())
+			defer log.flush()
+			config.Logger = newLogger(log, logFormat, level)
 			config.HTTP = func(g server.Gateway) http.Handler {
 				return httpapi.New(httpapi.Config{
 					Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard,

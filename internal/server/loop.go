@@ -6,12 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meterline/internal/replica"
 	"meterline/internal/transport"
 )
 
 // maxEvents bounds the loop's queue. Beyond it, those who post wait.
 const maxEvents = 4096
+
+// slowTurn is long enough for peers to begin to doubt the node.
+const slowTurn = 250 * time.Millisecond
 
 // event runs on the node's loop.
 type event func(now time.Duration)
@@ -34,6 +39,7 @@ type loop struct {
 	stopped chan struct{}
 
 	// Owned by whoever has the turn.
+	slowTurns rate.Sometimes
 	spare     []event
 	alarm     *time.Timer
 	alarmAt   time.Duration
@@ -42,7 +48,7 @@ type loop struct {
 }
 
 func newLoop() *loop {
-	l := &loop{relief: make(chan struct{}, 1), stopped: make(chan struct{})}
+	l := &loop{slowTurns: rate.Sometimes{Interval: time.Second}, relief: make(chan struct{}, 1), stopped: make(chan struct{})}
 	l.room.L = &l.lock
 	return l
 }
@@ -96,6 +102,13 @@ func (r *runner) takeTurn() {
 func (r *runner) runEvents(events []event, pushes []transport.Push) (_ []transport.Push, err error) {
 	defer catchDiskError(&err)
 	now := r.clock()
+	defer func() {
+		if took := r.clock() - now; took > slowTurn {
+			r.slowTurns.Do(func() {
+				r.Logger.Warn("the node was held up; is it short of CPU, or paused?", "for", took, "events", len(events))
+			})
+		}
+	}()
 	for _, run := range events {
 		if run(now); r.closing {
 			return nil, errStopped
