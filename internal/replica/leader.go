@@ -108,7 +108,7 @@ func (s *seat) tickLeader() {
 func (s *seat) entriesAreJammed() bool {
 	jammed := func(other cluster.Seat) bool {
 		return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat) &&
-			s.reportOf(other) != nil && !s.host.Peers.Stalled(other.Node.Name)
+			s.reportOf(other) != nil
 	}
 	d := &s.state.Descriptor
 	return slices.ContainsFunc(d.Seats, jammed) && !d.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil && !jammed(other) })
@@ -187,7 +187,7 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 func (s *seat) reportIfDue() {
 	now := s.host.now
 	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
-	report.Hears, report.Backlogged = s.liveSeats(), s.host.backlogged()
+	report.Hears, report.Backlogged = s.liveSeats(), s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)

@@ -80,7 +80,7 @@ type Report struct {
 	Draining bool
 	// Hears counts the range's seats that this one has a working link to, itself included.
 	Hears int
-	// Backlogged means that the machine takes no entries for now.
+	// Backlogged means that the machine takes no entries for now, or is slow to sync them.
 	Backlogged bool
 	// ReadRate is points served a second, and ReadLoad the cores that this takes.
 	ReadRate, ReadLoad float64

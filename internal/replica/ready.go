@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -31,6 +33,7 @@ type durability struct {
 
 type heldMessages struct {
 	ticket   uint64
+	since    time.Duration
 	last     cluster.Position
 	messages []*pb.Message
 }
@@ -140,7 +143,7 @@ func (s *seat) persist(ready *raft.Ready, responses []*pb.Message) {
 	if ready.MustSync {
 		s.raiseBarrier()
 	}
-	s.held = append(s.held, heldMessages{ticket: s.barrier, last: s.log.Last(), messages: responses})
+	s.held = append(s.held, heldMessages{ticket: s.barrier, since: s.host.now, last: s.log.Last(), messages: responses})
 	s.releaseHeld()
 	if len(s.held) > 0 && !s.isSyncing {
 		s.isSyncing = true

@@ -30,6 +30,8 @@ type survey struct {
 	pointer *Holding
 	// refusal is why the last settled round could not clear the seat.
 	refusal string
+	// asked are the voters that had not reported when they were last asked.
+	asked []cluster.Seat
 }
 
 func (v *survey) restart(round uint64) {
@@ -135,7 +137,8 @@ func (s *seat) askSurvey() {
 		return
 	}
 	route := s.route()
-	for _, other := range s.unheard() {
+	s.recovery.survey.asked = s.unheard()
+	for _, other := range s.recovery.survey.asked {
 		s.sendTo(other, Message{
 			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route,
 			Forgotten: s.meta.Forgotten, Data: []byte(s.recovery.survey.refusal),
@@ -211,7 +214,7 @@ func (s *seat) recoveryProblem() string {
 	if s.recovery.goal != nil {
 		return "catching up after a restart"
 	}
-	silent := slices.DeleteFunc(s.unheard(), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
+	silent := slices.DeleteFunc(slices.Clone(s.recovery.survey.asked), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
 	if len(silent) > 0 {
 		return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`",
 			nodeNames(silent), silent[0].Node.Name)

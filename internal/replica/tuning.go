@@ -52,7 +52,7 @@ const (
 	readPatience = time.Second
 	// linksSettle is how long the seats take to agree on who is silent.
 	linksSettle = 700 * time.Millisecond
-	// jamPatience is how long a leader's entries may fail to reach a healthy seat. It is above a stall.
+	// jamPatience is how long a leader's entries may fail to reach a healthy seat.
 	jamPatience = 1500 * time.Millisecond
 	jamMemory   = time.Minute
 	// learnerPatience bounds a move whose target makes no progress.
