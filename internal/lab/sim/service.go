@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
 	"meterline/internal/route"
 )
 
@@ -166,13 +168,37 @@ func (w *world) owesService() bool {
 	return next == keys.Everything.End
 }
 
+// replaysSplit reports whether a restarted seat holds an uncommitted split
+// from its recovery. The right half that it has yet to make will start out recovering.
+func (w *world) replaysSplit() bool {
+	for _, m := range w.running() {
+		for _, id := range m.node.Seats.Ranges() {
+			log := m.node.Log.Group(id)
+			// Recovery ends with a vote for oneself.
+			held, _ := m.node.Seats.Held(id)
+			self, _ := held.Route.SeatOn(m.self.Name)
+			if hard := log.HardState(); hard.Vote != uint64(self.ID) || held.Leading || hard.Commit >= log.Last().Index {
+				continue
+			}
+			entries, _ := log.Entries(log.HardState().Commit+1, log.Last().Index+1, math.MaxInt32)
+			for _, e := range entries {
+				if command, err := rangestate.DecodeCommand(e.Data); err == nil && command.Change != nil &&
+					command.Change.Action == rangestate.Split && m.began > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // requireServiceInLull requires service with the storm's faults left as they
 // are. Only the random loss and delay of messages stops meanwhile.
 func (w *world) requireServiceInLull() {
 	impaired := func(m *machine) bool {
 		return !m.gone && (!m.sound() || slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }))
 	}
-	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
+	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() || w.replaysSplit() {
 		return
 	}
 	was, heals := w.weather, w.heals
