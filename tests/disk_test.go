@@ -105,20 +105,31 @@ func corrupt(t *testing.T, path string, from, to int64) {
 }
 
 func TestCorruptBlockIsNeverServed(t *testing.T) {
-	c := startCluster(t, setup{splitBytes: smallRanges})
-	f := c.fill(2)
-	keepers := c.settle()[0].keepers
-	rotten, copied := keepers[0], keepers[0].copied()
-	kill(keepers[1:]...)
-	for path, size := range rotten.segments() {
-		corrupt(t, path, 0, size)
+	t.Parallel()
+	for name, rot := range map[string]func(size int64) (from, to int64){
+		"whole files": func(size int64) (int64, int64) { return 0, size },
+		// The file still parses, so that only a checksum can tell.
+		"one value a file": func(size int64) (int64, int64) { return 500, min(501, size/2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, setup{splitBytes: smallRanges})
+			f := c.fill(2)
+			keepers := c.settle()[0].keepers
+			rotten, copied := keepers[0], keepers[0].copied()
+			kill(keepers[1:]...)
+			f.verify() // so that the refusal below is not an election's
+			for path, size := range rotten.segments() {
+				from, to := rot(size)
+				corrupt(t, path, from, to)
+			}
+			f.mustNotAnswer(c.running()...)
+			start(keepers[1:]...)
+			f.verify()
+			rotten.awaitMetric("meterline_repair_bytes_total", func(now float64) bool { return now > copied })
+			c.awaitHealthy()
+			f.verify()
+		})
 	}
-	f.mustNotAnswer(c.running()...)
-	start(keepers[1:]...)
-	f.verify()
-	rotten.awaitMetric("meterline_repair_bytes_total", func(now float64) bool { return now > copied })
-	c.awaitHealthy()
-	f.verify()
 }
 
 func TestScrubFindsACorruptBlockBeforeAQueryDoes(t *testing.T) {
