@@ -48,7 +48,7 @@ func runTests(m *testing.M) error {
 		}
 	}
 	// Each test is a whole cluster, but one that mostly waits. An explicit -parallel still wins.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(8, runtime.GOMAXPROCS(0)/2))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)/2))); err != nil {
 		return err
 	}
 	dir, err := os.MkdirTemp("", "meterline-tests")
