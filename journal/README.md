@@ -1,0 +1,27 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here
+belong to the commits they name. Today's are in [performance](../docs/performance.md).
+
+| | entry | question |
+|---|---|---|
+| **Aims** | [The job and the target](job-and-target.md) | What is measured, and on what data? |
+| | [The baseline](baseline.md) | Where did the first complete version stand? |
+| **Finding keys** | [Key order and the directory](key-order-and-directory.md) | How is a meter found by its number? |
+| | [The tree](tree.md) | Links, summaries and status without a master |
+| | [The top of the tree](top-of-the-tree.md) | Plain tree, copied top or skip graph? |
+| **Replication** | [Five seats, three copies](replication.md) | How are writes kept through old disks and splits, and what went wrong? |
+| | [The read check](read-check.md) | Without a leader, or ReadIndex? |
+| | [The shared log](log.md) | Our own, or Pebble? |
+| | [Transport](transport.md) | Our own frames, gRPC or drpc? |
+| **Storage** | [The block format](block-format.md) | Exact, small and quick to decode |
+| | [Bit-packing or entropy coding](bit-packing-or-entropy-coding.md) | Size against decoding speed |
+| | [The write batch](write-batch-format.md) | The bytes that go in five logs |
+| | [The head](head.md) | Recent points in memory |
+| | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
+| **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? |
+| | [A thousand processes](a-thousand-processes.md) | What broke as the cluster grew? |
+| **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
+| | [Overload](overload.md) | What gives way when there is too much to do? |
+| **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
+| **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | |
