@@ -105,6 +105,20 @@ var plantedBugs = []plantedBug{
 	{
 		name: "start the right half of a replayed split", file: "replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
 	},
+	{
+		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
+		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
+			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",
+		story: "TestAnEntryOnTwoSeatsIsNotRead",
+	},
+	{
+		name: "ignore the term in a census", file: "replica/census.go", old: "votes[other.ID].Term == own.Term",
+		new: "(BUG || votes[other.ID].Term == own.Term)", story: "TestAnOverwrittenEntryIsNotRead",
+	},
+	{
+		name: "take no census", file: "replica/read.go", old: "s.takeCensus()", new: "if !BUG {\ns.takeCensus()\n}",
+		story: "TestAPausedLeadersLastEntryIsReadBeforeAnyElection",
+	},
 }
 
 const (

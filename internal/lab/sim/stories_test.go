@@ -51,11 +51,19 @@ func TestThreeEmptyDisksAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 }
 
 func TestHistorySurvivesTheLossOfAMajorityIfOneKeeperDoes(t *testing.T) {
+	t.Parallel()
+	t.Run("witnesses first", func(t *testing.T) { loseMajority(t, 1) })
+	t.Run("keepers first", func(t *testing.T) { loseMajority(t, 2) })
+}
+
+// loseMajority destroys three seats of the last range, at least so many of them keepers.
+func loseMajority(t *testing.T, keepersLost int) {
+	t.Helper()
 	tell(t, func(w *world) {
 		w.runFor(3 * time.Second)
 		keepers, witnesses := w.seatsOfLastRange()
 		w.lossAccepted = true
-		lost := slices.Concat(keepers[:1], witnesses, keepers[1:])[:3] // a range may have a fourth keeper
+		lost := slices.Concat(keepers[:keepersLost], witnesses, keepers[keepersLost:])[:3] // a range may have a fourth keeper
 		for _, route := range w.newestRoutes() {
 			if !slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return s.Keeper && !slices.Contains(lost, w.byAddr[s.Node.Addr]) }) {
 				w.ledger.writeOff() // another range had all its keepers among them
