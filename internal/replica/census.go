@@ -15,11 +15,6 @@ import (
 // counts acknowledgements.
 type census map[cluster.SeatID]cluster.Position
 
-// vouchedFor returns the position that this seat could acknowledge to the leader of its term.
-func (s *seat) vouchedFor() (cluster.Position, bool) {
-	return s.durable, s.raft != nil && s.durableSynced && s.durable.Term == s.log.HardState().Term
-}
-
 func (s *seat) takeCensus() {
 	s.reads.census = census{}
 	s.broadcast(Message{Kind: KindCensus})
@@ -29,24 +24,23 @@ func (s *seat) answerCensus(sender cluster.Seat) {
 	if s.leader != nil {
 		s.leader.woken = true // the asker may only have missed word of the commit
 	}
-	if at, ok := s.vouchedFor(); ok {
-		s.sendTo(sender, Message{Kind: KindCounted, Position: at})
+	if s.raft != nil {
+		s.sendTo(sender, Message{Kind: KindCounted, Position: s.acknowledged})
 	}
 }
 
 func (s *seat) counted(from cluster.SeatID, at cluster.Position) {
 	votes := s.reads.census
-	own, ok := s.vouchedFor()
-	if votes == nil || !ok || s.leader != nil {
+	if votes == nil || s.raft == nil || s.leader != nil {
 		return
 	}
-	votes[from], votes[s.id] = at, own
+	votes[from], votes[s.id] = at, s.acknowledged
 	var best cluster.Position
 	for _, candidate := range votes {
 		acknowledged := func(other cluster.Seat) bool {
-			return votes[other.ID].Term == own.Term && votes[other.ID].Index >= candidate.Index
+			return votes[other.ID].Term == candidate.Term && votes[other.ID].Index >= candidate.Index
 		}
-		if candidate.Term == own.Term && candidate.Index > best.Index && s.state.Descriptor.Majority(acknowledged) {
+		if best.Less(candidate) && s.state.Descriptor.Majority(acknowledged) {
 			best = candidate
 		}
 	}

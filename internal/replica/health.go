@@ -63,6 +63,8 @@ func (s *seat) stats() cluster.RangeStats {
 		stats.Unavailable, problem = true, s.recoveryProblem()
 	case !s.hasLiveMajority():
 		stats.Unavailable, problem = true, s.majorityProblem()
+	case !s.hasLiveLeader() && !s.known().Majority(s.hasRoom):
+		stats.Unavailable, problem = true, "no leader can be elected while its disks are full; free some space"
 	case !s.hasLiveLeader() && s.host.now-s.ledAt > reportGrace:
 		stats.Unavailable, problem = true, cmp.Or(s.hindrance, "electing a leader")
 	case s.leader != nil:

@@ -111,7 +111,13 @@ func (s *seat) entriesAreJammed() bool {
 			s.reportOf(other) != nil
 	}
 	d := &s.state.Descriptor
-	return slices.ContainsFunc(d.Seats, jammed) && !d.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil && !jammed(other) })
+	return slices.ContainsFunc(d.Seats, jammed) && !d.Majority(func(other cluster.Seat) bool { return s.canSync(other) && !jammed(other) }) &&
+		d.Majority(s.canSync)
+}
+
+func (s *seat) canSync(other cluster.Seat) bool {
+	report := s.reportOf(other)
+	return report != nil && !report.Backlogged
 }
 
 // resign gives up a lead that is of no use, and lets the others stand first.
@@ -187,7 +193,7 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 func (s *seat) reportIfDue() {
 	now := s.host.now
 	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
-	report.Hears, report.Backlogged = s.liveSeats(), s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3
+	report.Hears, report.Backlogged = s.liveSeats(), s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
@@ -302,7 +308,8 @@ func (s *seat) yieldIfUnfit() {
 
 func (s *seat) transfer(to cluster.SeatID) bool {
 	l, now := s.leader, s.host.now
-	if now < l.transferAt {
+	// An election that no majority can sync would leave the range with no leader.
+	if now < l.transferAt || !s.state.Descriptor.Majority(s.canSync) {
 		return false
 	}
 	// Writes wait during a transfer, so one that fails is not repeated at once.

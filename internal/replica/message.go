@@ -43,7 +43,7 @@ const (
 	KindExcerpt
 	// KindFenced tells a running seat that an operator has declared it gone.
 	KindFenced
-	// KindCensus asks how far the seat has synced in its present term. KindCounted gives that Position.
+	// KindCensus asks how far the seat has synced in that entry's term. KindCounted gives that Position.
 	KindCensus
 	KindCounted
 )
@@ -80,7 +80,7 @@ type Report struct {
 	Draining bool
 	// Hears counts the range's seats that this one has a working link to, itself included.
 	Hears int
-	// Backlogged means that the machine takes no entries for now, or is slow to sync them.
+	// Backlogged means that the machine takes no entries for now, is slow to sync them, or is short of space.
 	Backlogged bool
 	// ReadRate is points served a second, and ReadLoad the cores that this takes.
 	ReadRate, ReadLoad float64

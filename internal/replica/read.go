@@ -32,12 +32,37 @@ type readRound struct {
 	nonce      uint64
 	generation uint64
 	began      time.Duration
-	answered   []cluster.SeatID
+	answers    []readAnswer
 	target     cluster.Position
 	reads      []waitingRead
 	// first are the seats that were asked before the rest.
 	first [cluster.Quorum - 1]cluster.Seat
-	room  [cluster.Voters]cluster.SeatID // for answered
+	room  [cluster.Quorum]readAnswer // for answers
+}
+
+type readAnswer struct {
+	from cluster.SeatID
+	last cluster.Position
+}
+
+// lacks reports whether the round could use a seat's answer.
+func (r *readRound) lacks(other cluster.Seat) bool {
+	return other.Standing != cluster.Learner && !slices.ContainsFunc(r.answers, func(a readAnswer) bool { return a.from == other.ID })
+}
+
+// decide sets the target from the majority whose logs end soonest, and reports
+// whether there is one. Any majority will do, and an entry that only a minority
+// has may stay undecided for as long as disks are full.
+func (r *readRound) decide(d *cluster.Descriptor) (decided bool) {
+	for _, candidate := range r.answers {
+		endsNoLater := func(other cluster.Seat) bool {
+			return slices.ContainsFunc(r.answers, func(a readAnswer) bool { return a.from == other.ID && !candidate.last.Less(a.last) })
+		}
+		if (!decided || candidate.last.Less(r.target)) && d.Majority(endsNoLater) {
+			r.target, decided = candidate.last, true
+		}
+	}
+	return decided
 }
 
 type waitingRead struct {
@@ -131,21 +156,16 @@ func (s *seat) beginRound() bool {
 	}
 	r.asking = &readRound{
 		nonce: s.host.Rand.Uint64() | 1, generation: s.state.Descriptor.Generation(), began: s.host.now,
-		target: s.durable, reads: r.queued,
+		reads: r.queued,
 	}
-	r.asking.answered, r.queued = append(r.asking.room[:0], s.id), nil
+	r.asking.answers, r.queued = append(r.asking.room[:0], readAnswer{s.id, s.durable}), nil
 	return true
 }
 
-// unanswered reports whether the asking round could use a seat's answer.
-func (s *seat) unanswered(other cluster.Seat) bool {
-	return other.Standing != cluster.Learner && !slices.Contains(s.reads.asking.answered, other.ID)
-}
-
-func (s *seat) askAll() {
+func (s *seat) askAll(round *readRound) {
 	for _, other := range s.state.Descriptor.Seats {
-		if s.unanswered(other) {
-			s.sendTo(other, Message{Kind: KindReadAsk, Nonce: s.reads.asking.nonce})
+		if round.lacks(other) {
+			s.sendTo(other, Message{Kind: KindReadAsk, Nonce: round.nonce})
 		}
 	}
 }
@@ -158,14 +178,14 @@ func (s *seat) answerRead(sender cluster.Seat, nonce uint64) {
 
 func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Position) {
 	r, round := &s.reads, s.reads.asking
-	if round == nil || round.nonce != nonce || round.generation != s.state.Descriptor.Generation() {
+	if at := slices.IndexFunc(r.decided, func(round *readRound) bool { return round.nonce == nonce }); at >= 0 {
+		round = r.decided[at]
+	}
+	if round == nil || round.nonce != nonce || round.generation != s.state.Descriptor.Generation() || !round.lacks(cluster.Seat{ID: from}) {
 		return
 	}
-	round.answered = append(round.answered, from)
-	if round.target.Less(last) {
-		round.target = last
-	}
-	if s.state.Descriptor.Majority(func(other cluster.Seat) bool { return slices.Contains(round.answered, other.ID) }) {
+	round.answers = append(round.answers, readAnswer{from, last})
+	if round.decide(&s.state.Descriptor) && round == r.asking {
 		r.decided, r.asking = append(r.decided, round), nil
 	}
 }
@@ -184,10 +204,15 @@ func (s *seat) tickReads() {
 		return
 	}
 	if r.asking != nil && now-r.asking.began >= TickInterval/4 {
-		s.askAll()
+		s.askAll(r.asking)
 	}
-	if len(r.decided) > 0 && s.leader == nil && now-r.decided[0].began >= 2*hedgeAfter {
-		s.takeCensus()
+	if len(r.decided) > 0 && now-r.decided[0].began >= 2*hedgeAfter {
+		for _, round := range r.decided {
+			s.askAll(round)
+		}
+		if s.leader == nil {
+			s.takeCensus()
+		}
 	}
 	patience, problem := readPatience, "the read check timed out waiting for the log"
 	if !s.hasLiveMajority() {

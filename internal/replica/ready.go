@@ -26,15 +26,16 @@ type durability struct {
 	held    []heldMessages
 	// durable is the last position that this seat may have acknowledged.
 	durable cluster.Position
-	// durableSynced is false while durable is only an upper bound, after a start.
-	durableSynced bool
-	isSyncing     bool
+	// acknowledged is the last position that it synced while in that entry's term.
+	acknowledged cluster.Position
+	isSyncing    bool
 }
 
 type heldMessages struct {
 	ticket   uint64
 	since    time.Duration
 	last     cluster.Position
+	term     uint64
 	messages []*pb.Message
 }
 
@@ -66,7 +67,7 @@ func (s *seat) startRaft() {
 	if err != nil {
 		panic(err)
 	}
-	s.raft, s.durable, s.durableSynced = node, s.log.Last(), false
+	s.raft = node
 	s.raiseBarrier()
 	s.touch()
 }
@@ -143,7 +144,7 @@ func (s *seat) persist(ready *raft.Ready, responses []*pb.Message) {
 	if ready.MustSync {
 		s.raiseBarrier()
 	}
-	s.held = append(s.held, heldMessages{ticket: s.barrier, since: s.host.now, last: s.log.Last(), messages: responses})
+	s.held = append(s.held, heldMessages{ticket: s.barrier, since: s.host.now, last: s.log.Last(), term: s.log.HardState().Term, messages: responses})
 	s.releaseHeld()
 	if len(s.held) > 0 && !s.isSyncing {
 		s.isSyncing = true
@@ -155,7 +156,9 @@ func (s *seat) releaseHeld() {
 	for len(s.held) > 0 && s.held[0].ticket <= s.host.synced {
 		next := s.held[0]
 		s.held[0] = heldMessages{}
-		s.held, s.durable, s.durableSynced = s.held[1:], next.last, true
+		if s.held, s.durable = s.held[1:], next.last; next.last.Term == next.term {
+			s.acknowledged = next.last
+		}
 		s.deliver(next.messages)
 	}
 }

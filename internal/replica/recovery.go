@@ -165,7 +165,7 @@ func (s *seat) reachGoal() {
 
 // run marks the seat as cleared, and starts its Raft node.
 func (s *seat) run() {
-	s.recovery, s.clearedAt = nil, s.log.Last().Index
+	s.recovery, s.clearedAt, s.durable = nil, s.log.Last().Index, s.log.Last()
 	if s.meta.Intact.Empty() {
 		s.meta.Intact = s.state.Descriptor.Span
 		s.saveMeta()

@@ -81,6 +81,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	held := &Holding{Suspect: true}
 	if s := h.seats[m.Range]; s != nil {
 		s.unforget(m.From)
+		s.reads.census = nil // the asker may have lost what it vouched for
 		s.forget(m.Forgotten, m.Consent)
 		held, s.hindrance = s.holding(), string(m.Data)
 	} else if tombstone, buried := h.tombstones[m.Range]; buried {

@@ -56,7 +56,7 @@ func (w *readWave) asks(node string) bool { return slices.Contains(w.asked, node
 func (s *seat) askFewest() {
 	w, d := &s.host.readWave, &s.state.Descriptor
 	if d.Moving() {
-		s.askAll()
+		s.askAll(s.reads.asking)
 		return
 	}
 	var merits [cluster.Voters]time.Duration
@@ -84,11 +84,11 @@ func (s *seat) askFewest() {
 
 func (s *seat) hedge() {
 	for _, other := range s.reads.asking.first {
-		if s.unanswered(other) {
+		if s.reads.asking.lacks(other) {
 			s.host.Peers.NoteSlow(other.Node.Name)
 		}
 	}
-	s.askAll()
+	s.askAll(s.reads.asking)
 }
 
 // writeWave paces the entries of the ranges that a machine leads.

@@ -189,6 +189,7 @@ func (l *link) drain() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	if err := l.conn.socket.catchUp(); err != nil {
+		l.signal() // the queue still needs emptying, and no sender will say so again
 		return err
 	}
 	return l.flush(math.MaxInt, func(batch [][]byte) error { return l.write(l.conn, batch) })

@@ -86,8 +86,8 @@ var plantedBugs = []plantedBug{
 		story: "TestATombstoneLeadsOldDisksToTheSeatsThatMoved",
 	},
 	{
-		name: "read after two replies", file: "replica/read.go", old: "if s.state.Descriptor.Majority(",
-		new: "if BUG || s.state.Descriptor.Majority(",
+		name: "read after two replies", file: "replica/read.go", old: "&& d.Majority(endsNoLater) {",
+		new: "&& (BUG && !candidate.last.Less(r.answers[0].last) && !candidate.last.Less(r.answers[1].last) || d.Majority(endsNoLater)) {",
 	},
 	{
 		name: "never commit on hearsay", file: "replica/election.go", old: "func (s *seat) commitOnHearsay() {",

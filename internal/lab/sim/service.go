@@ -46,7 +46,7 @@ func (w *world) requireService(when string) {
 		w.counts["evicted writers"]++
 		saved = w.await(write)
 	}
-	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && short
+	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && (short || w.shortOfKeepers())
 	if saved != nil && !logFull {
 		w.failf("no service %s: write: %v", when, saved)
 	}
@@ -168,16 +168,13 @@ func (w *world) owesService() bool {
 	return next == keys.Everything.End
 }
 
-// replaysSplit reports whether a restarted seat holds an uncommitted split
+// replaysSplit reports whether a restarted seat with no leader holds an uncommitted split
 // from its recovery. The right half that it has yet to make will start out recovering.
 func (w *world) replaysSplit() bool {
 	for _, m := range w.running() {
 		for _, id := range m.node.Seats.Ranges() {
 			log := m.node.Log.Group(id)
-			// Recovery ends with a vote for oneself.
-			held, _ := m.node.Seats.Held(id)
-			self, _ := held.Route.SeatOn(m.self.Name)
-			if hard := log.HardState(); hard.Vote != uint64(self.ID) || held.Leading || hard.Commit >= log.Last().Index {
+			if held, _ := m.node.Seats.Held(id); held.Route.Leader != 0 || log.HardState().Commit >= log.Last().Index {
 				continue
 			}
 			entries, _ := log.Entries(log.HardState().Commit+1, log.Last().Index+1, math.MaxInt32)
