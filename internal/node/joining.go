@@ -33,6 +33,7 @@ type joining struct {
 
 	claimedFor   string
 	claimedUntil time.Duration
+	initAt       time.Duration
 	founding     *founding
 	// charterTicket is the sync that makes this node's founding seats durable.
 	charterTicket uint64
@@ -190,7 +191,7 @@ func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(p
 		done(n.fault(protocol.Invalid, "needs different names for the feeder and meter tags"))
 	case len(nodes) < cluster.Voters:
 		done(n.fault(protocol.Unavailable, fmt.Sprintf("has met %d of the %d nodes that a cluster needs", len(nodes), cluster.Voters)))
-	case n.founding != nil || !n.claim(settings.ID):
+	case n.founding != nil || now < n.initAt || !n.claim(settings.ID):
 		done(n.fault(protocol.Unavailable, "is taking part in another init"))
 	default:
 		founders := balance.Founders(nodes)
@@ -238,6 +239,11 @@ func (n *Node) tickFounding() {
 			n.greet(node, Greeting{Asking: true, Charter: &f.charter})
 		}
 	case n.settings.ID != "" || n.now >= f.deadline:
+		// Two inits that each hold a node which the other needs must fall out of step.
+		if n.claimedFor == f.settings.ID {
+			n.claimedUntil = 0
+		}
+		n.initAt = n.now + time.Duration(n.rand.Int64N(int64(4*foundingPatience)))
 		n.endFounding(n.fault(protocol.Unavailable, "could not claim five nodes"))
 	default:
 		for _, node := range f.unclaimed {

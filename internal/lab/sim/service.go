@@ -143,6 +143,13 @@ func (w *world) stillJoint(route *cluster.Route, set uint) bool {
 		if _, seated := route.Seat(outgoing.ID); !joint || seated {
 			return false
 		}
+		inSet := func(other cluster.Seat) bool {
+			at := slices.IndexFunc(route.Seats, func(s cluster.Seat) bool { return s.ID == other.ID })
+			return at >= 0 && set&(1<<at) != 0
+		}
+		if own.Majority(inSet) {
+			return false
+		}
 		if removed := w.byAddr[outgoing.Node.Addr]; removed.sound() && w.linked(m, removed) {
 			return false
 		}
