@@ -259,7 +259,7 @@ func (s *seat) fitness(other cluster.Seat) int {
 	switch {
 	case report == nil || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
 		return 0
-	case report.Hears < s.reported.Hears:
+	case report.Hears < s.reported.Hears && !s.host.diskFull:
 		return 0
 	case other.ID == s.state.Replaces:
 		return 1
@@ -284,7 +284,7 @@ func (s *seat) successor() cluster.SeatID {
 	for _, other := range s.state.Descriptor.Seats {
 		fitness := s.fitness(other)
 		// In a partial partition, only a seat that reaches both sides can serve both.
-		if fitness > 0 && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
+		if fitness > 0 && s.hasRoom(other) && s.canSync(other) && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
 			fitness += maxFitness
 		}
 		if fitness > bestFitness && s.keepsUp(other.ID) {
@@ -309,7 +309,8 @@ func (s *seat) yieldIfUnfit() {
 func (s *seat) transfer(to cluster.SeatID) bool {
 	l, now := s.leader, s.host.now
 	// An election that no majority can sync would leave the range with no leader.
-	if now < l.transferAt || !s.state.Descriptor.Majority(s.canSync) {
+	// Seats that this one does not hear may still vote for the next.
+	if now < l.transferAt || !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) == nil || s.canSync(other) }) {
 		return false
 	}
 	// Writes wait during a transfer, so one that fails is not repeated at once.
