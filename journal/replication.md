@@ -31,8 +31,8 @@ These were decided by argument and then put through the simulator. Only the read
 
 ## What was wrong
 
-No fault test found a lost write or a stale read within the promise of two lost disks. They found plenty else. Each row has a
-story in `internal/lab/sim`, a test in `tests/`, or is reached by the fixed seeds.
+No random fault test found a lost write or a stale read within the promise of two lost disks. They found plenty else. Most rows have a
+story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds found have only that seed, at its commit.
 
 | found by | what happened | now |
 |---|---|---|
@@ -49,6 +49,10 @@ story in `internal/lab/sim`, a test in `tests/`, or is reached by the fixed seed
 | review | A leader without a majority kept one follower loyal, so three connected seats elected nobody. | It resigns. |
 | review | With syncs of about a second, every election timed out before its votes were synced. | Elections back off. |
 | review | Consent to one loss outlived it, and would have covered the next in silence. A keeper once salvaged from filled later holes with nothing. Salvage ignored a former keeper that had everything. New seats could lower a range's generation. | Consent lasts a minute at most. Salvage ends with the floor, and waits for former keepers. Descriptors have an epoch. |
+| simulator | Backing off elections too far left a range leaderless for seconds after its disks had recovered. Two inits at once could block each other for ever. | The wait runs from the seat's own sync. A failed init waits a random time. |
+| process test | With every disk full, reads waited for an entry that only two seats had synced, and a lead was passed that nobody could sync a vote for. | A read goes by the majority whose logs end soonest. The lead stays put. |
+| review | The census, added for speed, kept the count of seats that had since restarted. With two restored disks and two delayed messages, a keeper committed an entry that the range overwrote. It is the one wrong answer that we know replication could give, and tens of thousands of seeds had not found it. | The count is dropped when any seat surveys. |
+| review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
 
 The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
