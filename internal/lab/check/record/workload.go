@@ -157,7 +157,7 @@ func (w *workload) nextQuery(now time.Duration) history.Query {
 	q := history.Query{From: math.MinInt64, To: math.MaxInt64, AllowPartial: w.rng.IntN(3) == 0}
 	feeder, clock := w.rng.IntN(feeders), clockAt(now)
 	switch n := w.rng.IntN(100); {
-	case n < 3 || w.sent == 0: // a meter's whole history; meter 1's is too long to read often
+	case n < 8 || w.sent == 0: // a meter's whole history; meter 1's is too long to read often
 		q.Meters = []string{meterName(1 + w.rng.IntN(w.meters-1))}
 	case n < 20: // several meters, lately
 		for range 4 {
