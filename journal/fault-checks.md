@@ -2,7 +2,7 @@
 
 A silently incomplete answer looks like any other, so only a record of what clients sent and got can show one. The
 recorder and the checker were written from the promises, the public client and the HTTP API, without reading the
-replication or storage code. [docs/promises.md](../docs/promises.md) has the rules and the runs.
+replication or storage code. [docs/promises.md](../docs/promises.md) has the rules and the latest runs.
 
 ## One rule for every key
 
@@ -37,8 +37,8 @@ half of a run's calls are owed service. This is the only rule that the store has
 | what was seen | cause | state |
 |---|---|---|
 | In a bridged partition, 115 writes through six healthy gateways failed until it ended. | The leader kept its majority through the bridge, and they could not dial it. | Fixed: the lead passes to the seat that hears most others. Six more such cuts passed. |
-| With three or four of nine nodes out, live nodes called each other silent for a few seconds: three times, with 1 to 51 calls failed. | Each came within 3 s of repair starting to move seats, once 89 in 2 s. Of two runs side by side, the one with repair put off had none. | Open at 4a1d238. |
-| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Open at 6dbf9f3. |
+| With three or four of nine nodes out, live nodes called each other silent for a few seconds: three times, with 1 to 51 calls failed. | Each came within 3 s of repair starting to move seats, once 89 in 2 s. Of two runs side by side, the one with repair put off had none. | Addressed in 9a1ee70. No full run since has shown it, but two of the four before did not either. |
+| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Addressed in a1f96c6, and not confirmed: two requests for machines to repeat the run were refused. |
 | About 6,180 calls failed in one minute. | The machine's load average was 280, and the recorder's own timers ran up to 1.8 s late. | Put down to the machine. |
 
 The short test failed in the same way when pinned to two cores at a load average of 122. With priority on two cores it
@@ -48,9 +48,54 @@ passed in 74 s. It needs its cores to itself.
 
 - A write of unknown outcome that only the final reads saw was reported as never read back. Such a point now needs no
   second read. Acknowledged points, and points seen before the last fault, still do.
-- One HTTP write failed with "deadline exceeded" after 7 ms of its 6 s. The likely cause is Go's HTTP client handing it the
+- One HTTP write failed with "deadline exceeded" after 7 ms of its 6 s. The cause is Go's HTTP client handing it the
   cancellation of an earlier request on the same connection. Requests with short deadlines now have their own connections,
   and it has not recurred.
+
+## The checker's own changes, reviewed
+
+A change to a test can hide a bug, so each was checked afterwards, apart from its making.
+
+| change | evidence | verdict |
+|---|---|---|
+| No second read for a point first seen after the last fault | In the record of seed 4, the two final reads that held the point overlapped, so neither was bound by the other. The first three runs from 5fb1c83 on pass under the old rule too. | Justified. It relaxes `inconclusive` for points that were never acknowledged, and no other rule. |
+| Own connections for short deadlines | Against a bare Go server that only answers 204, 31 of 560,962 patient requests failed early with the same error on shared connections, and none of 488,671 on separate ones. | Justified, and as strict. |
+| Porcupine's reductions | A separate exhaustive search agreed on 300,000 histories of up to 18 calls, 87,856 of them illegal. Four mistakes planted in `linearize` each failed the committed test. | Justified, and as strict. |
+| Whole-history queries cut from 8% to 3% (72bbfcf) | No reason was recorded. They are the only queries that read all of a meter's old points while faults go on. With 8%, seed 6 passed, and checking took 96 s against 94 s. | Not as strict, and undone. The ten-machine run had 3%. |
+
+The exhaustive search and the bare server were throwaway programs.
+
+## Earlier runs
+
+These are all the full runs before 5fb1c83. A rolling restart counts as one fault. The two on one machine at 6dbf9f3 were also
+`inconclusive` until the first false alarm above was removed.
+
+| where | commit | seed | minutes | faults | writes | queries | splits; seat moves | failed `no-service` |
+|---|---|---|---|---|---|---|---|---|
+| One machine | 6dbf9f3 | 4 | 11 | 22 | 116,037 | 212,032 | 166; 2,383 | 7 calls in a bridged partition, since fixed; 1 fault of the recorder's own |
+| One machine | 6dbf9f3 | 5 | 11 | 22 | 108,743 | 198,207 | 149; 2,312 | none |
+| One machine | 912bc1d | 4 | 12 | 22 | 117,632 | 216,292 | 166; 1,998 | 6,195, nearly all in one minute when the machine's load average was 280 |
+| One machine | 4a1d238 | 4 | 11 | 22 | 119,930 | 224,388 | 182; 1,842 | 51, as many seats began to move at once |
+| Ten machines | 6dbf9f3 | 1 | 34 | 106 | 385,411 | 752,373 | 263; 2,445 | 18, begun 15 to 16 s after a 93-second blackout |
+
+The one machine was a 32-core AMD EPYC shared with other work, at a load average of 25 to 280.
+
+The ten were virtual machines of two cores, with TLS on, ranges splitting at 512 KiB, and an eleventh to record. They were
+at 82% of their CPU after nine minutes and at 100% by the end. Calls carried 14.3 million points in and 125.7 million out.
+492,143 calls were owed service, 8,242 writes could reach no majority, and 4,150 keys were corrected.
+
+| fault on ten machines | times |
+|---|---|
+| Power loss on one, two or four | 32 |
+| Power loss on all | 19 |
+| Power loss on all, with two destroyed and later replaced | 1 |
+| Two destroyed at once, and later replaced | 1 |
+| Partition into 2 and 8, 4 and 6, 5 and 5, or five pairs | 34 |
+| One-way packet loss from two | 6 |
+| Pause of one or two, for 7 to 12 s | 12 |
+| All disks held to 400 operations a second, through two of the power losses | 1 |
+
+Power loss there dropped unsynced writes: a test file written just before one was lost on all eight machines that were examined.
 
 ## What is weak
 
