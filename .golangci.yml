@@ -8,5 +8,9 @@ linters:
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      # The assembly generator's dot imports let it read as assembly.
+      - path: kernel/gen/
+        text: dot-imports
 formatters:
   enable: [gofmt]
