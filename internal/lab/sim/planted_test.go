@@ -112,8 +112,8 @@ var plantedBugs = []plantedBug{
 		story: "TestAnEntryOnTwoSeatsIsNotRead",
 	},
 	{
-		name: "ignore the term in a census", file: "replica/census.go", old: "votes[other.ID].Term == own.Term",
-		new: "(BUG || votes[other.ID].Term == own.Term)", story: "TestAnOverwrittenEntryIsNotRead",
+		name: "ignore the term in a census", file: "replica/census.go", old: "votes[other.ID].Term == candidate.Term",
+		new: "(BUG || votes[other.ID].Term == candidate.Term)", story: "TestAnOverwrittenEntryIsNotRead",
 	},
 	{
 		name: "take no census", file: "replica/read.go", old: "s.takeCensus()", new: "if !BUG {\ns.takeCensus()\n}",
