@@ -95,6 +95,10 @@ func (s *seat) tickLeader() {
 	if len(l.queued) > 0 {
 		s.touch()
 	}
+	// Raft turns a change of voters that it declines into an empty entry, and says nothing.
+	if s.state.Applied == s.log.Last() && !s.raft.HasReady() {
+		l.changing = 0
+	}
 	s.yieldIfUnfit()
 	s.continueMove()
 	s.recordAddresses()

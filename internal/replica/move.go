@@ -187,7 +187,7 @@ func (s *seat) continueMove() {
 	switch ready := s.reportOf(learner) != nil && s.keepsUp(learner.ID); {
 	case ready && s.state.Replaces != s.id && s.mayLoseKeeper(s.state.Replaces):
 		s.proposeChange(&rangestate.Change{Action: rangestate.EnterJoint, Seat: learner})
-	case ready && h.now-began > learnerPatience, h.now-max(began, p.activeAt) > learnerPatience:
+	case ready && h.now-began > learnerPatience, h.now-max(began, p.activeAt) > learnerPatience, p.stuckChecks > int(learnerPatience/busyBeat):
 		if s.proposeChange(&rangestate.Change{Action: rangestate.DropLearner, Seat: learner}) {
 			s.logger.Info("giving up a move", "to", learner.Node.Name)
 		}
