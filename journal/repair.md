@@ -45,3 +45,11 @@ Not measured. Four million points a second for a year, at about 0.9 bytes a poin
 
 A node copying at the full rate would spend up to 2 cores between it and its sources, so a one-core machine will be slower than this, as will a disk or a link under 64 MiB a second.
 The ten minutes of `--repair-after` are most of the time that a range has two copies. A range with one copy waits 5 s, and then about 30 s for 2 GiB.
+
+## Open: a disk that fills during a split
+
+`TestFullDiskShedsItsRanges/injected` failed in two runs of the whole suite and passed in 18 repeats. Each time the disk filled just after a split, and the node's count of ranges had not fallen 90 s later.
+
+We guessed at two stuck states and ended both in 5bf4334: a learner that reports but never catches up, and a change that Raft declines silently. The guess was wrong, or not enough: the second failure came on that commit. There the full node began two splits in the second that it filled, and logged nothing more, while a range led elsewhere left it at once. The simulator's full-disk story passes, so it does not reproduce this.
+
+`TestShortAbsenceCopiesOnlyWhatWasMissed` failed once, when a copy for balance began at about the time of the kill. We tried two versions of the test that wait for such copies to end. Both could hide a copy that the absence caused, so the test stands as it was. Whether it or the balancer is at fault is not known.
