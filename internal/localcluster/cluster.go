@@ -35,6 +35,8 @@ type Config struct {
 	Args []string
 	// TuneFor, if above Nodes, gives each node only the Share that it would have among so many.
 	TuneFor int
+	// Cores, if set, confines node i to the core Cores[i], by way of taskset.
+	Cores []int
 }
 
 // Cluster is a running cluster. Nodes count from zero. It is safe for concurrent use.
@@ -138,7 +140,14 @@ func (c *Cluster) launch(i int) (*node, error) {
 		argv = append(argv, "--heartbeat", share.Heartbeat.String())
 	}
 	env := os.Environ()
-	if os.Getenv("GOMAXPROCS") == "" {
+	if i < len(c.config.Cores) {
+		taskset, err := exec.LookPath("taskset")
+		if err != nil {
+			return nil, err
+		}
+		argv = append([]string{taskset, "--cpu-list", strconv.Itoa(c.config.Cores[i])}, argv...)
+		env = append(slices.DeleteFunc(env, func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") }), "GOMAXPROCS=1")
+	} else if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(share.Cores))
 	}
 	p, err := c.supervisor.start(slices.Concat(argv, c.config.Args), env, c.Log(i))

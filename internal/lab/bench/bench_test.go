@@ -89,6 +89,30 @@ func TestOutageWithTwoNodesKilled(t *testing.T) {
 	}
 }
 
+func TestStepsOfRate(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Mix, c.Rates, c.Duration = "outage", []float64{2, 20}, 2*time.Second
+	r, err := Run(t.Context(), c, quiet)
+	sound(t, r, err)
+	steps := r.Figures().Service
+	if len(steps) != 2 || steps[0].Offered < 5 || steps[1].Offered < 5*steps[0].Offered || steps[1].Served != steps[1].Offered {
+		t.Errorf("the steps are %+v", steps)
+	}
+}
+
+func TestHotFeeder(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.HotFeeder, c.FleetHistory, c.Duration = 0.1, time.Hour, aloneFor+time.Second
+	r, err := Run(t.Context(), c, quiet)
+	sound(t, r, err)
+	periods := r.Figures().Service
+	if len(periods) != 2 || r.RateAlone == 0 || periods[1].Offered > r.RateAlone/5+2*c.Rate || len(r.Events) != 2 {
+		t.Errorf("%.0f queries a second alone, then %+v, with events %v", r.RateAlone, periods, r.Events)
+	}
+}
+
 func TestEveryInterfaceOnAGivenCluster(t *testing.T) {
 	t.Parallel()
 	c := smallRun(t)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"meterline/internal/gcpace"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/workload"
 )
@@ -33,7 +35,10 @@ answer is wrong or the run is void. See docs/benchmarking.md.`,
 			if splitBytes != "" {
 				config.NodeArgs = append(config.NodeArgs, "--split-bytes="+splitBytes)
 			}
-			result, err := Run(command.Context(), config, log.New(command.ErrOrStderr(), "", log.Ltime))
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			go gcpace.Run(ctx)
+			result, err := Run(ctx, config, log.New(command.ErrOrStderr(), "", log.Ltime))
 			if result == nil {
 				return err
 			}
@@ -69,6 +74,7 @@ func storeFlags(f *pflag.FlagSet, c *Config) {
 	f.StringVar(&c.Peer, "peer", "", "drive VictoriaMetrics instead: its program, or http://HOST:PORT")
 	f.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes of a local cluster")
 	f.IntVar(&c.Zones, "zones", 0, "zones of a local cluster")
+	f.BoolVar(&c.Pin, "pin", false, "give each local node one core of its own, and the driver the rest (Linux)")
 	f.StringVar(&c.Binary, "binary", "", "the meterline program (default: built from the module that holds the working directory)")
 	f.StringVar(&c.Dir, "dir", "", "keep the store's data here, and reuse its history (default: a temporary folder)")
 	f.StringArrayVar(&c.NodeArgs, "node-arg", nil, "extra flag for each node or for the peer; may be repeated")
@@ -90,6 +96,8 @@ func dataFlags(f *pflag.FlagSet, s *workload.Shape) {
 func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.StringVar(&c.Mix, "mix", c.Mix, "queries: "+workload.MixNames())
 	f.Float64Var(&c.Rate, "rate", c.Rate, "queries a second over all shards; an outage adds nine times as many")
+	f.Float64SliceVar(&c.Rates, "rates", nil, "step through these values of --rate, each for an equal part of --duration")
+	f.Float64Var(&c.HotFeeder, "hot-feeder", 0, "aim an outage at one feeder, at this multiple of what its first keepers can serve")
 	f.StringVar(&c.Collectors, "collectors", c.Collectors, "live writes: district, scattered or none")
 	f.IntVar(&c.BatchMeters, "batch", c.BatchMeters, "meters in a collector's batch")
 	f.StringVar(&c.ReadVia, "read-via", "", "client (default), csv, json or arrow; for a peer, native (default) or json")
@@ -98,7 +106,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.BoolVar(&c.Cold, "cold", false, "restart the store with its files out of the page cache, and skip the warm-up")
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before the measured part")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured part; with --saturate, of each kind")
-	f.DurationVar(&c.BurstAt, "burst-at", 0, "when the outage begins (default: a quarter into --duration)")
+	f.DurationVar(&c.BurstAt, "burst-at", 0, "when the outage begins; negative is in the warm-up (default: a quarter into --duration)")
 	f.StringVar(&c.Fault, "fault", "", "on a local cluster: "+strings.Join(faultNames(), ", "))
 	f.DurationVar(&c.FaultAt, "fault-at", 0, "when the fault begins (default: halfway)")
 	f.DurationVar(&c.FaultFor, "fault-for", 0, "how long it lasts (default: a quarter of --duration, at most 30s)")

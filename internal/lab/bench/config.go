@@ -18,6 +18,8 @@ type Config struct {
 
 	Mix              string
 	Rate             float64
+	Rates            []float64
+	HotFeeder        float64
 	Collectors       string
 	BatchMeters      int
 	Warmup, Duration time.Duration
@@ -43,6 +45,7 @@ type Config struct {
 	Binary, Dir  string
 	Nodes, Zones int
 	NodeArgs     []string
+	Pin          bool
 	// Peer is a VictoriaMetrics program or address.
 	Peer string
 }
@@ -70,11 +73,17 @@ func DefaultConfig() Config {
 
 // resolve fills in the defaults that depend on other fields, and checks the whole.
 func (c *Config) resolve() (workload.Mix, error) {
+	if c.HotFeeder != 0 {
+		c.Mix = "outage"
+	}
 	mix, err := workload.ParseMix(c.Mix)
 	if err != nil {
 		return mix, err
 	}
-	c.Outage = mix.HasOutage()
+	c.Outage = mix.HasOutage() && c.HotFeeder == 0
+	if c.HotFeeder != 0 || len(c.Rates) > 0 {
+		c.BurstAt = -max(c.Warmup, 1)
+	}
 	readers, writers := []string{"client", "csv", "json", "arrow"}, []string{"client", "line"}
 	if c.Peer != "" {
 		readers, writers = []string{"native", "json"}, []string{"line"}
@@ -88,7 +97,7 @@ func (c *Config) resolve() (workload.Mix, error) {
 		c.Warmup = 0
 	}
 	return mix, errors.Join(
-		c.Validate(), c.checkCombination(mix),
+		c.Validate(), c.checkPace(), c.checkCombination(mix),
 		oneOf("--read-via", c.ReadVia, readers...), oneOf("--write-via", c.WriteVia, writers...),
 		oneOf("--collectors", c.Collectors, district, scattered, noCollectors))
 }
@@ -109,10 +118,30 @@ func oneOf(flag, value string, choices ...string) error {
 
 const maxRate, maxDuration = 10e6, 24 * time.Hour
 
+func (c *Config) checkPace() error {
+	badRate := func(rate float64) bool { return !(rate >= 0 && rate <= maxRate) }
+	switch stepped, hot := len(c.Rates) > 0, c.HotFeeder != 0; {
+	case badRate(c.Rate) || slices.ContainsFunc(c.Rates, badRate):
+		return errors.New("--rate and --rates must be 0 to 10 million")
+	case stepped && hot || (stepped || hot) && (c.Saturate || c.Fault != ""):
+		return errors.New("--rates and --hot-feeder go neither together, nor with --saturate or --fault")
+	case !hot:
+		return nil
+	case !(c.HotFeeder > 0 && c.HotFeeder <= 100):
+		return errors.New("--hot-feeder must be above 0 and at most 100")
+	case c.Peer != "" || c.Shards > 1 || c.Duration <= aloneFor || c.FleetHistory < time.Hour:
+		return fmt.Errorf("--hot-feeder needs Meterline, one driver, a --duration over %v, and an hour of --fleet-history", aloneFor)
+	}
+	return nil
+}
+
+// burstFrom counts from the start of the warm-up.
+func (c *Config) burstFrom() time.Duration { return max(c.Warmup+c.BurstAt, 0) }
+
 func (c *Config) checkCombination(mix workload.Mix) error {
 	switch faulty := c.Fault != ""; {
-	case !(c.Rate >= 0 && c.Rate <= maxRate):
-		return errors.New("--rate must be 0 to 10 million")
+	case c.Pin && (c.given() || c.Peer != ""):
+		return errors.New("--pin needs a local cluster")
 	case !(c.CheckShare >= 0 && c.CheckShare <= 1):
 		return errors.New("--check-share must be 0 to 1")
 	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Warmup < 0:
@@ -129,8 +158,8 @@ func (c *Config) checkCombination(mix workload.Mix) error {
 		return errors.New("shards need a common --start and a running store to drive")
 	case c.Cold && c.given():
 		return errors.New("--cold needs a store that the benchmark starts itself")
-	case mix.Burst != nil && (c.BurstAt < 0 || c.BurstAt >= c.Duration):
-		return errors.New("--burst-at must lie within --duration")
+	case mix.Burst != nil && c.BurstAt >= c.Duration:
+		return errors.New("--burst-at must be before the end of --duration")
 	case !faulty:
 		return nil
 	case c.given() || c.Peer != "" || c.Saturate:

@@ -2,10 +2,10 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,14 +44,29 @@ func (r *run) openLoop(ctx context.Context) error {
 
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.Go(func() error { return s.markPeriods(ctx, streams) })
-	streams.Go(func() error { return s.sendQueries(ctx, r.mix.Steady, c.Rate, 0) })
+	ask := func(rate float64, from, to time.Duration) {
+		streams.Go(func() error { return s.sendQueries(ctx, r.mix.Steady, rate, from, to) })
+		if r.mix.Burst != nil && c.HotFeeder == 0 {
+			streams.Go(func() error {
+				return s.sendQueries(ctx, r.mix.Burst, rate*workload.BurstFactor, max(from, c.burstFrom()), to)
+			})
+		}
+	}
+	if len(c.Rates) == 0 {
+		ask(c.Rate, 0, s.end())
+	} else {
+		ask(c.Rates[0], 0, c.Warmup)
+	}
+	for i, rate := range c.Rates {
+		ask(rate, s.bounds[i], s.bounds[i+1])
+	}
+	if c.HotFeeder != 0 {
+		streams.Go(func() error { return s.sendHotFeeder(ctx) })
+	}
 	if c.Collectors != noCollectors {
 		streams.Go(func() error { return s.sendFeed(ctx, r.live, 0) })
-	}
-	if burstAt := c.Warmup + c.BurstAt; r.mix.Burst != nil {
-		streams.Go(func() error { return s.sendQueries(ctx, r.mix.Burst, c.Rate*workload.BurstFactor, burstAt) })
-		if c.Collectors != noCollectors {
-			streams.Go(func() error { return s.sendFeed(ctx, r.backlog, burstAt) })
+		if r.mix.Burst != nil {
+			streams.Go(func() error { return s.sendFeed(ctx, r.backlog, c.burstFrom()) })
 		}
 	}
 	return streams.Wait()
@@ -60,8 +75,16 @@ func (r *run) openLoop(ctx context.Context) error {
 func (s *schedule) planPeriods() {
 	c := &s.config
 	names, starts := []string{calm}, []time.Duration{0}
-	if s.mix.Burst != nil {
-		names, starts = append(names, burst), append(starts, c.BurstAt)
+	switch {
+	case c.HotFeeder != 0:
+		names, starts = hotFeederPeriods(c.Duration)
+	case len(c.Rates) > 0:
+		names, starts = nil, nil
+		for i, rate := range c.Rates {
+			names, starts = append(names, fmt.Sprint("rate ", rate)), append(starts, c.Duration*time.Duration(i)/time.Duration(len(c.Rates)))
+		}
+	case s.mix.Burst != nil:
+		names, starts = append(names, burst), append(starts, max(c.BurstAt, 0))
 	}
 	if c.Fault != "" {
 		names, starts = append(names, failure, after), append(starts, c.FaultAt, c.FaultAt+c.FaultFor)
@@ -109,39 +132,43 @@ func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) err
 }
 
 // sendQueries spaces queries as independent analysts would: a Poisson stream.
-func (s *schedule) sendQueries(ctx context.Context, shares []workload.Share, rate float64, from time.Duration) error {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+func (s *schedule) sendQueries(ctx context.Context, shares []workload.Share, rate float64, from, to time.Duration) error {
+	requests := newCrew()
+	defer requests.dismiss()
 	random := rand.New(rand.NewPCG(s.config.Seed, uint64(from)))
 	for seconds := from.Seconds(); ctx.Err() == nil; {
-		if seconds += random.ExpFloat64() / rate; seconds >= s.end().Seconds() {
+		if seconds += random.ExpFloat64() / rate; seconds >= to.Seconds() {
 			break
 		}
 		due := time.Duration(seconds * float64(time.Second))
-		newest := s.dataset.Epoch + meters.Slot(due/meters.Interval)
-		if s.config.Collectors == noCollectors {
-			newest = s.dataset.Epoch - 1
-		}
-		if kind, q, owned := s.picker.Pick(random, shares, due, newest); owned {
-			s.dispatch(ctx, &requests, due, func() { s.query(ctx, s.periodAt(due), due, kind, q) })
+		if kind, q, owned := s.picker.Pick(random, shares, due, s.newestAt(due)); owned {
+			s.dispatch(ctx, requests, due, func() { s.query(ctx, s.periodAt(due), due, kind, q) })
 		}
 	}
 	return ctx.Err()
 }
 
+// newestAt returns the slot that the collectors are sending.
+func (s *schedule) newestAt(due time.Duration) meters.Slot {
+	if s.config.Collectors == noCollectors {
+		return s.dataset.Epoch - 1
+	}
+	return s.dataset.Epoch + meters.Slot(due/meters.Interval)
+}
+
 func (s *schedule) sendFeed(ctx context.Context, feed *workload.Feed, from time.Duration) error {
-	var requests sync.WaitGroup
-	defer requests.Wait()
+	requests := newCrew()
+	defer requests.dismiss()
 	for batch := 0; batch < feed.Batches() && ctx.Err() == nil; batch++ {
 		if due := from + feed.Due(batch); due < s.end() {
-			s.dispatch(ctx, &requests, due, func() { s.write(ctx, s.periodAt(due), due, feed, batch) })
+			s.dispatch(ctx, requests, due, func() { s.write(ctx, s.periodAt(due), due, feed, batch) })
 		}
 	}
 	return ctx.Err()
 }
 
 // dispatch waits until a request is due, and starts it.
-func (s *schedule) dispatch(ctx context.Context, requests *sync.WaitGroup, due time.Duration, request func()) {
+func (s *schedule) dispatch(ctx context.Context, requests *crew, due time.Duration, request func()) {
 	// Go's timers may be a millisecond late, which is more than a small query takes.
 	const coarse = 2 * time.Millisecond
 	if wait := due - s.elapsed(); wait > coarse && sleep(ctx, wait-coarse) != nil {
@@ -155,7 +182,7 @@ func (s *schedule) dispatch(ctx context.Context, requests *sync.WaitGroup, due t
 		return
 	}
 	s.outstanding.Add(1)
-	requests.Go(func() {
+	requests.run(func() {
 		defer s.outstanding.Add(-1)
 		if due >= s.config.Warmup {
 			s.recorder.Began(s.elapsed() - due)

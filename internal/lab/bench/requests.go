@@ -14,13 +14,21 @@ import (
 
 // ask sends a query that was due at the given time, stops the clock, and then checks the answer.
 func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bool) report.Outcome {
-	answer := r.checker.Begin(q)
-	defer answer.Release()
-	err := r.store.reader.Query(ctx, q, answer)
-	o := report.Outcome{Wait: time.Since(due), Points: answer.Points(), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: !check}
-	if err == nil && check {
-		err = answer.Check()
-		o.Wrong = err != nil
+	var o report.Outcome
+	var err error
+	if check {
+		answer := r.checker.Begin(q)
+		defer answer.Release()
+		err = r.store.reader.Query(ctx, q, answer)
+		o = report.Outcome{Wait: time.Since(due), Points: answer.Points(), Wrong: errors.Is(err, target.ErrGarbled)}
+		if err == nil {
+			err = answer.Check()
+			o.Wrong = err != nil
+		}
+	} else {
+		var points target.Count
+		err = r.store.reader.Query(ctx, q, &points)
+		o = report.Outcome{Wait: time.Since(due), Points: int64(points), Wrong: errors.Is(err, target.ErrGarbled), Unchecked: true}
 	}
 	if err != nil {
 		o.Err = fmt.Errorf("%v: %w", q, err)
@@ -28,8 +36,8 @@ func (r *run) ask(ctx context.Context, q workload.Query, due time.Time, check bo
 	return o
 }
 
-// query runs and records one timed query.
-func (r *run) query(ctx context.Context, period *report.Period, due time.Duration, kind *workload.Kind, q workload.Query) {
+// query runs and records one timed query, and reports whether it was served.
+func (r *run) query(ctx context.Context, period *report.Period, due time.Duration, kind *workload.Kind, q workload.Query) bool {
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	// Only answers about a feeder's live readings are costly to check.
@@ -37,6 +45,7 @@ func (r *run) query(ctx context.Context, period *report.Period, due time.Duratio
 	o := r.ask(ctx, q, r.start.Add(due), check)
 	o.Period, o.Kind, o.Due = period, kind.Name, due
 	r.recorder.Record(o)
+	return o.Err == nil
 }
 
 // sender is the memory for making and sending one batch.

@@ -31,7 +31,8 @@ type run struct {
 	live, backlog *workload.Feed
 	checker       *verify.Checker
 	// reused means that an earlier run left its history and live readings in the store.
-	reused bool
+	reused    bool
+	hotFeeder int
 
 	// start is when the first request is due.
 	start    time.Time
@@ -100,20 +101,24 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.provideHistory(ctx); err != nil {
 		return err
 	}
+	if err := sleep(ctx, c.Settle); err != nil {
+		return err
+	}
+	if c.HotFeeder != 0 {
+		if err := r.strikeOneFeeder(ctx); err != nil {
+			return err
+		}
+	}
 	rounds := func(d time.Duration) int { return int((d + meters.Interval - 1) / meters.Interval) }
 	liveRounds := rounds(c.Warmup + c.Duration)
 	if c.Saturate {
 		liveRounds = saturatedRounds(r.dataset.Meters/c.Shards, c.BatchMeters)
 	}
 	r.live = workload.NewLive(r.dataset, c.BatchMeters, liveRounds, c.Collectors == scattered)
-	if c.Outage {
-		r.backlog = workload.NewBacklog(r.dataset, c.BatchMeters, rounds(c.Duration-c.BurstAt))
+	if r.mix.HasOutage() {
+		r.backlog = workload.NewBacklog(r.dataset, c.BatchMeters, rounds(c.Warmup+c.Duration-c.burstFrom()))
 	}
 	r.checker = verify.New(r.dataset, r.live, r.backlog, sinceLaunch, verify.Options{Lenient: c.Peer != "", Reused: r.reused})
-
-	if err := sleep(ctx, c.Settle); err != nil {
-		return err
-	}
 	if c.Cold {
 		r.log.Print("restarting the store with a cold page cache")
 		return r.store.chill(ctx)
@@ -191,7 +196,12 @@ func (r *run) conclude(ctx context.Context) error {
 func (r *run) describe() []string {
 	c, d := &r.config, r.dataset
 	pace := fmt.Sprintf("open loop at %g a second", c.Rate)
-	if c.Saturate {
+	switch {
+	case len(c.Rates) > 0:
+		pace = fmt.Sprintf("open loop at %g a second in turn", c.Rates)
+	case c.HotFeeder != 0:
+		pace += fmt.Sprintf(", and on one feeder %g times what %d closed loops get at first", c.HotFeeder, c.Workers)
+	case c.Saturate:
 		pace = fmt.Sprintf("closed loop with %d workers a driver", c.Workers)
 	}
 	lines := []string{

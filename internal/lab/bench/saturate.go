@@ -50,26 +50,27 @@ func (r *run) saturate(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// closedLoop has each worker repeat step until time is up or it returns false.
+// repeat has each worker repeat step until the end, or until it returns false.
+func (r *run) repeat(ctx context.Context, period *report.Period, end time.Duration, step func(*report.Period, *rand.Rand) bool) {
+	var workers sync.WaitGroup
+	for range r.config.Workers {
+		random := rand.New(rand.NewPCG(r.config.Seed, rand.Uint64()))
+		workers.Go(func() {
+			for more := true; more && r.elapsed() < end && ctx.Err() == nil; {
+				more = step(period, random)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// closedLoop warms up with step, and then repeats it as a period.
 func (r *run) closedLoop(ctx context.Context, name string, step func(*report.Period, *rand.Rand) bool) {
 	r.log.Printf("saturating with %s", name)
-	repeat := func(period *report.Period, length time.Duration) {
-		end := r.elapsed() + length
-		var workers sync.WaitGroup
-		for range r.config.Workers {
-			random := rand.New(rand.NewPCG(r.config.Seed, rand.Uint64()))
-			workers.Go(func() {
-				for more := true; more && r.elapsed() < end && ctx.Err() == nil; {
-					more = step(period, random)
-				}
-			})
-		}
-		workers.Wait()
-	}
-	repeat(nil, r.config.Warmup)
+	r.repeat(ctx, nil, r.elapsed()+r.config.Warmup, step)
 	r.monitor.Cut(ctx)
 	period, began := &report.Period{Name: name}, time.Now()
-	repeat(period, r.config.Duration)
+	r.repeat(ctx, period, r.elapsed()+r.config.Duration, step)
 	period.Seconds, period.Server = time.Since(began).Seconds(), r.monitor.Cut(ctx)
 	r.report.Periods = append(r.report.Periods, period)
 }

@@ -26,6 +26,8 @@ type store struct {
 	name   string
 	reader target.Reader
 	writer target.Writer
+	// direct is nil for a peer.
+	direct *client.Client
 	// size returns the store's own idea of its size.
 	size func(context.Context) (report.Storage, error)
 	// occupied reports whether the store holds any point.
@@ -101,7 +103,7 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	}
 	gateways := target.NewHTTP(addrs, security.Token, security.DialTLS)
 	s.closers = append(s.closers, direct.Close, gateways.Close)
-	s.reader, s.writer = target.Client{Client: direct}, target.Client{Client: direct}
+	s.direct, s.reader, s.writer = direct, target.Client{Client: direct}, target.Client{Client: direct}
 	if c.ReadVia != "client" {
 		s.reader = target.Points{HTTP: gateways, Format: c.ReadVia}
 	}
@@ -204,8 +206,14 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 			return fmt.Errorf("give --binary, or run inside the module: %w", err)
 		}
 	}
+	var cores []int
+	if c.Pin {
+		if cores, err = vacateCores(c.Nodes); err != nil {
+			return err
+		}
+	}
 	local, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: binary, Dir: filepath.Join(dir, "cluster"), Nodes: c.Nodes, Zones: c.Zones, Args: c.NodeArgs,
+		Binary: binary, Dir: filepath.Join(dir, "cluster"), Nodes: c.Nodes, Zones: c.Zones, Args: c.NodeArgs, Cores: cores,
 	})
 	if err != nil {
 		return err
@@ -217,6 +225,9 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 		return err
 	}
 	s.name = strings.TrimSpace(fmt.Sprintf("Meterline, %d local nodes %s", len(addrs), strings.Join(c.NodeArgs, " ")))
+	if c.Pin {
+		s.name += ", each on a core of its own"
+	}
 	s.cluster, s.nodes, s.probe = local, len(addrs), localProbe(local.PID, gateways, addrs)
 	for node := range addrs {
 		s.dirs = append(s.dirs, local.Dir(node))

@@ -57,7 +57,7 @@ func (r *Recorder) Record(o Outcome) {
 	}
 	o.addTo(&tick.Waits)
 	if o.Err != nil {
-		r.problem(o.Kind, o.Wrong, fmt.Errorf("at %.1f s: %w", o.Due.Seconds(), o.Err))
+		r.problem(o.Kind, o.Wrong, timedError{o.Due, o.Err})
 	}
 	if o.Period == nil {
 		return
@@ -67,13 +67,23 @@ func (r *Recorder) Record(o Outcome) {
 	switch {
 	case o.Wrong:
 		row.Wrong++
-	case o.Err == nil && o.Unchecked:
+	case o.Err != nil:
+		row.failures().add(o.Wait)
+	case o.Unchecked:
 		row.Unchecked++
 		fallthrough
-	case o.Err == nil:
+	default:
 		row.Points += o.Points
 	}
 }
+
+// timedError puts off its wording, which only the first few errors need.
+type timedError struct {
+	due time.Duration
+	err error
+}
+
+func (e timedError) Error() string { return fmt.Sprintf("at %.1f s: %v", e.due.Seconds(), e.err) }
 
 func (o *Outcome) addTo(w *Waits) {
 	if o.Err != nil {

@@ -34,6 +34,9 @@ type Report struct {
 	Storage  *Storage `json:"storage"`
 	Audit    *Audit   `json:"final_check"`
 
+	// RateAlone is the queries a second that a hot feeder's first keepers served.
+	RateAlone float64 `json:"rate_alone,omitempty"`
+
 	// PointsWritten counts each acknowledged point once, history included.
 	PointsWritten int64 `json:"points_written"`
 	// Wrong counts wrong answers in any part of the run. Problems is a sample of them and of the errors.
@@ -63,9 +66,11 @@ type Row struct {
 	Write bool   `json:"write"`
 	Waits Waits  `json:"waits"`
 	// Points were returned or acknowledged.
-	Points    int64 `json:"points"`
-	Wrong     int64 `json:"wrong"`
-	Unchecked int64 `json:"unchecked"`
+	Points int64 `json:"points"`
+	Wrong  int64 `json:"wrong"`
+	// Failures has how long the errors took to come. It is nil if there were none.
+	Failures  *Waits `json:"failures,omitempty"`
+	Unchecked int64  `json:"unchecked"`
 }
 
 // Server is what the nodes used in a period, with one entry a node.
@@ -219,10 +224,20 @@ func (p *Period) merge(other *Period) {
 	for _, row := range other.Rows {
 		mine := p.row(row.Kind, row.Write)
 		mine.Waits.merge(row.Waits)
+		if row.Failures != nil {
+			mine.failures().merge(*row.Failures)
+		}
 		mine.Points += row.Points
 		mine.Wrong += row.Wrong
 		mine.Unchecked += row.Unchecked
 	}
+}
+
+func (r *Row) failures() *Waits {
+	if r.Failures == nil {
+		r.Failures = new(newWaits(2))
+	}
+	return r.Failures
 }
 
 // row finds or adds a row, keeping queries before writes, and each in order of name.

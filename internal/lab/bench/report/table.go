@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -38,6 +39,7 @@ func (r *Report) WriteTable(out io.Writer) error {
 	}
 	figures := r.Figures()
 	r.writeWaits(&text)
+	r.writeService(&text, figures)
 	figures.writeServer(&text)
 	fmt.Fprintln(&text)
 	r.writeSummary(&text, figures)
@@ -63,6 +65,33 @@ func (r *Report) writeWaits(out io.Writer) {
 		}
 	}
 	table.Flush()
+}
+
+func (r *Report) writeService(out io.Writer, figures Figures) {
+	if len(figures.Service) == 0 {
+		return
+	}
+	table := newTable(out, "period\tqueries a second\tserved\ttheir p50 ms\tp99 ms\tp99 ms to an error\tfailed writes\tslowest write ms")
+	for _, s := range figures.Service {
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%v\t%v\t%v\t%d\t%v\n", s.Name, s.Offered, s.Served, s.P50, s.P99, s.FailureP99, s.FailedWrites, s.SlowestWrite)
+	}
+	table.Flush()
+	if r.RateAlone > 0 {
+		fmt.Fprintf(out, "\nThe feeder's first keepers served at most %.0f queries a second. By period, it was served at", r.RateAlone)
+		for _, p := range r.Periods[1:] {
+			fmt.Fprintf(out, " %.2f", p.servedOfOutage()/r.RateAlone)
+		}
+		fmt.Fprintln(out, " times that.")
+	}
+}
+
+func (p *Period) servedOfOutage() (perSecond float64) {
+	for _, row := range p.Rows {
+		if strings.HasPrefix(row.Kind, "outage-") {
+			perSecond += ratio(row.Waits.finite.TotalCount(), p.Seconds)
+		}
+	}
+	return perSecond
 }
 
 func (f Figures) writeServer(out io.Writer) {

@@ -24,8 +24,13 @@ func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink)
 	}
 	rows := c.Client.Query(ctx, request)
 	defer rows.Close()
+	count, counting := sink.(*Count)
 	for rows.Next() {
 		columns := rows.Columns()
+		if counting {
+			*count += Count(len(columns.Times))
+			continue
+		}
 		series, err := parseSeries(columns.Feeder, columns.Meter, columns.Channel)
 		if err != nil {
 			return err

@@ -15,6 +15,12 @@ type Reader interface {
 	Query(ctx context.Context, q workload.Query, sink workload.Sink) error
 }
 
+// Count is the sink for an answer that is not checked.
+type Count int64
+
+// Add implements workload.Sink.
+func (c *Count) Add(_ workload.Series, times []int64, _ []float64) { *c += Count(len(times)) }
+
 // Writer makes batches. It is safe for concurrent use; a batch is not.
 type Writer interface {
 	NewBatch() Batch

@@ -115,16 +115,17 @@ func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
 		Shape: shape, Fleet: fleet, Epoch: epoch, Shard: shard, ownedBefore: []int{0},
 		long: spread(shape.LongMeters, shape.Meters), past: spread(shape.PastFeeders, feeders),
 	}
-	if shape.Outage {
-		d.strickenFirst = feeders / 3
-		d.strickenEnd = d.strickenFirst + (feeders*strickenPercent+99)/100
-	}
+	d.strickenFirst = feeders / 3
+	d.strickenEnd = d.strickenFirst + (feeders*strickenPercent+99)/100
 	for feeder := shard; feeder < feeders; feeder += shape.Shards {
 		first, end := fleet.Members(feeder)
 		d.ownedBefore = append(d.ownedBefore, d.Owned()+end-first)
 	}
 	return d, nil
 }
+
+// Strike confines the outage to one feeder. It is for a Shape without Outage, where that changes no history.
+func (d *Dataset) Strike(feeder int) { d.strickenFirst, d.strickenEnd = feeder, feeder+1 }
 
 // Owns reports whether this shard writes and queries the meters whose home is the feeder.
 func (d *Dataset) Owns(feeder int) bool { return feeder%d.Shards == d.Shard }
@@ -169,7 +170,7 @@ func (d *Dataset) pastStart() meters.Slot {
 // HistoryStart returns the first slot of a meter's history.
 func (d *Dataset) HistoryStart(meter, home int) meters.Slot {
 	start := d.fleetStart()
-	if d.past.contains(home) || d.isStricken(home) {
+	if d.past.contains(home) || d.Outage && d.isStricken(home) {
 		start = min(start, d.pastStart())
 	}
 	if d.IsLong(meter) {
