@@ -25,12 +25,17 @@ const (
 	auditors      = 4
 	layoutPeriod  = time.Second
 	maxErrorBytes = 600
+	// layoutPausePerRange keeps the listings of a large cluster from filling the record.
+	layoutPausePerRange = time.Millisecond
 )
 
 // Config describes the load.
 type Config struct {
-	// Addrs are the nodes of a cluster that holds no points yet.
+	// Addrs are the nodes of a cluster that holds no points yet, unless there is a FeederPrefix.
 	Addrs []string
+	// FeederPrefix lets the record share a cluster with other data, which must
+	// have no feeder that begins with it, and only meter ids of eight characters or more.
+	FeederPrefix string
 	// Credentials is a client folder with the rights to read and write, or empty.
 	Credentials                     string
 	Seed                            uint64
@@ -55,7 +60,7 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 	if config.WritesPerSecond <= 0 || config.ReadsPerSecond <= 0 || len(config.Addrs) == 0 {
 		return nil, errors.New("a recording needs addresses, and positive rates of writes and reads")
 	}
-	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed)}
+	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.FeederPrefix)}
 	r.SetNodes(config.Addrs)
 	var err error
 	if r.web, err = newWeb(config.Credentials); err != nil {
@@ -200,13 +205,15 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, do func(context.
 // watchLayout records every listing in which all ranges answered for themselves.
 func (r *Recorder) watchLayout(ctx context.Context) {
 	for {
+		pause := layoutPeriod
 		if layout, ok := r.listRanges(ctx); ok {
 			r.out.Layouts.Add(layout)
+			pause = max(pause, time.Duration(len(layout.Ranges))*layoutPausePerRange)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(layoutPeriod):
+		case <-time.After(pause):
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,18 +31,22 @@ type workload struct {
 	mu     sync.Mutex
 	rng    *rand.Rand
 	meters int
+	prefix string
 	// recent and ancient are samples of what was sent, to repeat, correct and look for.
 	recent  [64][]history.Run
 	ancient [1024]history.Run
 	sent    int
 }
 
-func newWorkload(seed uint64) *workload {
-	return &workload{rng: rand.New(rand.NewPCG(seed, 1)), meters: fleetMeters}
+func newWorkload(seed uint64, prefix string) *workload {
+	return &workload{rng: rand.New(rand.NewPCG(seed, 1)), meters: fleetMeters, prefix: prefix}
 }
 
 // feederName mixes ids of one digit, two digits and text, which all sort differently. They ascend with i.
-func feederName(i int) string {
+func (w *workload) feederName(i int) string {
+	if w.prefix != "" {
+		return fmt.Sprintf("%s%02d", w.prefix, i)
+	}
 	if i < feeders-4 {
 		return strconv.Itoa(i + 1)
 	}
@@ -51,13 +56,13 @@ func feederName(i int) string {
 func meterName(i int) string { return strconv.Itoa(i + 1) }
 
 // seriesOf is a meter's channel under the feeder that it is on at some time.
-func seriesOf(meter int, channel string, now time.Duration) history.Series {
+func (w *workload) seriesOf(meter int, channel string, now time.Duration) history.Series {
 	feeder := meter
 	if meter%5 == 4 {
 		moves := int((now + time.Duration(meter)*97*time.Millisecond) / movePeriod)
 		feeder += moves % 3 * 17
 	}
-	return history.Series{Feeder: feederName(feeder % feeders), Meter: meterName(meter), Channel: channel}
+	return history.Series{Feeder: w.feederName(feeder % feeders), Meter: meterName(meter), Channel: channel}
 }
 
 func clockAt(now time.Duration) int64 { return origin + int64(now) }
@@ -98,12 +103,12 @@ func (w *workload) drawWrite(now time.Duration) []history.Run {
 	switch n := w.rng.IntN(100); {
 	case n < 15 || w.sent == 0: // a collector's batch, scattered over many ranges
 		for i := range 60 {
-			runs = append(runs, w.run(seriesOf((meter+i*7)%fleetMeters, power, now), clock))
+			runs = append(runs, w.run(w.seriesOf((meter+i*7)%fleetMeters, power, now), clock))
 		}
 	case n < 50: // most of one feeder
 		for i := range 20 {
 			m := (meter + i*feeders) % fleetMeters
-			runs = append(runs, w.run(seriesOf(m, power, now), clock), w.run(seriesOf(m, energy, now), clock))
+			runs = append(runs, w.run(w.seriesOf(m, power, now), clock), w.run(w.seriesOf(m, energy, now), clock))
 		}
 	case n < 58: // a late backlog; meter 1 gets so many that it splits inside its series
 		if n == 50 {
@@ -114,9 +119,9 @@ func (w *workload) drawWrite(now time.Duration) []history.Run {
 		for i := range times {
 			times[i] = first + int64(i)*int64(100*time.Millisecond)
 		}
-		runs = append(runs, w.run(seriesOf(meter, power, now), times...))
+		runs = append(runs, w.run(w.seriesOf(meter, power, now), times...))
 	case n < 83: // a contended correction
-		runs = append(runs, w.run(hotKey(w.rng.IntN(hotMeters), now)))
+		runs = append(runs, w.run(w.hotKey(w.rng.IntN(hotMeters), now)))
 	case n < 89: // a correction of old data
 		old := w.oldRun()
 		runs = append(runs, w.run(old.Series, old.Times[0]))
@@ -127,11 +132,11 @@ func (w *workload) drawWrite(now time.Duration) []history.Run {
 			runs = []history.Run{w.run(runs[0].Series, runs[0].Times...)}
 		}
 	case n < 97: // a new meter, which needs a directory entry
-		runs = append(runs, w.run(seriesOf(w.meters, power, 0), clock))
+		runs = append(runs, w.run(w.seriesOf(w.meters, power, 0), clock))
 		w.meters++
 	default: // one reading under two feeders, with equal or different values
 		meter = meter/5*5 + 4
-		runs = append(runs, w.run(seriesOf(meter, power, now), clock), w.run(seriesOf(meter, power, now+movePeriod), clock))
+		runs = append(runs, w.run(w.seriesOf(meter, power, now), clock), w.run(w.seriesOf(meter, power, now+movePeriod), clock))
 		if n > 97 {
 			runs[1].Values = runs[0].Values
 		}
@@ -139,8 +144,8 @@ func (w *workload) drawWrite(now time.Duration) []history.Run {
 	return runs
 }
 
-func hotKey(i int, now time.Duration) (history.Series, int64) {
-	return seriesOf(i*175, corrected, 0), clockAt(now.Truncate(hotPeriod))
+func (w *workload) hotKey(i int, now time.Duration) (history.Series, int64) {
+	return w.seriesOf(i*175, corrected, 0), clockAt(now.Truncate(hotPeriod))
 }
 
 func (w *workload) recentWrite() []history.Run {
@@ -166,13 +171,13 @@ func (w *workload) nextQuery(now time.Duration) history.Query {
 		slices.Sort(q.Meters)
 		q.Meters, q.From = slices.Compact(q.Meters), clock-int64(30*time.Second)
 	case n < 32: // a feeder, lately
-		q.FirstFeeder, q.LastFeeder, q.From = feederName(feeder), feederName(feeder), clock-int64(8*time.Second)
+		q.FirstFeeder, q.LastFeeder, q.From = w.feederName(feeder), w.feederName(feeder), clock-int64(8*time.Second)
 	case n < 38: // a short window at any age, across many ranges
-		q.FirstFeeder, q.LastFeeder = feederName(feeder), feederName(min(feeder+12, feeders-1))
+		q.FirstFeeder, q.LastFeeder = w.feederName(feeder), w.feederName(min(feeder+12, feeders-1))
 		q.From = clock - w.rng.Int64N(int64(now)+1)
 		q.To = q.From + int64(500*time.Millisecond)
 	case n < 65:
-		s, t := hotKey(w.rng.IntN(hotMeters), max(0, now-time.Duration(w.rng.IntN(2))*time.Second))
+		s, t := w.hotKey(w.rng.IntN(hotMeters), max(0, now-time.Duration(w.rng.IntN(2))*time.Second))
 		w.aim(&q, s, t)
 	case n < 72:
 		old := w.oldRun()
@@ -203,7 +208,7 @@ func (w *workload) audit() []history.Query {
 	defer w.mu.Unlock()
 	var queries []history.Query
 	for i := range feeders {
-		queries = append(queries, history.Query{FirstFeeder: feederName(i), LastFeeder: feederName(i), From: math.MinInt64, To: math.MaxInt64})
+		queries = append(queries, history.Query{FirstFeeder: w.feederName(i), LastFeeder: w.feederName(i), From: math.MinInt64, To: math.MaxInt64})
 	}
 	const metersAtOnce = 10
 	for first := 0; first < w.meters; first += metersAtOnce {
