@@ -118,6 +118,8 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.BoolVar(&c.FinalCheck, "final-check", c.FinalCheck, "read back everything that was written")
 	f.IntVar(&c.Shards, "shards", c.Shards, "drivers that share the run")
 	f.IntVar(&c.Shard, "shard", 0, "which of them this is, from 0")
+	f.BoolVar(&c.WholeFleet, "whole-fleet", false, "each shard asks about the whole fleet, and has scattered meters on every feeder")
+	f.BoolVar(&c.Watch, "watch", c.Watch, "let shard 0 read every node's CPU and memory")
 	f.TimeVar(&c.Start, "start", time.Time{}, []string{time.RFC3339}, "when the run begins, in RFC 3339; loading must be over by then")
 }
 

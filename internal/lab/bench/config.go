@@ -13,8 +13,10 @@ import (
 // Config describes a run. The flags of Command explain its fields.
 type Config struct {
 	workload.Shape
-	Shard int
-	Start time.Time
+	Shard      int
+	Start      time.Time
+	WholeFleet bool
+	Watch      bool
 
 	Mix              string
 	Rate             float64
@@ -67,7 +69,7 @@ func DefaultConfig() Config {
 		Mix: "daily", Rate: 100, Collectors: district, BatchMeters: 1000,
 		Warmup: 5 * time.Second, Duration: time.Minute, Workers: 8,
 		Timeout: 10 * time.Second, MaxLateness: 10 * time.Millisecond, CheckShare: 1, FinalCheck: true,
-		Nodes: 5,
+		Nodes: 5, Watch: true,
 	}
 }
 

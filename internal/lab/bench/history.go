@@ -43,7 +43,13 @@ type marks struct {
 }
 
 func (m *marks) Add(series workload.Series, times []int64, values []float64) {
+	withOutage := m.config.Shape
+	withOutage.Outage = true
 	for i, value := range values {
+		// The history for an outage includes that of every other mix.
+		if value == withOutage.Fingerprint() && m.config.HotFeeder == 0 {
+			m.config.Shape = withOutage
+		}
 		m.some, m.foreign = true, m.foreign || value != m.config.Fingerprint()
 		if int(series.Meter) == m.config.Shard {
 			m.epoch, m.loaded = meters.SlotOf(times[i]), m.loaded || series.Channel == loadedMark
@@ -64,7 +70,7 @@ func (r *run) inspect(ctx context.Context) (*marks, error) {
 	case errors.Is(err, target.ErrGarbled), err == nil && occupied && !found.some:
 		return nil, errors.New("the store holds data that is not the benchmark's; give it an empty one")
 	case found.foreign:
-		return nil, errors.New("the store holds a benchmark's data of another shape; give it an empty one, or the same seed, fleet, history, shards and use of the outage mix")
+		return nil, errors.New("the store holds a benchmark's data of another shape; give it an empty one, or the same seed, fleet, history and shards, and no outage mix unless it had one")
 	}
 	return found, err
 }

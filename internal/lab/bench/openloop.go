@@ -136,6 +136,9 @@ func (s *schedule) sendQueries(ctx context.Context, shares []workload.Share, rat
 	requests := newCrew()
 	defer requests.dismiss()
 	random := rand.New(rand.NewPCG(s.config.Seed, uint64(from)))
+	if c := &s.config; c.WholeFleet {
+		random, rate = rand.New(rand.NewPCG(c.Seed, uint64(from)+uint64(c.Shard))), rate/float64(c.Shards)
+	}
 	for seconds := from.Seconds(); ctx.Err() == nil; {
 		if seconds += random.ExpFloat64() / rate; seconds >= to.Seconds() {
 			break
@@ -170,7 +173,10 @@ func (s *schedule) sendFeed(ctx context.Context, feed *workload.Feed, from time.
 // dispatch waits until a request is due, and starts it.
 func (s *schedule) dispatch(ctx context.Context, requests *crew, due time.Duration, request func()) {
 	// Go's timers may be a millisecond late, which is more than a small query takes.
-	const coarse = 2 * time.Millisecond
+	coarse := 2 * time.Millisecond
+	if runtime.GOMAXPROCS(0) == 1 {
+		coarse = 0 // A nap would hold the only thread that can take in answers.
+	}
 	if wait := due - s.elapsed(); wait > coarse && sleep(ctx, wait-coarse) != nil {
 		return
 	}

@@ -90,6 +90,7 @@ func (r *run) drive(ctx context.Context) (*report.Report, error) {
 
 func (r *run) layOut(epoch meters.Slot) (err error) {
 	if r.dataset, err = workload.NewDataset(r.config.Shape, epoch, r.config.Shard); err == nil {
+		r.dataset.WholeFleet = r.config.WholeFleet
 		r.picker, err = workload.NewPicker(r.dataset, r.mix)
 	}
 	return err
@@ -145,7 +146,7 @@ func (r *run) measure(ctx context.Context) error {
 		r.log.Print("waiting for the start")
 	}
 	watched := r.store.nodes
-	if r.config.Shard != 0 {
+	if r.config.Shard != 0 || !r.config.Watch {
 		watched = 0
 	}
 	r.monitor = usage.NewMonitor(watched, r.store.probe)
@@ -222,6 +223,7 @@ func (r *run) describe() []string {
 		}
 	}
 	note(c.Fault != "", "fault %s", c.Fault)
+	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, but not missed if absent")
 	note(c.Cold, "cold page cache")
 	note(r.reused, "history is from an earlier run, whose live readings this one writes again")
 	note(c.CheckShare < 1, "only %g%% of the answers about a feeder's live readings were checked", 100*c.CheckShare)

@@ -128,7 +128,7 @@ func (s *store) openGiven(ctx context.Context, c *Config) error {
 		return err
 	}
 	s.name = "Meterline, a given cluster"
-	if c.Shard != 0 {
+	if c.Shard != 0 || !c.Watch {
 		return nil // The first shard alone watches the nodes.
 	}
 	// A new cluster has seats on few of its nodes, so the given addresses count too.

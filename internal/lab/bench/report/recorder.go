@@ -56,6 +56,7 @@ func (r *Recorder) Record(o Outcome) {
 		r.ticks[key] = tick
 	}
 	o.addTo(&tick.Waits)
+	tick.Misses.add(&o)
 	if o.Err != nil {
 		r.problem(o.Kind, o.Wrong, timedError{o.Due, o.Err})
 	}
@@ -64,6 +65,7 @@ func (r *Recorder) Record(o Outcome) {
 	}
 	row := o.Period.row(o.Kind, o.Write)
 	o.addTo(&row.Waits)
+	row.Misses.add(&o)
 	switch {
 	case o.Wrong:
 		row.Wrong++

@@ -71,6 +71,7 @@ type Row struct {
 	// Failures has how long the errors took to come. It is nil if there were none.
 	Failures  *Waits `json:"failures,omitempty"`
 	Unchecked int64  `json:"unchecked"`
+	Misses    Misses `json:"misses"`
 }
 
 // Server is what the nodes used in a period, with one entry a node.
@@ -85,6 +86,7 @@ type Tick struct {
 	Second int    `json:"second"`
 	Kind   string `json:"kind"`
 	Waits  Waits  `json:"waits"`
+	Misses Misses `json:"misses"`
 }
 
 // Event is something done to the cluster.
@@ -228,6 +230,7 @@ func (p *Period) merge(other *Period) {
 			mine.failures().merge(*row.Failures)
 		}
 		mine.Points += row.Points
+		mine.Misses.merge(row.Misses)
 		mine.Wrong += row.Wrong
 		mine.Unchecked += row.Unchecked
 	}
@@ -258,6 +261,7 @@ func mergeTicks(ticks []*Tick) (merged []*Tick) {
 	for _, tick := range ticks {
 		if n := len(merged); n > 0 && order(merged[n-1], tick) == 0 {
 			merged[n-1].Waits.merge(tick.Waits)
+			merged[n-1].Misses.merge(tick.Misses)
 		} else {
 			merged = append(merged, tick)
 		}

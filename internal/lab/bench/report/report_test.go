@@ -39,6 +39,21 @@ func TestErrorsAreEndlessWaits(t *testing.T) {
 	}
 }
 
+func TestMissesAllowForTheSizeOfTheAnswer(t *testing.T) {
+	// 360 points add under 0.1 ms, so 25 and 100 of each shard's waits are in time.
+	merged := throughJSON(t, shardReport(0, 200, 5))
+	if err := merged.Merge(throughJSON(t, shardReport(1, 200, 0))); err != nil {
+		t.Fatal(err)
+	}
+	want := Misses{Tight: 355, Loose: 205}
+	if row, tick := merged.Periods[0].Rows[0].Misses, merged.Timeline[0].Misses; row != want || tick != want {
+		t.Errorf("the row has %+v and the timeline %+v, want %+v", row, tick, want)
+	}
+	if large := (Outcome{Wait: 75 * time.Millisecond, Points: 1e6}); tight.missedBy(&large) {
+		t.Errorf("%+v missed %v", large, tight)
+	}
+}
+
 func throughJSON(t *testing.T, r *Report) *Report {
 	t.Helper()
 	var text bytes.Buffer

@@ -40,6 +40,7 @@ func (r *Report) WriteTable(out io.Writer) error {
 	figures := r.Figures()
 	r.writeWaits(&text)
 	r.writeService(&text, figures)
+	r.writeMisses(&text)
 	figures.writeServer(&text)
 	fmt.Fprintln(&text)
 	r.writeSummary(&text, figures)

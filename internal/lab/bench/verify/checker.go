@@ -54,7 +54,7 @@ func New(d *workload.Dataset, live, backlog *workload.Feed, clock func() time.Du
 		c.channels = append(c.channels, channel)
 	}
 	slices.SortFunc(c.channels, func(x, y meters.Channel) int { return strings.Compare(x.String(), y.String()) })
-	c.hourly = tabulate(d.LongOwned(), c.totalHourly)
+	c.hourly = tabulate(d.LongAsked(), c.totalHourly)
 	c.pastHours = tabulate(d.PastHourQueries(), c.expectPastHour)
 	return c
 }
@@ -66,7 +66,7 @@ func (c *Checker) Begin(q workload.Query) *Answer {
 		checker: c, query: q, horizon: c.horizon(q),
 		runs: a.runs[:0], tailTimes: a.tailTimes[:0], tailValues: a.tailValues[:0], times: a.times, values: a.values,
 	}
-	if q.ByFeeder && c.dataset.Shards > 1 {
+	if q.ByFeeder && c.dataset.Shards > 1 && a.horizon > c.dataset.Epoch {
 		a.guests = c.roster(q.Index).guests
 	}
 	// The clock is read after the horizon, so all that is settled came before the query.
@@ -89,7 +89,11 @@ func (c *Checker) horizon(q workload.Query) meters.Slot {
 			return from
 		}
 	}
-	if c.Lenient {
+	home := q.Index
+	if !q.ByFeeder {
+		home = c.dataset.Fleet.Meter(q.Index).Home
+	}
+	if c.Lenient || !c.live.Covers(home) {
 		return c.dataset.Epoch
 	}
 	return c.live.Settled()

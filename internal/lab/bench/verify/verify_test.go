@@ -62,6 +62,11 @@ type world struct {
 
 func newWorld(t *testing.T, shape workload.Shape, scattered bool, options Options) *world {
 	t.Helper()
+	return newWorldOf(t, shape, scattered, false, options)
+}
+
+func newWorldOf(t *testing.T, shape workload.Shape, scattered, wholeFleet bool, options Options) *world {
+	t.Helper()
 	shape.Seed, shape.LongMeters, shape.LongDays, shape.PastHours, shape.FleetHistory = 40, 2, 1, 1, time.Minute
 	w := &world{now: time.Second}
 	for shard := shape.Shards - 1; shard >= 0; shard-- {
@@ -69,6 +74,7 @@ func newWorld(t *testing.T, shape workload.Shape, scattered bool, options Option
 		if err != nil {
 			t.Fatal(err)
 		}
+		d.WholeFleet = wholeFleet
 		emitter := &workload.Emitter{Dataset: d}
 		for stretches := range d.History(5000) {
 			for _, stretch := range stretches {
@@ -148,6 +154,30 @@ func TestRightAnswersPass(t *testing.T) {
 				if err := w.check(q, all.query(q), 7); err != nil {
 					t.Fatalf("%s: %v with the writes in doubt: %v", name, q, err)
 				}
+			}
+		}
+	}
+}
+
+func TestAShardWithTheWholeFleetChecksWhatItCanKnow(t *testing.T) {
+	for _, scattered := range []bool{false, true} {
+		w := newWorldOf(t, workload.Shape{Meters: 6000, Channels: 1, Shards: 2}, scattered, true, Options{})
+		for feeder := range w.dataset.Fleet.Feeders() {
+			q := workload.FeederQuery(feeder, 0, testEpoch+testRounds)
+			right := w.saved.query(q)
+			if err := w.check(q, right, 1000); err != nil {
+				t.Fatalf("scattered=%v: %v: %v", scattered, q, err)
+			}
+			live := func(p point) bool { return p.time >= testEpoch.Start() }
+			changed := slices.Clone(right)
+			changed[slices.IndexFunc(changed, live)].value++
+			old := slices.IndexFunc(right, func(p point) bool { return meters.SlotOf(p.time) == testEpoch-1 })
+			if w.check(q, changed, 1000) == nil || w.check(q, slices.Delete(slices.Clone(right), old, old+1), 1000) == nil {
+				t.Errorf("scattered=%v: %v passed with a wrong live value, or without a point of its history", scattered, q)
+			}
+			writes := scattered || w.dataset.Owns(feeder)
+			if writes && w.check(q, slices.DeleteFunc(right, live), 1000) == nil {
+				t.Errorf("scattered=%v: %v passed without this shard's live readings", scattered, q)
 			}
 		}
 	}

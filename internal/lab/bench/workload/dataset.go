@@ -74,6 +74,9 @@ type Dataset struct {
 	Fleet *meters.Fleet
 	Epoch meters.Slot
 	Shard int
+	// WholeFleet makes the shard ask about every feeder, and gives its scattered
+	// collectors meters on every feeder. Set it before making feeds or a picker.
+	WholeFleet bool
 
 	long, past subset
 	// The feeders strickenFirst <= f < strickenEnd are those of the outage.
@@ -127,8 +130,11 @@ func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
 // Strike confines the outage to one feeder. It is for a Shape without Outage, where that changes no history.
 func (d *Dataset) Strike(feeder int) { d.strickenFirst, d.strickenEnd = feeder, feeder+1 }
 
-// Owns reports whether this shard writes and queries the meters whose home is the feeder.
+// Owns reports whether this shard writes the meters whose home is the feeder.
 func (d *Dataset) Owns(feeder int) bool { return feeder%d.Shards == d.Shard }
+
+// Asks reports whether this shard queries the meters whose home is the feeder.
+func (d *Dataset) Asks(feeder int) bool { return d.WholeFleet || d.Owns(feeder) }
 
 // Owned returns how many meters this shard owns.
 func (d *Dataset) Owned() int { return d.ownedBefore[len(d.ownedBefore)-1] }
@@ -179,13 +185,13 @@ func (d *Dataset) HistoryStart(meter, home int) meters.Slot {
 	return start
 }
 
-// LongOwned lists this shard's meters with the long history.
-func (d *Dataset) LongOwned() []int {
-	var owned []int
+// LongAsked lists the meters with the long history that this shard may ask about.
+func (d *Dataset) LongAsked() []int {
+	var asked []int
 	for i := range d.long.count {
-		if meter := d.long.at(i); d.Owns(d.Fleet.Meter(meter).Home) {
-			owned = append(owned, meter)
+		if meter := d.long.at(i); d.Asks(d.Fleet.Meter(meter).Home) {
+			asked = append(asked, meter)
 		}
 	}
-	return owned
+	return asked
 }

@@ -29,6 +29,8 @@ type Feed struct {
 	// stride shuffles the collectors, so that writes do not sweep along the key space.
 	stride             int
 	scattered, backlog bool
+	// dealt means that the positions are every Shards-th meter of the fleet, and not those of the owned feeders.
+	dealt bool
 	// origin is the slot of round zero. A backlog goes back in time from it.
 	origin meters.Slot
 
@@ -46,6 +48,9 @@ const unsent, inDoubt = 0, -1
 // serves neighbours; a scattered one has meters all over the key space.
 func NewLive(d *Dataset, batchMeters, rounds int, scattered bool) *Feed {
 	f := &Feed{dataset: d, end: d.Owned(), scattered: scattered, origin: d.Epoch}
+	if f.dealt = scattered && d.WholeFleet && d.Shards > 1; f.dealt {
+		f.end = (d.Meters - d.Shard + d.Shards - 1) / d.Shards
+	}
 	return f.plan(batchMeters, rounds)
 }
 
@@ -97,6 +102,27 @@ func (f *Feed) locate(batch int) (collector, round int) {
 	return batch % f.collectors * f.stride % f.collectors, batch / f.collectors
 }
 
+func (f *Feed) meterAt(position int) int {
+	if f.dealt {
+		return position*f.dataset.Shards + f.dataset.Shard
+	}
+	return f.dataset.meterAt(position)
+}
+
+// position is the inverse of meterAt. It fails for a meter that another shard sends.
+func (f *Feed) position(meter, home int) (position int, ok bool) {
+	switch d := f.dataset; {
+	case f.dealt:
+		return meter / d.Shards, meter%d.Shards == d.Shard
+	case d.Owns(home):
+		return d.position(meter, home), true
+	}
+	return 0, false
+}
+
+// Covers reports whether the feed has every meter whose home is the feeder.
+func (f *Feed) Covers(feeder int) bool { return !f.dealt && f.dataset.Owns(feeder) }
+
 // Fill adds a batch's points to the sink, and returns their number.
 func (f *Feed) Fill(e *Emitter, sink Sink, batch int) (points int) {
 	collector, round := f.locate(batch)
@@ -106,7 +132,7 @@ func (f *Feed) Fill(e *Emitter, sink Sink, batch int) (points int) {
 		first, step, end = f.first+collector, f.collectors, f.end
 	}
 	for position := first; position < end; position += step {
-		meter := f.dataset.meterAt(position)
+		meter := f.meterAt(position)
 		m := f.dataset.Fleet.Meter(meter)
 		if f.backlog {
 			if to := f.origin - meters.Slot(round*backlogDepth); !f.dataset.IsLong(meter) {
@@ -183,10 +209,11 @@ func (f *Feed) Trail(meter int, m *meters.Meter) Trail {
 	if f.backlog && (!f.dataset.isStricken(m.Home) || f.dataset.IsLong(meter)) {
 		return t
 	}
-	if t.foreign = !f.dataset.Owns(m.Home); t.foreign {
+	position, ours := f.position(meter, m.Home)
+	if t.foreign = !ours; t.foreign {
 		return t
 	}
-	offset := f.dataset.position(meter, m.Home) - f.first
+	offset := position - f.first
 	collector := offset / f.perEach
 	if f.scattered {
 		collector = offset % f.collectors

@@ -13,13 +13,16 @@ type Stretch struct {
 }
 
 // History cuts this shard's history into batches of about the given number of
-// points, meter after meter, as a backfill from an archive would send it.
+// points, meter after meter, as a backfill from an archive would send it. Each
+// shard begins at its own place, or all would sweep through the same range at once.
 func (d *Dataset) History(batchPoints int) iter.Seq[[]Stretch] {
 	return func(yield func([]Stretch) bool) {
 		var batch []Stretch
 		full := meters.Slot(max(1, batchPoints/d.Channels))
 		room := full
-		for home := d.Shard; home < d.Fleet.Feeders(); home += d.Shards {
+		feeders := len(d.ownedBefore) - 1
+		for i := range feeders {
+			home := d.Shard + (i+feeders*d.Shard/d.Shards)%feeders*d.Shards
 			for meter, end := d.Fleet.Members(home); meter < end; meter++ {
 				for from := d.HistoryStart(meter, home); from < d.Epoch; {
 					to := min(from+room, d.Epoch)

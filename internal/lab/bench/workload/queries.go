@@ -36,7 +36,7 @@ func FeederQuery(feeder int, from, to meters.Slot) Query {
 func (d *Dataset) PastHourQueries() []Query {
 	var queries []Query
 	for i := range d.past.count {
-		for hour := 0; hour < d.PastHours && d.Owns(d.past.at(i)); hour++ {
+		for hour := 0; hour < d.PastHours && d.Asks(d.past.at(i)); hour++ {
 			queries = append(queries, d.pastHour(d.past.at(i), hour))
 		}
 	}
@@ -123,8 +123,8 @@ func NewPicker(d *Dataset, mix Mix) (*Picker, error) {
 func (p *Picker) Population(kind *Kind) string { return p.populations[kind].name }
 
 // Pick draws a query for a time in the run; windows end with the slot newest.
-// Every shard draws the same stream and sends only what it owns, because only
-// the writer of a reading knows whether it had been acknowledged.
+// Unless it has the whole fleet, every shard draws the same stream and sends only what
+// it owns, because only the writer of a reading knows whether it had been acknowledged.
 func (p *Picker) Pick(r *rand.Rand, shares []Share, at time.Duration, newest meters.Slot) (kind *Kind, q Query, owned bool) {
 	percentile := r.IntN(100)
 	for _, share := range shares {
@@ -137,10 +137,10 @@ func (p *Picker) Pick(r *rand.Rand, shares []Share, at time.Duration, newest met
 	from, to := newest+1-kind.Window, newest+1
 	switch {
 	case kind.Window == 0:
-		return kind, d.pastHour(index, r.IntN(d.PastHours)), d.Owns(index)
+		return kind, d.pastHour(index, r.IntN(d.PastHours)), d.Asks(index)
 	case kind.ByFeeder:
-		return kind, FeederQuery(index, from, to), d.Owns(index)
+		return kind, FeederQuery(index, from, to), d.Asks(index)
 	}
 	m := d.Fleet.Meter(index)
-	return kind, Query{Index: index, ID: m.Number, From: from, To: to}, d.Owns(m.Home)
+	return kind, Query{Index: index, ID: m.Number, From: from, To: to}, d.Asks(m.Home)
 }

@@ -32,11 +32,13 @@ func TestShardsSendEachLiveReadingOnce(t *testing.T) {
 		meter uint32
 		time  int64
 	}
-	for _, scattered := range []bool{false, true} {
+	for _, mode := range [][2]bool{{false, false}, {true, false}, {true, true}} {
+		scattered, wholeFleet := mode[0], mode[1]
 		sent, late, widest := map[reading]int{}, 0, 0
 		var d *Dataset
 		for shard := range shards {
 			d = newDataset(t, Shape{Meters: 12_000, Shards: shards}, shard)
+			d.WholeFleet = wholeFleet
 			feed := NewLive(d, 100, rounds, scattered)
 			for batch := range feed.Batches() {
 				now, feeders := testEpoch+meters.Slot(feed.Due(batch)/meters.Interval), map[uint32]int{}
@@ -71,7 +73,14 @@ func TestShardsSendEachLiveReadingOnce(t *testing.T) {
 }
 
 func TestScatteredBatchesSpanTheKeySpace(t *testing.T) {
-	d := newDataset(t, Shape{Meters: 40_000_000}, 0)
+	checkSpread(t, newDataset(t, Shape{Meters: 40_000_000}, 0))
+	oneOfMany := newDataset(t, Shape{Meters: 40_000_000, Shards: 200}, 3)
+	oneOfMany.WholeFleet = true
+	checkSpread(t, oneOfMany)
+}
+
+func checkSpread(t *testing.T, d *Dataset) {
+	t.Helper()
 	var feeders []uint32
 	NewLive(d, 1000, 1, true).Fill(&Emitter{Dataset: d}, sinkFunc(func(s Series, _ []int64, _ []float64) {
 		feeders = append(feeders, s.Feeder)
