@@ -14,6 +14,8 @@ import (
 type commit struct {
 	at         cluster.Position
 	descriptor cluster.Descriptor
+	// terms has the term of each committed entry that was seen before it was trimmed.
+	terms map[uint64]uint64
 	// lacking is the seats that did not have it at the latest look.
 	lacking []*seatView
 }
@@ -34,6 +36,22 @@ func (s *seatView) votes() bool {
 	return !held.Recovering
 }
 
+// note takes in what a log has committed, or returns an entry that it contradicts.
+// A seat that is behind counts too: one that has committed a wrong entry stays behind for good.
+func (c *commit) note(log *wal.Group) (contradicted cluster.Position, agrees bool) {
+	index := log.HardState().Commit
+	shared := min(index, c.at.Index)
+	if known := (cluster.Position{Term: c.terms[shared], Index: shared}); known.Term != 0 && !holds(log, known) {
+		contradicted = known
+	}
+	for next := max(c.at.Index+1, log.Base().Index); next <= index; next++ {
+		if term, ok := log.Term(next); ok {
+			c.at, c.terms[next] = cluster.Position{Term: term, Index: next}, term
+		}
+	}
+	return contradicted, contradicted.Index == 0
+}
+
 // noteCommits returns the seats of running machines, valid until its next call.
 func (w *world) noteCommits(machines ...*machine) []seatView {
 	w.seats = w.seats[:0]
@@ -44,15 +62,11 @@ func (w *world) noteCommits(machines ...*machine) []seatView {
 			w.seats = append(w.seats, seatView{m, route, log})
 			c := w.commits[id]
 			if c == nil {
-				c = new(commit)
+				c = &commit{terms: map[uint64]uint64{}}
 				w.commits[id] = c
 			}
-			index := log.HardState().Commit
-			if index >= c.at.Index && !holds(log, c.at) && c.at.Index > 0 && !w.lossAccepted {
-				w.failf("%s has committed another entry than %v in range %s", m, c.at, id)
-			}
-			if term, ok := log.Term(index); ok && index > c.at.Index {
-				c.at = cluster.Position{Term: term, Index: index}
+			if at, agrees := c.note(log); !agrees && !w.lossAccepted {
+				w.failf("%s has committed another entry than %v in range %s", m, at, id)
 			}
 			if route.Generation() > c.descriptor.Generation() {
 				c.descriptor = route.Descriptor
