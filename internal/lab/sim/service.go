@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -21,12 +23,15 @@ const failoverLimit = 3 * time.Second
 
 var everything = route.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []keys.Span{keys.Space(keys.SpacePoints)}}
 
-// requireService has one client write to all its meters, and a new one read everything both ways.
-func (w *world) requireService(when string) {
-	require := func(what string, start func(then func(error))) {
+func (w *world) requireService(when string) { w.complain(w.tryService(when)) }
+
+// tryService has one client write to all its meters, and a new one read everything both ways.
+func (w *world) tryService(when string) error {
+	try := func(what string, start func(then func(error))) error {
 		if err := w.await(start); err != nil {
-			w.failf("no service %s: %s: %v", when, what, err)
+			return fmt.Errorf("no service %s: %s: %w", when, what, err)
 		}
+		return nil
 	}
 	w.logf("require service %s", when)
 	w.counts["service required "+when]++
@@ -48,16 +53,18 @@ func (w *world) requireService(when string) {
 	}
 	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && (short || w.shortOfKeepers())
 	if saved != nil && !logFull {
-		w.failf("no service %s: write: %v", when, saved)
+		return fmt.Errorf("no service %s: write: %w", when, saved)
 	}
-	require("read by feeder", func(then func(error)) { reader.query(everything, then) })
-	require("read by meter", func(then func(error)) { reader.query(w.everyMeter(), then) })
-	if logFull {
-		w.counts["full logs"]++
-		w.heal()
-		w.runFor(failoverLimit)
-		require("write once three keepers are whole", write)
+	if err := try("read by feeder", func(then func(error)) { reader.query(everything, then) }); err != nil {
+		return err
 	}
+	if err := try("read by meter", func(then func(error)) { reader.query(w.everyMeter(), then) }); err != nil || !logFull {
+		return err
+	}
+	w.counts["full logs"]++
+	w.heal()
+	w.runFor(failoverLimit)
+	return try("write once three keepers are whole", write)
 }
 
 func (w *world) everyMeter() route.Request {
@@ -99,18 +106,14 @@ func (w *world) linked(a, b *machine) bool {
 	return a == b || !w.weather.cut[there] && !w.weather.cut[back] && !w.weather.jammed[there] && !w.weather.jammed[back]
 }
 
-// mostKeepers looks at each set of a range's seats that leaves out at most two,
-// and whose members all serve and reach each other. It returns the most whole keepers in one.
-func (w *world) mostKeepers(route *cluster.Route) (most int) {
-	var serving, whole uint
+// connectedSets yields, as bits, each set of a range's seats whose members all serve and reach each other.
+func (w *world) connectedSets(route *cluster.Route) iter.Seq[uint] {
+	var serving uint
 	linked := make([]uint, len(route.Seats))
 	for i, seat := range route.Seats {
 		m := w.byAddr[seat.Node.Addr]
-		if !m.serves(route.ID) {
-			continue
-		}
-		if serving |= 1 << i; seat.Keeper && seat.Standing != cluster.Learner && m.keepsWhole(route) {
-			whole |= 1 << i
+		if m.serves(route.ID) {
+			serving |= 1 << i
 		}
 		for j, other := range route.Seats {
 			if w.linked(m, w.byAddr[other.Node.Addr]) {
@@ -118,12 +121,36 @@ func (w *world) mostKeepers(route *cluster.Route) (most int) {
 			}
 		}
 	}
-	for set := serving; set > 0; set = (set - 1) & serving {
-		connected := bits.OnesCount(set) >= len(route.Seats)-2
-		for i := range route.Seats {
-			connected = connected && (set&(1<<i) == 0 || set&^linked[i] == 0)
+	return func(yield func(uint) bool) {
+		for set := serving; set > 0; set = (set - 1) & serving {
+			connected := true
+			for i := range route.Seats {
+				connected = connected && (set&(1<<i) == 0 || set&^linked[i] == 0)
+			}
+			if connected && !yield(set) {
+				return
+			}
 		}
-		if connected && !w.stillJoint(route, set) {
+	}
+}
+
+func inSet(route *cluster.Route, set uint) func(cluster.Seat) bool {
+	return func(seat cluster.Seat) bool {
+		at := slices.IndexFunc(route.Seats, func(s cluster.Seat) bool { return s.ID == seat.ID })
+		return at >= 0 && set&(1<<at) != 0
+	}
+}
+
+// mostKeepers returns the most whole keepers in a connected set that leaves out at most two seats.
+func (w *world) mostKeepers(route *cluster.Route) (most int) {
+	var whole uint
+	for i, seat := range route.Seats {
+		if m := w.byAddr[seat.Node.Addr]; m.sound() && seat.Keeper && seat.Standing != cluster.Learner && m.keepsWhole(route) {
+			whole |= 1 << i
+		}
+	}
+	for set := range w.connectedSets(route) {
+		if bits.OnesCount(set) >= len(route.Seats)-2 && !w.stillJoint(route, set) {
 			most = max(most, bits.OnesCount(set&whole))
 		}
 	}
@@ -143,11 +170,7 @@ func (w *world) stillJoint(route *cluster.Route, set uint) bool {
 		if _, seated := route.Seat(outgoing.ID); !joint || seated {
 			return false
 		}
-		inSet := func(other cluster.Seat) bool {
-			at := slices.IndexFunc(route.Seats, func(s cluster.Seat) bool { return s.ID == other.ID })
-			return at >= 0 && set&(1<<at) != 0
-		}
-		if own.Majority(inSet) {
+		if own.Majority(inSet(route, set)) {
 			return false
 		}
 		if removed := w.byAddr[outgoing.Node.Addr]; removed.sound() && w.linked(m, removed) {
@@ -205,10 +228,13 @@ func (w *world) requireServiceInLull() {
 	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() || w.replaysSplit() {
 		return
 	}
-	was, heals := w.weather, w.heals
+	was, heals, judged := w.weather, w.heals, w.notePremise()
 	w.weather.loss, w.weather.straggling = 0, 0
 	w.runFor(failoverLimit)
-	if w.requireService("in the storm"); w.heals == heals {
+	if err := w.tryService("in the storm"); err != nil {
+		w.requireThirdSeatDown(judged, err)
+	}
+	if w.heals == heals {
 		w.weather = was
 	}
 }
