@@ -54,6 +54,8 @@ type process struct {
 	trap    *trap
 	// owed is what had been committed when it began.
 	owed map[cluster.RangeID]cluster.Position
+	// recovered is where each log ended when its seat was first seen to be cleared.
+	recovered map[cluster.RangeID]uint64
 	// bases caches what the snapshots at the bases of its logs say.
 	bases map[cluster.RangeID]*rangestate.State
 }
@@ -93,6 +95,7 @@ func (m *machine) start() {
 	m.process = &process{
 		began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
+		recovered: map[cluster.RangeID]uint64{},
 	}
 	var err error
 	m.node, err = node.Open(node.Config{

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
 )
 
 // premise is the state in which service was judged to be owed. A lull begins no
@@ -15,6 +17,8 @@ type premise struct {
 	down   map[place]bool
 	// doomed machines were running, with a disk error or a trap set to stop them.
 	doomed []*machine
+	// unborn seats are right halves of splits that came, uncommitted, with a recovery. They start out recovering.
+	unborn []place
 }
 
 type place struct {
@@ -31,11 +35,36 @@ func (w *world) notePremise() *premise {
 		}
 	}
 	p.doomed = slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
+	for _, m := range w.running() {
+		for _, id := range m.node.Seats.Ranges() {
+			for _, right := range m.recoveredSplits(id) {
+				p.unborn = append(p.unborn, place{m, right})
+			}
+		}
+	}
 	return p
 }
 
+func (m *machine) recoveredSplits(id cluster.RangeID) (rights []cluster.RangeID) {
+	log := m.node.Log.Group(id)
+	from, through := log.HardState().Commit+1, min(m.recovered[id], log.Last().Index)
+	if from > through {
+		return nil
+	}
+	entries, _ := log.Entries(from, through+1, math.MaxInt32)
+	for _, e := range entries {
+		if command, err := rangestate.DecodeCommand(e.Data); err == nil && command.Change != nil && command.Change.Action == rangestate.Split {
+			rights = append(rights, cluster.RangeID(command.Change.Number))
+		}
+	}
+	return rights
+}
+
 // lateLoss names the fault that has since taken a seat down, if any has. The range was part of parent.
-func (p *premise) lateLoss(m *machine, parent *cluster.Route) string {
+func (p *premise) lateLoss(m *machine, route, parent *cluster.Route) string {
+	if m.sound() && slices.Contains(p.unborn, place{m, route.ID}) {
+		return "third seat down: split in a recovered log"
+	}
 	if _, seated := parent.SeatOn(m.self.Name); !seated && m.process == nil && slices.Contains(p.doomed, m) {
 		return "third seat down: moved to a failing machine"
 	}
@@ -55,7 +84,7 @@ func (p *premise) stoppedBy(w *world, route *cluster.Route) (cause string) {
 		if seat.Standing == cluster.Learner || m.serves(route.ID) || p.down[place{m, parent.ID}] {
 			continue
 		}
-		if cause = p.lateLoss(m, parent); cause == "" {
+		if cause = p.lateLoss(m, route, parent); cause == "" {
 			break
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
-	"meterline/internal/replica/rangestate"
 	"meterline/internal/route"
 )
 
@@ -198,34 +196,13 @@ func (w *world) owesService() bool {
 	return next == keys.Everything.End
 }
 
-// replaysSplit reports whether a restarted seat with no leader holds an uncommitted split
-// from its recovery. The right half that it has yet to make will start out recovering.
-func (w *world) replaysSplit() bool {
-	for _, m := range w.running() {
-		for _, id := range m.node.Seats.Ranges() {
-			log := m.node.Log.Group(id)
-			if held, _ := m.node.Seats.Held(id); held.Route.Leader != 0 || log.HardState().Commit >= log.Last().Index {
-				continue
-			}
-			entries, _ := log.Entries(log.HardState().Commit+1, log.Last().Index+1, math.MaxInt32)
-			for _, e := range entries {
-				if command, err := rangestate.DecodeCommand(e.Data); err == nil && command.Change != nil &&
-					command.Change.Action == rangestate.Split && m.began > 0 {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
 // requireServiceInLull requires service with the storm's faults left as they
 // are. Only the random loss and delay of messages stops meanwhile.
 func (w *world) requireServiceInLull() {
 	impaired := func(m *machine) bool {
 		return !m.gone && (!m.sound() || slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }))
 	}
-	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() || w.replaysSplit() {
+	if w.inspect(); !slices.ContainsFunc(w.machines, impaired) || !w.owesService() {
 		return
 	}
 	was, heals, judged := w.weather, w.heals, w.notePremise()
