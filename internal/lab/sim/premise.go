@@ -7,6 +7,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
 )
 
 // premise is the state in which service was judged to be owed. A lull begins no
@@ -37,7 +38,8 @@ func (w *world) notePremise() *premise {
 	p.doomed = slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
 	for _, m := range w.running() {
 		for _, id := range m.node.Seats.Ranges() {
-			for _, right := range m.recoveredSplits(id) {
+			log := m.node.Log.Group(id)
+			for _, right := range splitsIn(log, log.HardState().Commit+1, min(m.recovered[id], log.Last().Index)) {
 				p.unborn = append(p.unborn, place{m, right})
 			}
 		}
@@ -45,9 +47,8 @@ func (w *world) notePremise() *premise {
 	return p
 }
 
-func (m *machine) recoveredSplits(id cluster.RangeID) (rights []cluster.RangeID) {
-	log := m.node.Log.Group(id)
-	from, through := log.HardState().Commit+1, min(m.recovered[id], log.Last().Index)
+// splitsIn returns the right halves that a stretch of a log makes.
+func splitsIn(log *wal.Group, from, through uint64) (rights []cluster.RangeID) {
 	if from > through {
 		return nil
 	}

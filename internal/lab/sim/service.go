@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -49,7 +50,7 @@ func (w *world) tryService(when string) error {
 		w.counts["evicted writers"]++
 		saved = w.await(write)
 	}
-	logFull := says(saved, "the log is full") && w.shape.tuning.MaxLogBytes < 1<<20 && (short || w.shortOfKeepers())
+	logFull := w.shape.tuning.MaxLogBytes < 1<<20 && slices.ContainsFunc(short, func(id cluster.RangeID) bool { return refusedAsFull(id, saved) })
 	if saved != nil && !logFull {
 		return fmt.Errorf("no service %s: write: %w", when, saved)
 	}
@@ -178,9 +179,30 @@ func (w *world) stillJoint(route *cluster.Route, set uint) bool {
 	return bits.OnesCount(set) == cluster.Quorum
 }
 
-// shortOfKeepers reports whether some range cannot raise its floor.
-func (w *world) shortOfKeepers() bool {
-	return slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return w.mostKeepers(&r) < cluster.Copies })
+// shortOfKeepers returns the ranges that cannot raise their floors: those
+// without three whole keepers, and the left halves that wait for such a range.
+func (w *world) shortOfKeepers() (short []cluster.RangeID) {
+	routes := w.newestRoutes()
+	for i := range routes {
+		if w.mostKeepers(&routes[i]) >= cluster.Copies {
+			continue
+		}
+		if short = append(short, routes[i].ID); i > 0 && w.awaitsRightHalf(routes[i-1].ID, &routes[i]) {
+			short = append(short, routes[i-1].ID)
+		}
+	}
+	return short
+}
+
+func (w *world) awaitsRightHalf(left cluster.RangeID, right *cluster.Route) bool {
+	return slices.ContainsFunc(w.running(), func(m *machine) bool {
+		log := m.node.Log.Lookup(left)
+		return log != nil && slices.Contains(splitsIn(log, log.Base().Index+1, log.HardState().Commit), right.ID)
+	})
+}
+
+func refusedAsFull(id cluster.RangeID, err error) bool {
+	return err != nil && regexp.MustCompile("range "+id.String()+` on node \w+: the log is full`).MatchString(err.Error())
 }
 
 // owesService reports whether no range has more than two seats down, counting
