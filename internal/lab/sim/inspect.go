@@ -41,13 +41,19 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 	for _, m := range w.machines {
 		// A process that has never heard of the range is not worth the look.
 		unrelated := m.process != nil && m.node.Log.Lookup(id) == nil
-		if copies < cluster.Quorum && (m.lost || !unrelated && m.holdsDurably(id, cluster.Position{Term: term, Index: result.Index})) {
+		if copies < cluster.Quorum && (m.lost && m.mayHaveHeld(&route) || !unrelated && m.holdsDurably(id, cluster.Position{Term: term, Index: result.Index})) {
 			copies++
 		}
 	}
 	if w.counts["copies counted"]++; copies < cluster.Quorum {
 		w.failf("a write was acknowledged with %d durable copies: range %s, entry %d", copies, id, result.Index)
 	}
+}
+
+// mayHaveHeld reports whether the machine has, or has ever had, a seat in the range.
+func (m *machine) mayHaveHeld(route *cluster.Route) bool {
+	_, seated := route.SeatOn(m.self.Name)
+	return seated || m.hasHeld[route.ID]
 }
 
 func (m *machine) holdsDurably(id cluster.RangeID, at cluster.Position) bool {

@@ -59,7 +59,7 @@ func (w *world) noteCommits(machines ...*machine) []seatView {
 		for _, id := range m.node.Seats.Ranges() {
 			route, _ := m.node.Seats.Route(id)
 			log := m.node.Log.Group(id)
-			w.seats = append(w.seats, seatView{m, route, log})
+			w.seats, m.hasHeld[id] = append(w.seats, seatView{m, route, log}), true
 			c := w.commits[id]
 			if c == nil {
 				c = &commit{terms: map[uint64]uint64{}}

@@ -29,6 +29,8 @@ type machine struct {
 	unscrubbed bool
 	gone       bool
 	leaving    bool
+	// hasHeld is the ranges that it has been seen to have a seat in.
+	hasHeld map[cluster.RangeID]bool
 	// stores is what its disk held when it was last looked at.
 	stores       []store.Status
 	stalledUntil time.Duration
@@ -64,7 +66,7 @@ func (m *machine) String() string { return m.self.Name }
 
 func (w *world) addMachine() *machine {
 	name := fmt.Sprintf("m%d", len(w.machines))
-	m := &machine{w: w, self: cluster.Node{Name: name, Addr: name + ":1"}, disk: vfs.NewMemory()}
+	m := &machine{w: w, self: cluster.Node{Name: name, Addr: name + ":1"}, disk: vfs.NewMemory(), hasHeld: map[cluster.RangeID]bool{}}
 	if w.shape.zones > 0 {
 		m.self.Zone = fmt.Sprintf("z%d", len(w.machines)%w.shape.zones)
 	}
