@@ -106,6 +106,10 @@ var plantedBugs = []plantedBug{
 		name: "start the right half of a replayed split", file: "replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
 	},
 	{
+		name: "recover the right half of every split", file: "replica/apply.go", old: "fresh := s.recovery == nil",
+		new: "fresh := !BUG && s.recovery == nil", sign: "no service in the storm",
+	},
+	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",
