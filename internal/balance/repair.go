@@ -16,6 +16,8 @@ const (
 	reunion = 2 * time.Second
 	// A live seat is given up if it ails, with no progress, for RepairAfter plus ailingGrace.
 	ailingGrace = time.Minute
+	// startsIn is how long a seat on a live machine usually takes to be cleared.
+	startsIn = 2 * time.Second
 	// fullSheds is about how many seats a full machine gives up in lookEvery, since a few may be enough.
 	fullSheds = 8
 )
@@ -39,22 +41,37 @@ func (b *Balancer) lost(r *Range, m *replica.Member) bool {
 	case m.Forgotten:
 		return true
 	case m.Silence == 0:
-		ailment, ailing := r.ailing[m.ID]
-		return ailing && r.count(whole) > 0 && b.now-ailment.since > b.policy.RepairAfter+ailingGrace
+		patience := b.policy.RepairAfter + ailingGrace
+		if m.Stalled && m.Keeper && r.logIsFilling() {
+			patience = urgentAfter
+		}
+		return r.count(whole) > 0 && b.ailingFor(r, m) > patience
 	case b.now-r.since < reunion:
 		return false
 	}
 	return m.Silence > b.policy.RepairAfter || r.urgent && m.Keeper && m.Silence > urgentAfter
 }
 
-// ailment is a live seat that does not run, or a keeper that is not whole.
+// ailment is a live seat that does not run or whose disk is stalled, or a keeper that is not whole.
 type ailment struct {
 	// since is when it began or last made progress, and lacks the bytes that it was short of then.
 	since time.Duration
 	lacks int64
 }
 
-func ails(m *replica.Member) bool { return m.Silence == 0 && (!m.Running || m.Keeper && !m.Whole) }
+func ails(m *replica.Member) bool {
+	return m.Silence == 0 && (!m.Running || m.Stalled || m.Keeper && !m.Whole)
+}
+
+func (b *Balancer) ailingFor(r *Range, m *replica.Member) time.Duration {
+	if ailment, ailing := r.ailing[m.ID]; ailing {
+		return b.now - ailment.since
+	}
+	return 0
+}
+
+// logIsFilling reports whether the floor stands still, as it does without a third keeper that flushes.
+func (r *Range) logIsFilling() bool { return r.LogFill > 0.5 }
 
 func (r *Range) noteAilments(now time.Duration) {
 	maps.DeleteFunc(r.ailing, func(id cluster.SeatID, _ ailment) bool {
@@ -77,8 +94,7 @@ func (r *Range) noteUrgency() {
 	copies := r.count(func(m *replica.Member) bool {
 		return m.Whole || m.Keeper && !m.Running && m.Silence <= urgentAfter
 	})
-	// Without a third keeper the floor stands still, and the log grows to its bound.
-	r.urgent = live < cluster.Copies && (r.urgent || copies <= 1 || r.LogFill > 0.5)
+	r.urgent = live < cluster.Copies && (r.urgent || copies <= 1 || r.logIsFilling())
 }
 
 // surviving returns the layout in which lost keepers no longer count as keepers.
@@ -94,7 +110,7 @@ func (b *Balancer) surviving(r *Range) layout {
 func (b *Balancer) placementCost(r *Range, goal *layout) float64 {
 	cost := b.quote(r, goal).cost() + exposureCost*float64(goal.exposure().total())
 	for i, p := range goal {
-		if seated := p.machine == &r.Members[i].Machine; unwanted(p.machine) || seated && !r.Members[i].Running {
+		if seated := p.machine == &r.Members[i].Machine; unwanted(p.machine) || seated && (!r.Members[i].Running || r.Members[i].Stalled) {
 			if cost += unwantedCost; p.keeper {
 				cost += unwantedCost
 			}
@@ -170,7 +186,7 @@ func (b *Balancer) promote(r *Range) bool {
 	}
 	var best choice
 	for i := range r.Members {
-		if m := &r.Members[i]; !m.Keeper && m.Running {
+		if m := &r.Members[i]; !m.Keeper && m.Running && !m.Stalled {
 			goal := present.withKeeper(i, true)
 			best.consider(i, goal, b.placementCost(r, &goal))
 		}
@@ -180,19 +196,23 @@ func (b *Balancer) promote(r *Range) bool {
 
 // vacate moves seats off machines that are leaving or full.
 func (b *Balancer) vacate(r *Range) bool {
-	staying := r.count(func(m *replica.Member) bool {
-		return m.Keeper && !b.lost(r, m) && (!m.Running || !unwanted(&m.Machine))
-	})
+	// A full machine cannot sync a split, so its seat in the right half never starts.
+	going := func(m *replica.Member) bool {
+		return unwanted(&m.Machine) && (m.Running || b.ailingFor(r, m) > startsIn)
+	}
+	staying := r.count(func(m *replica.Member) bool { return m.Keeper && !b.lost(r, m) && !going(m) })
 	for i := range r.Members {
 		m := &r.Members[i]
-		if !m.Running || !unwanted(&m.Machine) {
+		if !going(m) {
 			continue
 		}
 		var best choice
 		switch {
 		case m.Keeper && staying >= cluster.Copies:
-			// This is declined until the successor is whole.
-			best.consider(i, r.layout().withKeeper(i, false), 0)
+			// This is declined until the successor is whole. A seat that does not run may have a copy too.
+			if m.Running || r.count(whole) >= cluster.Copies {
+				best.consider(i, r.layout().withKeeper(i, false), 0)
+			}
 		case m.Machine.Leaving || m.Keeper && !m.Whole || b.rand.Int64N(int64(lookEvery)*int64(max(m.Machine.Seats, 1))) < fullSheds*int64(PlanEvery):
 			present := r.layout()
 			b.eachSuccessor(r, i, func(c *choice) {

@@ -35,7 +35,9 @@ type Member struct {
 	// Running seats are live and have been cleared. Only they can be Whole.
 	Running, Whole bool
 	// Silence is how long the node has not answered.
-	Silence   time.Duration
+	Silence time.Duration
+	// Stalled means that its disk has lately been far too slow.
+	Stalled   bool
 	Forgotten bool
 	// ReadLoad is the cores that this keeper spends on the range's reads.
 	ReadLoad float64
@@ -66,7 +68,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 
 func (s *seat) member(other cluster.Seat) Member {
 	m := Member{
-		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name),
+		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Stalled: s.host.Peers.Stalled(other.Node.Name),
 		Forgotten: slices.Contains(s.meta.Forgotten, other.ID),
 	}
 	var known bool
@@ -105,12 +107,6 @@ func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
 		return s.wholeKeepers(id) >= cluster.Copies
 	}
 	return s.wholeKeepers(id) > 0
-}
-
-// Split cuts the range in the middle of its bytes, or of its recent load.
-func (r *LedRange) Split(byLoad bool, level uint8) bool {
-	at, ok := r.Middle(byLoad)
-	return ok && r.SplitAt(at, level)
 }
 
 // Middle returns a key that halves the range's bytes, or its recent load.
@@ -184,13 +180,20 @@ func (s *seat) continueMove() {
 	}
 	p := s.leader.progressOf(learner.ID)
 	began := max(s.changedAt, s.leader.since)
+	giveUp := func(why string) {
+		if s.proposeChange(&rangestate.Change{Action: rangestate.DropLearner, Seat: learner}) {
+			s.logger.Info("giving up a move", "to", learner.Node.Name, "why", why)
+		}
+	}
 	switch ready := s.reportOf(learner) != nil && s.keepsUp(learner.ID); {
 	case ready && s.state.Replaces != s.id && s.mayLoseKeeper(s.state.Replaces):
 		s.proposeChange(&rangestate.Change{Action: rangestate.EnterJoint, Seat: learner})
-	case ready && h.now-began > learnerPatience, h.now-max(began, p.activeAt) > learnerPatience, p.stuckChecks > int(learnerPatience/busyBeat):
-		if s.proposeChange(&rangestate.Change{Action: rangestate.DropLearner, Seat: learner}) {
-			s.logger.Info("giving up a move", "to", learner.Node.Name)
-		}
+	case ready && h.now-began > learnerPatience:
+		giveUp("the old seat cannot be spared")
+	case h.now-max(began, p.activeAt) > learnerPatience:
+		giveUp("the new seat is silent")
+	case p.stuckChecks > int(learnerPatience/busyBeat):
+		giveUp("the new seat does not catch up")
 	case p.activeAt == 0:
 		s.sendNews(learner)
 	}

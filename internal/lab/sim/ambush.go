@@ -85,7 +85,13 @@ func (t *target) move(from, to *machine, keeper bool) bool {
 }
 
 func (t *target) split() bool {
-	return t.order(func(r *replica.LedRange) bool { return r.Split(false, uint8(t.leader.w.rand.IntN(3))) })
+	return t.order(func(r *replica.LedRange) bool { return halve(r, false, uint8(t.leader.w.rand.IntN(3))) })
+}
+
+// halve cuts a range in the middle of its bytes, or of its recent load.
+func halve(r *replica.LedRange, byLoad bool, level uint8) bool {
+	at, ok := r.Middle(byLoad)
+	return ok && r.SplitAt(at, level)
 }
 
 // trap kills a process at a chosen moment, while it is sending.

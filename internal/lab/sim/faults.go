@@ -338,7 +338,7 @@ func stirRanges(w *world) {
 			seat := pick(w, r.Descriptor.Seats...)
 			switch w.rand.IntN(5) {
 			case 0, 1:
-				if len(w.newestRoutes()) < maxForcedRanges && r.Split(w.chance(0.5), uint8(w.rand.IntN(3))) {
+				if len(w.newestRoutes()) < maxForcedRanges && halve(&r, w.chance(0.5), uint8(w.rand.IntN(3))) {
 					w.note("forced split", m)
 				}
 			case 2:

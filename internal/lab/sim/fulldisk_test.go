@@ -1,31 +1,66 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"meterline/internal/cluster"
 )
+
+func (m *machine) fillDisk() {
+	free, total, _ := m.disk.Space()
+	m.disk.SetCapacity(total - free)
+}
+
+func (w *world) requireKeepsNothing(m *machine) {
+	for _, route := range w.newestRoutes() {
+		if seat, _ := route.SeatOn(m.self.Name); seat.Keeper {
+			w.failf("%s still keeps range %s", m, route.ID)
+		}
+	}
+}
 
 // The full node cannot flush the split, so neither half settles until it has a third keeper elsewhere.
 func TestANodeThatFillsUpAsItSplitsShedsBothHalves(t *testing.T) {
 	script(t, func(w *world) {
 		w.complain(w.write(w.clients[0], w.spread()))
-		full := w.settled(pointsRange).leader
-		ranges := len(w.newestRoutes())
-		w.until("a split", func() bool {
-			for _, r := range full.node.Seats.Led(full.clock()) {
-				if r.Descriptor.ID == pointsRange {
-					r.Split(false, 0)
-				}
-			}
-			return len(w.newestRoutes()) > ranges
-		})
-		free, total, _ := full.disk.Space()
-		full.disk.SetCapacity(total - free)
+		r := w.settled(pointsRange)
+		w.insist(pointsRange, "a split", (*target).split)
+		w.rightOf(r)
+		r.leader.fillDisk()
 		w.underLoad(func() { w.runFor(30 * time.Second) })
-		for _, route := range w.newestRoutes() {
-			if seat, _ := route.SeatOn(full.self.Name); seat.Keeper {
-				w.failf("%s still keeps range %s", full, route.ID)
-			}
+		w.requireKeepsNothing(r.leader)
+	})
+}
+
+// The full node cannot sync the split, so it never applies it, and its seat in the right half never starts.
+func TestAFullNodeThatMissesASplitShedsBothHalves(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.settled(pointsRange)
+		full := r.keepers[0]
+		full.fillDisk()
+		w.insist(pointsRange, "a split", (*target).split)
+		w.rightOf(r)
+		w.underLoad(func() { w.runFor(30 * time.Second) })
+		w.requireKeepsNothing(full)
+	})
+}
+
+// A keeper whose disk hangs is live and whole, but flushes nothing. The floor needs another in its place.
+func TestAKeeperWhoseDiskStaysStalledIsReplacedBeforeTheLogFills(t *testing.T) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.tuning.MaxLogBytes, w.shape.think = 32<<10, 50*time.Millisecond
+	}, func(w *world) {
+		stalled := w.settled(pointsRange).keepers[0]
+		stalled.stalledUntil = w.now + 70*time.Second
+		w.underLoad(func() { w.runFor(60 * time.Second) })
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.aimAt(pointsRange)
+		if others := slices.DeleteFunc(append(r.keepers, r.leader), func(m *machine) bool { return m == stalled }); len(others) < cluster.Copies {
+			w.failf("beside %s, the keepers are %v", stalled, others)
 		}
 	})
 }

@@ -34,12 +34,14 @@ func tell(t *testing.T, story func(*world)) {
 // five machines and no splits by size, the balancer has nothing to move.
 func script(t *testing.T, story func(*world)) {
 	t.Helper()
-	tellShaped(t, func(w *world) {
-		s := &w.shape
-		s.machines, s.policy.MinSplitBytes, s.store.PieceBytes = cluster.Voters, 1<<30, 100
-		s.slowDisk, s.slowFlush = min(s.slowDisk, 10*time.Millisecond), min(s.slowFlush, 100*time.Millisecond)
-		s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 2000, time.Second
-	}, story)
+	tellShaped(t, calm, story)
+}
+
+func calm(w *world) {
+	s := &w.shape
+	s.machines, s.policy.MinSplitBytes, s.store.PieceBytes = cluster.Voters, 1<<30, 100
+	s.slowDisk, s.slowFlush = min(s.slowDisk, 10*time.Millisecond), min(s.slowFlush, 100*time.Millisecond)
+	s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 2000, time.Second
 }
 
 func tellShaped(t *testing.T, reshape, story func(*world)) {
