@@ -1,7 +1,10 @@
 package tests
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -22,23 +25,30 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			// There are spare nodes, which an impatient cluster would copy to.
 			c := startCluster(t, setup{nodes: 7})
 			f := c.fill(16)
-			absent := c.busiest(c.stillFor(settleTime))
-			held, before := absent.stored(), absent.copied()
-			if name == "reboot" {
-				before = 0 // its counter starts again
-			}
+			var absent *node
+			var rest logMarks
+			var held, before float64
+			eventually(t, "a time in which no copy begins", func() error {
+				rest = c.markLogs()
+				absent = c.busiest(c.stillFor(settleTime))
+				held, before = absent.stored(), c.total((*node).copied)
+				if name == "reboot" {
+					before -= absent.copied() // its counter starts again
+				}
+				return expect(!slices.ContainsFunc(c.nodes, func(n *node) bool { return copyBegun.MatchString(rest.since(n)) }), "one has")
+			})
 			slotsBefore := f.meters[0].acked.Load()
 			f.live(1)
 			absence.leave(absent)
 			c.awaitSilent(absent)
-			before += c.total((*node).copied) // leaves out moves for balance that began before the absence
+			unrelated := rest.copiesBegunUnawareOf(c, absent)
 			throughout(t, absence.lasts, func() error { f.progress(); return nil })
 			f.stop()
 			absence.rejoin(absent)
 			c.settle()
 
 			missed := float64(f.meters[0].acked.Load()-slotsBefore) / slotsPerMegabyte * megabyte
-			copied := c.total((*node).copied) - before
+			copied := c.total((*node).copied) - before - rest.bytesOf(unrelated)
 			t.Logf("it held %.0f bytes and missed at most %.0f; the cluster copied %.0f", held, missed, copied)
 			check(t, expect(held > 4*missed, "too little history to tell"))
 			check(t, expect(copied <= 2*missed, "history was copied"))
@@ -46,6 +56,60 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			f.verifyCopy(absent)
 		})
 	}
+}
+
+// logMarks holds how long each node's log was at some time.
+type logMarks map[*node]int
+
+func (c *cluster) markLogs() logMarks {
+	marks := logMarks{}
+	for _, n := range c.nodes {
+		marks[n] = len(n.logged())
+	}
+	return marks
+}
+
+func (marks logMarks) since(n *node) string { return n.logged()[marks[n]:] }
+
+var (
+	copyBegun = regexp.MustCompile(`(?:making a keeper|moving a seat)" range=(\w+) why=balance (?:on=(\w+)|from=\w+ to=(\w+) keeper=true)`)
+	copyEnded = regexp.MustCompile(`copied history" range=(\w+) bytes=(\d+)`)
+)
+
+type copying struct {
+	id string
+	to *node
+}
+
+// copiesBegunUnawareOf returns the copies for balance that leaders began before they
+// noticed an absence, and that it therefore cannot have caused. They come at random times.
+func (marks logMarks) copiesBegunUnawareOf(c *cluster, absent *node) (copies []copying) {
+	for _, n := range c.nodes {
+		var unaware string
+		eventually(c.t, "each node to log the absence", func() error {
+			var noticed bool
+			unaware, _, noticed = strings.Cut(marks.since(n), `a partner is silent" name=`+absent.name)
+			return expect(noticed || n == absent, "%s has not", n)
+		})
+		for _, begun := range copyBegun.FindAllStringSubmatch(unaware, -1) {
+			copies = append(copies, copying{begun[1], c.named(begun[2] + begun[3])})
+		}
+	}
+	return copies
+}
+
+// bytesOf returns what some copies have added to the counters of the running processes.
+func (marks logMarks) bytesOf(copies []copying) (total float64) {
+	for n := range marks {
+		log := marks.since(n)
+		log = log[strings.LastIndex(log, "listening")+1:]
+		for _, ended := range copyEnded.FindAllStringSubmatch(log, -1) {
+			if bytes, _ := strconv.ParseFloat(ended[2], 64); slices.Contains(copies, copying{ended[1], n}) {
+				total += bytes
+			}
+		}
+	}
+	return total
 }
 
 func TestLostNodeIsReplacedByManyPeers(t *testing.T) {

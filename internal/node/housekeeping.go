@@ -37,6 +37,7 @@ type housekeeping struct {
 	partnersStale bool
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
+	silent        []string // partners whose silence has been logged
 
 	describeAt, balanceAt time.Duration
 	// neededAt is when a leaving node was last found to be of use.
@@ -109,6 +110,7 @@ func (n *Node) keepHouse() {
 	}
 	if n.now >= n.balanceAt {
 		n.balanceAt = n.now + balance.PlanEvery
+		n.logSilences()
 		if led := n.Seats.Led(n.now); len(led) > 0 {
 			ranges := make([]balance.Range, len(led))
 			for i := range led {
@@ -117,6 +119,23 @@ func (n *Node) keepHouse() {
 			n.balancer.Plan(n.now, ranges, n.surroundings())
 		}
 	}
+}
+
+func (n *Node) logSilences() {
+	silent := slices.DeleteFunc(n.peers.Missing(), func(name string) bool {
+		return n.peers.Incarnation(name) == 0 || n.peers.Silence(name) == 0
+	})
+	for _, name := range silent {
+		if !slices.Contains(n.silent, name) {
+			n.logger.Warn("a partner is silent", "name", name)
+		}
+	}
+	for _, name := range n.silent {
+		if n.peers.Alive(name) {
+			n.logger.Info("a partner answers again", "name", name)
+		}
+	}
+	n.silent = silent
 }
 
 // describe refreshes what the peers and the tree are told.

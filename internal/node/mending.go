@@ -15,6 +15,7 @@ type Mending struct {
 	hole   store.Hole
 	filler *store.Filler
 	next   keys.Key
+	bytes  int
 }
 
 // StartMending begins an attempt, which must be closed.
@@ -31,6 +32,7 @@ func (m *Mending) Request() []byte {
 
 // Take stores one frame of the source's reply.
 func (m *Mending) Take(data []byte) (last bool, err error) {
+	m.bytes += len(data)
 	var frame protocol.ScanFrame
 	chunk, err := frame.UnmarshalMsg(data)
 	switch {
@@ -50,6 +52,9 @@ func (m *Mending) Take(data []byte) (last bool, err error) {
 
 // Progressed reports whether any of the hole has been filled.
 func (m *Mending) Progressed() bool { return m.next != m.hole.Span.Start }
+
+// Received returns the size of the frames so far.
+func (m *Mending) Received() int { return m.bytes }
 
 // Close makes the progress durable.
 func (m *Mending) Close() error { return m.filler.Close() }

@@ -74,6 +74,7 @@ func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rat
 		mend := node.StartMending(repair)
 		err = errors.Join(r.copyFrom(ctx, source, mend, throttle), mend.Close())
 		if mend.Progressed() {
+			r.Logger.Info("copied history", "range", repair.Range.String(), "bytes", mend.Received(), "from", source.Name, "whole", err == nil)
 			break // the hole has changed
 		}
 	}
