@@ -21,6 +21,8 @@ type weather struct {
 	cut, jammed links
 	// intercept, if set, sees each call first, and may hold it back by returning true.
 	intercept func(to *machine, x *exchange) bool
+	// withhold does the same for envelopes between machines.
+	withhold func(from, to *machine, e *node.Envelope) bool
 }
 
 // links is a set of directed links, each from the first machine to the second.
@@ -59,7 +61,9 @@ func (w *world) carry(from *machine, packet node.Packet) {
 				if err != nil {
 					w.failf("%s cannot decode a packet: %v", to, err)
 				}
-				to.node.Receive(to.clock(), envelope)
+				if w.weather.withhold == nil || !w.weather.withhold(from, to, envelope) {
+					to.node.Receive(to.clock(), envelope)
+				}
 			})
 		})
 	}
