@@ -273,3 +273,20 @@ func TestATombstoneLeadsOldDisksToTheSeatsThatMoved(t *testing.T) {
 		w.requireService("after the restore")
 	})
 }
+
+// A meter's first write goes to the directory and then to its own range, and must not wait for each to find the jam.
+func TestALeaderOfTwoIdleRangesYieldsBothWhenItsEntriesDoNotGetThrough(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		w.insist(cluster.RootRange, "one machine leads both", func(root *target) bool {
+			root.order(func(led *replica.LedRange) bool { return led.Transfer(root.seatOf(r.leader)) })
+			return root.leader == r.leader
+		})
+		w.runFor(failoverLimit)
+		w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses[0]))
+		w.runFor(failoverLimit)
+		points := w.spread()
+		points[0].Meter = "999"
+		w.complain(w.write(w.clients[0], points))
+	})
+}
