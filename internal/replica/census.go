@@ -16,6 +16,10 @@ import (
 type census map[cluster.SeatID]cluster.Position
 
 func (s *seat) takeCensus() {
+	// A survey asks only voters, so no other seat would hear that one it counted has lost its disk.
+	if self, seated := s.state.Descriptor.Seat(s.id); !seated || self.Standing == cluster.Learner {
+		return
+	}
 	s.reads.census = census{}
 	s.broadcast(Message{Kind: KindCensus})
 }

@@ -24,8 +24,6 @@ type follower struct {
 	campaignAt time.Duration
 	// elections counts those that the seat has taken part in since it last had a leader.
 	elections int
-	// unfitUntil keeps the lead from coming straight back to a seat whose entries did not get through.
-	unfitUntil time.Duration
 	// ledAt is when the seat last had a live leader.
 	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
@@ -133,7 +131,7 @@ func (s *seat) campaignDelay() time.Duration {
 	return time.Duration(turn)*2*TickInterval + 1
 }
 
-func (s *seat) shunsLead() bool { return s.host.draining || s.host.now < s.unfitUntil }
+func (s *seat) shunsLead() bool { return s.host.draining || s.host.now < s.host.jammedUntil }
 
 func (s *seat) postponeCampaign() {
 	// A vote waits for a sync, so on slow disks an election needs longer.

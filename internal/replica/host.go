@@ -72,6 +72,8 @@ type Host struct {
 	maintainAt time.Duration
 	diskFull   bool
 	draining   bool
+	// jammedUntil keeps every lead away from a machine whose entries did not get through.
+	jammedUntil time.Duration
 }
 
 // Open loads the seats in the log and replays what is committed into the

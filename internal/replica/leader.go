@@ -88,7 +88,7 @@ func (s *seat) tickLeader() {
 		return
 	}
 	if l.lonelyTicks = 0; s.entriesAreJammed() {
-		s.unfitUntil = now + jamMemory
+		s.host.jammedUntil = now + jamMemory
 		s.resign()
 		return
 	}
