@@ -68,6 +68,8 @@ type Host struct {
 
 	early  []earlyMessage
 	outbox []Outgoing
+	// raftBytes holds the encoded Raft messages in outbox.
+	raftBytes []byte
 
 	maintainAt time.Duration
 	diskFull   bool
@@ -181,15 +183,17 @@ func (h *Host) Flush(now time.Duration) {
 
 // WakeAt returns when to call Flush if no input comes before, if that is sooner than the next Tick.
 func (h *Host) WakeAt() (at time.Duration, wanted bool) {
-	reads, writes := len(h.readWave.asking) > 0, len(h.writeWave.waiting) > 0
-	if reads && (!writes || h.readWave.hedgeAt < h.writeWave.nextAt) {
+	at, wanted = h.writesWakeAt()
+	if len(h.readWave.asking) > 0 && (!wanted || h.readWave.hedgeAt < at) {
 		return h.readWave.hedgeAt, true
 	}
-	return h.writeWave.nextAt, writes
+	return at, wanted
 }
 
-// NeedsSync returns the log ticket that is waited for, if it is not yet durable.
-func (h *Host) NeedsSync() (ticket uint64, needed bool) { return h.needed, h.needed > h.synced }
+// NeedsSync returns the log ticket that is waited for, and whether to sync it now.
+func (h *Host) NeedsSync() (ticket uint64, needed bool) {
+	return h.needed, h.needed > h.synced && h.now >= h.writeWave.syncAt
+}
 
 // Durable reports whether a ticket from NeedsSync has been synced.
 func (h *Host) Durable(ticket uint64) bool { return ticket <= h.synced }
@@ -208,6 +212,9 @@ func (h *Host) Synced(now time.Duration, ticket uint64) {
 func (h *Host) Drain() []Outgoing {
 	out := h.outbox
 	h.outbox = h.outbox[:0]
+	if h.raftBytes = h.raftBytes[:0]; cap(h.raftBytes) > maxKeptRaftBytes {
+		h.raftBytes = nil
+	}
 	return out
 }
 

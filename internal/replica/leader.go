@@ -22,6 +22,8 @@ type leader struct {
 
 	// changing is the proposal of the one change that is not yet applied.
 	changing uint64
+	// changeAt is when the latest entry other than point writes was proposed.
+	changeAt time.Duration
 	// siblingSafe is the latest split whose right half is known to have its floor.
 	siblingSafe   uint64
 	findSiblingAt time.Duration
@@ -48,6 +50,7 @@ type progress struct {
 	match      uint64
 	// stuckChecks counts the checks at which the seat was behind, and no further than before.
 	stuckChecks int
+	notice      commitNotice
 }
 
 func (l *leader) progressOf(id cluster.SeatID) *progress {
@@ -59,7 +62,7 @@ func (l *leader) progressOf(id cluster.SeatID) *progress {
 
 func (s *seat) takeLead() {
 	s.leader = &leader{
-		since: s.host.now, term: s.raft.BasicStatus().GetTerm(),
+		since: s.host.now, changeAt: s.host.now, term: s.raft.BasicStatus().GetTerm(),
 		progress: map[cluster.SeatID]*progress{}, woken: true,
 	}
 	s.logger.Debug("leading", "term", s.leader.term)
@@ -76,6 +79,7 @@ func (s *seat) stepDown() {
 func (s *seat) tickLeader() {
 	l, now := s.leader, s.host.now
 	s.dropLateWrites()
+	s.sendOldNotices()
 	if now >= l.checkAt {
 		l.checkAt = now + busyBeat
 		s.beatIfDue()
@@ -239,6 +243,7 @@ func (s *seat) proposeChange(change *rangestate.Change) bool {
 
 func (s *seat) proposeCommand(command *rangestate.Command) bool {
 	s.touch()
+	s.leader.changeAt = s.host.now
 	if command.Change.AltersVoters() {
 		return s.raft.ProposeConfChange(confChange(s.state, command)) == nil
 	}

@@ -48,6 +48,9 @@ const (
 	KindCounted
 )
 
+// KindAwaiting tells the leader that reads wait on the sender, which therefore wants word of each commit at once.
+const KindAwaiting Kind = 32
+
 // Message goes from one seat to another seat of the same range.
 type Message struct {
 	Kind     Kind

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"meterline/internal/cluster"
 	"meterline/internal/wal"
@@ -17,6 +16,8 @@ const (
 	maxInflightBytes = 8 << 20
 	// transferBeats is how many heartbeats a transfer of leadership may take.
 	transferBeats = 5
+	// maxKeptRaftBytes bounds the room for encoding messages that is kept between flushes.
+	maxKeptRaftBytes = 1 << 20
 )
 
 // durability holds back what a seat may say only once its log is synced.
@@ -74,7 +75,7 @@ func (s *seat) startRaft() {
 
 func (s *seat) dropRaft() {
 	s.stepDown()
-	s.raft, s.held = nil, nil
+	s.raft, s.held, s.echoes = nil, nil, echoes{}
 	s.setLead(0)
 }
 
@@ -84,8 +85,8 @@ func (s *seat) raiseBarrier() {
 }
 
 func (s *seat) stepRaft(sender cluster.Seat, data []byte, version cluster.Position) {
-	m := new(pb.Message)
-	if s.raft == nil || proto.Unmarshal(data, m) != nil || m.GetFrom() != uint64(sender.ID) || m.GetTo() != uint64(s.id) {
+	m, err := decodeRaft(data)
+	if s.raft == nil || err != nil || m.GetFrom() != uint64(sender.ID) || m.GetTo() != uint64(s.id) {
 		return
 	}
 	s.noteContact(sender.ID, sender.Node)
@@ -95,9 +96,15 @@ func (s *seat) stepRaft(sender cluster.Seat, data []byte, version cluster.Positi
 			return
 		}
 	case pb.MsgApp:
-		if len(m.GetEntries()) > 0 && s.host.backlogged() {
+		if len(m.GetEntries()) == 0 {
+			break
+		}
+		if s.host.backlogged() {
 			return // the leader sends it again
 		}
+		s.host.writeWave.hearEntries(s.host.now)
+	case pb.MsgHeartbeat:
+		s.lastAck = acknowledgement{} // the leader may have missed it
 	case pb.MsgSnap:
 		return
 	}
@@ -182,13 +189,17 @@ func (s *seat) sendRaft(m *pb.Message) {
 		s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 		return
 	}
-	data, err := proto.Marshal(m)
-	if err != nil {
-		panic(err)
+	if !s.repeatsAck(m) && !s.holdsNotice(m) {
+		s.transmit(m)
 	}
-	kind := KindRaft
+}
+
+func (s *seat) transmit(m *pb.Message) {
+	h, kind := s.host, KindRaft
 	if m.GetType() == pb.MsgApp {
 		kind = KindAppend
 	}
-	s.send(to, Message{Kind: kind, Data: data})
+	start := len(h.raftBytes)
+	h.raftBytes = appendRaft(h.raftBytes, m)
+	s.send(cluster.SeatID(m.GetTo()), Message{Kind: kind, Data: h.raftBytes[start:]})
 }

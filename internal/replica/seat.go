@@ -43,6 +43,7 @@ type seat struct {
 	raft *raft.RawNode // nil when recovering
 	durability
 	follower
+	echoes
 	leader *leader // nil unless leading
 	keeper
 	reads readChecks
@@ -187,6 +188,8 @@ func (s *seat) step(from cluster.Node, m *Message) {
 		s.answerCensus(sender)
 	case KindCounted:
 		s.counted(m.From, m.Position)
+	case KindAwaiting:
+		s.promptSeat(m.From)
 	case KindFenced:
 		s.fenced()
 	}
@@ -229,6 +232,7 @@ func (s *seat) process() {
 	if !s.retired {
 		s.feed(feedBudget)
 		s.advanceReads()
+		s.askForCommits()
 	}
 }
 

@@ -8,16 +8,13 @@ import (
 )
 
 // A message or a sync costs far more than what it carries, so a busy machine
-// starts the read checks of all its ranges together, and likewise their log
-// entries. An idle one starts each at once. Waves only ever delay a start.
+// starts the read checks of all its ranges together. An idle one starts each at
+// once. Waves only ever delay a start.
 const (
 	// hedgeAfter is how long a wave waits for the seats that it asked first.
 	hedgeAfter = 2 * time.Millisecond
 	// slowMemory is how long a node that kept a wave waiting is asked last.
 	slowMemory = 100 * time.Millisecond
-	// writePace is the least time between waves of entries, while writers have lately overlapped.
-	writePace    = 4 * time.Millisecond
-	writerMemory = 20 * time.Millisecond
 )
 
 // readWave is the read checks that are out. The next wave goes when it is answered.
@@ -89,44 +86,4 @@ func (s *seat) hedge() {
 		}
 	}
 	s.askAll(s.reads.asking)
-}
-
-// writeWave paces the entries of the ranges that a machine leads.
-type writeWave struct {
-	waiting []*seat
-	// The latest wave began at openAt. Others may join it until time moves on.
-	openAt, nextAt time.Duration
-
-	lastWriter       uint64
-	lastAt, sharedAt time.Duration
-}
-
-// noteWriter tells a lone writer, which would gain nothing by waiting, from many.
-func (w *writeWave) noteWriter(now time.Duration, writer uint64) {
-	if writer != w.lastWriter && now-w.lastAt < writePace {
-		w.sharedAt = now
-	}
-	w.lastWriter, w.lastAt = writer, now
-}
-
-// mayPropose reports whether a seat may start an entry now. If not, it will be woken when it may.
-func (h *Host) mayPropose(s *seat) bool {
-	w := &h.writeWave
-	if h.now >= w.nextAt || h.now-w.sharedAt > writerMemory {
-		w.openAt, w.nextAt = h.now, h.now+writePace
-	}
-	if h.now != w.openAt && !s.awaitsWave {
-		s.awaitsWave, w.waiting = true, append(w.waiting, s)
-	}
-	return h.now == w.openAt
-}
-
-func (h *Host) releaseWrites() {
-	if w := &h.writeWave; h.now >= w.nextAt {
-		for _, s := range w.waiting {
-			s.awaitsWave = false
-			s.touch()
-		}
-		w.waiting = w.waiting[:0]
-	}
 }

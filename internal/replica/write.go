@@ -35,6 +35,7 @@ type writeQueue struct {
 
 type proposal struct {
 	id     uint64
+	at     time.Duration
 	writes []Write
 }
 
@@ -52,7 +53,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	q := &s.leader.writeQueue
 	q.queued, q.queuedBytes = append(q.queued, w), q.queuedBytes+len(w.Batch)
-	h.writeWave.noteWriter(now, w.Writer)
+	h.writeWave.note(now, &w)
 	s.touch()
 }
 
@@ -136,7 +137,7 @@ func (s *seat) proposeWrites() {
 			return
 		}
 		taken := len(command.Writes)
-		q.proposed = append(q.proposed, proposal{id: command.Proposal, writes: q.queued[:taken:taken]})
+		q.proposed = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: q.queued[:taken:taken]})
 		q.queued, q.queuedBytes = q.queued[taken:], q.queuedBytes-bytes
 	}
 }
@@ -159,6 +160,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	if at < 0 {
 		return
 	}
+	s.host.writeWave.noteCommit(s.host.now - q.proposed[at].at)
 	for i, w := range q.proposed[at].writes {
 		w.Done(s.result(&w, verdicts[i]))
 	}

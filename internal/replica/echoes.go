@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meterline/internal/cluster"
+)
+
+// Raft follows each commit with an empty append to every follower, which answers
+// by repeating its last acknowledgement. That is half of all messages. The repeat
+// is dropped. The notice of a commit is held back, since the next entry will carry
+// it, unless the follower has readers. To Raft these are loss and delay.
+const (
+	// noticeDelay is how long a notice is held, to the next tick.
+	noticeDelay = TickInterval
+	// readerMemory is how long a seat is told of commits at once after a read has waited on it.
+	readerMemory = 10 * time.Second
+	// changeHaste is how long all seats are, after an entry other than point writes.
+	changeHaste = 200 * time.Millisecond
+)
+
+// echoes is what a follower has lately told its leader.
+type echoes struct {
+	lastAck acknowledgement
+	// askAt is when it may ask for commits again.
+	askAt time.Duration
+}
+
+type acknowledgement struct{ to, term, index uint64 }
+
+// commitNotice is what a leader has yet to tell one follower.
+type commitNotice struct {
+	held        *pb.Message
+	heldAt      time.Duration
+	commit      uint64 // in the latest append, held or sent
+	promptUntil time.Duration
+}
+
+// repeatsAck reports whether m tells the leader nothing new. A heartbeat
+// makes the seat forget, so an acknowledgement that was lost does go again.
+func (s *seat) repeatsAck(m *pb.Message) bool {
+	if m.GetType() != pb.MsgAppResp {
+		return false
+	}
+	before := s.lastAck
+	if s.lastAck = (acknowledgement{m.GetTo(), m.GetTerm(), m.GetIndex()}); m.GetReject() {
+		s.lastAck = acknowledgement{}
+		return false
+	}
+	return s.lastAck == before
+}
+
+// holdsNotice keeps m for later if it only gives word of a commit that nobody waits for.
+func (s *seat) holdsNotice(m *pb.Message) bool {
+	l, now := s.leader, s.host.now
+	if l == nil || m.GetType() != pb.MsgApp {
+		return false
+	}
+	n := &l.progressOf(cluster.SeatID(m.GetTo())).notice
+	hold := len(m.GetEntries()) == 0 && m.GetCommit() > n.commit &&
+		now >= n.promptUntil && l.changing == 0 && now-l.changeAt > changeHaste
+	if n.held == nil {
+		n.heldAt = now
+	}
+	if n.held, n.commit = nil, m.GetCommit(); hold {
+		n.held = m
+	}
+	return hold
+}
+
+func (s *seat) sendNotice(n *commitNotice) {
+	if n.held != nil {
+		s.transmit(n.held)
+		n.held = nil
+	}
+}
+
+func (s *seat) sendOldNotices() {
+	for _, other := range s.state.Descriptor.Seats {
+		if p := s.leader.progress[other.ID]; p != nil && s.host.now-p.notice.heldAt >= noticeDelay {
+			s.sendNotice(&p.notice)
+		}
+	}
+}
+
+// askForCommits goes out together with the read check, so that a first read waits no longer.
+func (s *seat) askForCommits() {
+	if s.reads.count == 0 || s.raft == nil || s.leader != nil || s.lead == 0 || s.host.now < s.askAt {
+		return
+	}
+	if s.state.Applied != s.log.Last() || len(s.reads.decided) > 0 {
+		s.askAt = s.host.now + busyBeat
+		s.send(s.lead, Message{Kind: KindAwaiting})
+	}
+}
+
+func (s *seat) promptSeat(id cluster.SeatID) {
+	if s.leader != nil {
+		n := &s.leader.progressOf(id).notice
+		n.promptUntil = s.host.now + readerMemory
+		s.sendNotice(n)
+	}
+}
