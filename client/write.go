@@ -26,8 +26,10 @@ type Point struct {
 // The zero value is ready to use. Of points with the same key, the last added wins.
 type Batch struct {
 	points batch.Builder
-	// series is the key of the point last added, and the rest are its names.
-	series, feeder, meter, channel []byte
+	// series is the key of the point last added, and the others are two of its names.
+	series, feeder, channel []byte
+	// meterAt is where the meter begins in series.
+	meterAt int
 }
 
 // Add adds a point, or returns ErrInvalid and leaves the batch as it was.
@@ -42,29 +44,28 @@ func add[T keys.Text](b *Batch, feeder, meter, channel T, time int64, value floa
 	if time == keys.MaxTime {
 		return fmt.Errorf("%w: time %d is too late to store", ErrInvalid, time)
 	}
-	// Points come a feeder, a series or a channel at a time, so most names need no second look.
-	known := len(b.series) > 0
-	sameFeeder, sameChannel := known && string(feeder) == string(b.feeder), known && string(channel) == string(b.channel)
-	if !sameFeeder || !sameChannel || string(meter) != string(b.meter) {
-		err := checkMeter(meter)
-		if err == nil && !sameFeeder {
-			err = keys.CheckName("feeder", feeder, keys.MaxIDLength)
-		}
-		if err == nil && !sameChannel {
-			err = keys.CheckName("channel", channel, keys.MaxChannelLength)
-		}
-		if err != nil {
+	if len(meter) == 0 {
+		return fmt.Errorf("%w: the meter is empty", ErrInvalid)
+	}
+	// Points come a feeder or a channel at a time, so most names need no second look.
+	if b.meterAt == 0 || string(feeder) != string(b.feeder) {
+		if err := keys.CheckName("feeder", feeder, keys.MaxIDLength); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-		if !sameFeeder {
-			b.feeder = append(b.feeder[:0], feeder...)
-		}
-		if !sameChannel {
-			b.channel = append(b.channel[:0], channel...)
-		}
-		b.meter = append(b.meter[:0], meter...)
-		b.series = keys.AppendSeries(b.series[:0], feeder, meter, channel)
+		b.feeder, b.series = append(b.feeder[:0], feeder...), keys.AppendID(append(b.series[:0], keys.SpacePoints), feeder)
+		b.meterAt = len(b.series)
 	}
+	if string(channel) != string(b.channel) {
+		if err := keys.CheckName("channel", channel, keys.MaxChannelLength); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		b.channel = append(b.channel[:0], channel...)
+	}
+	pair, err := keys.AppendCheckedID(b.series[:b.meterAt], "meter", meter)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	b.series = append(pair, channel...)
 	b.points.Add(b.series, time, value)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"meterline/internal/block"
@@ -13,6 +14,9 @@ import (
 
 // minBlock is the least run of one series that is worth a block's header and the time to plan it.
 const minBlock = 32
+
+// Encode begins with room for live readings, up to a limit because long runs take far less.
+const usualPointBytes, usualOverhead, maxFirstRoom = 8, 96, 64 << 10
 
 // Encode appends points [from, next) as one Batch, after Sort. next is `to`
 // unless that would pass maxBytes or MaxPoints; the first point is taken
@@ -23,6 +27,7 @@ func (b *Builder) Encode(dst []byte, from, to, maxBytes int) (out []byte, next i
 	}
 	to = min(to, from+MaxPoints)
 	w := writer{base: chooseBase(b.points[from:to])}
+	dst = slices.Grow(dst, min(usualPointBytes*(to-from)+usualOverhead, maxFirstRoom))
 	w.out = binary.AppendVarint(append(dst, version), w.base/second)
 	var last trailer
 	for next = from; next < to; {
@@ -58,7 +63,9 @@ type writer struct {
 	limit      int // on len(out)
 	base, time int64
 
-	pair           []byte
+	pair []byte
+	// number masks the bytes of the pair's last word that may change and leave a pair of the same form.
+	number         uint64
 	channel, known int
 	channels       [tableSize][]byte
 	// exponents[i] suited the last value on channel i.
@@ -102,9 +109,21 @@ func (w *writer) startRecord() (start int) {
 }
 
 func (w *writer) key(series []byte) (control uint) {
+	if size := len(w.pair); w.number != 0 && len(series) >= size {
+		word := binary.BigEndian.Uint64
+		tail, front := word(series[size-8:]), word(series)^word(w.pair)
+		if changed := tail ^ word(w.pair[size-8:]); changed&^w.number == 0 && front>>(8*uint(16-size)) == 0 {
+			control = uint(bits.Len64(changed)+7) / 8
+			w.out, w.pair = appendLow(w.out, tail, int(control)), series[:size]
+			return control | w.channelName(series[size:])<<channelShift
+		}
+	}
 	// A malformed key has no channel here, and is left for Validate to refuse.
-	_, _, channel, _ := keys.Cut(series)
+	_, second, channel, ok := keys.Cut(series)
 	pair := series[:len(series)-len(channel)]
+	if w.number = 0; ok && len(pair) >= 8 && len(pair) <= 16 && len(second) <= pairLiteral {
+		w.number = numberIn(second, 0).mask
+	}
 	shared := commonPrefix(w.pair, pair)
 	if size := len(pair) - shared; len(pair) == len(w.pair) && size < pairLiteral {
 		var tail uint64
@@ -133,7 +152,10 @@ func commonPrefix(a, b []byte) (n int) {
 }
 
 func (w *writer) channelName(name []byte) (how uint) {
-	for how, place := range [...]int{channelSame: w.channel, channelNext: w.channel + 1, channelFirst: 0} {
+	if w.known > 0 && bytes.Equal(w.channels[w.channel], name) {
+		return channelSame
+	}
+	for how, place := range [...]int{channelSame: tableSize, channelNext: w.channel + 1, channelFirst: 0} {
 		if place < w.known && bytes.Equal(w.channels[place], name) {
 			w.channel = place
 			return uint(how)
@@ -183,6 +205,10 @@ func (w *writer) value(value float64) (control uint) {
 		return formZero << formShift
 	}
 	guess := &w.exponents[w.channel]
+	// Forms up to 6 are their own exponents, and most values are in the one that the last was.
+	if digits := decimals[*guess].Digits(value); digits == int64(int32(digits)) && math.Float64bits(float64(digits)/decimals[*guess].Power()) == pattern {
+		return w.digits(digits, uint(*guess))
+	}
 	for try, exponent := 0, *guess; try <= len(formsOf); try, exponent = try+1, uint8(try) {
 		digits := decimals[exponent].Digits(value)
 		if digits != int64(int32(digits)) {
@@ -190,14 +216,19 @@ func (w *writer) value(value float64) (control uint) {
 		}
 		for _, form := range formsOf[exponent] {
 			if math.Float64bits(decimals[form].Float(digits)) == pattern {
-				size := bits.Len64(uint64(digits^digits>>63))/8 + 1
-				w.out, *guess = appendLow(w.out, uint64(digits), size), exponent
-				return form<<formShift | uint(size-1)<<sizeShift
+				*guess = exponent
+				return w.digits(digits, form)
 			}
 		}
 	}
 	w.out = appendLow(w.out, pattern, 8)
 	return formRaw << formShift
+}
+
+func (w *writer) digits(digits int64, form uint) (control uint) {
+	size := bits.Len64(uint64(digits^digits>>63))/8 + 1
+	w.out = appendLow(w.out, uint64(digits), size)
+	return form<<formShift | uint(size-1)<<sizeShift
 }
 
 type columns struct {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,8 @@ const (
 	maxBatchBytes = 8 << 20
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
+	// maxSpareBody is the largest body whose memory is used again.
+	maxSpareBody = 1 << 20
 )
 
 var (
@@ -36,6 +39,7 @@ var (
 	errEncoding = errors.New("the Content-Encoding must be gzip or identity")
 
 	spareBatches = sync.Pool{New: func() any { return new(client.Batch) }}
+	spareBodies  sync.Pool
 	spareGzip    = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
@@ -63,6 +67,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		a.refuseBody(w, err)
 		return
 	}
+	defer keepBody(body)
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 
 	parser := lineproto.Parser{Precision: precision, Now: time.Now()}
@@ -157,10 +162,11 @@ func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
 		if len(body) == cap(body) {
 			// One byte more than expected leaves room to find the end.
 			size := min(max(4*len(body), 32<<10), expected+1)
-			if err := lease.grow(size - len(body)); err != nil {
+			room := spareBody(size)
+			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
 				return nil, err
 			}
-			body = append(make([]byte, 0, size), body...)
+			body = append(slices.Grow(room, size)[:0:max(size, cap(room))], body...)
 		}
 		n, err := source.Read(body[len(body):cap(body)])
 		switch body = body[:len(body)+n]; {
@@ -171,6 +177,26 @@ func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
 		case err != nil:
 			return nil, err
 		}
+	}
+}
+
+// spareBody returns an earlier request's memory if that is not far over the size, or nil.
+func spareBody(size int) []byte {
+	spare, _ := spareBodies.Get().(*[]byte)
+	if spare == nil || cap(*spare) < size {
+		return nil
+	}
+	if cap(*spare) > 4*size {
+		spareBodies.Put(spare)
+		return nil
+	}
+	return (*spare)[:0]
+}
+
+// keepBody offers a body's memory to later requests.
+func keepBody(body []byte) {
+	if cap(body) <= maxSpareBody {
+		spareBodies.Put(&body)
 	}
 }
 

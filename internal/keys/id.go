@@ -51,20 +51,43 @@ func CheckName[T Text](what string, name T, maxLength int) error {
 
 // AppendID appends the encoding of an id that has passed CheckName.
 func AppendID[T Text](dst []byte, id T) []byte {
-	var number uint64
+	number, ok := numberOf(id)
+	switch {
+	case !ok:
+		return append(append(append(dst, tagText), id...), 0)
+	case len(id) >= len(packedWidth):
+		return append(append(dst, byte(len(id))), id...)
+	}
+	return appendPacked(dst, number, len(id))
+}
+
+// AppendCheckedID is CheckName and AppendID, in one pass over a number.
+func AppendCheckedID[T Text](dst []byte, what string, id T) ([]byte, error) {
+	if number, ok := numberOf(id); ok && len(id) < len(packedWidth) {
+		return appendPacked(dst, number, len(id)), nil
+	}
+	if err := CheckName(what, id, MaxIDLength); err != nil {
+		return dst, err
+	}
+	return AppendID(dst, id), nil
+}
+
+// numberOf reports whether id is digits alone. The number wraps if they are many.
+func numberOf[T Text](id T) (number uint64, ok bool) {
 	for i := range len(id) {
 		digit := id[i] - '0'
 		if digit > 9 {
-			return append(append(append(dst, tagText), id...), 0)
+			return 0, false
 		}
 		number = number*10 + uint64(digit)
 	}
-	dst = append(dst, byte(len(id)))
-	if len(id) >= len(packedWidth) {
-		return append(dst, id...)
-	}
-	for i := packedWidth[len(id)] - 1; i >= 0; i-- {
-		dst = append(dst, byte(number>>(8*i)))
+	return number, true
+}
+
+func appendPacked(dst []byte, number uint64, digits int) []byte {
+	dst = append(dst, byte(digits))
+	for i := packedWidth[digits] - 1; i >= 0; i-- {
+		dst = append(dst, byte(number>>(8*i&63)))
 	}
 	return dst
 }

@@ -35,6 +35,7 @@ type Parser struct {
 	linesRead int
 	line      line
 	channel   []byte
+	shapes    shapes
 }
 
 // line is one parsed line. Its slices are reused.
@@ -63,20 +64,22 @@ const pointOverhead = 40
 // Unless text is the final piece, it leaves a last line that may be unfinished.
 func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest []byte) {
 	for len(text) > 0 && maxBytes > 0 {
-		size, lines := p.line.readPlain(text), 1
+		size, lines, added := p.shapes.read(text), 1, 0
 		var err error
-		if size == 0 {
+		if size > 0 {
+			added, err = p.emitShaped(sink)
+		} else if size = p.line.readPlain(text); size > 0 {
+			added, err = p.emit(sink, text[:size])
+		} else {
 			if size = lineSize(text, final); size == 0 {
 				break
 			}
 			lines = max(1, bytes.Count(text[:size], []byte{'\n'}))
-			err = p.line.readAny(text[:size])
+			if err = p.line.readAny(text[:size]); err == nil && len(p.line.fields) > 0 {
+				added, err = p.emit(sink, nil)
+			}
 		}
-		if err == nil && len(p.line.fields) > 0 {
-			var added int
-			added, err = p.emit(sink)
-			maxBytes -= added
-		}
+		maxBytes -= added
 		if err != nil {
 			p.Refused.add(p.linesRead+1, err)
 		}
@@ -89,17 +92,40 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 // LinesRead counts the lines that Parse has consumed.
 func (p *Parser) LinesRead() int { return p.linesRead }
 
-// emit checks the whole line before it adds any of its points.
-func (p *Parser) emit(sink Sink) (addedBytes int, err error) {
+func (p *Parser) timeOf(timestamp int64, given bool) (int64, error) {
+	if !given {
+		return p.Now.Truncate(p.Precision.unit()).UnixNano(), nil
+	}
+	return p.Precision.nanoseconds(timestamp)
+}
+
+// emitShaped adds the points of a line whose shape, and so whose channels, have been accepted before.
+func (p *Parser) emitShaped(sink Sink) (addedBytes int, err error) {
+	s := &p.shapes
+	at, err := p.timeOf(s.timestamp, s.hasTime)
+	if err != nil {
+		return 0, err
+	}
+	feeder, meter := s.ids[holeFeeder], s.ids[holeMeter]
+	for i, channel := range s.last.channels {
+		if err := sink.AddBytes(feeder, meter, channel, at, s.values[i]); err != nil {
+			return addedBytes, err
+		}
+		addedBytes += len(feeder) + len(meter) + len(channel) + pointOverhead
+		p.Points++
+	}
+	return addedBytes, nil
+}
+
+// emit checks the whole line before it adds any of its points. It is given the text of a plain line.
+func (p *Parser) emit(sink Sink, plainText []byte) (addedBytes int, err error) {
 	l := &p.line
 	feeder, meter, err := p.takeIDs()
 	if err != nil {
 		return 0, err
 	}
-	var at int64
-	if !l.hasTime {
-		at = p.Now.Truncate(p.Precision.unit()).UnixNano()
-	} else if at, err = p.Precision.nanoseconds(l.timestamp); err != nil {
+	at, err := p.timeOf(l.timestamp, l.hasTime)
+	if err != nil {
 		return 0, err
 	}
 	// The sink checks the first field's names itself, before anything is added.
@@ -116,6 +142,9 @@ func (p *Parser) emit(sink Sink) (addedBytes int, err error) {
 		}
 		addedBytes += len(feeder) + len(meter) + len(p.channel) + pointOverhead
 		p.Points++
+	}
+	if plainText != nil && p.shapes.worthTrying() {
+		p.shapes.learn(plainText, l, feeder, meter)
 	}
 	return addedBytes, nil
 }

@@ -1,6 +1,7 @@
 package lineproto
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"reflect"
@@ -91,7 +92,7 @@ func TestDifferentLinesNeverShareAChannel(t *testing.T) {
 	}
 }
 
-// checkText compares the plain reader with the library, and whole text with text cut in two.
+// checkText compares the plain reader with the library, shapes with both, and whole text with text cut in two.
 func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 	var plain, general line
 	if size := plain.readPlain([]byte(text)); size > 0 {
@@ -102,6 +103,14 @@ func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 		}
 	}
 	want, wantRefused := parseAll("", text)
+	var unshaped recorder
+	forgetful := newParser("")
+	for rest := []byte(text); len(rest) > 0; forgetful.shapes = (shapes{}) {
+		rest = forgetful.Parse(rest, true, &unshaped, 1)
+	}
+	if refused := forgetful.Refused.Describe(maxListed, "; "); !slices.Equal(unshaped, want) || refused != wantRefused {
+		t.Fatalf("%q: with shapes %q, %q; without, %q, %q", text, want, wantRefused, unshaped, refused)
+	}
 	var got recorder
 	p := newParser("")
 	rest := p.Parse([]byte(text[:cut]), false, &got, math.MaxInt)
@@ -123,7 +132,29 @@ func TestReadersAgree(t *testing.T) {
 	})
 }
 
+func TestLinesOfOneShapeAreReadAsIfAlone(t *testing.T) {
+	frames := []string{"p,feeder=F,meter=M w=V T\n", "p,meter=M,a=b,feeder=F w=V,v=V\r\n", `p\ q,meter=M w=V T` + "\n", "p,meter=M,a=F w\\,x=V T\n"}
+	ids := []string{"1", "14", "007", "12345678", "123456789012", "m-1", "é", `a\ b`, "", "1#", "1=", "\xff"}
+	numbers := []string{"1", "0", "-0", "1.5", "0.125", "12345.6", "1.234567", "1234567", "123456.7", "1.", ".5", "1.2.3", "-2.25",
+		"3i", "1e3", "t", "", "1#", "1é", "0.45399999999999996", "9007199254740993i", "1767225600000000000", "1767225600", "9223372036854775808", "00000000000000000001"}
+	rapid.Check(t, func(t *rapid.T) {
+		var text []byte
+		for _, c := range []byte(strings.Join(rapid.SliceOf(rapid.SampledFrom(frames)).Draw(t, "frames"), "")) {
+			switch c {
+			case 'F', 'M':
+				text = append(text, rapid.SampledFrom(ids).Draw(t, "id")...)
+			case 'V', 'T':
+				text = append(text, rapid.SampledFrom(numbers).Draw(t, "number")...)
+			default:
+				text = append(text, c)
+			}
+		}
+		checkText(t, string(text), rapid.IntRange(0, len(text)).Draw(t, "cut"))
+	})
+}
+
 func FuzzParse(f *testing.F) {
+	f.Add("p,feeder=1,meter=2 w=1.5,v=2 12\np,feeder=14,meter=12345678 w=12.125,v=3i 1767225600000000000\np,feeder=a,meter=b w=0,v=1\r\n", uint(9))
 	f.Add("p,meter=1,a=b w=1.5,n=3i 12\r\np,meter=2 s=\"a\n\\\"\",t=\"\" 1\n", uint(40))
 	f.Fuzz(func(t *testing.T, text string, cut uint) { checkText(t, text, int(cut%uint(len(text)+1))) })
 }
@@ -152,6 +183,11 @@ func BenchmarkParse(b *testing.B) {
 	parse := func(text []byte) { newParser("").Parse(text, true, discard{}, math.MaxInt) }
 	run("plain", sample("power"), parse)
 	run("escaped", sample(`real\ power`), parse)
+	var unlike []byte
+	for i, line := range slices.Collect(bytes.Lines(sample("power"))) {
+		unlike = fmt.Appendf(unlike, "power,serial=%d%s", i, line[len("power"):])
+	}
+	run("no-two-alike", unlike, parse)
 	run("through-the-library", sample(`real#power`), parse)
 	run("library-alone", sample("power"), func(text []byte) {
 		for d := lineprotocol.NewDecoderWithBytes(text); d.Next(); {

@@ -2,7 +2,6 @@ package lineproto
 
 import (
 	"bytes"
-	"math"
 	"strconv"
 	"unicode/utf8"
 
@@ -120,12 +119,6 @@ func plainNumber(text []byte) (float64, bool) {
 
 // plainInteger reads an int64 with no sign.
 func plainInteger(text []byte) (int64, bool) {
-	var n uint64
-	for _, c := range text {
-		if c-'0' > 9 {
-			return 0, false
-		}
-		n = n*10 + uint64(c-'0')
-	}
-	return int64(n), len(text) > 0 && len(text) <= 19 && n <= math.MaxInt64
+	n, end := integerAt(text, 0)
+	return n, end > 0 && end == len(text)
 }
