@@ -47,6 +47,9 @@ func (b *Balancer) noteSilences() {
 		}
 		if b.leadsHeldUntil = b.now + shakenFor; silence > blip {
 			b.shakenUntil = b.leadsHeldUntil
+		} else {
+			// Its leads have already fallen to others, so the loads are distorted before it counts as absent.
+			b.shakenUntil = max(b.shakenUntil, b.now+blip)
 		}
 	}
 }
