@@ -120,11 +120,11 @@ func (p *piece) locate(e *env) {
 }
 
 // prepare returns the next attempt.
-func (p *piece) prepare(at place) protocol.WritePiece {
+func (p *piece) prepare(at place, repeatable bool) protocol.WritePiece {
 	// Whatever this range saves from now on has a greater index than known. The
 	// index of another range says nothing here, as two halves count on separately.
 	known := max(at.index, at.route.Changed.Index)
-	if !p.maybeSaved() || known < p.since {
+	if repeatable || !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
 	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Registered: p.registered, Batch: p.batch}

@@ -37,7 +37,7 @@ func (r *rounds) register() {
 	for _, p := range r.registering {
 		addEntries(entries, p.batch, p.unregistered)
 	}
-	r.registration = new(rounds)
+	r.registration = &rounds{repeatable: true}
 	r.registration.init(r.env, entries)
 	r.registration.step(true)
 }

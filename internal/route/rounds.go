@@ -29,6 +29,8 @@ type rounds struct {
 	// pieces are this round's and later the next round's.
 	pieces, later []*piece
 	attempts      []*attempt
+	// repeatable means that saving a piece twice does no harm, as with directory entries.
+	repeatable bool
 	// saved means that some piece was.
 	saved bool
 	// failure is an error that trying again cannot mend.
@@ -106,7 +108,7 @@ func (r *rounds) send() {
 			a = &attempt{addr: addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence}}
 			filling[addr], due = a, append(due, a)
 		}
-		a.request.Pieces = append(a.request.Pieces, p.prepare(at))
+		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable))
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
 	}
 	for _, a := range due {
@@ -226,9 +228,9 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, addr, result.Index)
-		if p.doubt {
+		if p.doubt && !r.repeatable {
 			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))
-		} else if len(p.open) == 0 && result.Index > p.since {
+		} else if (len(p.open) == 0 || r.repeatable) && result.Index > p.since {
 			p.nextAt = 0
 		} else {
 			p.failed(addr, FaultText(fault))
