@@ -242,6 +242,10 @@ func (m *machine) diskStep(err error, retry func()) bool {
 }
 
 func (m *machine) sync() {
+	if m.stalledUntil > m.w.now {
+		m.after(m.diskDelay(m.w.shape.slowDisk), m.sync)
+		return
+	}
 	if ticket, err := m.node.Log.Sync(); m.diskStep(err, m.sync) {
 		m.after(m.w.upTo(m.w.shape.slowDisk/4), func() {
 			m.syncBegan = 0
