@@ -174,8 +174,8 @@ func (m *machine) synced() bool {
 	if m.process == nil {
 		return false
 	}
-	_, waiting := m.node.Seats.NeedsSync()
-	return !waiting
+	ticket, _ := m.node.Seats.NeedsSync()
+	return m.node.Seats.Durable(ticket)
 }
 
 func oldDisk(w *world) { w.rollBack(w.victim()) }
