@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -16,7 +17,8 @@ import (
 // which would otherwise cost a system call for each 16 KB record.
 type socket struct {
 	net.Conn
-	onClose func() // may be nil
+	onClose func()  // may be nil
+	direct  *direct // nil until upgraded
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding
@@ -25,6 +27,7 @@ type socket struct {
 	hasty   bool
 	unsent  []byte
 	failure error
+	parts   [2][]byte // scratch space
 }
 
 func (s *socket) setHasty(hasty bool) {
@@ -53,30 +56,54 @@ func (s *socket) catchUp() error {
 	return err
 }
 
+// upgrade says that net/http is done with the socket.
+func (s *socket) upgrade() error {
+	conn, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return errors.New("not a socket")
+	}
+	raw, err := conn.SyscallConn()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.direct = newDirect(raw)
+	return err
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.direct == nil {
+		return s.Conn.Read(b)
+	}
+	return s.direct.read(b)
+}
+
 // send writes b after whatever is unsent. s.mu must be held.
 func (s *socket) send(b []byte) (int, error) {
-	if s.hasty {
-		taken := 0
-		if len(s.unsent) == 0 {
-			var err error
-			s.control(func(fd int) { taken, err = unix.Write(fd, b) })
-			if err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
-				s.failure = err
-			}
-		}
-		s.unsent = append(s.unsent, b[max(taken, 0):]...)
+	if s.direct == nil {
+		return s.Conn.Write(b)
+	}
+	if s.hasty && len(s.unsent) > 0 {
+		s.unsent = append(s.unsent, b...)
 		return len(b), nil
 	}
-	if unsent := s.unsent; len(unsent) > 0 {
-		s.unsent = nil
-		if _, err := s.Conn.Write(unsent); err != nil {
-			return 0, err
-		}
-	}
-	if len(b) == 0 {
+	if len(s.unsent)+len(b) == 0 {
 		return 0, nil
 	}
-	return s.Conn.Write(b)
+	s.parts = [2][]byte{s.unsent, b}
+	defer clear(s.parts[:])
+	left, err := s.direct.write(s.parts[:], s.hasty)
+	if s.unsent = nil; !s.hasty && err != nil {
+		return 0, err
+	}
+	s.unsent, s.failure = slices.Concat(left...), cmp.Or(s.failure, err)
+	return len(b), nil
+}
+
+// writeParts is Write for parts that are too large to join. It uses up the slice.
+func (s *socket) writeParts(parts [][]byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.direct.write(parts, false)
+	return err
 }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -125,8 +152,7 @@ func (s *socket) CloseWrite() error {
 func (s *socket) readable() bool {
 	readable := false
 	s.control(func(fd int) {
-		var b [1]byte
-		_, _, err := unix.Recvfrom(fd, b[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		err := peekNow(uintptr(fd))
 		readable = !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR)
 	})
 	return readable

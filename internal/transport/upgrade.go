@@ -58,6 +58,9 @@ func acceptUpgrade(w http.ResponseWriter) (*wire, error) {
 	}
 	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
 		upgradeProtocol, clockHeader, now())
+	if err == nil {
+		err = socketUnder(conn).upgrade()
+	}
 	if err != nil {
 		_ = socketUnder(conn).Close()
 		return nil, err
@@ -83,6 +86,9 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, remoteClo
 	w := newWire(s.secure(sock, addr))
 	_ = w.SetDeadline(time.Now().Add(handshakeTimeout))
 	clock, err := s.requestUpgrade(w, addr, path)
+	if err == nil {
+		err = sock.upgrade()
+	}
 	if err != nil {
 		_ = w.Close()
 		return nil, remoteClock{}, explainTLS(err)

@@ -28,8 +28,7 @@ type wire struct {
 
 	// Scratch space, kept to save allocations.
 	header  [headerBytes]byte
-	vectors net.Buffers
-	sending net.Buffers
+	vectors [][]byte
 }
 
 func newWire(conn net.Conn) *wire { return &wire{Conn: conn, socket: socketUnder(conn)} }
@@ -100,10 +99,9 @@ func (w *wire) writeVectors(head []byte, parts [][]byte) error {
 	if len(run) > 0 {
 		vectors = append(vectors, run)
 	}
-	w.vectors, w.sending = vectors, vectors
+	w.vectors = vectors
 	defer clear(vectors)
-	_, err := w.sending.WriteTo(w.socket.Conn)
-	return err
+	return w.socket.writeParts(vectors)
 }
 
 // writeRecords fills whole TLS records, and sends several in each system call.
