@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,130 +17,169 @@ import (
 const framesAhead = 4
 
 // driver runs one route.Operation over real connections. The operation is
-// stepped on its caller's goroutine, and each call has a goroutine that reads
-// its frames.
+// stepped on its caller's goroutine. A brief call's reply is read by its shared
+// connection, and any other call has a goroutine that reads its frames.
 type driver struct {
 	client *Client
 	ctx    context.Context
-	events chan event
-	// ended is closed when nobody reads events any more.
-	ended chan struct{}
-	timer *time.Timer
+	timer  *time.Timer
+	// unpushed has the connections on which this step has queued calls.
+	unpushed []*transport.Shared
+	spare    []event
+
+	// news is signalled when events stops being empty.
+	news chan struct{}
+	mu   sync.Mutex
+	// events has at most framesAhead frames and an error for each call, so adding to it never waits.
+	events []event
 }
 
 // event is a frame of a call, or the error that ends it.
 type event struct {
-	call  *route.Call
-	at    time.Duration
-	frame []byte
-	err   error
+	stream *stream
+	at     time.Duration
+	frame  []byte
+	err    error
 }
 
 func (c *Client) newDriver(ctx context.Context) *driver {
-	return &driver{client: c, ctx: ctx, events: make(chan event, 2*framesAhead), ended: make(chan struct{})}
+	return &driver{client: c, ctx: ctx, news: make(chan struct{}, 1)}
 }
 
-// stream is one call's goroutine, as the operation sees it.
+// stream is one call, as the operation sees it.
 type stream struct {
+	driver *driver
+	call   *route.Call
+	closed bool
+	// cancel is nil unless the call has a goroutine.
 	cancel context.CancelFunc
 	// lent has an element for each frame that is not yet released. It is nil for a call with one reply frame.
 	lent chan struct{}
 }
 
-func (s *stream) Close() { s.cancel() }
+// Start implements route.Network.
+func (d *driver) Start(call *route.Call) route.Stream {
+	s := &stream{driver: d, call: call}
+	var shared *transport.Shared
+	if call.Brief {
+		shared = d.client.pool.QueueBrief(call.Addr, call.Method, call.Request, s)
+	}
+	if shared == nil {
+		s.open()
+	} else if !slices.Contains(d.unpushed, shared) {
+		d.unpushed = append(d.unpushed, shared)
+	}
+	return s
+}
+
+func (s *stream) Close() {
+	if s.closed = true; s.cancel != nil {
+		s.cancel()
+	}
+}
 
 func (s *stream) Release(frame []byte) {
-	releaseFrame(frame)
+	transport.Release(frame)
 	if s.lent != nil {
 		<-s.lent
 	}
 }
 
-// Start implements route.Network.
-func (d *driver) Start(call *route.Call) route.Stream {
-	ctx, cancel := context.WithCancel(d.ctx)
-	s := &stream{cancel: cancel}
-	if call.Method == protocol.MethodScan {
+var errDeclined = errors.New("the brief call was declined")
+
+// Answered implements transport.BriefCaller.
+func (s *stream) Answered(frame []byte) { s.post(frame, nil) }
+
+// Declined implements transport.BriefCaller.
+func (s *stream) Declined() { s.post(nil, errDeclined) }
+
+// open makes the call on a connection of its own.
+func (s *stream) open() {
+	ctx, cancel := context.WithCancel(s.driver.ctx)
+	if s.cancel = cancel; s.call.Method == protocol.MethodScan {
 		s.lent = make(chan struct{}, framesAhead)
 	}
 	// If the client has closed, step ends the operation.
-	d.client.spawn(func() {
-		if err := d.read(ctx, call, s); err != nil {
-			d.post(event{call: call, err: err})
+	s.driver.client.spawn(func() {
+		if err := s.read(ctx); err != nil {
+			s.post(nil, err)
 		}
 	})
-	return s
 }
 
-func (d *driver) read(ctx context.Context, call *route.Call, s *stream) error {
-	reply, err := d.client.pool.Call(ctx, call.Addr, call.Method, call.Request)
+func (s *stream) read(ctx context.Context) error {
+	client := s.driver.client
+	reply, err := client.pool.Call(ctx, s.call.Addr, s.call.Method, s.call.Request)
 	if err != nil {
 		return err
 	}
 	defer reply.Close()
 	for {
-		frame, err := reply.Recv()
+		frame, err := reply.Take()
 		if err != nil {
 			return err
 		}
-		frame = copyFrame(frame)
 		if s.lent == nil {
 			reply.Close() // so that the next call finds the connection free
-			d.post(event{call: call, at: d.client.now(), frame: frame})
+			s.post(frame, nil)
 			return nil
 		}
 		select {
 		case s.lent <- struct{}{}:
-			d.post(event{call: call, at: d.client.now(), frame: frame})
+			s.post(frame, nil)
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-d.client.closed.Done():
+		case <-client.closed.Done():
 			return ErrClosed
 		}
 	}
 }
 
-func (d *driver) post(e event) {
-	select {
-	case d.events <- e:
-		return
-	default:
-	}
-	select {
-	case d.events <- e:
-	case <-d.ended:
-	case <-d.client.closed.Done():
+func (s *stream) post(frame []byte, err error) {
+	d := s.driver
+	e := event{stream: s, at: d.client.now(), frame: frame, err: err}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.events = append(d.events, e); len(d.events) == 1 {
+		select {
+		case d.news <- struct{}{}:
+		default:
+		}
 	}
 }
 
 var errCutShort = errors.New("the reply was cut short")
 
 func (e event) deliver() {
+	call := e.stream.call
 	switch {
 	case e.err == nil:
-		e.call.Deliver(e.at, e.frame)
+		call.Deliver(e.at, e.frame)
+	case errors.Is(e.err, errDeclined):
+		if !e.stream.closed {
+			e.stream.open()
+		}
 	case errors.Is(e.err, transport.ErrDenied):
-		e.call.Fail(route.Denied, e.err)
+		call.Fail(route.Denied, e.err)
 	case errors.Is(e.err, transport.ErrNotSent):
-		e.call.Fail(route.NotSent, e.err)
+		call.Fail(route.NotSent, e.err)
 	case errors.Is(e.err, io.EOF):
-		e.call.Fail(route.Broken, errCutShort)
+		call.Fail(route.Broken, errCutShort)
 	default:
-		e.call.Fail(route.Broken, e.err)
+		call.Fail(route.Broken, e.err)
 	}
 }
 
 // step waits until the operation has something to do or interrupt is closed, and then steps it.
 func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
-	if pause := op.Wake() - d.client.now(); pause > 0 && len(d.events) == 0 {
+	if pause := op.Wake() - d.client.now(); pause > 0 && len(d.news) == 0 {
 		if d.timer == nil {
 			d.timer = time.NewTimer(pause)
 		} else {
 			d.timer.Reset(pause)
 		}
 		select {
-		case e := <-d.events:
-			e.deliver()
+		case <-d.news:
 		case <-d.timer.C:
 		case <-interrupt:
 			return
@@ -150,10 +189,28 @@ func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
 		op.Close(ErrClosed)
 		return
 	}
-	for len(d.events) > 0 {
-		(<-d.events).deliver()
-	}
+	d.deliverEvents()
 	op.Step(d.client.now())
+	for _, shared := range d.unpushed {
+		shared.Push()
+	}
+	d.unpushed = d.unpushed[:0]
+}
+
+func (d *driver) deliverEvents() {
+	d.mu.Lock()
+	events := d.events
+	d.events = d.spare
+	select {
+	case <-d.news:
+	default:
+	}
+	d.mu.Unlock()
+	for _, e := range events {
+		e.deliver()
+	}
+	clear(events)
+	d.spare = events[:0]
 }
 
 // advance takes one step of an operation that can be dropped the moment its context ends.
@@ -167,34 +224,8 @@ func (d *driver) advance(op route.Operation) {
 
 // end must follow the end of the operation, once.
 func (d *driver) end() {
-	close(d.ended)
 	if d.timer != nil {
 		d.timer.Stop()
 	}
 	d.client.probe()
-}
-
-// frames has a pool of buffers for each power of two.
-var frames [bits.UintSize]sync.Pool
-
-// smallFrame is the size up to which allocating is as cheap as pooling.
-const smallFrame = 1024
-
-// copyFrame frees the connection to receive the next frame while this one is decoded.
-func copyFrame(frame []byte) []byte {
-	if len(frame) <= smallFrame {
-		return append(make([]byte, 0, len(frame)), frame...)
-	}
-	class := bits.Len(uint(len(frame) - 1))
-	if buffer, ok := frames[class].Get().(*[]byte); ok {
-		return append((*buffer)[:0], frame...)
-	}
-	return append(make([]byte, 0, 1<<class), frame...)
-}
-
-func releaseFrame(frame []byte) {
-	if cap(frame) > smallFrame {
-		buffer := frame
-		frames[bits.Len(uint(cap(frame)-1))].Put(&buffer)
-	}
 }

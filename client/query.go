@@ -86,12 +86,23 @@ func (q *Query) request() route.Request {
 		Channels: q.Channels,
 		From:     nanoseconds(q.From, keys.MinTime),
 		To:       nanoseconds(q.To, keys.MaxTime),
+		Short:    q.short(),
 		Partial:  q.Partial,
 	}
 	for _, span := range q.Feeders {
 		request.Spans = append(request.Spans, keys.Feeders(span.First, span.Last))
 	}
 	return request
+}
+
+// shortWindow of a meter's readings is likely to fit one small reply. A wrong guess costs a round trip.
+const shortWindow = 26 * time.Hour
+
+func (q *Query) short() bool {
+	if q.To.IsZero() {
+		return time.Since(q.From) <= shortWindow
+	}
+	return q.To.Sub(q.From) <= shortWindow
 }
 
 var earliest, latest = time.Unix(0, keys.MinTime), time.Unix(0, keys.MaxTime)

@@ -109,6 +109,24 @@ func (s *Selection) Window(series []byte) (from, to int64) {
 	return from, max(from, to)
 }
 
+// Empty reports whether s cannot select a point, whatever is stored. That is known
+// if its span lies within one series, or within one meter whose channels it lists.
+func (s *Selection) Empty() bool {
+	start, end := s.Span.Start.Series, s.Span.End.Series
+	var room [MaxSeriesLength]byte
+	selects := func(prefix, channel string) bool {
+		from, to := s.Window(append(append(room[:0], prefix...), channel...))
+		return from < to
+	}
+	if start == end {
+		return !selects(start, "")
+	}
+	_, _, channel, ok := Cut(start)
+	meter := start[:len(start)-len(channel)]
+	return ok && len(s.Channels) > 0 && strings.HasPrefix(end, meter) &&
+		!slices.ContainsFunc(s.Channels, func(channel string) bool { return selects(meter, channel) })
+}
+
 func (s *Selection) hasChannel(series []byte) bool {
 	if len(s.Channels) == 0 {
 		return true

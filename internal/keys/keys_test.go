@@ -140,6 +140,9 @@ func TestWindowAgreesWithContains(t *testing.T) {
 			if from, to := s.Window([]byte(k.Series)); (from <= k.Time && k.Time < to) != want {
 				t.Fatalf("%v: window [%d, %d)", k, from, to)
 			}
+			if want && s.Empty() {
+				t.Fatalf("%v is in an empty selection", k)
+			}
 		}
 	})
 }

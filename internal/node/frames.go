@@ -18,6 +18,7 @@ type Frames struct {
 	fault   protocol.Fault
 	route   *cluster.Route
 	counter *replica.ReadCounter
+	brief   bool
 	points  int
 	header  []byte
 	parts   [][]byte
@@ -80,7 +81,7 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 			f.fail(err)
 		}
 	}
-	frame := protocol.ScanFrame{Covered: piece.Covered, Last: piece.Last || f.fault.Code != protocol.OK, Fault: f.fault}
+	frame := protocol.ScanFrame{Covered: piece.Covered, Last: piece.Last || f.brief || f.fault.Code != protocol.OK, Fault: f.fault}
 	if piece.Last {
 		frame.Route = f.route
 	}
@@ -88,6 +89,18 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 	f.header, _ = frame.MarshalMsg(f.header[:0]) // cannot fail: all fields are plain
 	f.parts = append(append(f.parts[:0], f.header), piece.Parts...)
 	return f.parts, frame.Last
+}
+
+// briefBytes is the size at which a brief reply ends. A meter's day is about a sixth of it.
+const briefBytes = 64 << 10
+
+// Brief returns the whole reply to a brief scan: one small frame, which may cover only the first keys.
+func (f *Frames) Brief() (parts [][]byte) {
+	if f.brief = true; f.scan != nil {
+		f.scan.LimitPieces(briefBytes)
+	}
+	parts, _ = f.Next()
+	return parts
 }
 
 func (f *Frames) nextPiece() (store.Piece, error) {

@@ -71,6 +71,8 @@ type Call struct {
 	Method protocol.Method
 	// Request is never changed or reused.
 	Request []byte
+	// Brief marks a scan that is likely to be small. The network may ask for its first frame alone.
+	Brief bool
 
 	stream  Stream
 	started time.Duration

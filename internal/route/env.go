@@ -28,6 +28,9 @@ type env struct {
 	waited  time.Duration
 	waiting bool
 	trace   Trace
+	// The latest brief scan of points went to briefTo, at briefAt.
+	briefTo string
+	briefAt time.Duration
 }
 
 // Trace says what an operation did.
@@ -81,11 +84,15 @@ func (e *env) impatient(since time.Duration) bool {
 }
 
 func (e *env) start(addr string, method protocol.Method, request msgp.Marshaler) *Call {
+	return e.send(&Call{Addr: addr, Method: method}, request)
+}
+
+func (e *env) send(call *Call, request msgp.Marshaler) *Call {
 	body, err := request.MarshalMsg(nil)
 	if err != nil {
 		panic(fmt.Sprintf("route: encoding %T: %v", request, err))
 	}
-	call := &Call{Addr: addr, Method: method, Request: body, started: e.now}
+	call.Request, call.started = body, e.now
 	e.router.callStarted(call)
 	call.stream = e.net.Start(call)
 	return call

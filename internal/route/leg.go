@@ -33,6 +33,10 @@ type leg struct {
 	// selection.Span is the keys not yet accepted.
 	selection keys.Selection
 	digest    *digest.Spec
+	// brief says that the rest is likely to fit one small frame.
+	brief bool
+	// follows is set for the directory.
+	follows bool
 	// start is where the leg began.
 	start  keys.Key
 	frames []frame
@@ -104,6 +108,12 @@ func (l *leg) step() (rest keys.Span, err error) {
 			l.tried = nil
 		}
 	}
+	// A long series may be cut into ranges by time, and those outside the window need not even be up.
+	if l.selection.Empty() {
+		span.Start = span.End
+		l.hangUp()
+		return rest, nil
+	}
 	if !sameVersion(at.route, l.route) {
 		l.tried, l.retryAt = nil, 0
 	}
@@ -155,12 +165,25 @@ func (l *leg) call(at place) {
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
-	addr, _ := l.env.router.pick(l.env.now, keepers)
+	addr := l.choose(keepers)
 	l.env.trace.Scans++
 	l.tried, l.quiet = append(l.tried, addr), l.env.now
-	call := l.env.start(addr, protocol.MethodScan, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest})
+	call := l.env.send(&Call{Addr: addr, Method: protocol.MethodScan, Brief: l.brief}, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.quiet + l.hedgeDelay())
+}
+
+// choose picks a keeper. A directory scan follows the brief scan before it if
+// it can, so that the two share their messages and their node's wave of read checks.
+func (l *leg) choose(keepers []string) string {
+	if l.follows && l.env.briefAt == l.env.now && slices.Contains(keepers, l.env.briefTo) {
+		return l.env.briefTo
+	}
+	addr, _ := l.env.router.pick(l.env.now, keepers)
+	if l.brief && !l.follows {
+		l.env.briefTo, l.env.briefAt = addr, l.env.now
+	}
+	return addr
 }
 
 func (l *leg) untried(at place, keepers []string) []string {
@@ -249,6 +272,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		}
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End
+		l.brief = l.brief && head.Route != nil // else any keys that are left did not fit
 		l.env.trace.Bytes += int64(len(f.raw))
 		l.win(i)
 		i = 0

@@ -32,7 +32,7 @@ type meterRead struct {
 
 func newMeterRead(query *Query, meter string) *meterRead {
 	m := &meterRead{query: query, meter: meter}
-	m.directory = newScan(query, keys.All(keys.Span{}), nil, keys.Directory(meter))
+	m.directory = newMeterScan(query, keys.All(keys.Span{}), nil, keys.Directory(meter), true)
 	for _, feeder := range query.router.guess(meter) {
 		m.fetch(feeder)
 	}
@@ -62,14 +62,22 @@ func (m *meterRead) fetch(feeder string) {
 }
 
 func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
-	return &cursor{scan: newScan(m.query, m.query.selection, spec, keys.Meter(feeder, m.meter))}
+	return &cursor{scan: newMeterScan(m.query, m.query.selection, spec, keys.Meter(feeder, m.meter), m.query.short && spec == nil)}
 }
 
 func (m *meterRead) step() {
-	if m.directory != nil {
-		m.directory.step()
-		m.readDirectory()
+	m.stepCursors()
+	if m.directory == nil {
+		return
 	}
+	m.directory.step()
+	guessed := len(m.cursors)
+	if m.readDirectory(); len(m.cursors) > guessed {
+		m.stepCursors()
+	}
+}
+
+func (m *meterRead) stepCursors() {
 	for _, c := range m.cursors {
 		c.scan.step()
 	}

@@ -22,6 +22,8 @@ type Request struct {
 	Channels []string
 	// From and To bound the times, From <= t < To.
 	From, To int64
+	// Short is a hint that one meter has few points between those times.
+	Short bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
 	// Digest, if set, makes the answer come through Query.Digested and not Columns.
@@ -36,6 +38,7 @@ type Query struct {
 	env
 	selection keys.Selection
 	spans     []keys.Span
+	short     bool
 	partial   bool
 	digest    *digest.Spec
 	// reduction is set along with digest.
@@ -60,6 +63,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		env:       env{router: r, net: net},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
+		short:     request.Short,
 		partial:   request.Partial,
 		digest:    request.Digest,
 		done:      request.From >= request.To,

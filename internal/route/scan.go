@@ -11,6 +11,8 @@ import (
 // legsAhead is how many ranges a scan fetches from at once.
 const legsAhead = 8
 
+var directory = keys.Space(keys.SpaceDirectory)
+
 // progress is the outcome of asking a reader for more.
 type progress uint8
 
@@ -27,6 +29,7 @@ type scan struct {
 	query  *Query
 	legs   []*leg
 	digest *digest.Spec
+	brief  bool
 	// blocks, or records for a digest, is in the first frame of the first leg, if reading is set.
 	blocks  blocks
 	records digest.Reader
@@ -42,9 +45,19 @@ func newScan(query *Query, selection keys.Selection, spec *digest.Spec, spans ..
 	return s
 }
 
+// newMeterScan is newScan for one meter's points, or its directory entries.
+func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, span keys.Span, brief bool) *scan {
+	s := &scan{query: query, digest: spec, brief: brief}
+	s.legs = []*leg{s.newLeg(selection, span)}
+	return s
+}
+
 func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 	selection.Span = span
-	return &leg{env: &s.query.env, selection: selection, digest: s.digest, start: span.Start}
+	return &leg{
+		env: &s.query.env, selection: selection, digest: s.digest, start: span.Start,
+		brief: s.brief, follows: directory.Contains(span.Start),
+	}
 }
 
 func (s *scan) step() {

@@ -216,6 +216,54 @@ func TestPartialAnswerNamesItsGap(t *testing.T) {
 	}
 }
 
+func TestRangesOutsideTheWindowAreNoGap(t *testing.T) {
+	w := warmWorld(t)
+	at := func(time int64) keys.Key { return keys.Key{Series: row(1, 10, 0, 0).Key(), Time: time} }
+	for _, time := range []int64{100, 200, 300} {
+		w.cluster.Split(at(time))
+	}
+	w.cluster.Move(at(100), 5, 6, 7, 8, 9)
+	w.expect(meters("10"))
+	gaps := func(from, to int64, channels ...string) int {
+		k := w.startQuery(route.Request{Meters: []string{"10"}, Channels: channels, From: from, To: to, Partial: true})
+		w.run()
+		return len(k.query().Gaps())
+	}
+	w.kill(5, 6, 7, 8, 9)
+	w.expect(route.Request{Meters: []string{"10"}, From: 200, To: 350})
+	if before, last, first := gaps(0, 100), gaps(199, 300), gaps(0, 101); before != 0 || last != 1 || first != 1 {
+		t.Errorf("%d, %d and %d gaps", before, last, first)
+	}
+	// The meter's last range could hold other channels, at any time.
+	w.cluster.Move(at(300), 5, 6, 7, 8, 9)
+	if all, listed, later := gaps(200, 300), gaps(200, 300, "kw"), gaps(200, 300, "kw", "v"); all != 1 || listed != 0 || later != 1 {
+		t.Errorf("%d, %d and %d gaps", all, listed, later)
+	}
+}
+
+func TestBriefScansShareANodeAndGoOnInFullIfCut(t *testing.T) {
+	w := warmWorld(t)
+	w.cluster.Move(keys.Directory("10").Start, 0, 1, 2, 3, 4)
+	w.cluster.FrameBytes = 60
+	w.serve = func(call *route.Call) reply {
+		r := w.honest(call)
+		if call.Brief {
+			r.frames = [][]byte{routetest.Brief(r.frames)}
+		}
+		return r
+	}
+	request := meters("10")
+	request.Short = true
+	w.expect(request)
+	for range 20 {
+		w.calls = nil
+		w.expect(request)
+		if c := w.calls; len(c) != 3 || !c[0].Brief || !c[1].Brief || c[0].Addr != c[1].Addr || c[2].Brief {
+			t.Fatalf("%d calls, beginning %+v and %+v", len(c), c[0], c[1])
+		}
+	}
+}
+
 func TestGuessDoesNotStandInForTheDirectory(t *testing.T) {
 	w := warmWorld(t)
 	slow := w.expect(meters("20")).took

@@ -44,7 +44,9 @@ type loop struct {
 	alarm     *time.Timer
 	alarmAt   time.Duration
 	syncAsked uint64
-	closing   bool
+	// granted is the brief scans whose read checks have ended in this turn.
+	granted []*briefScan
+	closing bool
 }
 
 func newLoop() *loop {
@@ -83,7 +85,8 @@ func (r *runner) takeTurn() {
 	var room [8]transport.Push
 	pushes, err := r.runEvents(events, room[:0])
 	clear(events)
-	r.spare = events[:0]
+	granted := r.granted
+	r.spare, r.granted = events[:0], nil
 
 	r.lock.Lock()
 	if err != nil {
@@ -97,6 +100,7 @@ func (r *runner) takeTurn() {
 	for _, push := range pushes {
 		push.Do()
 	}
+	r.startBriefs(granted)
 }
 
 func (r *runner) runEvents(events []event, pushes []transport.Push) (_ []transport.Push, err error) {

@@ -28,6 +28,8 @@ type runner struct {
 	calls   sync.RWMutex
 	ready   atomic.Bool
 	shedder shedder
+	// briefs counts the brief scans in progress.
+	briefs atomic.Int64
 
 	syncWanted chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.

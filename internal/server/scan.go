@@ -23,10 +23,10 @@ func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) 
 	case r.scans <- struct{}{}:
 		defer func() { <-r.scans }()
 	default:
-		return r.refuseScan(reply, "is running too many scans")
+		return finish(reply, r.refusal(tooManyScans))
 	}
 	if !r.shedder.admit(r.clock()) {
-		return r.refuseScan(reply, "is overloaded: it has no CPU for more queries")
+		return finish(reply, r.refusal(noCPU))
 	}
 	var ready atomic.Int64
 	grant, err := await(ctx, r, func(now time.Duration, deliver func(replica.ReadGrant)) {
@@ -45,10 +45,16 @@ func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) 
 	return err
 }
 
-func (r *runner) refuseScan(reply *transport.Reply, why string) error {
+// The reasons to refuse a scan.
+const (
+	tooManyScans = "is running too many scans"
+	noCPU        = "is overloaded: it has no CPU for more queries"
+)
+
+func (r *runner) refusal(why string) *protocol.ScanFrame {
 	r.metrics.scansRefused.Inc()
 	fault := protocol.Fault{Code: protocol.Overloaded, Message: "node " + r.node.Self.Name + " " + why}
-	return finish(reply, &protocol.ScanFrame{Last: true, Fault: fault})
+	return &protocol.ScanFrame{Last: true, Fault: fault}
 }
 
 func (r *runner) copy(data []byte, reply *transport.Reply) error {

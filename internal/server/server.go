@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)
 	}
 
-	served := transport.ServerConfig{Security: security, Calls: s.handle, Messages: s.receive, Logger: s.Logger}
+	served := transport.ServerConfig{Security: security, Calls: s.handle, Briefs: s.handleBriefs, Messages: s.receive, Logger: s.Logger}
 	if config.HTTP != nil {
 		served.HTTP = config.HTTP(Gateway{Client: gateway, Ready: s.ready, Metrics: s.metrics.registry, Guard: guard})
 	}

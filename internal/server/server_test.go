@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -117,6 +119,28 @@ func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 		}
 	}
 	check(c)
+
+	// A short window makes a scan brief. This one's answer is too long for that, and must go on.
+	const dense = 50_000
+	points := make([]client.Point, dense)
+	for i := range points {
+		points[i] = client.Point{Feeder: "100", Meter: "dense", Channel: "w", Time: int64(i) * 1e9, Value: math.Sqrt(float64(i))}
+	}
+	if err := c.Write(ctx, points); err != nil {
+		t.Fatal(err)
+	}
+	for range 5 {
+		rows := c.Query(ctx, client.Query{Meters: []string{"dense"}, From: time.Unix(0, 0), To: time.Unix(dense, 0)})
+		var got []client.Point
+		for rows.Next() {
+			for i, at := range rows.Columns().Times {
+				got = append(got, client.Point{Feeder: "100", Meter: "dense", Channel: "w", Time: at, Value: rows.Columns().Values[i]})
+			}
+		}
+		if rows.Err() != nil || !slices.Equal(got, points) {
+			t.Fatalf("read %d dense points of %d: %v", len(got), dense, rows.Err())
+		}
+	}
 
 	stop()
 	addrs = freeAddrs(t, len(addrs))

@@ -26,7 +26,9 @@ type Piece struct {
 type Scan struct {
 	store *Store
 	span  keys.Span
-	err   error
+	// pieceBytes is the size at which a piece ends.
+	pieceBytes int
+	err        error
 	*scanMemory
 }
 
@@ -103,7 +105,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 		sel.Span.End = sel.Span.Start
 	}
 	m := scanPool.Get().(*scanMemory)
-	sc := &Scan{span: sel.Span, scanMemory: m}
+	sc := &Scan{span: sel.Span, pieceBytes: s.engine.options.PieceBytes, scanMemory: m}
 	r := &m.reader
 	r.engine, r.sel, m.covered = s.engine, sel, sel.Span.Start
 	for _, l := range v.layers {
@@ -122,6 +124,9 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 
 // Span returns the keys that the scan answers for.
 func (sc *Scan) Span() keys.Span { return sc.span }
+
+// LimitPieces ends pieces at the given size, if that is less than usual.
+func (sc *Scan) LimitPieces(bytes int) { sc.pieceBytes = min(sc.pieceBytes, bytes) }
 
 // Next returns the next piece, or io.EOF after the last. If it finds damaged
 // data the error is ErrHole, and the store has gained that hole.
@@ -155,7 +160,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if sc.next == nil {
 		sc.next = r.runs.Next()
 	}
-	for i, size := 0, 0; sc.next != nil && size < r.engine.options.PieceBytes; i++ {
+	for i, size := 0, 0; sc.next != nil && size < sc.pieceBytes; i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}

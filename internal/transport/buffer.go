@@ -25,6 +25,24 @@ func borrow(n int) *buffer {
 	return &buffer{make([]byte, n, 1<<class)}
 }
 
+// withRoom returns b, or a copy in its place, with room for n more bytes.
+func (b *buffer) withRoom(n int) *buffer {
+	if cap(b.bytes)-len(b.bytes) >= n {
+		return b
+	}
+	larger := borrow(2 * (len(b.bytes) + n))
+	larger.bytes = append(larger.bytes[:0], b.bytes...)
+	b.release()
+	return larger
+}
+
+// Release gives back the memory of a frame that the caller owns and will not use again.
+func Release(frame []byte) {
+	if cap(frame) > smallestBuffer {
+		(&buffer{frame}).release()
+	}
+}
+
 // release ends the loan. It does nothing to nil.
 func (b *buffer) release() {
 	if b != nil {

@@ -185,7 +185,7 @@ func rawCall(t *testing.T, addr string, security Security, deadline time.Duratio
 	must(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	must(t, conn.writeFrame(header{kind: kindCall, method: write, clock: deadline}, []byte(request)))
-	frames := newFrameReader(conn)
+	frames := newFrameReader(conn, readBufferBytes)
 	return &frames
 }
 
@@ -259,19 +259,24 @@ func TestStalledReaderHoldsUpNoOne(t *testing.T) {
 	})
 }
 
+const intactBytes = 256 << 10
+
+// mapPastTheEnd returns a mapping twice as long as its file, as after a truncation.
+func mapPastTheEnd(t *testing.T) []byte {
+	file, err := os.Create(filepath.Join(t.TempDir(), "segment"))
+	must(t, err)
+	defer file.Close()
+	must(t, file.Truncate(intactBytes))
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 2*intactBytes, unix.PROT_READ, unix.MAP_SHARED)
+	must(t, err)
+	t.Cleanup(func() { _ = unix.Munmap(mapped) })
+	return mapped
+}
+
 func TestMemoryFaultFailsOnlyItsCall(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
-		file, err := os.Create(filepath.Join(t.TempDir(), "segment"))
-		must(t, err)
-		defer file.Close()
-		// The mapping reaches past the end of the file, as after a truncation.
-		const intact = 256 << 10
-		must(t, file.Truncate(intact))
-		mapped, err := unix.Mmap(int(file.Fd()), 0, 2*intact, unix.PROT_READ, unix.MAP_SHARED)
-		must(t, err)
-		t.Cleanup(func() { _ = unix.Munmap(mapped) })
-
-		parts := map[string][]byte{"small": mapped[intact:][:100], "large": mapped[intact:], "half": mapped, "hello": []byte("hello")}
+		mapped := mapPastTheEnd(t)
+		parts := map[string][]byte{"small": mapped[intactBytes:][:100], "large": mapped[intactBytes:], "half": mapped, "hello": []byte("hello")}
 		n := startNode(t, ServerConfig{Security: security, Calls: func(_ context.Context, _ uint8, request []byte, reply *Reply) error {
 			_ = reply.Send(parts[string(request)]) // ignoring the error must not give a clean end
 			return nil

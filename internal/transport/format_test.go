@@ -17,7 +17,7 @@ func TestVersionOneHeader(t *testing.T) {
 	if got := hex.EncodeToString(h.append(nil)); got != "02010000"+"01"+"04"+"0e0d0c0b0a000000" {
 		t.Error(got)
 	}
-	if kindPing != 3 || kindData != 16 || kindExpired != 23 {
+	if kindPing != 3 || kindData != 16 || kindExpired != 23 || kindBrief != 4 || kindDeclined != 24 {
 		t.Error("the kinds were renumbered")
 	}
 }
@@ -77,7 +77,7 @@ func FuzzServeCalls(f *testing.F) {
 		if held := server.requestMemory.Load(); held != 0 {
 			t.Errorf("%d bytes are still reserved", held)
 		}
-		for replies := newFrameReader(&conn.out); conn.out.Len()+replies.in.Buffered() > 0; must(t, replies.skip()) {
+		for replies := newFrameReader(&conn.out, readBufferBytes); conn.out.Len()+replies.in.Buffered() > 0; must(t, replies.skip()) {
 			if h, err := replies.next(); err != nil || h.kind < kindData {
 				t.Fatalf("the server wrote %v, %v", h, err)
 			}

@@ -16,6 +16,8 @@ const (
 	kindCall kind = iota + 1
 	kindCancel
 	kindPing
+	// kindBrief makes the connection a shared one, which carries no other kind from the client.
+	kindBrief
 )
 
 // From the server. Every kind but kindData ends the call.
@@ -29,6 +31,8 @@ const (
 	kindDenied
 	kindOverloaded
 	kindExpired
+	// kindDeclined answers only kindBrief.
+	kindDeclined
 )
 
 const (
@@ -46,6 +50,12 @@ type header struct {
 	// clock is on the server's monotonic clock: a call's deadline, or when a reply was sent.
 	clock time.Duration
 }
+
+// callID tells apart the calls of a shared connection. It travels in place of the clock.
+type callID int64
+
+func (id callID) header(k kind) header { return header{kind: k, clock: time.Duration(id)} }
+func (h header) callID() callID        { return callID(h.clock) }
 
 func (h header) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.length))
@@ -75,8 +85,8 @@ type frameReader struct {
 	unread int // of the current frame's body
 }
 
-func newFrameReader(r io.Reader) frameReader {
-	return frameReader{in: bufio.NewReaderSize(r, readBufferBytes)}
+func newFrameReader(r io.Reader, bufferBytes int) frameReader {
+	return frameReader{in: bufio.NewReaderSize(r, bufferBytes)}
 }
 
 // skip discards what is left of the current frame.
@@ -126,6 +136,19 @@ func (r *frameReader) ownedBody() (body []byte, loan *buffer, err error) {
 		return nil, nil, unexpectedEOF(err)
 	}
 	return loan.bytes[:n:n], loan, nil
+}
+
+// takeBody is like body, but the result is the caller's until it passes it to Release.
+func (r *frameReader) takeBody() ([]byte, error) {
+	if r.unread <= smallestBuffer {
+		body, _, err := r.body()
+		return append(make([]byte, 0, len(body)), body...), err
+	}
+	_, loan, err := r.ownedBody()
+	if err != nil {
+		return nil, err
+	}
+	return loan.bytes, nil
 }
 
 // unexpectedEOF keeps a closed connection from passing for the end of a reply.

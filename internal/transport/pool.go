@@ -48,6 +48,9 @@ type host struct {
 	dials   int
 	// dialledUntil is when the connections made so far would all be paid for, at one in dialEvery.
 	dialledUntil time.Duration
+	// shared is one of open, or nil. wantsShared says that the next free connection should become it.
+	shared      *Shared
+	wantsShared bool
 }
 
 type grant struct {
@@ -58,9 +61,9 @@ type grant struct {
 // clientConn is the client's end of a call connection.
 type clientConn struct {
 	*wire
-	host      *host
-	frames    frameReader
-	clock     remoteClock
+	host   *host
+	frames frameReader
+	welcome
 	idleSince time.Duration
 	pooled    bool // not fresh from its dial, so its server may be gone
 }
@@ -158,7 +161,7 @@ func (p *Pool) dial(h *host, delay time.Duration) {
 		case <-p.ctx.Done():
 		}
 	}
-	w, clock, err := p.security.dial(p.ctx, h.addr, callsPath)
+	w, server, err := p.security.dial(p.ctx, h.addr, callsPath)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h.dials--
@@ -167,7 +170,7 @@ func (p *Pool) dial(h *host, delay time.Duration) {
 		return
 	}
 	h.dialledUntil = max(h.dialledUntil, now()) + dialEvery
-	conn := &clientConn{wire: w, host: h, frames: newFrameReader(w), clock: clock}
+	conn := &clientConn{wire: w, host: h, frames: newFrameReader(w, readBufferBytes), welcome: server}
 	h.open[conn] = struct{}{}
 	p.offer(conn)
 	p.startDials(h)
@@ -187,6 +190,8 @@ func (p *Pool) offer(conn *clientConn) {
 	switch {
 	case p.ctx.Err() != nil:
 		h.close(conn)
+	case conn.pooled && p.share(conn):
+		p.startDials(h)
 	case len(h.waiters) > 0:
 		h.waiters[0] <- grant{conn: conn}
 		h.waiters = h.waiters[1:]
@@ -228,6 +233,9 @@ func (p *Pool) sweep(idleBefore time.Duration) {
 	defer p.mu.Unlock()
 	for addr, h := range p.hosts {
 		h.closeIdle(idleBefore)
+		if h.shared != nil {
+			h.shared.closeIfStale(idleBefore)
+		}
 		if len(h.open)+len(h.waiters)+h.dials == 0 {
 			delete(p.hosts, addr)
 		}

@@ -27,7 +27,7 @@ type callServer struct {
 
 // serveCalls handles one call after another until the connection fails.
 func serveCalls(ctx context.Context, server *Server, conn *wire, access Access) {
-	c := &callServer{server: server, wire: conn, frames: newFrameReader(conn), access: access}
+	c := &callServer{server: server, wire: conn, frames: newFrameReader(conn, readBufferBytes), access: access}
 	c.watcher.wire, c.watcher.in = conn, c.frames.in
 	for c.serveFrame(ctx) == nil {
 		c.watcher.wait()
@@ -48,6 +48,10 @@ func (c *callServer) serveFrame(ctx context.Context) error {
 		return c.answerUnhandled(kindEnd, "")
 	case kindCancel:
 		return nil // its call has ended
+	case kindBrief:
+		if c.server.config.Briefs != nil {
+			return c.serveBriefs(h)
+		}
 	}
 	return fmt.Errorf("unknown frame kind %d", h.kind)
 }

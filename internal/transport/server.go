@@ -29,6 +29,7 @@ const (
 type ServerConfig struct {
 	Security Security
 	Calls    Handler
+	Briefs   BriefHandler
 	// Messages owns each peer message. While it blocks, that connection is not read.
 	Messages func(message []byte)
 	HTTP     http.Handler
@@ -132,7 +133,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, http.StatusForbidden, err.Error())
 		return
 	}
-	conn, err := acceptUpgrade(w)
+	conn, err := acceptUpgrade(w, s.config.Briefs != nil)
 	if err != nil {
 		return
 	}

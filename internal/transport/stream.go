@@ -143,6 +143,19 @@ func (s *Stream) Recv() ([]byte, error) {
 	return nil, s.end(s.describe(remoteError(k, body)))
 }
 
+// Take is like Recv, but the frame is the caller's until it passes it to Release.
+func (s *Stream) Take() ([]byte, error) {
+	frame, err := s.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if loan := s.loan; loan != nil {
+		s.loan = nil
+		return loan.bytes, nil
+	}
+	return bytes.Clone(frame), nil
+}
+
 func (s *Stream) repeat() ([]byte, error) {
 	s.exchange.finish()
 	s.exchange = nil

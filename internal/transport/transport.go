@@ -1,10 +1,11 @@
 // Package transport carries calls, peer messages and HTTP on one port.
 //
 // Calls and messages use connections that begin as an HTTP Upgrade and go on
-// as frames; docs/formats/wire.md has the bytes. Nothing is multiplexed: a call
-// has a pooled connection to itself while it runs, and each lane to a peer has
-// its own. So TCP does the flow control, a large reply never stands in front of
-// a small one, and one goroutine reads a request, handles it and replies.
+// as frames; docs/formats/wire.md has the bytes. An ordinary call has a pooled
+// connection to itself while it runs, and each lane to a peer has its own. So
+// TCP does the flow control, a large reply never stands in front of a small one,
+// and one goroutine reads a request, handles it and replies. Only brief calls,
+// whose replies are small, share a connection, and with it their system calls.
 package transport
 
 import (

@@ -21,6 +21,7 @@ const (
 	callsPath       = "/wire/calls"
 	messagesPath    = "/wire/messages"
 	clockHeader     = "Meterline-Clock"
+	briefsHeader    = "Meterline-Briefs"
 
 	// connectTimeout covers two SYNs, a second apart. Dialling afresh then beats TCP's doubling waits.
 	connectTimeout    = 2 * time.Second
@@ -50,14 +51,14 @@ func Refuse(w http.ResponseWriter, status int, message string) {
 }
 
 // acceptUpgrade takes the connection over from net/http.
-func acceptUpgrade(w http.ResponseWriter) (*wire, error) {
+func acceptUpgrade(w http.ResponseWriter, takesBriefs bool) (*wire, error) {
 	// A client sends nothing more until it has the answer, so the buffers are empty.
 	conn, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
-		upgradeProtocol, clockHeader, now())
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n%s: %t\r\n\r\n",
+		upgradeProtocol, clockHeader, now(), briefsHeader, takesBriefs)
 	if err == nil {
 		err = socketUnder(conn).upgrade()
 	}
@@ -68,12 +69,18 @@ func acceptUpgrade(w http.ResponseWriter) (*wire, error) {
 	return newWire(conn), nil
 }
 
+// welcome is what a server says of itself when it accepts an upgrade.
+type welcome struct {
+	clock       remoteClock
+	takesBriefs bool
+}
+
 // dial connects to addr and upgrades the connection for the given path.
-func (s Security) dial(ctx context.Context, addr, path string) (*wire, remoteClock, error) {
+func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil, remoteClock{}, err
+		return nil, welcome{}, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
@@ -85,16 +92,16 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, remoteClo
 	}
 	w := newWire(s.secure(sock, addr))
 	_ = w.SetDeadline(time.Now().Add(handshakeTimeout))
-	clock, err := s.requestUpgrade(w, addr, path)
+	server, err := s.requestUpgrade(w, addr, path)
 	if err == nil {
 		err = sock.upgrade()
 	}
 	if err != nil {
 		_ = w.Close()
-		return nil, remoteClock{}, explainTLS(err)
+		return nil, welcome{}, explainTLS(err)
 	}
 	_ = w.SetDeadline(time.Time{})
-	return w, clock, nil
+	return w, server, nil
 }
 
 func (s Security) secure(conn net.Conn, addr string) net.Conn {
@@ -109,7 +116,7 @@ func (s Security) secure(conn net.Conn, addr string) net.Conn {
 	return tls.Client(conn, config)
 }
 
-func (s Security) requestUpgrade(conn net.Conn, addr, path string) (remoteClock, error) {
+func (s Security) requestUpgrade(conn net.Conn, addr, path string) (welcome, error) {
 	request := &http.Request{
 		Method: http.MethodGet,
 		URL:    &url.URL{Host: addr, Path: path},
@@ -121,25 +128,25 @@ func (s Security) requestUpgrade(conn net.Conn, addr, path string) (remoteClock,
 	if secure, ok := conn.(*tls.Conn); ok {
 		// Request.Write would hide the type of the error.
 		if err := secure.Handshake(); err != nil {
-			return remoteClock{}, unexpectedEOF(err)
+			return welcome{}, unexpectedEOF(err)
 		}
 	}
 	if err := request.Write(conn); err != nil {
-		return remoteClock{}, err
+		return welcome{}, err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHandshakeBytes)), request)
 	if err != nil {
-		return remoteClock{}, unexpectedEOF(err)
+		return welcome{}, unexpectedEOF(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return remoteClock{}, readRefusal(response)
+		return welcome{}, readRefusal(response)
 	}
 	stamp, err := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64)
 	if err != nil || response.Header.Get("Upgrade") != upgradeProtocol {
-		return remoteClock{}, fmt.Errorf("%w: it does not speak %s", errIncompatible, upgradeProtocol)
+		return welcome{}, fmt.Errorf("%w: it does not speak %s", errIncompatible, upgradeProtocol)
 	}
-	return newRemoteClock(time.Duration(stamp), now()), nil
+	return welcome{newRemoteClock(time.Duration(stamp), now()), response.Header.Get(briefsHeader) == "true"}, nil
 }
 
 func readRefusal(response *http.Response) error {

@@ -50,8 +50,23 @@ func (w *wire) writeFrame(h header, parts ...[]byte) error {
 
 // write sends head and then parts. They may be mapped from a file that has
 // been truncated or cannot be read: the kernel then returns EFAULT, and a fault
-// in our own copying is turned into an error here.
-func (w *wire) write(head []byte, parts [][]byte) (err error) {
+// in our own copying is an error too.
+func (w *wire) write(head []byte, parts [][]byte) error {
+	return guardFaults(func() error {
+		if w.secure() {
+			return w.writeRecords(head, parts)
+		}
+		return w.writeVectors(head, parts)
+	})
+}
+
+func (w *wire) secure() bool {
+	_, secure := w.Conn.(*tls.Conn)
+	return secure
+}
+
+// guardFaults turns a memory fault in work into an error.
+func guardFaults(work func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch cause := recover().(type) {
@@ -62,10 +77,7 @@ func (w *wire) write(head []byte, parts [][]byte) (err error) {
 			panic(cause)
 		}
 	}()
-	if _, secure := w.Conn.(*tls.Conn); secure {
-		return w.writeRecords(head, parts)
-	}
-	return w.writeVectors(head, parts)
+	return work()
 }
 
 // writeVectors joins runs of small parts, and gives the kernel large ones where they lie.
@@ -113,7 +125,7 @@ func (w *wire) writeRecords(head []byte, parts [][]byte) error {
 	for _, part := range parts {
 		for len(part) > 0 {
 			if filled == len(loan.bytes) {
-				if err := w.encrypt(loan.bytes); err != nil {
+				if err := w.writeJoined(loan.bytes); err != nil {
 					return err
 				}
 				filled = 0
@@ -122,11 +134,12 @@ func (w *wire) writeRecords(head []byte, parts [][]byte) error {
 			filled, part = filled+n, part[n:]
 		}
 	}
-	return w.encrypt(loan.bytes[:filled])
+	return w.writeJoined(loan.bytes[:filled])
 }
 
-func (w *wire) encrypt(plain []byte) error {
-	if len(plain) <= tlsRecordBytes {
+// writeJoined sends bytes of our own in one system call.
+func (w *wire) writeJoined(plain []byte) error {
+	if len(plain) <= tlsRecordBytes || !w.secure() {
 		_, err := w.Write(plain)
 		return err
 	}

@@ -72,7 +72,7 @@ func (c *client) restartIfStranded() {
 // Start implements route.Network.
 func (c *client) Start(call *route.Call) route.Stream {
 	w, op := c.w, c.op
-	x := &exchange{w: w, method: call.Method, request: call.Request, deadline: c.deadline}
+	x := &exchange{w: w, method: call.Method, request: call.Request, brief: call.Brief, deadline: c.deadline}
 	x.deliver = func(frame []byte) {
 		c.noteAddresses(frame)
 		call.Deliver(w.now, frame)
@@ -202,7 +202,7 @@ func (c *client) drawQuery() route.Request {
 	}
 	if w.chance(0.5) {
 		meter, _ := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
-		request.Meters = []string{meter}
+		request.Meters, request.Short = []string{meter}, w.chance(0.7)
 	} else {
 		first := w.rand.IntN(feeders)
 		request.Spans = []keys.Span{keys.Feeders(strconv.Itoa(first), strconv.Itoa(first+pick(w, 0, 0, 3)))}

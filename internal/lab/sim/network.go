@@ -76,6 +76,8 @@ type exchange struct {
 	w       *world
 	method  protocol.Method
 	request []byte
+	// brief asks for one frame, as on a shared connection.
+	brief bool
 	// deadline is when the caller gives up, on the world's clock.
 	deadline time.Duration
 	deliver  func(frame []byte)
@@ -160,7 +162,7 @@ func (m *machine) serve(x *exchange) {
 		var request protocol.ScanRequest
 		decode(&request)
 		n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
-			m.after(w.upTo(time.Millisecond), func() { m.stream(x, n.OpenScan(&request, &grant), 5*time.Millisecond) })
+			m.after(w.upTo(time.Millisecond), func() { m.scan(x, n.OpenScan(&request, &grant)) })
 		})
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest
@@ -185,6 +187,16 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 			w.call(m.self.Addr, &exchange{w: w, method: x.method, request: x.request, deadline: w.now + time.Second, closed: true})
 		})
 	}
+}
+
+func (m *machine) scan(x *exchange, frames *node.Frames) {
+	if !x.brief {
+		m.stream(x, frames, 5*time.Millisecond)
+		return
+	}
+	defer frames.Close()
+	m.w.counts["brief scans"]++
+	x.send(bytes.Join(frames.Brief(), nil))
 }
 
 // stream sends frames with pauses, during which the store may split, compact or be dropped.

@@ -171,6 +171,17 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 	panic(fmt.Sprint("routetest: no model of method ", method))
 }
 
+// Brief returns what a node sends in place of a scan's frames if the call is brief.
+func Brief(frames [][]byte) []byte {
+	var head protocol.ScanFrame
+	body, err := head.UnmarshalMsg(frames[0])
+	if err != nil {
+		return frames[0]
+	}
+	head.Last = true
+	return append(Encode(&head), body...)
+}
+
 // Encode returns the bytes of a message.
 func Encode(message msgp.Marshaler) []byte {
 	encoded, err := message.MarshalMsg(nil)
