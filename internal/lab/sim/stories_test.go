@@ -61,7 +61,15 @@ func loseMajority(t *testing.T, keepersLost int) {
 	t.Helper()
 	tell(t, func(w *world) {
 		w.runFor(3 * time.Second)
-		keepers, witnesses := w.seatsOfLastRange()
+		// A keeper that has only just been added holds no history that could survive.
+		filling := func(route cluster.Route) bool {
+			return slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return s.Keeper && !w.byAddr[s.Node.Addr].keepsWhole(&route) })
+		}
+		var keepers, witnesses []*machine
+		w.until("every keeper is whole", func() bool {
+			keepers, witnesses = w.seatsOfLastRange()
+			return !slices.ContainsFunc(w.newestRoutes(), filling)
+		})
 		w.lossAccepted = true
 		lost := slices.Concat(keepers[:keepersLost], witnesses, keepers[keepersLost:])[:3] // a range may have a fourth keeper
 		for _, route := range w.newestRoutes() {
