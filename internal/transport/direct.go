@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"os"
 	"syscall"
@@ -49,8 +50,8 @@ func (d *direct) read(b []byte) (int, error) {
 
 func (d *direct) tryRead(fd uintptr) (done bool) {
 	for {
-		if d.got, d.readErr = readNow(fd, d.in); d.readErr != unix.EINTR { //nolint:errorlint // a bare errno
-			return d.readErr != unix.EAGAIN //nolint:errorlint // a bare errno
+		if d.got, d.readErr = readNow(fd, d.in); !errors.Is(d.readErr, unix.EINTR) {
+			return !errors.Is(d.readErr, unix.EAGAIN)
 		}
 	}
 }
@@ -68,11 +69,10 @@ func (d *direct) write(parts [][]byte, hasty bool) (left [][]byte, err error) {
 func (d *direct) tryWrite(fd uintptr) (done bool) {
 	for len(d.out) > 0 {
 		n, err := writevNow(fd, d.out[:min(len(d.out), maxVectors)])
-		switch err { //nolint:errorlint // a bare errno
-		case nil, unix.EINTR:
-		case unix.EAGAIN:
+		if errors.Is(err, unix.EAGAIN) {
 			return d.hasty
-		default:
+		}
+		if err != nil && !errors.Is(err, unix.EINTR) {
 			d.writeErr = err
 			return true
 		}
