@@ -250,7 +250,21 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 			return sum
 		}
 		m := pick(w, w.running()...)
-		w.runFor(30 * time.Second)
+		// The balancer moves by chance, and may take a minute or two to come to rest.
+		still := func() bool {
+			var ids []cluster.RangeID
+			for _, route := range w.newestRoutes() {
+				ids = append(ids, route.ID)
+			}
+			before := positions(ids)
+			w.runFor(25 * time.Second)
+			return positions(ids) == before
+		}
+		for began := w.now; !still(); {
+			if w.now-began > 3*time.Minute {
+				w.failf("the ranges never fall asleep")
+			}
+		}
 		var others []cluster.RangeID
 		for _, route := range w.newestRoutes() {
 			if held, _ := m.node.Seats.Held(route.ID); !held.Leading {
