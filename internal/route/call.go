@@ -79,10 +79,12 @@ type Call struct {
 	// latency is the wait for the first frame, once answered.
 	latency  time.Duration
 	answered bool
-	closed   bool
-	frames   [][]byte
-	err      error
-	failure  Failure
+	// silent means that the call counts in its node's window.
+	silent  bool
+	closed  bool
+	frames  [][]byte
+	err     error
+	failure Failure
 }
 
 // Deliver hands over the next reply frame, which must stay intact until released.

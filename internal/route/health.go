@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type health struct {
 	// oldest is the slot to reuse when nodes is full.
 	oldest int
 	probes []string
+	// windowsUntil is when the last window ends.
+	windowsUntil time.Duration
 }
 
 type node struct {
@@ -39,6 +42,7 @@ type node struct {
 	strikes  int
 	probeAt  time.Duration
 	probeGap time.Duration
+	window   window
 }
 
 func (h *health) node(addr string) *node {
@@ -90,7 +94,8 @@ func (n *node) cost(now time.Duration) time.Duration {
 }
 
 // pick chooses among one or more addresses, which it reorders. It takes one at
-// random unless a second looks twice as good, and a suspect only if all are.
+// random unless a second looks twice as good. Those whose windows are full come
+// after the rest, and a suspect is taken only if all are.
 func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -108,6 +113,14 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 	if sound == 0 {
 		return addrs[r.rand.IntN(len(addrs))], true
 	}
+	roomy := 0
+	for i, addr := range addrs[:sound] {
+		if !h.node(addr).window.full(now, 1) {
+			addrs[roomy], addrs[i] = addrs[i], addrs[roomy]
+			roomy++
+		}
+	}
+	sound = cmp.Or(roomy, sound)
 	i := r.rand.IntN(sound)
 	if sound > 1 {
 		j := (i + 1 + r.rand.IntN(sound-1)) % sound
@@ -144,7 +157,8 @@ func (r *Router) callStarted(call *Call) {
 	if call.Method == protocol.MethodScan {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.health.node(call.Addr).scans++
+		n := r.health.node(call.Addr)
+		n.scans, n.window.silent, call.silent = n.scans+1, n.window.silent+1, true
 		r.hedging.earn()
 	}
 }
@@ -155,6 +169,7 @@ func (r *Router) callEnded(now time.Duration, call *Call) {
 	n := r.health.node(call.Addr)
 	if call.Method == protocol.MethodScan {
 		n.scans = max(0, n.scans-1)
+		n.window.settle(call)
 	}
 	if call.blamesNode() {
 		n.strike(now, suspectStrikes)
@@ -169,6 +184,8 @@ func (r *Router) served(now time.Duration, call *Call) {
 	defer r.mu.Unlock()
 	n := r.health.node(call.Addr)
 	n.strikes, n.probeGap = 0, 0
+	n.window.settle(call)
+	n.window.answered()
 	n.measure(now, call.latency)
 	r.hedging.observe(call.latency)
 }

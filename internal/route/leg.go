@@ -17,7 +17,7 @@ const (
 	maxHeldFrames = 4
 	// maxOpenScans bounds the silent calls of one leg.
 	maxOpenScans = 8
-	// shunTime is how long a keeper that refused a range is asked last for it.
+	// shunTime is how long a keeper that could not serve a range is asked last for it.
 	shunTime = time.Second
 	// maxOverloads is how many keepers may refuse a new query for overload.
 	maxOverloads = 2
@@ -119,7 +119,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	}
 	l.route = at.route
 	// Asking an overloaded range again adds to its load, so a query with nothing to lose ends at once.
-	if l.env.impatient(l.since) || l.overloads >= maxOverloads && len(l.calls) == 0 && len(l.env.trace.Visits) == 0 {
+	if l.env.impatient(l.since) || l.overloads >= maxOverloads && len(l.calls) == 0 && l.env.trace.Points == 0 {
 		l.giveUp()
 	} else {
 		l.call(at)
@@ -155,13 +155,17 @@ func (l *leg) call(at place) {
 		return
 	}
 	if len(l.calls) > 0 {
-		if !l.hedgeDue() {
+		if !l.hedgeDue(keepers) {
 			return
 		}
 		l.env.trace.Hedges++
 		if len(l.calls) == maxOpenScans {
 			l.dismiss(0, "no answer")
 		}
+	} else if l.env.trace.Points == 0 && l.env.router.crowded(l.env.now, keepers, admittedSlack) {
+		l.complaints.note(keepers[0], crowdedText)
+		l.giveUp()
+		return
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
@@ -204,8 +208,9 @@ func (l *leg) hedgeDelay() time.Duration {
 	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), maxHedgeDelay)
 }
 
-func (l *leg) hedgeDue() bool {
-	return l.env.due(l.quiet+l.hedgeDelay()) && (l.env.due(l.quiet+maxHedgeDelay) || l.env.router.affordHedge())
+func (l *leg) hedgeDue(keepers []string) bool {
+	r := l.env.router
+	return l.env.due(l.quiet+l.hedgeDelay()) && (l.env.due(l.quiet+maxHedgeDelay) || !r.crowded(l.env.now, keepers, 1) && r.affordHedge())
 }
 
 func (l *leg) locate() {
@@ -316,9 +321,11 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault))
 	}
 	l.env.router.learn(call.Addr, fault.Routes...)
-	l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	if fault.Code == protocol.Overloaded {
 		l.overloads++
+		l.env.router.overloaded(l.env.now, call.Addr)
+	} else {
+		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	}
 	call.err = nil
 	l.dismiss(i, FaultText(fault))

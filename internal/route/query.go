@@ -51,10 +51,11 @@ type Query struct {
 	reads  []*meterRead
 	meters []string
 
-	columns Columns
-	gaps    []Gap
-	done    bool
-	err     error
+	columns  Columns
+	gaps     []Gap
+	admitted bool
+	done     bool
+	err      error
 }
 
 // Query prepares a query. Nothing is sent before the first Step.
@@ -115,7 +116,13 @@ func (q *Query) Step(now time.Duration) {
 	if q.done {
 		return
 	}
-	q.begin(now)
+	if q.begin(now); !q.admitted {
+		q.admitted = true
+		if q.admit(); q.err != nil {
+			q.Close(q.err)
+			return
+		}
+	}
 	if q.census != nil {
 		q.census.step()
 	}

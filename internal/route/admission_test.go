@@ -1,0 +1,104 @@
+package route_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+// queues gives each node one core, on which a scan takes 1 ms and a refusal
+// half of that. If shed is set, a node refuses while 32 scans are waiting.
+func (w *world) queues(shed bool) {
+	freeAt, hop := map[string]time.Duration{}, 100*time.Microsecond
+	var queued time.Duration
+	w.delay = func(string) (delay time.Duration) {
+		delay, queued = hop+queued, 0
+		return delay
+	}
+	w.serve = func(call *route.Call) reply {
+		answer, cost := w.honest(call), ms
+		if call.Method != protocol.MethodScan {
+			return answer
+		}
+		if shed && freeAt[call.Addr]-w.now > 32*ms {
+			frame, _ := (&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Overloaded}}).MarshalMsg(nil)
+			answer, cost = reply{frames: [][]byte{frame}}, ms/2
+		}
+		freeAt[call.Addr] = max(freeAt[call.Addr], w.now) + cost
+		queued = freeAt[call.Addr] - w.now
+		return answer
+	}
+}
+
+// offer starts queries at a steady rate, and waits for them all.
+func (w *world) offer(perSecond int, length time.Duration, request func(i int) route.Request) (tasks []*task) {
+	for i, end := 0, w.now+length; w.now < end; i++ {
+		tasks = append(tasks, w.startQuery(request(i)))
+		w.sleep(time.Second / time.Duration(perSecond))
+	}
+	w.run()
+	return tasks
+}
+
+// overloadedWorld has three keepers of everything, which can answer 1,500 queries by meter a second.
+func overloadedWorld(t *testing.T) (w *world, byMeter func(int) route.Request) {
+	w = newWorld(t, 1, 5)
+	for meter := range 40 {
+		w.write(row(1, meter, 10, 1))
+	}
+	byMeter = func(i int) route.Request { return meters(fmt.Sprint(i % 40)) }
+	w.offer(100, time.Second/2, byMeter)
+	return w, byMeter
+}
+
+func TestOverloadIsRefusedAtOnceAndTheRestServed(t *testing.T) {
+	for _, times := range []int{2, 6} {
+		w, byMeter := overloadedWorld(t)
+		w.queues(true)
+		began, served := w.now, 0
+		var refusals []time.Duration
+		for i, k := range w.offer(1500*times, 3*time.Second, byMeter) {
+			switch err := k.op.Err(); {
+			case err == nil:
+				k.check(routetest.Answer(w.cluster.Rows(), byMeter(i)))
+				served++
+			case errors.Is(err, route.ErrUnavailable):
+				refusals = append(refusals, k.took)
+			default:
+				t.Fatal(err)
+			}
+		}
+		slices.Sort(refusals)
+		if rate := float64(served) / (w.now - began).Seconds(); rate < 0.9*1500 || refusals[len(refusals)*9/10] > ms {
+			t.Errorf("at %d times capacity, %.0f a second were served, and a tenth of the refusals took over %v", times, rate, refusals[len(refusals)*9/10])
+		}
+	}
+}
+
+func TestWindowsEndWithTheOverload(t *testing.T) {
+	w, byMeter := overloadedWorld(t)
+	w.queues(true)
+	w.offer(6000, time.Second, byMeter)
+	w.queues(false)
+	// This query's own scans overfill a narrow window, which must not keep that window alive.
+	wide := func(int) route.Request {
+		var names []string
+		for meter := range 40 {
+			names = append(names, fmt.Sprint(meter))
+		}
+		return meters(names...)
+	}
+	w.offer(10, 1100*ms, wide)
+	for _, k := range w.offer(3000, 50*ms, byMeter) {
+		if err := k.op.Err(); err != nil {
+			t.Fatalf("a burst that no node refused: %v", err)
+		}
+	}
+	w.expect(wide(0))
+}
