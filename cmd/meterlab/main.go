@@ -28,6 +28,7 @@ func main() {
 	}
 	root.AddCommand(
 		bench.Command(),
+		bench.FormatsCommand(),
 		hotspots.Command(),
 		check.Command(),
 		scale.Command(),
