@@ -196,7 +196,7 @@ func TestRoundTripOfAnyBits(t *testing.T) {
 }
 
 func TestSummarizeAgreesWithPoints(t *testing.T) {
-	for seed := range uint64(600) {
+	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		times, values := randomPoints(r)
 		edges := []int64{math.MinInt64, math.MaxInt64}[r.IntN(2) : 1+r.IntN(2)]
@@ -206,11 +206,12 @@ func TestSummarizeAgreesWithPoints(t *testing.T) {
 		edges = append(edges, times[0]+r.Int64N(2))
 		slices.Sort(edges)
 		edges = slices.Compact(edges)
-		buckets := make([]Summary, len(edges)-1)
+		buckets, sums := make([]Summary, len(edges)-1), make([]Sum, len(edges)-1)
 		cut := r.IntN(len(times))
 		for _, part := range [][2]int{{0, cut}, {cut, len(times)}} {
 			if from, to := part[0], part[1]; from < to {
-				if err := Block(Append(nil, times[from:to], values[from:to])).Summarize(edges, buckets); err != nil {
+				blk := Block(Append(nil, times[from:to], values[from:to]))
+				if err := errors.Join(blk.Summarize(edges, buckets), blk.AddSums(edges, sums)); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}
@@ -219,6 +220,42 @@ func TestSummarizeAgreesWithPoints(t *testing.T) {
 			from, _ := slices.BinarySearch(times, edges[i])
 			to, _ := slices.BinarySearch(times, edges[i+1])
 			checkSummary(seeded{t, seed}, bucket, values[from:to])
+			bucket.Count, bucket.Sum = sums[i].Count, sums[i].Sum
+			checkSummary(seeded{t, seed}, bucket, values[from:to])
+		}
+	}
+}
+
+// Edges fall all round the points of grids whose jitter goes both ways, and past their neighbours' places.
+func TestCutsOnAJitteredGrid(t *testing.T) {
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		period, share := 3+r.Int64N(40), []float64{0.02, 0.2, 1}[r.IntN(3)]
+		reach := r.Int64N(period)
+		var times, edges []int64
+		for slot := range 100 + r.Int64N(300) {
+			at := slot * period
+			if r.Float64() < share {
+				at += r.Int64N(2*reach+1) - reach
+			}
+			if r.IntN(50) > 0 {
+				times = append(times, at)
+			}
+		}
+		slices.Sort(times)
+		times = slices.Compact(times)
+		for edge := times[0] - 2; edge < times[len(times)-1]+2*period; edge += 1 + r.Int64N(3)*r.Int64N(period) {
+			edges = append(edges, edge)
+		}
+		sums := make([]Sum, len(edges)-1)
+		if err := Block(Append(nil, times, make([]float64, len(times)))).AddSums(edges, sums); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for i, sum := range sums {
+			from, _ := slices.BinarySearch(times, edges[i])
+			if to, _ := slices.BinarySearch(times, edges[i+1]); sum.Count != to-from {
+				t.Fatalf("seed %d: %d points from %d to %d, want %d", seed, sum.Count, edges[i], edges[i+1], to-from)
+			}
 		}
 	}
 }
@@ -293,6 +330,7 @@ func checkAnyBytes(t failer, blk Block) {
 		first, last := blk.Times()
 		blk.Summary()
 		_ = blk.Summarize([]int64{first, first/2 + last/2, last}, make([]Summary, 2))
+		_ = blk.AddSums([]int64{first, first/2 + last/2, last}, make([]Sum, 2))
 	})
 }
 

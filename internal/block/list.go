@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/block/kernel"
@@ -94,7 +95,7 @@ type list struct {
 // list reads n > 0 numbers. What it holds is valid until the next list is read.
 func (d *decoder) list(l *list, buffer []uint32, n int) {
 	head, fold := d.listHead()
-	l.fold, l.sparse = fold, head&listSparse != 0 || head&listTiers == 0
+	l.fold, l.sparse = fold, isSparse(head)
 	switch {
 	case head&listSparse != 0:
 		l.places = d.placeList(d.places[:], n)
@@ -106,6 +107,11 @@ func (d *decoder) list(l *list, buffer []uint32, n int) {
 		d.dense(l.codes, head)
 	}
 }
+
+func isSparse(head byte) bool { return head&listSparse != 0 || head&listTiers == 0 }
+
+// sparseAhead reports whether the next list is sparse, and so needs no buffer.
+func (d *decoder) sparseAhead() bool { return d.at < len(d.data) && isSparse(d.data[d.at]) }
 
 // spread returns all n codes, given the buffer that the list was read with.
 func (l *list) spread(buffer []uint32, n int) []uint32 {
@@ -159,25 +165,58 @@ func (d *decoder) denseList(buffer []uint32, n int) (codes []uint32, least uint3
 	return buffer[:n], uint32(fold.Center)
 }
 
+// packedTiers says where a dense list's tiers lie.
+type packedTiers [maxTiers]struct {
+	start uint32
+	count uint16
+	shape byte
+}
+
+// tiers passes over a dense list of count codes.
+func (c *cursor) tiers(tiers *packedTiers, head byte, count int) (depth int) {
+	depth = int(head & listTiers)
+	for i := range depth {
+		t := &tiers[i]
+		t.shape = c.byte()
+		t.start, t.count = uint32(c.at), uint16(count)
+		c.bytes((count*int(t.shape>>4+1) + 7) / 8)
+		if i < depth-1 {
+			count = c.count(count)
+			c.require(count > 0 && t.shape&15 <= t.shape>>4+1)
+		}
+	}
+	return depth
+}
+
+// skipDense passes over a dense list, and returns the greatest code that its shape allows.
+func (c *cursor) skipDense(head byte, count int) (greatest int64) {
+	var tiers packedTiers
+	for _, t := range slices.Backward(tiers[:c.tiers(&tiers, head, count)]) {
+		width := t.shape>>4 + 1
+		greatest = min(1<<width-1+greatest<<((width-t.shape&15)&31), math.MaxUint32)
+	}
+	return greatest
+}
+
+// skipList passes over a list of n numbers, and returns a size that none exceeds.
+func (d *decoder) skipList(n int) int64 {
+	head, fold := d.listHead()
+	var least kernel.Fold
+	if head&listSparse != 0 {
+		n = d.count(n)
+		head, _ = d.listHead()
+		d.skipDense(head, n)
+		head, least = d.listHead()
+	}
+	code := int64(uint32(least.Center)) + d.skipDense(head, n)
+	return int64(magnitude(int64(fold.Center))) + (code+int64(fold.Zigzag))>>fold.Zigzag
+}
+
 // dense unpacks the deepest tier first. Each lands at the end of codes, where
 // the tier above takes it from while filling the space before it.
 func (d *decoder) dense(codes []uint32, head byte) {
-	var tiers [maxTiers]struct {
-		start uint32
-		count uint16
-		shape byte
-	}
-	depth, count := int(head&listTiers), len(codes)
-	for i := range depth {
-		t := &tiers[i]
-		t.shape = d.byte()
-		t.start, t.count = uint32(d.at), uint16(count)
-		d.bytes((count*int(t.shape>>4+1) + 7) / 8)
-		if i < depth-1 {
-			count = d.count(count)
-			d.require(count > 0 && t.shape&15 <= t.shape>>4+1)
-		}
-	}
+	var tiers packedTiers
+	depth := d.tiers(&tiers, head, len(codes))
 	if depth == 0 || d.bad {
 		clear(codes)
 		return

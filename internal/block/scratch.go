@@ -35,6 +35,8 @@ type decoder struct {
 	wide                                 [room]int64
 	plain                                [MaxPoints]float64
 	padded                               [2*MaxPoints + kernel.Slack]byte
+	grid                                 grid
+	counts                               []int32
 	reader
 }
 
@@ -48,6 +50,13 @@ func (r *reader) decoder() *decoder {
 	d := decoders.Get().(*decoder)
 	d.reader = *r
 	return d
+}
+
+func (d *decoder) err() error {
+	if !d.finished() {
+		return errUnreadable
+	}
+	return nil
 }
 
 func (d *decoder) close() {

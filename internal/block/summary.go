@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/block/kernel"
@@ -11,7 +12,7 @@ import (
 // min and max do.
 //
 // Where a block holds plain decimals, Sum adds them exactly and rounds at the
-// end, so 0.1 and 0.2 give 0.3. Otherwise it adds the floats in time order.
+// end, so 0.1 and 0.2 give 0.3. Otherwise it adds the floats.
 // Either way it is within Count * 2^-52 * (the sum of the values' sizes) of the
 // true sum, but its last bits can depend on how the points were cut into blocks.
 type Summary struct {
@@ -84,51 +85,91 @@ func (b Block) Summarize(edges []int64, buckets []Summary) error {
 	if !r.readHeader(b) {
 		return errUnreadable
 	}
-	i, onEdge := slices.BinarySearch(edges, r.header.first)
-	if onEdge {
-		i++
+	first, onEdge := slices.BinarySearch(edges, r.header.first)
+	if !onEdge {
+		first--
 	}
-	if 0 < i && i < len(edges) && r.header.last < edges[i] {
+	if 0 <= first && first+1 < len(edges) && r.header.last < edges[first+1] {
 		s := r.summary()
 		if s.Count == 0 {
 			return errUnreadable
 		}
-		buckets[i-1].Merge(s)
+		buckets[first].Merge(s)
 		return nil
 	}
+	first = max(first, 0)
+	after, _ := slices.BinarySearch(edges, r.header.last)
 	d := r.decoder()
 	defer d.close()
 	var values valueColumn
-	d.summable(&values)
-	times := d.wide[:d.header.count]
-	if d.times(times); !d.finished() {
+	cuts := d.cutValues(&values, edges[first:min(after+2, len(edges))])
+	for i := 1; i < len(cuts); i++ {
+		if cuts[i] > cuts[i-1] {
+			buckets[first+i-1].Merge(d.summarize(&values, int(cuts[i-1]), int(cuts[i])))
+		}
+	}
+	return d.err()
+}
+
+// Sum is the Count and Sum of a Summary.
+type Sum struct {
+	Count int
+	Sum   float64
+}
+
+// AddSums is Summarize for counts and sums alone. It suits buckets of a few
+// points, since each costs one subtraction of running totals.
+func (b Block) AddSums(edges []int64, buckets []Sum) error {
+	var r reader
+	if !r.readHeader(b) {
 		return errUnreadable
 	}
-	for from, length := 0, 1; i < len(edges) && from < len(times); i++ {
-		length = countBefore(times[from:], edges[i], max(1, length))
-		if i > 0 && length > 0 {
-			buckets[i-1].Merge(d.summarize(&values, from, from+length))
+	d := r.decoder()
+	defer d.close()
+	var v valueColumn
+	cuts := d.cutValues(&v, edges)
+	if len(cuts) < 2 || cuts[0] == cuts[len(cuts)-1] {
+		return d.err()
+	}
+	start, end := cuts[0], cuts[len(cuts)-1]
+	if v.exact() {
+		// Running totals wrap at 32 bits, so their differences are right only while the true ones fit.
+		least, greatest, _ := kernel.Reduce(v.steps[start:end])
+		if max(-int64(least), int64(greatest))*int64(end-start) <= math.MaxInt32 {
+			running := signed(d.codes[stepsLead:])
+			running[0] = 0
+			kernel.Accumulate(running[1:], unsigned(v.steps[start:end]), kernel.Fold{})
+			v.addDifferences(buckets, cuts, running)
+			return nil
 		}
-		from += length
+	}
+	for i, to := range cuts[1:] {
+		if from := cuts[i]; to > from {
+			buckets[i].Count += int(to - from)
+			buckets[i].Sum += d.sum(&v, int(from), int(to))
+		}
 	}
 	return nil
 }
 
-// countBefore counts the times before edge. Buckets tend to be alike, so it starts from a guess.
-func countBefore(times []int64, edge int64, guess int) int {
-	const reach = 4
-	for tries := 0; tries < reach && 0 < guess && guess < len(times); tries++ {
-		switch {
-		case times[guess] < edge:
-			guess++
-		case times[guess-1] >= edge:
-			guess--
-		default:
-			return guess
-		}
+func (v *valueColumn) addDifferences(buckets []Sum, cuts, running []int32) {
+	first, unit, power, start := v.first, v.unit, v.decimal.Power(), cuts[0]
+	from, before := start, int32(0)
+	for i, to := range cuts[1:] {
+		count, through, bucket := int64(to-from), running[to-start], &buckets[i]
+		bucket.Count += int(count)
+		bucket.Sum += float64(first*count+unit*int64(through-before)) / power
+		from, before = to, through
 	}
-	count, _ := slices.BinarySearch(times, edge)
-	return count
+}
+
+// cutValues reads the rest of a block, and returns how many points lie before each edge. It returns nothing if d is bad.
+func (d *decoder) cutValues(v *valueColumn, edges []int64) []int32 {
+	d.summable(v)
+	if d.counts = d.cuts(d.counts[:0], edges); !d.finished() {
+		return nil
+	}
+	return d.counts
 }
 
 // summable reads the values, as far as summarize needs them.
@@ -139,10 +180,33 @@ func (d *decoder) summable(v *valueColumn) {
 }
 
 func (d *decoder) summarize(v *valueColumn, from, to int) Summary {
-	if !v.exact() {
+	if !v.ordered() {
 		return SummaryOf(d.plain[from:to])
 	}
-	return v.describe(to-from, v.reduce(from, to))
+	s := v.describe(to-from, v.reduce(from, to))
+	if !v.exact() {
+		s.Sum = sumOf(d.plain[from:to])
+	}
+	return s
+}
+
+func (d *decoder) sum(v *valueColumn, from, to int) float64 {
+	if v.ordered() && !v.exact() {
+		return sumOf(d.plain[from:to])
+	}
+	return d.summarize(v, from, to).Sum
+}
+
+// sumOf adds values that cannot overflow in four lanes, so that each addition need not wait for the last.
+func sumOf(values []float64) float64 {
+	var a, b, c, d float64
+	for ; len(values) >= 4; values = values[4:] {
+		a, b, c, d = a+values[0], b+values[1], c+values[2], d+values[3]
+	}
+	for _, value := range values {
+		a += value
+	}
+	return a + b + (c + d)
 }
 
 // totals are a summary in digits, counted from the column's first.
@@ -155,8 +219,11 @@ func (c *column) reduce(from, to int) totals {
 
 func (v *valueColumn) describe(count int, t totals) Summary {
 	value := func(distance int64) float64 { return v.decimal.Float(v.first + distance) }
-	sum := float64(v.first*int64(count)+t.sum) / v.decimal.Power()
-	return Summary{count, value(t.least), value(t.greatest), sum, value(t.first), value(t.last)}
+	return Summary{count, value(t.least), value(t.greatest), v.sum(count, t.sum), value(t.first), value(t.last)}
+}
+
+func (v *valueColumn) sum(count int, distances int64) float64 {
+	return float64(v.first*int64(count)+distances) / v.decimal.Power()
 }
 
 func (e *encoder) summary(c column) {

@@ -71,10 +71,11 @@ func (e *encoder) decimalValues(values []float64, decimal kernel.Decimal, misses
 	}
 }
 
-// exact reports whether sums and extremes can be taken over the steps alone.
-func (v *valueColumn) exact() bool {
-	return v.steps != nil && !v.raw && !v.patched && v.decimal.Rounding != kernel.Single
-}
+// ordered reports whether extremes can be taken over the steps alone.
+func (v *valueColumn) ordered() bool { return v.steps != nil && !v.raw && !v.patched }
+
+// exact reports whether sums can be, too.
+func (v *valueColumn) exact() bool { return v.ordered() && v.decimal.Rounding != kernel.Single }
 
 // values reads the values up to their patches, which floats reads.
 func (d *decoder) values(v *valueColumn) {

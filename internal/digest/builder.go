@@ -40,7 +40,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
-	b.folder.SumsOnly = spec.Kind == Totals
+	b.folder.SumsOnly, b.folder.edges = spec.Kind == Totals, b.folder.edges[:0]
 	return b
 }
 

@@ -16,7 +16,7 @@ type Row struct {
 // Mean is the same sum over the same count wherever it is taken.
 func (r *Row) Mean() float64 { return r.Sum / float64(r.Count) }
 
-// Folder sorts points into buckets. Set Buckets before use.
+// Folder sorts points into buckets. Set Buckets before use, and do not change them.
 type Folder struct {
 	Buckets *Buckets
 	// SumsOnly says that only Count and Sum will be read.
@@ -24,70 +24,68 @@ type Folder struct {
 
 	edges     []int64
 	summaries []block.Summary
+	sums      []block.Sum
 	points    run.Points
 }
 
 // Run extends a series' rows by those points of its next run with from <= time < to.
-func (f *Folder) Run(rows []Row, r *run.Run, from, to int64) ([]Row, error) {
+func (f *Folder) Run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
 	first, last := max(r.First, from), min(r.Last, to-1)
 	if from >= to || first > last {
 		return rows, nil
 	}
 	// A sparse block may span any number of empty buckets.
-	count := r.Count()
-	if r.Block == nil || f.Buckets.Count(first, last) > int64(count) {
-		inside, err := f.decode(r, from, to)
-		return f.Points(rows, inside.Times, inside.Values), err
+	if r.Block == nil || f.Buckets.Count(first, last) > int64(r.Count()) {
+		f.points.Reset()
+		if err := f.points.Append(r); err != nil {
+			return rows, err
+		}
+		inside := f.points.Between(from, to)
+		return f.Points(rows, inside.Times, inside.Values), nil
 	}
-	edges := f.Buckets.appendEdges(f.edges[:0], first, last)
-	if f.edges = edges; f.SumsOnly && len(edges) > 2 && count < shortBucket*len(edges) {
-		inside, err := f.decode(r, from, to)
-		return addSums(rows, edges, inside.Times, inside.Values), err
+	edges := f.edgesAround(first, last)
+	n := len(edges) - 1
+	start, end := edges[0], edges[n]
+	edges[0], edges[n] = max(start, from), min(end, to)
+	if f.SumsOnly && n > 1 {
+		f.sums = append(f.sums[:0], make([]block.Sum, n)...)
+		err = r.Block.AddSums(edges, f.sums)
+		edges[0], edges[n] = start, end
+		return appendSums(rows, edges, f.sums), err
 	}
-	n, start := len(edges)-1, edges[0]
-	edges[0], edges[n] = max(start, from), min(edges[n], to)
 	f.summaries = append(f.summaries[:0], make([]block.Summary, n)...)
-	if err := r.Block.Summarize(edges, f.summaries); err != nil {
-		return rows, err
-	}
-	edges[0] = start
+	err = r.Block.Summarize(edges, f.summaries)
+	edges[0], edges[n] = start, end
 	for i := range f.summaries {
 		if f.summaries[i].Count > 0 {
 			rows = extend(rows, edges[i], &f.summaries[i])
 		}
 	}
-	return rows, nil
+	return rows, err
 }
 
-func (f *Folder) decode(r *run.Run, from, to int64) (run.Points, error) {
-	f.points.Reset()
-	if err := f.points.Append(r); err != nil {
-		return run.Points{}, err
+// edgesAround returns the edges of the buckets from first's to last's. A feeder's meters mostly need the same ones.
+func (f *Folder) edgesAround(first, last int64) []int64 {
+	if e, n := f.edges, len(f.edges)-1; n < 1 || first < e[0] || first >= e[1] || last < e[n-1] || last >= e[n] {
+		f.edges = f.Buckets.appendEdges(e[:0], first, last)
 	}
-	return f.points.Between(from, to), nil
+	return f.edges
 }
 
-// shortBucket is the count of points below which adding floats beats Summarize.
-const shortBucket = 48
-
-// addSums is for points that lie between the first edge and the last.
-func addSums(rows []Row, edges, times []int64, values []float64) []Row {
-	values = values[:len(times)]
-	for bucket, i := 1, 0; bucket < len(edges); bucket++ {
-		start, end, from, sum := edges[bucket-1], edges[bucket], i, 0.0
-		for ; i < len(times) && times[i] < end; i++ {
-			sum += values[i]
-		}
-		if i == from {
-			continue
-		}
-		if len(rows) == 0 || rows[len(rows)-1].Start != start {
-			rows = append(rows, Row{})
-		}
-		row := &rows[len(rows)-1]
-		row.Start, row.Count, row.Sum = start, row.Count+i-from, row.Sum+sum
+func appendSums(rows []Row, starts []int64, sums []block.Sum) []Row {
+	n := len(rows)
+	if n > 0 && rows[n-1].Start == starts[0] {
+		rows[n-1].Count += sums[0].Count
+		rows[n-1].Sum += sums[0].Sum
+		starts, sums = starts[1:], sums[1:]
 	}
-	return rows
+	rows = append(rows, make([]Row, len(sums))...)
+	for i, s := range sums {
+		row := &rows[n]
+		row.Start, row.Count, row.Sum = starts[i], s.Count, s.Sum
+		n += min(s.Count, 1)
+	}
+	return rows[:n]
 }
 
 // Points extends a series' rows by its next points.

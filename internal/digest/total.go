@@ -29,17 +29,21 @@ func (t *Total) Len() int { return t.rows }
 func (t *Total) AddMeans(channel []byte, rows []Row) {
 	c, at := t.channel(channel), -1
 	for i := range rows {
-		at = t.find(c, at+1, rows[i].Start)
-		mean := rows[i].Mean()
+		row := &rows[i]
+		// Meters mostly report in the same buckets.
+		if at++; at >= len(c.rows) || c.rows[at].Start != row.Start {
+			at = t.find(c, row.Start)
+		}
+		mean := row.Mean()
 		c.rows[at].include(1, mean, mean, mean)
 	}
 }
 
 // AddTotals adds rows of another Total.
 func (t *Total) AddTotals(channel []byte, rows []Row) {
-	c, at := t.channel(channel), -1
+	c := t.channel(channel)
 	for _, row := range rows {
-		at = t.find(c, at+1, row.Start)
+		at := t.find(c, row.Start)
 		c.rows[at].include(row.Count, row.Min, row.Max, row.Sum)
 	}
 }
@@ -63,11 +67,8 @@ func (t *Total) channel(name []byte) *channelTotal {
 	return c
 }
 
-// find returns the place of a bucket's row. It tries a guess first, since meters mostly report in the same buckets.
-func (t *Total) find(c *channelTotal, guess int, start int64) int {
-	if guess < len(c.rows) && c.rows[guess].Start == start {
-		return guess
-	}
+// find returns the place of a bucket's row, which it adds if need be.
+func (t *Total) find(c *channelTotal, start int64) int {
 	at, known := c.index[start]
 	if !known {
 		at = len(c.rows)
