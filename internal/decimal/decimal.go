@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -47,15 +48,59 @@ func ParseShort[T ~string | ~[]byte](text T, point byte) (float64, bool) {
 	return sign * float64(mantissa) / powersOfTen[digits-whole], true
 }
 
+// ShortRoom is the room that PutShort needs.
+const ShortRoom = 16
+
+// wholes and fractions hold the text of 0 to 999 and of .000 to .999, less idle zeros. The top byte is its length.
+var wholes, fractions = func() (wholes, fractions [1000]uint64) {
+	pack := func(text string) uint64 {
+		word := [8]byte{7: byte(len(text))}
+		copy(word[:], text)
+		return binary.LittleEndian.Uint64(word[:])
+	}
+	for n := range wholes {
+		wholes[n], fractions[n] = pack(strconv.Itoa(n)), pack(strings.TrimRight("."+strconv.Itoa(1000 + n)[1:], ".0"))
+	}
+	return wholes, fractions
+}()
+
+// Fraction returns the text of under 1,000 thousandths, such as ".25" or none, with its length in the top byte.
+func Fraction(thousandths uint32) uint64 { return fractions[thousandths] }
+
+// PutShort writes what Append would, if v is a count of thousandths below a million, as
+// most readings are. It returns the length, or 0 for any other value.
+func PutShort(dst *[ShortRoom]byte, v float64) int {
+	size, sign := math.Abs(v), math.Float64bits(v)>>63
+	thousandths := uint64(int64(size*1e3 + 0.5))
+	if thousandths-sign >= 1e9-1 || float64(int64(thousandths))/1e3 != size {
+		return 0
+	}
+	whole, fraction := uint32(thousandths)/1000, fractions[uint32(thousandths)%1000]
+	var text uint64
+	if whole < 1000 {
+		text = wholes[whole]
+	} else {
+		digits := eightDigits(uint64(whole))
+		leadingZeros := uint(bits.TrailingZeros64(digits)) / 8
+		text = (digits|0x30303030_30303030)>>(8*leadingZeros) | uint64(8-leadingZeros)<<56
+	}
+	dst[0] = '-'
+	binary.LittleEndian.PutUint64(dst[sign:], text)
+	n := (sign + text>>56) & 7
+	binary.LittleEndian.PutUint64(dst[n:], fraction)
+	return int(n + fraction>>56)
+}
+
 // Append appends the shortest text that reads back as v. Values that are not
 // finite are +Inf, -Inf, NaN or, for a NaN other than math.NaN(), NaN(0xBITS).
 func Append(dst []byte, v float64) []byte {
+	dst = slices.Grow(dst, ShortRoom)
+	if n := PutShort((*[ShortRoom]byte)(dst[len(dst):cap(dst)]), v); n > 0 {
+		return dst[:len(dst)+n]
+	}
 	size := math.Abs(v)
 	if !(size < 1e8) || size == 0 {
 		return appendGeneral(dst, v)
-	}
-	if thousandths := int64(size*1e3 + 0.5); thousandths < 1e8 && float64(thousandths)/1e3 == size {
-		return appendThousandths(appendSign(dst, v), thousandths)
 	}
 	whole := int64(size)
 	var millionths int64
@@ -81,15 +126,6 @@ func appendSign(dst []byte, v float64) []byte {
 		return append(dst, '-')
 	}
 	return dst
-}
-
-// appendThousandths covers most readings with one conversion: five digits before the point and three after.
-func appendThousandths(dst []byte, n int64) []byte {
-	digits := eightDigits(uint64(n))
-	leadingZeros := min(bits.TrailingZeros64(digits)/8, 4)
-	dst = appendDigits(dst, digits>>(8*leadingZeros), 5-leadingZeros)
-	fraction := uint32(digits>>40) << 8
-	return binary.LittleEndian.AppendUint32(dst, fraction|0x303030<<8|'.')[:len(dst)+(bits.Len32(fraction)+7)/8]
 }
 
 // eightDigits spreads n < 1e8 over eight bytes, most significant digit in the

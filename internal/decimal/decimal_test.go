@@ -29,6 +29,7 @@ func TestAppendAgreesWithStrconv(t *testing.T) {
 	for n := range 200_000 {
 		checkAppend(t, float64(n)/1000)
 		checkAppend(t, float64(-n*499))
+		checkAppend(t, float64(-n*5003)/1000)
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		v := float64(rapid.Int64Range(-1e15, 1e15).Draw(t, "digits")) / powersOfTen[rapid.IntRange(0, 9).Draw(t, "places")]
@@ -39,7 +40,7 @@ func TestAppendAgreesWithStrconv(t *testing.T) {
 }
 
 func FuzzAppend(f *testing.F) {
-	for _, v := range []float64{0, math.Copysign(0, -1), 1e-6, 9e-7, 99999999.999999, 99999999.9999999, 1e8, 1.8e19, 1e21, 5e-324,
+	for _, v := range []float64{0, math.Copysign(0, -1), 1e-6, 9e-7, 999999.998, 999999.999, -999999.999, 1e6, -1e6, -0.001, 99999999.999999, 99999999.9999999, 1e8, 1.8e19, 1e21, 5e-324,
 		math.MaxFloat64, math.Inf(1), math.Inf(-1), math.NaN(), math.Float64frombits(0xfff0000000000123), 0.45399999999999996} {
 		f.Add(math.Float64bits(v))
 	}

@@ -211,6 +211,34 @@ func TestTimeTextAgreesWithTime(t *testing.T) {
 	})
 }
 
+func TestUsualRowsAgreeWithAnyRow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := rapid.SampledFrom([]syntax{csvSyntax{}, jsonSyntax{}}).Draw(t, "syntax")
+		var got, want bytes.Buffer
+		quick, plain := newTextWriter(&got, s), newTextWriter(&want, s)
+		at := rapid.OneOf(rapid.Int64Range(-2e12, 2e12), rapid.SampledFrom([]int64{keys.MinTime / 1_000_000, keys.MaxTime / 1_000_000})).Draw(t, "start") * 1e6
+		value := rapid.OneOf(rapid.Map(rapid.Uint64(), math.Float64frombits), rapid.Float64(),
+			rapid.Map(rapid.Int64Range(-2e9, 2e9), func(n int64) float64 { return float64(n) / 1000 }))
+		for range 3 {
+			series := keys.Series{Meter: strings.Repeat("m", rapid.IntRange(1, 90).Draw(t, "length"))}
+			plain.prefix = s.appendPrefix(nil, series)
+			values := rapid.SliceOf(value).Draw(t, "values")
+			times := make([]int64, len(values))
+			for i := range times {
+				at += rapid.SampledFrom([]int64{1e6, 1e7, 1e8, 1e10, -1e9, 1200e9, 1e6 + 1, 1e6 - 1}).Draw(t, "step")
+				times[i] = at
+				plain.anyRow(at, values[i])
+			}
+			if err := quick.Write(series, times, values); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := errors.Join(quick.Finish(nil), plain.Finish(nil)); err != nil || got.String() != want.String() {
+			t.Fatalf("got %v and\n%s\nwant\n%s", err, &got, &want)
+		}
+	})
+}
+
 // BenchmarkWrite writes one hour of a feeder, with the generator's mix of clocks and head-ends.
 func BenchmarkWrite(b *testing.B) {
 	fleet, err := meters.New(meters.Config{Seed: 1, Meters: 1000})

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,33 +18,48 @@ import (
 // is the same for a whole series, the time, and the value.
 type syntax interface {
 	opening() string
+	punctuation() punctuation
 	appendPrefix(dst []byte, series keys.Series) []byte
-	// appendRows stops early if dst fills up, and returns how many rows it wrote.
-	appendRows(dst, prefix []byte, clock *timeText, first bool, times []int64, values []float64) ([]byte, int)
 	appendEnding(dst []byte, missing []client.Gap) []byte
 	failure(reason error) []byte
 }
 
+// punctuation is the text of a row, apart from its prefix.
+type punctuation struct {
+	// separator is the start of the prefix, which the first row leaves out.
+	separator, beforeValue string
+	// quote goes round a value that is not finite.
+	quote string
+	end   byte
+}
+
 type textWriter struct {
-	out     *buffer
-	syntax  syntax
+	out    *buffer
+	syntax syntax
+	punctuation
+	series  keys.Series
 	prefix  []byte
 	clock   timeText
 	hasRows bool
 }
 
 func newTextWriter(out io.Writer, s syntax) *textWriter {
-	w := &textWriter{out: newBuffer(out), syntax: s}
+	w := &textWriter{out: newBuffer(out), syntax: s, punctuation: s.punctuation()}
 	w.out.data = append(w.out.data, s.opening()...)
 	return w
 }
 
 func (w *textWriter) Write(series keys.Series, times []int64, values []float64) error {
-	w.prefix = w.syntax.appendPrefix(w.prefix[:0], series)
+	if series != w.series || w.prefix == nil {
+		w.series, w.prefix = series, w.syntax.appendPrefix(w.prefix[:0], series)
+	}
 	for len(times) > 0 {
-		var n int
-		w.out.data, n = w.syntax.appendRows(w.out.data, w.prefix, &w.clock, !w.hasRows, times, values)
-		times, values, w.hasRows = times[n:], values[n:], true
+		n := w.usualRows(times, values)
+		if n == 0 {
+			n = 1
+			w.anyRow(times[0], values[0])
+		}
+		times, values = times[n:], values[n:]
 		if w.out.full() {
 			if err := w.out.flush(); err != nil {
 				return err
@@ -51,6 +67,67 @@ func (w *textWriter) Write(series keys.Series, times []int64, values []float64) 
 		}
 	}
 	return nil
+}
+
+func (w *textWriter) anyRow(at int64, value float64) {
+	prefix := w.prefix
+	if !w.hasRows {
+		prefix, w.hasRows = prefix[len(w.separator):], true
+	}
+	row := append(w.clock.append(append(w.out.data, prefix...), at), w.beforeValue...)
+	w.out.data = append(w.appendValue(row, value), w.end)
+}
+
+func (w *textWriter) appendValue(row []byte, value float64) []byte {
+	if math.Abs(value) <= math.MaxFloat64 {
+		return decimal.Append(row, value)
+	}
+	return append(decimal.Append(append(row, w.quote...), value), w.quote...)
+}
+
+// usualLead bounds the prefix and hour of the rows that usualRows writes.
+const usualLead = 96
+
+// usualRows writes as anyRow would, for as long as the times are whole milliseconds in the hour of
+// the row before, and returns how many rows that was. Each part of a row is one store of a fixed
+// size, whose excess the next part overwrites.
+func (w *textWriter) usualRows(times []int64, values []float64) int {
+	hourStart, ok := w.clock.hourNanos()
+	if !ok || len(w.prefix)+len(hourLayout) > usualLead {
+		return 0
+	}
+	var lead [usualLead]byte
+	var middle [16]byte
+	leadSize := uint8(copy(lead[:], w.prefix) + copy(lead[len(w.prefix):], w.clock.hour[:len(hourLayout)]))
+	middle[0] = 'Z'
+	middleSize, end := uint8(1+copy(middle[1:], w.beforeValue)), w.end
+	memory, size, i := w.out.memory, len(w.out.data), 0
+	for values = values[:len(times)]; i < len(times) && size < bufferBytes; i++ {
+		nanos := uint64(times[i] - hourStart)
+		millis := nanos / 1e6
+		if millis >= 3600e3 || millis*1e6 != nanos || times[i] < hourStart {
+			break
+		}
+		// A row is under 256 bytes, so positions of one byte need no bounds checks.
+		row := (*[256 + len(middle)]byte)(memory[size:])
+		*(*[usualLead]byte)(row[:]) = lead
+		at, fraction := leadSize, decimal.Fraction(uint32(millis)%1000)
+		binary.LittleEndian.PutUint64(row[at:], minutesAndSeconds[millis/1000])
+		at += uint8(len("04:05"))
+		binary.LittleEndian.PutUint64(row[at:], fraction)
+		at += uint8(fraction >> 56)
+		*(*[len(middle)]byte)(row[at:]) = middle
+		at += middleSize
+		n := decimal.PutShort((*[decimal.ShortRoom]byte)(row[at:]), values[i])
+		if n == 0 {
+			n = len(w.appendValue(row[at:at], values[i]))
+		}
+		at += uint8(n)
+		row[at] = end
+		size += int(at) + 1
+	}
+	w.out.data = memory[:size]
+	return i
 }
 
 func (w *textWriter) Finish(missing []client.Gap) error {
@@ -80,15 +157,7 @@ func appendCell(dst []byte, text string) []byte {
 	return append(append(append(dst, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
 }
 
-func (csvSyntax) appendRows(dst, prefix []byte, clock *timeText, _ bool, times []int64, values []float64) ([]byte, int) {
-	for i, at := range times {
-		dst = append(clock.append(append(dst, prefix...), at), ',')
-		if dst = append(decimal.Append(dst, values[i]), '\n'); len(dst) >= bufferBytes {
-			return dst, i + 1
-		}
-	}
-	return dst, len(times)
-}
+func (csvSyntax) punctuation() punctuation { return punctuation{beforeValue: ",", end: '\n'} }
 
 // appendEnding puts words in the time and value columns, so that a program
 // which does not expect them fails to read either column as what it is.
@@ -121,24 +190,8 @@ func appendJSON[T string | []client.Gap](dst []byte, v T) []byte {
 	return append(dst, encoded...)
 }
 
-func (jsonSyntax) appendRows(dst, prefix []byte, clock *timeText, first bool, times []int64, values []float64) ([]byte, int) {
-	for i, at := range times {
-		if first && i == 0 {
-			dst = append(dst, prefix[len(","):]...)
-		} else {
-			dst = append(dst, prefix...)
-		}
-		dst = append(clock.append(dst, at), `","value":`...)
-		if v := values[i]; math.Abs(v) <= math.MaxFloat64 {
-			dst = decimal.Append(dst, v)
-		} else {
-			dst = append(decimal.Append(append(dst, '"'), v), '"')
-		}
-		if dst = append(dst, '}'); len(dst) >= bufferBytes {
-			return dst, i + 1
-		}
-	}
-	return dst, len(times)
+func (jsonSyntax) punctuation() punctuation {
+	return punctuation{separator: ",", beforeValue: `","value":`, quote: `"`, end: '}'}
 }
 
 func (jsonSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {

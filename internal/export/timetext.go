@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -23,6 +24,11 @@ var minutesAndSeconds = func() (table [3600]uint64) {
 	}
 	return table
 }()
+
+// hourNanos returns when the hour of the last time began, unless there was none or that is before any time.
+func (t *timeText) hourNanos() (nanos int64, ok bool) {
+	return t.hourStart * 1e9, t.hour[0] != 0 && t.hourStart > math.MinInt64/1_000_000_000
+}
 
 func (t *timeText) append(dst []byte, nanos int64) []byte {
 	seconds, fraction := nanos/1e9, nanos%1e9
