@@ -36,6 +36,7 @@ var spareArrowColumns = sync.Pool{New: func() any { return new(arrowColumns) }}
 type arrowWriter struct {
 	out          *buffer
 	stream       *ipc.Writer
+	framing      arrowStream
 	schema       *arrow.Schema
 	columns      *arrowColumns
 	rows         int
@@ -48,14 +49,23 @@ type dictionary struct {
 	index map[string]int32
 }
 
-func (d *dictionary) number(name string) int32 {
+// extend gives the rows from start on a name. While there is only one, indexes is not used.
+func (d *dictionary) extend(indexes []int32, start int, name string) {
 	i, known := d.index[name]
 	if !known {
 		i = int32(len(d.names))
 		d.index[name], d.names = i, append(d.names, name)
+		if i == 1 {
+			clear(indexes[:start])
+		}
 	}
-	return i
+	if len(d.names) > 1 {
+		fill(indexes[start:], i)
+	}
 }
+
+// firstNames is the indexes of a column that has only one name.
+var firstNames [arrowBatchRows]int32
 
 func newArrowWriter(out io.Writer, mayBePartial bool) *arrowWriter {
 	fields := []arrow.Field{
@@ -69,7 +79,8 @@ func newArrowWriter(out io.Writer, mayBePartial bool) *arrowWriter {
 		}
 	}
 	w := &arrowWriter{out: newBuffer(out), schema: arrow.NewSchema(fields, nil), columns: spareArrowColumns.Get().(*arrowColumns)}
-	w.stream = ipc.NewWriter(w.out, ipc.WithSchema(w.schema))
+	w.framing.out = w.out
+	w.stream = ipc.NewWriterWithPayloadWriter(&w.framing, ipc.WithSchema(w.schema))
 	for i := range w.dictionaries {
 		w.dictionaries[i].index = map[string]int32{}
 	}
@@ -81,7 +92,7 @@ func (w *arrowWriter) Write(s keys.Series, times []int64, values []float64) erro
 		n := copy(w.columns.times[w.rows:], times)
 		copy(w.columns.values[w.rows:], values[:n])
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
-			fill(w.columns.names[i][w.rows:w.rows+n], w.dictionaries[i].number(name))
+			w.dictionaries[i].extend(w.columns.names[i][:w.rows+n], w.rows, name)
 		}
 		times, values = times[n:], values[n:]
 		if w.rows += n; w.rows == arrowBatchRows {
@@ -108,8 +119,12 @@ func (w *arrowWriter) writePoints() error {
 	}
 	var columns []arrow.Array
 	for i := range w.dictionaries {
-		d := &w.dictionaries[i]
-		indexes := array.MakeFromData(over(arrowName.IndexType, arrow.GetBytes(w.columns.names[i][:rows])))
+		d, numbers := &w.dictionaries[i], w.columns.names[i][:rows]
+		if len(d.names) == 1 {
+			// A column's buffers are its validity and then its values.
+			numbers, w.framing.equal = firstNames[:rows], append(w.framing.equal, 2*i+1)
+		}
+		indexes := array.MakeFromData(over(arrowName.IndexType, arrow.GetBytes(numbers)))
 		columns = append(columns, array.NewDictionaryArray(arrowName, indexes, arrowStrings(d.names)))
 		d.names = d.names[:0]
 		clear(d.index)
@@ -164,5 +179,5 @@ func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
 // merely stops between two batches for a whole one.
 func (w *arrowWriter) Fail(error) {
 	spareArrowColumns.Put(w.columns)
-	w.out.spoil([]byte("\xff\xff\xff\xff\x00\x10\x00\x00ERROR: this answer is cut short\n"))
+	w.out.spoil([]byte(arrowContinuation + "\x00\x10\x00\x00ERROR: this answer is cut short\n"))
 }

@@ -156,6 +156,29 @@ func TestAnswersComeBackBitForBit(t *testing.T) {
 	}
 }
 
+func TestArrowSendsSingleNamesOnce(t *testing.T) {
+	for _, rows := range []int{1001, 1002, 2*arrowBatchRows + 3} {
+		for names, bytesEach := range map[[2]keys.Series]int{
+			{{Meter: "1"}, {Meter: "1"}}: 20, {{Meter: "1"}, {Meter: "2"}}: 24, {{Meter: "1"}, {Feeder: "1", Meter: "1"}}: 24, {{}, {Meter: "1", Channel: "a"}}: 28,
+		} {
+			var out bytes.Buffer
+			var want []point
+			w := NewWriter(&out, Arrow, false)
+			for i := range rows {
+				want = append(want, point{names[i/700%2], int64(i), math.Float64bits(float64(-i))})
+				if err := w.Write(want[i].series, []int64{int64(i)}, []float64{float64(-i)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			err := w.Finish(nil)
+			got, readErr := readers[Arrow](out.Bytes())
+			if err != nil || readErr != nil || !slices.Equal(got.points, want) || out.Len()/rows > bytesEach+1 {
+				t.Errorf("%d rows of %v: %d came back from %d bytes; errors %v and %v", rows, names, len(got.points), out.Len(), err, readErr)
+			}
+		}
+	}
+}
+
 func TestEmptyAnswerIsReadable(t *testing.T) {
 	for format, read := range readers {
 		var out bytes.Buffer
