@@ -7,7 +7,7 @@ import (
 
 const (
 	// bufferBytes is how much output is gathered for one write.
-	bufferBytes = 128 << 10
+	bufferBytes = 256 << 10
 	// rowRoom is more than any one row takes, so that a buffer never grows.
 	rowRoom = 8 << 10
 )
