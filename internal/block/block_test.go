@@ -244,8 +244,10 @@ func TestCutsOnAJitteredGrid(t *testing.T) {
 		}
 		slices.Sort(times)
 		times = slices.Compact(times)
-		for edge := times[0] - 2; edge < times[len(times)-1]+2*period; edge += 1 + r.Int64N(3)*r.Int64N(period) {
-			edges = append(edges, edge)
+		for edge, length := times[0]-2, int64(1); edge < times[len(times)-1]+2*period; edge += length {
+			if edges = append(edges, edge); r.IntN(5) == 0 {
+				length = max(1, r.Int64N(3)*period+r.Int64N(2)*r.Int64N(period))
+			}
 		}
 		sums := make([]Sum, len(edges)-1)
 		if err := Block(Append(nil, times, make([]float64, len(times)))).AddSums(edges, sums); err != nil {
@@ -331,6 +333,7 @@ func checkAnyBytes(t failer, blk Block) {
 		blk.Summary()
 		_ = blk.Summarize([]int64{first, first/2 + last/2, last}, make([]Summary, 2))
 		_ = blk.AddSums([]int64{first, first/2 + last/2, last}, make([]Sum, 2))
+		Hours(blk.AppendHours(nil)).Summarize(first, last, []int64{first, last}, make([]Summary, 1))
 	})
 }
 

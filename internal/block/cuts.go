@@ -126,16 +126,32 @@ func (d *decoder) gridCuts(dst []int32, edges []int64) []int32 {
 				place = d.settleCut(k, place, edges[i]-first)
 			}
 			cuts[i] = int32(place)
+			if i > 0 && past >= reach && past < step-reach {
+				i = strideOn(cuts, edges, i, step, int32(min(s.end, h.count-1)))
+			}
 		}
 	}
 	for ; i < len(edges); i++ {
 		cuts[i] = int32(h.count)
 	}
 	// Only a forged block needs this, and its readers must stay in bounds.
-	for i := 1; i < len(cuts); i++ {
-		d.require(cuts[i-1] <= cuts[i])
-	}
+	d.require(slices.IsSorted(cuts))
 	return dst
+}
+
+// strideOn goes on from a cut that is in no doubt, for as long as the edges are
+// equally far apart by whole steps and the cuts are below end. It returns the last that it set.
+func strideOn(cuts []int32, edges []int64, i int, step int64, end int32) int {
+	length := edges[i] - edges[i-1]
+	if length <= 0 || length%step != 0 || length/step > MaxPoints {
+		return i
+	}
+	stride, cuts := int32(length/step), cuts[:len(edges)]
+	for edge, cut := edges[i], cuts[i]+stride; i+1 < len(edges) && cut < end && edges[i+1]-edge == length; edge, cut = edge+length, cut+stride {
+		i++
+		cuts[i] = cut
+	}
+	return i
 }
 
 // settleCut moves a cut in stretch k to where the offsets put it.

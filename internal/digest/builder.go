@@ -40,14 +40,14 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
-	b.folder.SumsOnly, b.folder.edges = spec.Kind == Totals, b.folder.edges[:0]
+	b.folder.sumsOnly, b.folder.edges = spec.Kind == Totals, b.folder.edges[:0]
 	return b
 }
 
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
-	b.start, b.work, b.total = start, 0, Total{}
+	b.start, b.work, b.total, b.folder.sums = start, 0, Total{}, b.folder.sums[:0]
 }
 
 // Add takes the next run. No series before skipTo is of any more use.
@@ -68,7 +68,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.from, b.to = b.selection.Window(r.Series)
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
-	b.rows, err = b.folder.Run(b.rows, r, b.from, b.to)
+	b.rows, err = b.folder.run(b.rows, r, b.from, b.to)
 	return nil, err
 }
 
@@ -87,14 +87,19 @@ func Name(kind Kind, series []byte) []byte {
 // endSeries adds the series to the total only if this frame holds all of it, since
 // a mean cannot be taken in parts.
 func (b *Builder) endSeries(ended bool) {
-	if len(b.rows) == 0 {
-		return
-	}
+	f := &b.folder
 	begun := string(b.series) != b.start.Series || b.start.Time == keys.MinTime
-	if b.kind == Totals && begun && ended {
-		_, _, channel, _ := keys.Cut(b.series)
+	whole := b.kind == Totals && begun && ended
+	_, _, channel, _ := keys.Cut(b.series)
+	if whole && len(b.rows) == 0 && len(f.sums) > 0 {
+		b.total.addSums(channel, f.edges, f.sums)
+		f.sums = f.sums[:0]
+	}
+	switch b.rows = f.flush(b.rows); {
+	case len(b.rows) == 0:
+	case whole:
 		b.total.AddMeans(channel, b.rows)
-	} else {
+	default:
 		b.body = appendRecord(b.body, b.series, b.rows)
 	}
 	b.rows = b.rows[:0]
@@ -102,7 +107,7 @@ func (b *Builder) endSeries(ended bool) {
 
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
-	return max(b.work, len(b.body)+(len(b.rows)+b.total.Len())*rowBytes)
+	return max(b.work, len(b.body)+(len(b.rows)+len(b.folder.sums)+b.total.Len())*rowBytes)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.

@@ -19,17 +19,20 @@ func (r *Row) Mean() float64 { return r.Sum / float64(r.Count) }
 // Folder sorts points into buckets. Set Buckets before use, and do not change them.
 type Folder struct {
 	Buckets *Buckets
-	// SumsOnly says that only Count and Sum will be read.
-	SumsOnly bool
+	// sumsOnly says that only Count and Sum will be read.
+	sumsOnly bool
 
 	edges     []int64
 	summaries []block.Summary
-	sums      []block.Sum
-	points    run.Points
+	// sums are those of the last run, by edges, until they are made into rows.
+	// A series that is one run goes into a total without ever being rows.
+	sums   []block.Sum
+	points run.Points
 }
 
-// Run extends a series' rows by those points of its next run with from <= time < to.
-func (f *Folder) Run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
+// run extends a series' rows, or f.sums, by those points of its next run with from <= time < to.
+func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
+	rows = f.flush(rows)
 	first, last := max(r.First, from), min(r.Last, to-1)
 	if from >= to || first > last {
 		return rows, nil
@@ -47,14 +50,17 @@ func (f *Folder) Run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	n := len(edges) - 1
 	start, end := edges[0], edges[n]
 	edges[0], edges[n] = max(start, from), min(end, to)
-	if f.SumsOnly && n > 1 {
+	if f.sumsOnly && n > 1 && (r.Hours == nil || f.Buckets.Seconds%3600 != 0) {
 		f.sums = append(f.sums[:0], make([]block.Sum, n)...)
 		err = r.Block.AddSums(edges, f.sums)
 		edges[0], edges[n] = start, end
-		return appendSums(rows, edges, f.sums), err
+		return rows, err
 	}
 	f.summaries = append(f.summaries[:0], make([]block.Summary, n)...)
-	err = r.Block.Summarize(edges, f.summaries)
+	// In one bucket, the block's own summary is quicker still.
+	if r.Hours == nil || n == 1 && from <= r.First && r.Last < to || !r.Hours.Summarize(r.First, r.Last, edges, f.summaries) {
+		err = r.Block.Summarize(edges, f.summaries)
+	}
 	edges[0], edges[n] = start, end
 	for i := range f.summaries {
 		if f.summaries[i].Count > 0 {
@@ -72,8 +78,12 @@ func (f *Folder) edgesAround(first, last int64) []int64 {
 	return f.edges
 }
 
-func appendSums(rows []Row, starts []int64, sums []block.Sum) []Row {
-	n := len(rows)
+// flush makes f.sums into rows.
+func (f *Folder) flush(rows []Row) []Row {
+	n, starts, sums := len(rows), f.edges, f.sums
+	if f.sums = sums[:0]; len(sums) == 0 {
+		return rows
+	}
 	if n > 0 && rows[n-1].Start == starts[0] {
 		rows[n-1].Count += sums[0].Count
 		rows[n-1].Sum += sums[0].Sum

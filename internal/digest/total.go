@@ -29,14 +29,32 @@ func (t *Total) Len() int { return t.rows }
 func (t *Total) AddMeans(channel []byte, rows []Row) {
 	c, at := t.channel(channel), -1
 	for i := range rows {
-		row := &rows[i]
-		// Meters mostly report in the same buckets.
-		if at++; at >= len(c.rows) || c.rows[at].Start != row.Start {
-			at = t.find(c, row.Start)
+		if at++; !c.has(at, rows[i].Start) {
+			at = t.find(c, rows[i].Start)
 		}
-		mean := row.Mean()
+		mean := rows[i].Mean()
 		c.rows[at].include(1, mean, mean, mean)
 	}
+}
+
+// addSums is AddMeans for buckets that may be empty.
+func (t *Total) addSums(channel []byte, starts []int64, sums []block.Sum) {
+	c, at := t.channel(channel), -1
+	for i, start := range starts[:len(sums)] {
+		if at++; sums[i].Count == 0 {
+			continue
+		}
+		if !c.has(at, start) {
+			at = t.find(c, start)
+		}
+		mean := sums[i].Sum / float64(sums[i].Count)
+		c.rows[at].include(1, mean, mean, mean)
+	}
+}
+
+// has tries a guess at a bucket's row, since meters mostly report in the same buckets.
+func (c *channelTotal) has(at int, start int64) bool {
+	return uint(at) < uint(len(c.rows)) && c.rows[at].Start == start
 }
 
 // AddTotals adds rows of another Total.

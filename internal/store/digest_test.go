@@ -106,6 +106,48 @@ func TestDigestsAgreeWithThePoints(t *testing.T) {
 	}
 }
 
+// Old, dense series have stored hours. A correction must hide those of its block, before and after it is compacted.
+func TestStoredHoursFollowCorrections(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 10))
+	r := newRig(t, Options{})
+	const slots = 3 * 24 * 360
+	start := int64(epoch - 40*24*hour)
+	r.write(feederReadings(9, 50, epoch, epoch+20*second, 10*second)...)
+	for meter, every := range []int64{1, 300, 1, 2} {
+		var points []point
+		for slot := int64(0); slot < slots; slot += every {
+			points = append(points, at(seriesKey(1, meter, ""), start+slot*10*second, float64(rng.IntN(1<<(3*meter+1)))))
+		}
+		r.write(points...)
+	}
+	r.flush()
+	for round := range 12 {
+		spy := &skipSpy{Digester: digest.NewBuilder(utcSpec(digest.Summaries, 3600), keys.All(keys.Everything))}
+		sc, err := r.store.Scan(keys.All(keys.Everything))
+		must(t, err)
+		_, err = sc.NextDigest(spy)
+		if sc.Close(); err != nil || spy.withHours == 0 {
+			t.Fatalf("round %d: %d of %d runs have hours: %v", round, spy.withHours, spy.runs, err)
+		}
+		for _, seconds := range []int64{1800, 3600, 3 * 3600, 86400} {
+			sel, spec := keys.All(keys.Everything), utcSpec(digest.Summaries, seconds)
+			if round%2 == 1 {
+				sel.From, sel.To = start+rng.Int64N(48)*hour/2, start+24*hour+rng.Int64N(96)*hour/2
+			}
+			if got, want := digested(t, r.store, sel, spec), modelDigest(r.model.selected(sel), spec); !slices.Equal(got, want) {
+				t.Fatalf("round %d, every %d s of %+v:\n got %.20q\nwant %.20q", round, seconds, sel, got, want)
+			}
+		}
+		r.write(at(seriesKey(1, rng.IntN(4), ""), start+rng.Int64N(2*slots)*5*second, 1e6))
+		if round%3 > 0 {
+			r.flush()
+		}
+		if round%3 > 1 {
+			settle(t, r.engine)
+		}
+	}
+}
+
 func TestListingSkipsAhead(t *testing.T) {
 	r := newRig(t, Options{})
 	const feeders, meters, perMeter = 10, 500, 6
@@ -127,11 +169,12 @@ func TestListingSkipsAhead(t *testing.T) {
 
 type skipSpy struct {
 	Digester
-	runs int
+	runs, withHours int
 }
 
 func (s *skipSpy) Add(r *run.Run) ([]byte, error) {
 	s.runs++
+	s.withHours += min(len(r.Hours), 1)
 	return s.Digester.Add(r)
 }
 

@@ -12,7 +12,7 @@ import (
 // Run is up to block.MaxPoints points of one series, in time order, held
 // either as a Block or as Times and Values.
 //
-// Series, Block and Record stay valid as long as their source does. The Run
+// Series, Block, Record and Hours stay valid as long as their source does. The Run
 // itself, Times and Values are valid only until the cursor's next call.
 type Run struct {
 	Series      []byte
@@ -22,6 +22,8 @@ type Run struct {
 	// Record, if set, is Block with its chunk header, as it lies in a file.
 	// Its capacity runs on over the records that follow it.
 	Record []byte
+	// Hours, if set, summarizes Block.
+	Hours block.Hours
 
 	Times  []int64
 	Values []float64

@@ -42,6 +42,7 @@ type Cursor struct {
 	page    []byte
 	pageSum uint32 // as it was when the page was opened
 	records chunk.Reader
+	hours   pageHours
 	suspect bool // the page failed its checksum, and only its sound blocks count
 	inside  bool // the page's series all lie strictly inside the selection
 
@@ -99,6 +100,7 @@ func (c *Cursor) nextRun() *run.Run {
 			continue
 		}
 		b, record := c.records.Block(), c.page[at:len(c.page)-len(c.records.Rest())]
+		c.run.Hours = c.hours.next()
 		if len(record) > len(b)+1 {
 			c.run.Series = c.records.Series()
 			if !c.inside {
@@ -188,7 +190,7 @@ func (c *Cursor) announce(t *table, i int, ahead *int64) {
 func (c *Cursor) openPage(i int) {
 	c.announce(&c.leaf, i, &c.pagesAhead)
 	c.page = c.leaf.extent(i, c.file.Bytes)
-	c.records = chunk.NewReader(c.page)
+	c.records, c.hours = chunk.NewReader(c.page), c.leaf.hours(i)
 	c.inside = len(c.sel.Channels) == 0 &&
 		string(c.leaf.series(i)) > c.sel.Span.Start.Series && string(c.leaf.series(i+1)) < c.sel.Span.End.Series
 	c.from, c.to = c.sel.From, c.sel.To
@@ -203,6 +205,7 @@ func (c *Cursor) openPage(i int) {
 	if c.suspect = c.page == nil || c.pageSum != c.leaf.sum(i); !c.suspect {
 		return
 	}
+	c.hours = nil // the records may not be the ones that were counted
 	for _, span := range diagnose(c.page, c.leaf.span(i), uint32(c.leaf.extra(i))) {
 		if span.Overlaps(c.sel.Span) {
 			c.damaged(span)

@@ -28,6 +28,7 @@ type Writer struct {
 	buffer  []byte // not yet written; the open page is its tail
 	written int64
 	pages   table
+	hours   hoursWriter
 
 	page        entry
 	pageSeries  []byte
@@ -74,6 +75,7 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 	w.buffer = chunk.AppendHeader(w.buffer, named)
 	w.frames = addFrame(w.frames, w.buffer[start:], len(b))
 	w.buffer = append(w.buffer, b...)
+	w.hours.add(w.pageRecords, b)
 	w.last = last
 	w.total += int64(b.Count())
 	w.pageRecords++
@@ -93,6 +95,7 @@ func (w *Writer) Size() int64 { return w.written + int64(len(w.buffer)) }
 func (w *Writer) closePage() {
 	w.page.sum, w.page.extra = checksum(w.buffer[w.page.offset-w.written:]), uint64(checksum(w.frames))
 	w.pages.add(w.pageSeries, w.page)
+	w.hours.closePage()
 	w.pageRecords, w.frames = 0, w.frames[:0]
 }
 
@@ -125,7 +128,7 @@ func (w *Writer) Finish() (*Index, error) {
 		}
 		leaf.add(w.pages.series(hi), entry{offset: w.pages.offset(hi), time: w.pages.time(hi)})
 		start := len(w.buffer)
-		w.buffer = leaf.appendTo(w.buffer)
+		w.buffer = w.hours.appendTrailer(leaf.appendTo(w.buffer), lo, hi)
 		row.sum = checksum(w.buffer[start:])
 		root.add(w.pages.series(lo), row)
 	}

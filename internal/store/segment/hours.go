@@ -1,0 +1,89 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"meterline/internal/block"
+)
+
+// A leaf table may end with the block.Hours of its pages' blocks. There they are
+// under the leaf's checksum, stay out of the pages that scans send as they lie,
+// and are passed over by programs that do not know of them.
+
+// hoursWriter gathers the hours of a whole file, since its leaves come last.
+type hoursWriter struct {
+	data []byte
+	// ends[i] is where the entries of page i end.
+	ends []int
+	// entries counts those of the open page.
+	entries int
+	scratch []byte
+}
+
+// add takes the given record of the open page.
+func (w *hoursWriter) add(record int, b block.Block) {
+	if w.scratch = b.AppendHours(w.scratch[:0]); len(w.scratch) == 0 {
+		return
+	}
+	w.data = append(w.data, make([]byte, record-w.entries)...)
+	w.data = append(binary.AppendUvarint(w.data, uint64(len(w.scratch))), w.scratch...)
+	w.entries = record + 1
+}
+
+func (w *hoursWriter) closePage() { w.ends, w.entries = append(w.ends, len(w.data)), 0 }
+
+// appendTrailer appends nothing if the pages lo <= i < hi have no hours.
+func (w *hoursWriter) appendTrailer(dst []byte, lo, hi int) []byte {
+	start := 0
+	if lo > 0 {
+		start = w.ends[lo-1]
+	}
+	if start == w.ends[hi-1] {
+		return dst
+	}
+	for _, end := range w.ends[lo:hi] {
+		dst = order.AppendUint32(dst, uint32(end-start))
+	}
+	return append(dst, w.data[start:w.ends[hi-1]]...)
+}
+
+// pageHours is the entries of a page's blocks that are yet to be read.
+type pageHours []byte
+
+// hours returns the entries of a leaf table's page i.
+func (t *table) hours(i int) pageHours {
+	ends := int64(order.Uint32(t.entries[len(t.entries)-4:]))
+	data := ends + 4*int64(t.len())
+	if data >= int64(len(t.names)) {
+		return nil
+	}
+	start, end := data, data+int64(order.Uint32(t.names[ends+4*int64(i):]))
+	if i > 0 {
+		start += int64(order.Uint32(t.names[ends+4*int64(i-1):]))
+	}
+	if start > end || end > int64(len(t.names)) {
+		return nil
+	}
+	return t.names[start:end]
+}
+
+// next returns the hours of the page's next block, or nil.
+func (p *pageHours) next() block.Hours {
+	if len(*p) == 0 {
+		return nil
+	}
+	return p.cut()
+}
+
+func (p *pageHours) cut() (hours block.Hours) {
+	size, width := binary.Uvarint(*p)
+	if width <= 0 || size > uint64(len(*p)-width) {
+		*p = nil
+		return nil
+	}
+	if end := width + int(size); size > 0 {
+		hours = block.Hours((*p)[width:end])
+	}
+	*p = (*p)[width+int(size):]
+	return hours
+}
