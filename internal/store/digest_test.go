@@ -111,7 +111,7 @@ func TestStoredHoursFollowCorrections(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 10))
 	r := newRig(t, Options{})
 	const slots = 3 * 24 * 360
-	start := int64(epoch - 40*24*hour)
+	start := epoch - 40*24*hour
 	r.write(feederReadings(9, 50, epoch, epoch+20*second, 10*second)...)
 	for meter, every := range []int64{1, 300, 1, 2} {
 		var points []point
