@@ -57,7 +57,7 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 }
 
 func (f *file) decode(in io.Reader) io.Reader {
-	return transform.NewReader(transform.NewReader(in, unicode.BOMOverride(f.encoding.NewDecoder())), lineEnds{})
+	return transform.NewReader(transform.NewReader(bufio.NewReaderSize(in, blockBytes), unicode.BOMOverride(f.encoding.NewDecoder())), lineEnds{})
 }
 
 // lineEnds turns a lone carriage return, which encoding/csv does not take for a line end, into a newline.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -89,6 +90,7 @@ type reader struct {
 	source   keys.Series
 	readings []reading
 	report   Report
+	doubted  bool
 }
 
 // reading is one value of a row.
@@ -177,6 +179,8 @@ func (r *reader) parse(cells []string) (moment, error) {
 		if err := checkNames(series, r.channelColumn != none); err != nil {
 			return moment{}, err
 		}
+		r.doubtID("feeder", series.Feeder)
+		r.doubtID("meter", series.Meter)
 	}
 	r.source, r.readings = series, r.readings[:0]
 	for _, column := range r.values {
@@ -194,6 +198,17 @@ func (r *reader) parse(cells []string) (moment, error) {
 		r.readings = append(r.readings, reading{series, value})
 	}
 	return at, nil
+}
+
+// reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.
+var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
+
+// doubtID notes the first id that a spreadsheet or a data frame seems to have taken for a number.
+func (r *reader) doubtID(what, id string) {
+	if !r.doubted && strings.ContainsAny(id, ".,+' \u00a0\u202f") && reformattedID.MatchString(id) {
+		r.doubted = true
+		r.options.notef("%s %q looks like a reformatted number; ids are text, so it is saved just as written", what, id)
+	}
 }
 
 func nameIn(cells []string, column int, otherwise string) string {

@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -61,6 +62,7 @@ func TestFiles(t *testing.T) {
 	}{
 		{"feeder,meter,channel,time,value\n,007,\"p.kw,phase=a\",1706706000.000000001,NaN\n'=x,7,c,1706706000,-0.0\n", Options{},
 			"/007/p.kw,phase=a 2024-01-31T13:00:00.000000001 NaN; =x/7/c 2024-01-31T13:00:00 -0"},
+		{"1,2,c,1706706000,inf\n1,2,c,1706706001,-inf\n", Options{}, "1/2/c 2024-01-31T13:00:00 +Inf; 1/2/c 2024-01-31T13:00:01 -Inf"},
 		{"14,1234567890,kw,2024-01-31,2\n", Options{}, "14/1234567890/kw 2024-01-31T00:00:00 2"},
 		{"Meter ID,time,a,b\n1234567890,1706706000,1,\n", Options{Feeder: "9"}, "9/1234567890/a 2024-01-31T13:00:00 1"},
 		{"1706706000 323\n", one, "/1/value 2024-01-31T13:00:00 323"},
@@ -116,6 +118,45 @@ func TestDateOrderIsSettledBeyondTheHead(t *testing.T) {
 	}
 	if got, err := readText(bytes.NewBufferString(text), Options{Meter: "1"}); err == nil || got != "" {
 		t.Errorf("a pipe: %.40s, %v", got, err)
+	}
+}
+
+func TestReformattedIDsGetOneNote(t *testing.T) {
+	for id, want := range map[string]int{"8812.0": 1, "8,812": 1, "8\u00a0812": 1, "1.23457E+11": 1, "8812": 0, "10.0.0.1": 0, "A 812": 0, "1E5": 0} {
+		notes := 0
+		_, err := readText(strings.NewReader("meter;time;w\n"+id+";1706706000;1\n7;1706706000;1\n"+id+";1706706010;1\n"), Options{Note: func(string) { notes++ }})
+		if err != nil || notes != want {
+			t.Errorf("%q: %d notes, %v", id, notes, err)
+		}
+	}
+}
+
+// FuzzBlocks puts a block of plain lines on either side of the text, so that both ways of splitting take turns.
+func FuzzBlocks(f *testing.F) {
+	for _, text := range []string{"", "a, b ,\u00a0c\r\n\r\n\n \n,\t\n", "\"a\nb\",\"c\n\nd\"\n", "a\"b\n", "\"a\nb\"c\n", "a\t\tb\n"} {
+		f.Add(text, byte(0), uint8(0))
+		f.Add(text, byte(1), uint8(3))
+	}
+	f.Fuzz(func(t *testing.T, text string, choice byte, short uint8) {
+		plain, separator := strings.Repeat(strings.Repeat("x", 4095)+"\n", blockBytes/4096), rune(",\t; "[choice%4])
+		text = plain[short:] + text + plain + text + plain + plain + "end"
+		each := newRows(strings.NewReader(text), separator)
+		for got, err := range newRows(strings.NewReader(text), separator).readAhead {
+			want, wantErr := each.next()
+			if got.line != want.line || !slices.Equal(got.cells, want.cells) || fmt.Sprint(err) != fmt.Sprint(wantErr) {
+				t.Fatalf("line %d is %.20q, %v; want line %d, %.20q, %v", got.line, got.cells, err, want.line, want.cells, wantErr)
+			}
+		}
+		if rest, err := each.next(); !errors.Is(err, io.EOF) {
+			t.Fatalf("line %d was left out: %v", rest.line, err)
+		}
+	})
+}
+
+func TestReadErrorEndsTheImport(t *testing.T) {
+	text := "t,w\n" + strings.Repeat("1706706000,1\n", headBytes/5)
+	if _, err := readText(io.MultiReader(strings.NewReader(text), iotest.TimeoutReader(strings.NewReader(text))), Options{Meter: "1"}); !errors.Is(err, iotest.ErrTimeout) {
+		t.Errorf("got %v", err)
 	}
 }
 

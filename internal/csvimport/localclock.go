@@ -3,6 +3,7 @@ package csvimport
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"meterline/internal/keys"
@@ -160,7 +161,7 @@ func (c *localClock) follow(line int, at moment, source keys.Series, readings []
 	switch {
 	case p == nil:
 		p = &pass{line: line, first: position}
-		c.passes[key] = p
+		c.passes[passKey{detached(source), key.change}] = p
 	case p.turned && position < p.last:
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
@@ -177,12 +178,17 @@ func (c *localClock) follow(line int, at moment, source keys.Series, readings []
 		return c.emit(later, readings)
 	}
 	for _, r := range readings {
-		p.held = append(p.held, heldPoint{now, r})
+		p.held = append(p.held, heldPoint{now, reading{detached(r.series), r.value}})
 	}
 	if c.held += len(readings); c.held > maxHeld {
 		return fmt.Errorf("line %d: over %d points lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
 	}
 	return nil
+}
+
+// detached copies names that are to be kept, since a cell keeps its whole block of text in memory.
+func detached(s keys.Series) keys.Series {
+	return keys.Series{Feeder: strings.Clone(s.Feeder), Meter: strings.Clone(s.Meter), Channel: strings.Clone(s.Channel)}
 }
 
 // finish reports the earliest series that went through a repeated hour only once.

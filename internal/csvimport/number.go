@@ -32,8 +32,19 @@ func isNumber(cell string) bool {
 	if _, ok := decimal.ParseShort(cell, '.'); ok {
 		return true
 	}
-	_, nonFinite := decimal.ParseNonFinite(cell)
+	_, nonFinite := parseNonFinite(cell)
 	return nonFinite || numberSyntax['.'].MatchString(cell) || numberSyntax[','].MatchString(cell)
+}
+
+// parseNonFinite also takes the infinities that pandas, Polars and R write.
+func parseNonFinite(cell string) (float64, bool) {
+	switch cell {
+	case "inf", "Inf":
+		return math.Inf(1), true
+	case "-inf":
+		return math.Inf(-1), true
+	}
+	return decimal.ParseNonFinite(cell)
 }
 
 var quantitySyntax = regexp.MustCompile(`^[-+(\p{Sc} ]*\d[\d.,' ]*[\p{L}\p{Sc}%°)]{0,5}$`)
@@ -67,7 +78,7 @@ func (p *numberParser) parse(cell string) (value float64, present bool, err erro
 	if value, ok := decimal.ParseShort(cell, mark); ok {
 		return value, true, nil
 	}
-	if value, ok := decimal.ParseNonFinite(cell); ok && p.keepsNaN {
+	if value, ok := parseNonFinite(cell); ok && p.keepsNaN {
 		return value, true, nil
 	}
 	if isMissing(cell) {

@@ -2,11 +2,13 @@ package csvimport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -36,14 +38,18 @@ func (r row) width() int {
 }
 
 type rows struct {
+	// csv reads from text, and takes no more of it than a row.
 	csv   *csv.Reader
+	text  *bufio.Reader
 	limit io.LimitedReader
-	line  int
+	// line is the last that was read, and passed counts those that csv has not seen.
+	line, passed int
 }
 
 func newRows(text io.Reader, separator rune) *rows {
 	r := &rows{limit: io.LimitedReader{R: text}}
-	r.csv = csv.NewReader(bufio.NewReaderSize(&r.limit, 64<<10))
+	r.text = bufio.NewReaderSize(&r.limit, blockBytes)
+	r.csv = csv.NewReader(r.text)
 	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separator, -1, true
 	// Trimming joins runs of spaces, as wanted, but would swallow empty cells between tabs.
 	r.csv.TrimLeadingSpace = separator != '\t'
@@ -62,16 +68,19 @@ func (r *rows) next() (row, error) {
 		if !ok {
 			return row{}, err
 		}
-		if syntax.Line > syntax.StartLine {
-			return row{line: syntax.StartLine}, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, syntax.Line)}
+		bad := row{line: r.passed + syntax.StartLine}
+		if r.line = r.passed + syntax.Line; r.line > bad.line {
+			return bad, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, r.line)}
 		}
-		return row{line: syntax.StartLine}, errQuoting
+		return bad, errQuoting
 	}
+	first, _ := r.csv.FieldPos(0)
+	last, _ := r.csv.FieldPos(len(cells) - 1)
+	r.line = r.passed + last + strings.Count(cells[len(cells)-1], "\n")
 	for i, cell := range cells {
 		cells[i] = strings.TrimSpace(cell)
 	}
-	r.line, _ = r.csv.FieldPos(0)
-	return row{r.line, cells}, nil
+	return row{r.passed + first, cells}, nil
 }
 
 // visit passes over errors, which the real reading will meet and report.
@@ -97,6 +106,9 @@ type block struct {
 
 func (r *rows) fill(b *block) {
 	b.rows, b.cells, b.err = b.rows[:0], b.cells[:0], nil
+	if r.fillPlain(b) {
+		return
+	}
 	for end := r.csv.InputOffset() + blockBytes; r.csv.InputOffset() < end; {
 		next, err := r.next()
 		if err != nil {
@@ -107,6 +119,39 @@ func (r *rows) fill(b *block) {
 		b.cells = append(b.cells, next.cells...)
 		b.rows = append(b.rows, row{next.line, b.cells[start:]})
 	}
+}
+
+// fillPlain splits the next lines as csv would, unless they have quotes. It makes one string for all their cells.
+func (r *rows) fillPlain(b *block) bool {
+	r.limit.N = maxRowBytes
+	ahead, _ := r.text.Peek(blockBytes) // the decoder gives its error again, to csv
+	ahead = ahead[:bytes.LastIndexByte(ahead, '\n')+1]
+	if len(ahead) == 0 || r.csv.Comma == ' ' || r.csv.Comma >= utf8.RuneSelf || bytes.IndexByte(ahead, '"') >= 0 {
+		return false
+	}
+	text, separator := string(ahead), byte(r.csv.Comma)
+	_, _ = r.text.Discard(len(ahead)) // they are in the buffer
+	for line := range strings.Lines(text) {
+		r.line++
+		r.passed++
+		if line == "\n" || line == "\r\n" {
+			continue
+		}
+		start := len(b.cells)
+		for end := strings.IndexByte(line, separator); end >= 0; end = strings.IndexByte(line, separator) {
+			b.cells, line = append(b.cells, trim(line[:end])), line[end+1:]
+		}
+		b.cells = append(b.cells, trim(line[:len(line)-1]))
+		b.rows = append(b.rows, row{r.line, b.cells[start:]})
+	}
+	return true
+}
+
+func trim(cell string) string {
+	if cell != "" && cell[0]-'!' < '~'-' ' && cell[len(cell)-1]-'!' < '~'-' ' {
+		return cell
+	}
+	return strings.TrimSpace(cell)
 }
 
 // readAhead yields every row, while a second goroutine splits the next block into cells.
