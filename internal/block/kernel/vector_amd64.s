@@ -947,11 +947,11 @@ TEXT ·quantizeAVX512(SB), NOSPLIT, $0-80
 	VBROADCASTSD limit+40(FP), Z1
 	VBROADCASTSD high+48(FP), Z2
 	VBROADCASTSD low+56(FP), Z3
-	VMOVUPS      ·laneNumbers+0(SB), Z4
 	MOVL         $0x00000008, SI
 	VMOVD        SI, X5
 	VPBROADCASTD X5, Z5
 	XORQ         SI, SI
+	VMOVUPS      ·laneNumbers+0(SB), Z4
 	MOVL         $0xffffffff, DI
 	VMOVD        DI, X6
 	VPBROADCASTD X6, Z6
@@ -1112,23 +1112,23 @@ group:
 // func gatherAVX512(places *uint32, codes *uint32, n int) int
 // Requires: AVX, AVX512F, POPCNT
 TEXT ·gatherAVX512(SB), NOSPLIT, $0-32
-	MOVQ         places+0(FP), AX
-	MOVQ         codes+8(FP), CX
+	MOVQ         codes+8(FP), AX
+	MOVQ         places+0(FP), CX
+	MOVL         $0x00000010, DX
+	VMOVD        DX, X1
+	VPBROADCASTD X1, Z1
 	XORQ         DX, DX
 	VMOVUPS      ·laneNumbers+0(SB), Z0
-	MOVL         $0x00000010, BX
-	VMOVD        BX, X1
-	VPBROADCASTD X1, Z1
 	MOVQ         n+16(FP), BX
 	XORQ         SI, SI
 
 group:
-	VMOVUPS       (CX)(SI*4), Z2
+	VMOVUPS       (AX)(SI*4), Z2
 	VPTESTMD      Z2, Z2, K1
 	VPCOMPRESSD.Z Z2, K1, Z2
-	VMOVUPS       Z2, (CX)(DX*4)
-	VPCOMPRESSD.Z Z0, K1, Z2
 	VMOVUPS       Z2, (AX)(DX*4)
+	VPCOMPRESSD.Z Z0, K1, Z2
+	VMOVUPS       Z2, (CX)(DX*4)
 	KMOVW         K1, DI
 	POPCNTQ       DI, DI
 	ADDQ          DI, DX

@@ -21,17 +21,23 @@ func tally(chosen, count Register) {
 	ADDQ(lanes, count)
 }
 
-func laneNumbers() VecVirtual {
-	r := ZMM()
-	VMOVUPS(NewDataAddr(Symbol{Name: "·laneNumbers"}, 0), r)
-	return r
+// listPlaces returns a counter, and the step of a loop that adds the places of its chosen lanes to a list.
+func (v isa) listPlaces(list Register, lanes uint32) (count GPVirtual, add func(chosen Register)) {
+	places, stride, count := ZMM(), v.constant(lanes), counter()
+	VMOVUPS(NewDataAddr(Symbol{Name: "·laneNumbers"}, 0), places)
+	return count, func(chosen Register) {
+		compress(places, chosen, list, count)
+		tally(chosen, count)
+		VPADDD(stride, places, places)
+	}
 }
 
 func (v isa) quantize() {
 	v.function("quantize", "func(digits *int64, misses *uint32, values *float64, n int, power, limit, high, low float64, single bool) int")
 	digits, misses, values, n := argument("digits"), argument("misses"), argument("values"), argument("n")
 	power, limit, high, low := v.splat64("power"), v.splat64("limit"), v.splat64("high"), v.splat64("low")
-	places, eight, missed, magnitude := laneNumbers(), v.constant(8), counter(), v.constant(1<<32-1)
+	missed, addMisses := v.listPlaces(misses, 8)
+	magnitude := v.constant(1<<32 - 1)
 	VPSRLQ(U8(1), magnitude, magnitude)
 	const less, notEqual = 0x11, 4
 	branch("single", func(label string, single bool) {
@@ -45,9 +51,7 @@ func (v isa) quantize() {
 			VMOVUPS(x, at(digits, i, 8))
 			VCVTQQ2PD(x, x)
 			VPCMPQ(U8(notEqual), value, v.scale(x, high, low, single), wrong)
-			compress(places, wrong, misses, missed)
-			tally(wrong, missed)
-			VPADDD(eight, places, places)
+			addMisses(wrong)
 		})
 		Store(missed, ReturnIndex(0))
 		finish()
@@ -115,16 +119,14 @@ func (v isa) codes() {
 
 func (v isa) gather() {
 	v.function("gather", "func(places, codes *uint32, n int) int")
-	list, codes, found := argument("places"), argument("codes"), counter()
-	places, sixteen := laneNumbers(), v.constant(16)
+	codes := argument("codes")
+	found, addPlaces := v.listPlaces(argument("places"), 16)
 	loop("group", argument("n"), v.lanes, func(i GPVirtual) {
 		x, set := ZMM(), K()
 		VMOVUPS(at(codes, i, 4), x)
 		VPTESTMD(x, x, set)
 		compress(x, set, codes, found)
-		compress(places, set, list, found)
-		tally(set, found)
-		VPADDD(sixteen, places, places)
+		addPlaces(set)
 	})
 	Store(found, ReturnIndex(0))
 	finish()
