@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,19 @@ import (
 	"meterline/client"
 	"meterline/internal/auth"
 )
+
+// administer makes cmd a request that waits for as long as --timeout allows, and then says what was done.
+func administer(cmd *cobra.Command, request func(ctx context.Context, c *client.Client, args []string) (done string, err error)) *cobra.Command {
+	return connected(cmd, 0, func(c *client.Client, args []string) error {
+		ctx, cancel := withinTimeout(cmd)
+		defer cancel()
+		done, err := request(ctx, c, args)
+		if err == nil {
+			sayf(cmd.OutOrStdout(), "%s", done)
+		}
+		return err
+	})
+}
 
 func initCommand() *cobra.Command {
 	var options client.InitOptions
@@ -19,15 +33,9 @@ func initCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
 	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
-	return connected(cmd, 0, func(c *client.Client, _ []string) error {
-		ctx, cancel := withinTimeout(cmd)
-		defer cancel()
-		options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
-		if err := c.Init(ctx, options); err != nil {
-			return err
-		}
-		sayf(cmd.OutOrStdout(), "the cluster is founded")
-		return nil
+	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
+	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
+		return "the cluster is founded", c.Init(ctx, options)
 	})
 }
 
@@ -38,19 +46,13 @@ func leaveCommand() *cobra.Command {
 		Long:  "Hand over all that a node holds, and say when it can be switched off.\nIf this command is interrupted the node goes on leaving; run it again to keep watching.",
 		Args:  cobra.ExactArgs(1),
 	}
-	return connected(cmd, 0, func(c *client.Client, args []string) error {
-		ctx, cancel := withinTimeout(cmd)
-		defer cancel()
-		err := c.Leave(ctx, args[0], func(p client.LeaveProgress) {
-			if !p.Done {
-				sayf(cmd.ErrOrStderr(), "leaving: %s to hand over; %s (%s) still needed", count(p.Seats, "seat"), count(p.Stores, "store"), size(p.Bytes))
-			}
-		})
-		if err != nil {
-			return err
+	progress := func(p client.LeaveProgress) {
+		if !p.Done {
+			sayf(cmd.ErrOrStderr(), "leaving: %s to hand over; %s (%s) still needed", count(p.Seats, "seat"), count(p.Stores, "store"), size(p.Bytes))
 		}
-		sayf(cmd.OutOrStdout(), "%s has handed everything over, and is safe to switch off", args[0])
-		return nil
+	}
+	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
+		return args[0] + " has handed everything over, and is safe to switch off", c.Leave(ctx, args[0], progress)
 	})
 }
 
@@ -62,14 +64,8 @@ func forgetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "restart its ranges from what is left, even if acknowledged points may be lost")
-	return connected(cmd, 0, func(c *client.Client, args []string) error {
-		ctx, cancel := withinTimeout(cmd)
-		defer cancel()
-		if err := c.Forget(ctx, args[0], *acceptLoss); err != nil {
-			return err
-		}
-		sayf(cmd.OutOrStdout(), "%s is forgotten; `meterline status` shows the repair", args[0])
-		return nil
+	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
+		return args[0] + " is forgotten; `meterline status` shows the repair", c.Forget(ctx, args[0], *acceptLoss)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,6 +62,15 @@ func choice[T ~string](cmd *cobra.Command, target *T, name, usage string, words 
 	_ = cmd.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)) // the flag exists
 }
 
+// completeNoFiles keeps the shell from offering files for any flag but the named ones.
+func completeNoFiles(cmd *cobra.Command, except ...string) {
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if _, has := cmd.GetFlagCompletionFunc(flag.Name); !has && !slices.Contains(except, flag.Name) {
+			_ = cmd.RegisterFlagCompletionFunc(flag.Name, cobra.NoFileCompletions) // the flag exists
+		}
+	})
+}
+
 // parsed is a flag that takes whatever parse accepts.
 func parsed[T any](cmd *cobra.Command, target *T, name, usage string, parse func(string) (T, error)) {
 	cmd.Flags().Func(name, usage, func(text string) (err error) {
@@ -79,6 +89,7 @@ func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Cli
 	flags.StringVar(&config.Token, "token", "", "a `token`, in place of the folder's")
 	fromEnvironment(flags, "addr", "credentials", "token")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to wait for the cluster")
+	completeNoFiles(cmd, "credentials", "output")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if timeout < 0 {
 			return usagef("--timeout is negative")
