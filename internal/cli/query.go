@@ -3,10 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -122,9 +120,6 @@ func (o *queryOptions) start(ctx context.Context, c *client.Client, query client
 	summary, err := o.summary.Query(query)
 	if err != nil {
 		return nil, nil, err
-	}
-	if !slices.Contains(export.TextFormats, o.format) {
-		return nil, nil, fmt.Errorf("summaries come as a table, csv or json, not as %s", o.format)
 	}
 	rows := c.Summarize(ctx, summary)
 	return rows, func(out io.Writer) (int64, error) { return export.CopySummaries(out, o.format, &summary, rows) }, nil

@@ -9,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/parquet-go/parquet-go"
+
 	"meterline/client"
 )
 
@@ -24,6 +28,40 @@ p,feeder=10,meter=2 w=99,v=230 10
 p,feeder=10,meter=2 w=0.5 10
 p,meter=a\,b w=1 10
 `
+
+func arrowRows(t *testing.T, data string) string {
+	stream, err := ipc.NewReader(strings.NewReader(data))
+	if err != nil || !stream.Next() {
+		t.Fatalf("no batch: %v", err)
+	}
+	batch := stream.RecordBatch()
+	rows := make([]string, batch.NumRows())
+	for i := range rows {
+		for c, column := range batch.Columns() {
+			cell := column.ValueStr(i)
+			if times, ok := column.(*array.Timestamp); ok {
+				cell = fmt.Sprint(times.Value(i))
+			}
+			rows[i] = strings.TrimSpace(rows[i] + " " + batch.ColumnName(c) + "=" + cell)
+		}
+	}
+	return strings.Join(rows, "\n")
+}
+
+func parquetRows(t *testing.T, data string) string {
+	file := parquet.NewReader(strings.NewReader(data))
+	cells := make([]parquet.Row, file.NumRows())
+	if n, err := file.ReadRows(cells); n < len(cells) {
+		t.Fatal(err)
+	}
+	rows := make([]string, len(cells))
+	for i := range rows {
+		for c, field := range file.Schema().Fields() {
+			rows[i] = strings.TrimSpace(rows[i] + " " + field.Name() + "=" + cells[i][c].String())
+		}
+	}
+	return strings.Join(rows, "\n")
+}
 
 func TestSummaries(t *testing.T) {
 	t.Parallel()
@@ -46,14 +84,20 @@ func TestSummaries(t *testing.T) {
 	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST "+
 		"p.v 1970-01-01T00:00:00+01:00 1 230 230 230 230 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.333333 4.833333333 2.416667")
 
+	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5"
+	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6"
+	u.equal(arrowRows(t, u.request(200, "GET", "/v1/summary?meter=1&every=1m&format=arrow", "")), firstRow+"\n"+secondRow)
+	stdout, _ = u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "parquet")
+	u.equal(parquetRows(t, stdout), firstRow+"\n"+secondRow)
+
 	for query, complaint := range map[string]string{
 		"meter=1": "every", "every=1h": "meter or a feeder", "meter=1&every=500ms": "whole number of seconds", "meter=1&every=0mo": "positive",
 		"meter=1&every=1h&tz=Mars": "tz", "meter=1&every=1s&last=90d": "7776000 buckets", "meter=1&every=1h&totl=true": "totl",
-		"meter=1&every=1h&format=arrow": "format", "meter=1&every=1h&total=yes": "total",
+		"meter=1&every=1h&format=parquet": "format", "meter=1&every=1h&total=yes": "total",
 	} {
 		u.contains(u.request(400, "GET", "/v1/summary?"+query, ""), complaint)
 	}
-	for _, flags := range []string{"--total", "--tz UTC", "--every 1h --format parquet", "--every soon"} {
+	for _, flags := range []string{"--total", "--tz UTC", "--every soon"} {
 		u.run(exitUsage, "", strings.Fields("query --meter 1 "+flags)...)
 	}
 
@@ -80,6 +124,9 @@ func TestSummaries(t *testing.T) {
 		check(name, func(u user) { u.request(503, "GET", path, "") })
 		check(name+" in part", func(u user) { u.contains(u.request(206, "GET", path+"&partial=true", ""), "# PARTIAL ANSWER") })
 	}
+	check("Arrow in part", func(u user) {
+		u.contains(arrowRows(t, u.request(206, "GET", "/v1/summary?every=1h&feeder=10&format=arrow&partial=true", "")), "last=(null) missing=missing [")
+	})
 	for _, command := range []string{"query --feeder 10 --every 1h", "list feeders"} {
 		check(command, func(u user) {
 			u.run(exitFailed, "", strings.Fields(command+" --timeout 1s")...)

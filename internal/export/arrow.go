@@ -23,11 +23,10 @@ var (
 	arrowTime = arrow.FixedWidthTypes.Timestamp_ns
 )
 
-// arrowColumns is the memory of one record batch.
+// arrowColumns is the memory of one record batch. Integers and floats are kept as their bytes.
 type arrowColumns struct {
-	names  [3][arrowBatchRows]int32
-	times  [arrowBatchRows]int64
-	values [arrowBatchRows]float64
+	names   [len(nameColumns)][arrowBatchRows]int32
+	numbers []*[8 * arrowBatchRows]byte
 }
 
 var spareArrowColumns = sync.Pool{New: func() any { return new(arrowColumns) }}
@@ -38,9 +37,10 @@ type arrowWriter struct {
 	stream       *ipc.Writer
 	framing      arrowStream
 	schema       *arrow.Schema
+	numbers      []arrow.Field
 	columns      *arrowColumns
 	rows         int
-	dictionaries [3]dictionary
+	dictionaries [len(nameColumns)]dictionary
 }
 
 // dictionary numbers the names of one column in one batch.
@@ -67,18 +67,25 @@ func (d *dictionary) extend(indexes []int32, start int, name string) {
 // firstNames is the indexes of a column that has only one name.
 var firstNames [arrowBatchRows]int32
 
-func newArrowWriter(out io.Writer, mayBePartial bool) *arrowWriter {
-	fields := []arrow.Field{
-		{Name: "feeder", Type: arrowName}, {Name: "meter", Type: arrowName}, {Name: "channel", Type: arrowName},
-		{Name: "time", Type: arrowTime}, {Name: "value", Type: arrow.PrimitiveTypes.Float64},
-	}
-	if mayBePartial {
-		fields = append(fields, arrow.Field{Name: "missing", Type: arrow.BinaryTypes.String})
-		for i := range fields {
-			fields[i].Nullable = true
+func newArrowWriter(out io.Writer, l layout, mayBePartial bool) *arrowWriter {
+	var fields []arrow.Field
+	add := func(kind arrow.DataType, names ...string) {
+		for _, name := range names {
+			fields = append(fields, arrow.Field{Name: name, Type: kind, Nullable: mayBePartial})
 		}
 	}
-	w := &arrowWriter{out: newBuffer(out), schema: arrow.NewSchema(fields, nil), columns: spareArrowColumns.Get().(*arrowColumns)}
+	add(arrowName, nameColumns[:]...)
+	add(arrowTime, l.integers[0])
+	add(arrow.PrimitiveTypes.Int64, l.integers[1:]...)
+	add(arrow.PrimitiveTypes.Float64, l.floats...)
+	w := &arrowWriter{out: newBuffer(out), numbers: fields[len(nameColumns):], columns: spareArrowColumns.Get().(*arrowColumns)}
+	if mayBePartial {
+		add(arrow.BinaryTypes.String, missingColumn)
+	}
+	for len(w.columns.numbers) < len(w.numbers) {
+		w.columns.numbers = append(w.columns.numbers, new([8 * arrowBatchRows]byte))
+	}
+	w.schema = arrow.NewSchema(fields, nil)
 	w.framing.out = w.out
 	w.stream = ipc.NewWriterWithPayloadWriter(&w.framing, ipc.WithSchema(w.schema))
 	for i := range w.dictionaries {
@@ -87,16 +94,21 @@ func newArrowWriter(out io.Writer, mayBePartial bool) *arrowWriter {
 	return w
 }
 
-func (w *arrowWriter) Write(s keys.Series, times []int64, values []float64) error {
-	for len(times) > 0 {
-		n := copy(w.columns.times[w.rows:], times)
-		copy(w.columns.values[w.rows:], values[:n])
+func (w *arrowWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
+	for from := 0; from < len(integers[0]); {
+		n := min(len(integers[0])-from, arrowBatchRows-w.rows)
+		for i, column := range integers {
+			copy(w.columns.numbers[i][8*w.rows:], arrow.GetBytes(column[from:from+n]))
+		}
+		for i, column := range floats {
+			copy(w.columns.numbers[len(integers)+i][8*w.rows:], arrow.GetBytes(column[from:from+n]))
+		}
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
 			w.dictionaries[i].extend(w.columns.names[i][:w.rows+n], w.rows, name)
 		}
-		times, values = times[n:], values[n:]
+		from += n
 		if w.rows += n; w.rows == arrowBatchRows {
-			if err := w.writePoints(); err != nil {
+			if err := w.writeBatch(); err != nil {
 				return err
 			}
 		}
@@ -111,7 +123,7 @@ func fill[T any](s []T, v T) {
 	}
 }
 
-func (w *arrowWriter) writePoints() error {
+func (w *arrowWriter) writeBatch() error {
 	rows := w.rows
 	w.rows = 0
 	over := func(kind arrow.DataType, values []byte) *array.Data {
@@ -129,9 +141,9 @@ func (w *arrowWriter) writePoints() error {
 		d.names = d.names[:0]
 		clear(d.index)
 	}
-	columns = append(columns,
-		array.MakeFromData(over(arrowTime, arrow.GetBytes(w.columns.times[:rows]))),
-		array.MakeFromData(over(arrow.PrimitiveTypes.Float64, arrow.GetBytes(w.columns.values[:rows]))))
+	for i, field := range w.numbers {
+		columns = append(columns, array.MakeFromData(over(field.Type, w.columns.numbers[i][:8*rows])))
+	}
 	if w.schema.NumFields() > len(columns) {
 		columns = append(columns, array.MakeArrayOfNull(memory.DefaultAllocator, arrow.BinaryTypes.String, rows))
 	}
@@ -159,7 +171,7 @@ func (w *arrowWriter) writeGaps(missing []client.Gap) error {
 
 func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
 	if w.rows > 0 {
-		err = w.writePoints()
+		err = w.writeBatch()
 	}
 	if err == nil && len(missing) > 0 {
 		err = w.writeGaps(missing)

@@ -63,17 +63,19 @@ func Copy(out io.Writer, format Format, rows Rows, mayBePartial bool) (points in
 		err = w.Write(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
 		points += int64(len(c.Times))
 	}
-	if err == nil {
-		err = rows.Err()
-	}
+	return points, conclude(w, cmp.Or(err, rows.Err()))
+}
+
+// conclude gives the output the ending that err calls for.
+func conclude(w Ender, err error) error {
 	var missing []client.Gap
 	if partial, ok := errors.AsType[*client.PartialError](err); ok {
 		missing = partial.Missing
 	} else if err != nil {
 		w.Fail(err)
-		return points, err
+		return err
 	}
-	return points, cmp.Or(w.Finish(missing), err)
+	return cmp.Or(w.Finish(missing), err)
 }
 
 // Interval names the keys of a gap.
@@ -86,6 +88,11 @@ func describe(g client.Gap) string { return "missing " + Interval(g) + ": " + g.
 type Writer interface {
 	// Write adds points of one series. It does not keep the slices.
 	Write(series keys.Series, times []int64, values []float64) error
+	Ender
+}
+
+// Ender ends an answer.
+type Ender interface {
 	// Finish ends an answer, which is partial if anything is missing.
 	Finish(missing []client.Gap) error
 	// Fail spoils whatever has reached the output, so that readers reject it.
@@ -101,10 +108,8 @@ func NewWriter(out io.Writer, format Format, mayBePartial bool) Writer {
 		return newTextWriter(out, csvSyntax{})
 	case JSON:
 		return newTextWriter(out, jsonSyntax{})
-	case Arrow:
-		return newArrowWriter(out, mayBePartial)
-	case Parquet:
-		return newParquetWriter(out, mayBePartial)
+	case Arrow, Parquet:
+		return &pointColumns{columnWriter: newColumnWriter(out, format, pointLayout, mayBePartial)}
 	}
 	panic("export: unknown format " + format)
 }

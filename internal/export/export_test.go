@@ -47,6 +47,15 @@ func (a *answer) addText(s keys.Series, when, value string) error {
 	return err
 }
 
+type partialRow struct {
+	Feeder  string  `parquet:"feeder,optional"`
+	Meter   string  `parquet:"meter,optional"`
+	Channel string  `parquet:"channel,optional"`
+	Time    int64   `parquet:"time,optional,timestamp(nanosecond)"`
+	Value   float64 `parquet:"value,optional"`
+	Missing string  `parquet:"missing,optional"`
+}
+
 var readers = map[Format]func([]byte) (answer, error){
 	CSV: func(data []byte) (a answer, err error) {
 		rows, err := csv.NewReader(bytes.NewReader(data)).ReadAll()

@@ -2,6 +2,8 @@ package export
 
 import (
 	"io"
+	"reflect"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -15,22 +17,25 @@ const (
 	parquetBatchRows = 4096
 )
 
-// pointRow and partialRow only describe the two schemas.
-type pointRow struct {
-	Feeder  string  `parquet:"feeder,dict"`
-	Meter   string  `parquet:"meter,dict"`
-	Channel string  `parquet:"channel,dict"`
-	Time    int64   `parquet:"time,timestamp(nanosecond),delta"`
-	Value   float64 `parquet:"value"`
-}
-
-type partialRow struct {
-	Feeder  string  `parquet:"feeder,optional,dict"`
-	Meter   string  `parquet:"meter,optional,dict"`
-	Channel string  `parquet:"channel,optional,dict"`
-	Time    int64   `parquet:"time,optional,timestamp(nanosecond),delta"`
-	Value   float64 `parquet:"value,optional"`
-	Missing string  `parquet:"missing,optional"`
+// parquetSchema goes by way of a struct, since only that keeps the columns in order.
+func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
+	var fields []reflect.StructField
+	add := func(kind reflect.Type, options string, names ...string) {
+		if mayBePartial {
+			options = ",optional" + options
+		}
+		for _, name := range names {
+			fields = append(fields, reflect.StructField{Name: strings.ToUpper(name), Type: kind, Tag: reflect.StructTag(`parquet:"` + name + options + `"`)})
+		}
+	}
+	add(reflect.TypeFor[string](), ",dict", nameColumns[:]...)
+	add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", l.integers[0])
+	add(reflect.TypeFor[int64](), ",delta", l.integers[1:]...)
+	add(reflect.TypeFor[float64](), "", l.floats...)
+	if mayBePartial {
+		add(reflect.TypeFor[string](), "", missingColumn)
+	}
+	return parquet.NewSchema("row", parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
 }
 
 // parquetWriter writes column by column. Values are stored plain, as a
@@ -44,31 +49,30 @@ type parquetWriter struct {
 	cells   []parquet.Value
 }
 
-func newParquetWriter(out io.Writer, mayBePartial bool) *parquetWriter {
+func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter {
 	w := &parquetWriter{out: newBuffer(out), cells: make([]parquet.Value, parquetBatchRows)}
-	schema := parquet.SchemaOf(pointRow{})
 	if mayBePartial {
-		schema, w.present = parquet.SchemaOf(partialRow{}), 1
+		w.present = 1
 	}
-	w.file = parquet.NewGenericWriter[any](w.out, schema, parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
+	w.file = parquet.NewGenericWriter[any](w.out, parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
 	return w
 }
 
-func (w *parquetWriter) Write(s keys.Series, times []int64, values []float64) error {
+func (w *parquetWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
 	names := [...]string{s.Feeder, s.Meter, s.Channel}
-	for len(times) > 0 {
-		cells := w.cells[:min(len(times), len(w.cells))]
+	for from := 0; from < len(integers[0]); from += len(w.cells) {
+		cells := w.cells[:min(len(integers[0])-from, len(w.cells))]
 		for c, column := range w.file.ColumnWriters() {
-			switch c {
-			case 0, 1, 2:
+			switch number := c - len(names); {
+			case number < 0:
 				fill(cells, parquet.ByteArrayValue([]byte(names[c])).Level(0, w.present, c))
-			case 3:
-				for i := range cells {
-					cells[i] = parquet.Int64Value(times[i]).Level(0, w.present, c)
+			case number < len(integers):
+				for i, integer := range integers[number][from:][:len(cells)] {
+					cells[i] = parquet.Int64Value(integer).Level(0, w.present, c)
 				}
-			case 4:
-				for i := range cells {
-					cells[i] = parquet.DoubleValue(values[i]).Level(0, w.present, c)
+			case number < len(integers)+len(floats):
+				for i, float := range floats[number-len(integers)][from:][:len(cells)] {
+					cells[i] = parquet.DoubleValue(float).Level(0, w.present, c)
 				}
 			default:
 				fill(cells, parquet.NullValue().Level(0, 0, c))
@@ -77,7 +81,6 @@ func (w *parquetWriter) Write(s keys.Series, times []int64, values []float64) er
 				return err
 			}
 		}
-		times, values = times[len(cells):], values[len(cells):]
 		if w.groupRows += len(cells); w.groupRows >= parquetGroupRows {
 			w.groupRows = 0
 			if err := w.file.Flush(); err != nil {

@@ -2,8 +2,6 @@ package export
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"io"
 	"math"
 	"strings"
@@ -14,7 +12,7 @@ import (
 	"meterline/internal/safetext"
 )
 
-// TextFormats are the formats that summaries and listings come in.
+// TextFormats are the formats that listings come in.
 var TextFormats = []Format{Table, CSV, JSON}
 
 // column is one column of a sheet. A table starts it width wide, and widens it as needed.
@@ -136,15 +134,7 @@ func (s *sheet) endRow(row []byte) error {
 	return nil
 }
 
-// end finishes the sheet as Copy finishes points, given how the answer ended.
-func (s *sheet) end(err error) (rows int64, _ error) {
-	var missing []client.Gap
-	if partial, ok := errors.AsType[*client.PartialError](err); ok {
-		missing = partial.Missing
-	} else if err != nil {
-		s.fail(err)
-		return s.rows, err
-	}
+func (s *sheet) Finish(missing []client.Gap) error {
 	switch s.format {
 	case JSON:
 		s.out.data = jsonSyntax{}.appendEnding(s.out.data, missing)
@@ -157,10 +147,10 @@ func (s *sheet) end(err error) (rows int64, _ error) {
 	default:
 		s.out.data = appendTableEnding(s.out.data, s.subject, s.rows == 0, missing)
 	}
-	return s.rows, cmp.Or(s.out.close(), err)
+	return s.out.close()
 }
 
-func (s *sheet) fail(reason error) {
+func (s *sheet) Fail(reason error) {
 	switch s.format {
 	case JSON:
 		s.out.spoil(jsonSyntax{}.failure(reason))

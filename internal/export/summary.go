@@ -27,9 +27,12 @@ const (
 	lastColumn
 )
 
-// CopySummaries is Copy for the answer to q, in one of TextFormats.
+// CopySummaries is Copy for the answer to q.
 func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer *client.Summaries) (rows int64, err error) {
 	defer answer.Close()
+	if format.Binary() {
+		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
+	}
 	w := summaryWriter{sheet: newSheet(out, format, "summaries", slices.Clone(summaryColumns)), total: q.Total, zone: cmp.Or(q.Zone, time.UTC)}
 	if w.zone != time.UTC {
 		w.columns[timeColumn].width = len(time.RFC3339)
@@ -42,7 +45,7 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 			err = w.endRow(w.appendSummary(append(w.beginRow(), names...), &run.Summaries[i]))
 		}
 	}
-	return w.end(cmp.Or(err, answer.Err()))
+	return w.rows, conclude(w, cmp.Or(err, answer.Err()))
 }
 
 type summaryWriter struct {
@@ -94,5 +97,5 @@ func CopyNames(out io.Writer, format Format, level client.Level, answer *client.
 		cells = s.appendNames(cells[:0], []string{name.Feeder, name.Meter, name.Channel}[:depth]...)
 		err = s.endRow(append(s.beginRow(), cells...))
 	}
-	return s.end(cmp.Or(err, answer.Err()))
+	return s.rows, conclude(s, cmp.Or(err, answer.Err()))
 }

@@ -36,7 +36,7 @@ func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format,
 	if err != nil {
 		return q, "", err
 	}
-	format, formatErr := form.format(export.CSV, export.JSON)
+	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
 	points, queryErr := form.query()
 	total, err := form.flag("total")
 	if err = cmp.Or(formatErr, queryErr, err); err != nil {
