@@ -110,7 +110,7 @@ List the faults that you caused in DIR/` + history.FaultsFile + `, and run verif
 	cmd.Flags().StringSliceVar(&load.Addrs, "addr", nil, "every node, by the address that it advertises")
 	cmd.Flags().StringVar(&load.Credentials, "credentials", "", "the admin folder made by 'meterline credentials'")
 	cmd.Flags().DurationVar(&duration, "duration", time.Hour, "how long to record")
-	cmd.Flags().StringVar(&load.FeederPrefix, "feeder-prefix", "", "begin every feeder id with this text, to share the cluster with a benchmark's data")
+	cmd.Flags().StringVar(&load.Prefix, "prefix", "", "begin every id with this text, to share the cluster with a benchmark's data")
 	addLoadFlags(cmd, &load)
 	return cmd
 }

@@ -31,11 +31,11 @@ const (
 
 // Config describes the load.
 type Config struct {
-	// Addrs are the nodes of a cluster that holds no points yet, unless there is a FeederPrefix.
+	// Addrs are the nodes of a cluster that holds no points yet, unless there is a Prefix.
 	Addrs []string
-	// FeederPrefix lets the record share a cluster with other data, which must
-	// have no feeder that begins with it, and only meter ids of eight characters or more.
-	FeederPrefix string
+	// Prefix lets the record share a cluster with other data, which must
+	// have no feeder or meter that begins with it.
+	Prefix string
 	// Credentials is a client folder with the rights to read and write, or empty.
 	Credentials                     string
 	Seed                            uint64
@@ -60,7 +60,7 @@ func New(config Config, out *history.Writer) (*Recorder, error) {
 	if config.WritesPerSecond <= 0 || config.ReadsPerSecond <= 0 || len(config.Addrs) == 0 {
 		return nil, errors.New("a recording needs addresses, and positive rates of writes and reads")
 	}
-	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.FeederPrefix)}
+	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.Prefix)}
 	r.SetNodes(config.Addrs)
 	var err error
 	if r.web, err = newWeb(config.Credentials); err != nil {

@@ -53,7 +53,7 @@ func (w *workload) feederName(i int) string {
 	return "north" + strconv.Itoa(i)
 }
 
-func meterName(i int) string { return strconv.Itoa(i + 1) }
+func (w *workload) meterName(i int) string { return w.prefix + strconv.Itoa(i+1) }
 
 // seriesOf is a meter's channel under the feeder that it is on at some time.
 func (w *workload) seriesOf(meter int, channel string, now time.Duration) history.Series {
@@ -62,7 +62,7 @@ func (w *workload) seriesOf(meter int, channel string, now time.Duration) histor
 		moves := int((now + time.Duration(meter)*97*time.Millisecond) / movePeriod)
 		feeder += moves % 3 * 17
 	}
-	return history.Series{Feeder: w.feederName(feeder % feeders), Meter: meterName(meter), Channel: channel}
+	return history.Series{Feeder: w.feederName(feeder % feeders), Meter: w.meterName(meter), Channel: channel}
 }
 
 func clockAt(now time.Duration) int64 { return origin + int64(now) }
@@ -163,10 +163,10 @@ func (w *workload) nextQuery(now time.Duration) history.Query {
 	feeder, clock := w.rng.IntN(feeders), clockAt(now)
 	switch n := w.rng.IntN(100); {
 	case n < 8 || w.sent == 0: // a meter's whole history; meter 1's is too long to read often
-		q.Meters = []string{meterName(1 + w.rng.IntN(w.meters-1))}
+		q.Meters = []string{w.meterName(1 + w.rng.IntN(w.meters-1))}
 	case n < 20: // several meters, lately
 		for range 4 {
-			q.Meters = append(q.Meters, meterName(w.rng.IntN(w.meters)))
+			q.Meters = append(q.Meters, w.meterName(w.rng.IntN(w.meters)))
 		}
 		slices.Sort(q.Meters)
 		q.Meters, q.From = slices.Compact(q.Meters), clock-int64(30*time.Second)
@@ -214,7 +214,7 @@ func (w *workload) audit() []history.Query {
 	for first := 0; first < w.meters; first += metersAtOnce {
 		q := history.Query{From: math.MinInt64, To: math.MaxInt64}
 		for i := range metersAtOnce {
-			q.Meters = append(q.Meters, meterName(first+i))
+			q.Meters = append(q.Meters, w.meterName(first+i))
 		}
 		queries = append(queries, q)
 	}
