@@ -22,6 +22,17 @@ in the balancer's cost: nothing up to 20 partners, and less the more ranges the 
 We had guessed that the price was the knob. It mostly bought imbalance. The trouble was that a random target rarely saves a tie, so tidying went on for many minutes.
 Even with no price the count grows less than we feared, since most targets are partners already and both halves of a split have the same seats.
 
+Ties were the one measure with no margin, so witnesses went on trading them long after bytes were even, and no cluster of 100 or more came to rest in two minutes.
+
+| *model*, 1,000 machines | witness moves in the third minute | in the seventh | partners at the end |
+|---|---|---|---|
+| no margin | 635 | 46 | 36 (51) |
+| a margin of 35% | 138 | 6 | 39 (**71**) |
+| the same, only up to 40 partners | 457 | 11 | 38 (53) |
+| **the same, only up to 48** | 64 | 2 | 38 (52) |
+
+A margin for all leaves the founders with the partners that they gathered. A limit of 40 is too near the median to calm anything.
+
 The bound is soft, and does not hold while a large cluster first fills: after one minute one of 1,000 machines had 292 partners, and after two the most was 64.
 That was worse (813, and 241) while new leaders cut a range finely before the founders had let go of it. The cut now follows the fullest machine that has a seat.
 

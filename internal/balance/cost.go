@@ -51,6 +51,10 @@ const (
 	// more, reaching tiePrice at twice that number.
 	freePartners = 20
 	tiePrice     = 0.3
+	// Up to manyPartners, a move must better a tie by tieMargin, or witnesses
+	// would go on for minutes trading ties for others that are barely cheaper.
+	manyPartners = 48
+	tieMargin    = 0.35
 	// A machine whose bytes are under filledLevel is still filling.
 	filledLevel = 0.85
 
@@ -218,7 +222,11 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 			welcome := min(max(b.level(to, bytesHeld)/filledLevel, 0.5), 1)
 			for j, fellow := range goal {
 				if j != i {
-					q.add(-b.tieCost(from, fellow.machine, -1))
+					saved := b.tieCost(from, fellow.machine, -1)
+					q.add(-saved)
+					if max(from.Ties.Len(), fellow.machine.Ties.Len()) <= manyPartners {
+						q.friction += saved * tieMargin
+					}
 					q.add(welcome * welcome * b.tieCost(to, fellow.machine, 0))
 				}
 			}

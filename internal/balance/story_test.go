@@ -318,6 +318,17 @@ func TestPartnersAreBounded(t *testing.T) {
 	})
 }
 
+func TestLargeClusterComesToRestSoon(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newModel(seed, 100, 0)
+		w.fill(3<<20, 0)
+		w.run(80 * time.Second)
+		clear(w.changes)
+		w.run(time.Minute)
+		w.require(t, w.changes["copy"]+w.changes["witness"] <= 10 && w.byteSkew() <= 1.3, "at rest")
+	})
+}
+
 // Ranges that were cut while the cluster was small never grow, and never merge.
 func TestImportInKeyOrderStaysEvenWithBoundedRanges(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
