@@ -59,6 +59,8 @@ type history struct {
 	urgent        bool
 	// cutAt is when to look again for a place to split by size.
 	cutAt time.Duration
+	// easyAt is when the keepers were last seen to keep up with its reads.
+	easyAt time.Duration
 	heat
 }
 
@@ -139,7 +141,7 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 			repairs++
 			continue
 		}
-		if b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
+		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
 			continue
 		}
 		if !b.relieveHot(r) {

@@ -183,7 +183,7 @@ func (w *model) work(m *machine) {
 	m.cores = idleCores + truePrice*report.Work
 	noisy := m.cores*(0.5+w.rand.Float64())*PlanEvery.Seconds() + copied*2e-9
 	m.cpu += time.Duration(noisy * float64(time.Second))
-	report.Load = m.filter.Update(w.now, m.cpu, report.Work)
+	report.Load = min(m.filter.Update(w.now, m.cpu, report.Work), 1)
 	m.reports = append(m.reports[max(len(m.reports)-int(treeLag/PlanEvery), 0):], report)
 }
 
@@ -253,6 +253,7 @@ func (r *modelRange) view() *replica.LedRange {
 	v := &r.lent
 	*v = replica.LedRange{
 		Leader: r.leader.id, Stats: cluster.RangeStats{Bytes: r.sum.bytes}, Writes: r.writes(), Settled: r.settled(),
+		WideShare:  r.sum.wide / max(r.sum.reads, 1e-9),
 		Descriptor: cluster.Descriptor{ID: r.id, Span: r.span, Seats: append(v.Descriptor.Seats[:0], make([]cluster.Seat, len(r.seats))...)},
 		Members:    append(v.Members[:0], make([]replica.Member, len(r.seats))...),
 	}

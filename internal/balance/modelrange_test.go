@@ -1,8 +1,8 @@
 package balance
 
 import (
-	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
@@ -15,6 +15,8 @@ import (
 type cell struct {
 	bytes         int64
 	reads, writes float64
+	// wide is the part of reads that is for scans of its whole feeder.
+	wide float64
 }
 
 type seat struct {
@@ -63,12 +65,22 @@ func (w *model) edit(from, to int, change func(*cell)) {
 	}
 }
 
-func cellKey(i int) keys.Key { return keys.First(fmt.Sprintf("%c%09d", keys.SpacePoints, i)) }
+// feederCells is how many cells share a feeder.
+const feederCells = 20
+
+// cellKey gives a feeder's first cell the key of the feeder.
+func cellKey(i int) keys.Key {
+	feeder := strconv.Itoa(i / feederCells)
+	if i%feederCells == 0 {
+		return keys.Feeders(feeder, feeder).Start
+	}
+	return keys.Meter(feeder, strconv.Itoa(i)).Start
+}
 
 func (r *modelRange) total() {
 	r.sum, r.span = cell{}, keys.Span{Start: cellKey(r.first), End: cellKey(r.end)}
 	for _, c := range r.w.cells[r.first:r.end] {
-		r.sum = cell{r.sum.bytes + c.bytes, r.sum.reads + c.reads, r.sum.writes + c.writes}
+		r.sum = cell{r.sum.bytes + c.bytes, r.sum.reads + c.reads, r.sum.writes + c.writes, r.sum.wide + c.wide}
 	}
 }
 
@@ -158,8 +170,8 @@ func (r *modelRange) Middle(byLoad bool) (keys.Key, bool) {
 func (r *modelRange) Undivided(keys.Key) replica.WriteWork { return replica.WriteWork{} }
 
 func (r *modelRange) SplitAt(at keys.Key, _ uint8) bool {
-	i, err := strconv.Atoi(at.Series[1:])
-	if err != nil || !r.settled() || r.count((*seat).whole) < cluster.Copies {
+	i := sort.Search(r.end, func(i int) bool { return !cellKey(i).Less(at) })
+	if i <= r.first || i == r.end || !r.settled() || r.count((*seat).whole) < cluster.Copies {
 		return false
 	}
 	r.did("split")

@@ -109,7 +109,11 @@ func (b *Balancer) relieveHot(r *Range) bool {
 		return false
 	}
 	middle, ok := r.Do.Middle(true)
-	at, ok := betweenSeries(middle, r.Descriptor.Span, ok)
+	between := betweenSeries
+	if r.readAcross() {
+		between = betweenFeeders
+	}
+	at, ok := between(middle, r.Descriptor.Span, ok)
 	r.steady = r.steady || r.probes > 0 && !r.middle.Less(at)
 	r.probeAt, r.probes, r.middle = b.now+probeEvery, r.probes+1, at
 	floor := b.policy.MinSplitBytes / hotFloor
@@ -119,7 +123,7 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	switch {
 	case r.probes < hotProbes:
 		return false
-	// A batch or a query that spans the cut becomes two, so that part of the work is doubled, not shared.
+	// A batch that spans the cut becomes two, so that part of the work is doubled, not shared.
 	case ok && r.Stats.Bytes >= floor && b.roomy() && b.hot(r, r.Do.Undivided(at)):
 		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
 	}
@@ -158,7 +162,8 @@ func (b *Balancer) readShare(r *Range, keepers int) float64 {
 
 func (b *Balancer) needsKeepers(r *Range) bool {
 	// A new leader has yet to hear of the reads.
-	return b.now-r.since < reportsIn && r.count(ails) > 0 || b.readShare(r, r.count(whole)-1) >= keepShare
+	return b.now-r.since < reportsIn && r.count(ails) > 0 ||
+		b.readShare(r, r.count(whole)-1) >= keepShare || r.readAcross() && b.machineShare(r, r.count(whole)-1) >= restShare
 }
 
 func (b *Balancer) addReader(r *Range) bool {

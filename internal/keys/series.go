@@ -1,5 +1,7 @@
 package keys
 
+import "strings"
+
 // The first byte of a series key names its part of the key space. Other values
 // are free for later use.
 const (
@@ -78,6 +80,15 @@ func Feeders(first, last string) Span {
 // Meter returns the span of all that a meter reported under one feeder.
 func Meter(feeder, meter string) Span {
 	return prefixSpan(AppendSeries(nil, feeder, meter, ""))
+}
+
+// OneMeter reports whether a span lies within one meter's points under a feeder, or its directory entries.
+func OneMeter(span Span) bool {
+	start := span.Start.Series
+	if _, _, channel, ok := Cut(start); ok && start[0] == SpacePoints {
+		return strings.HasPrefix(span.End.Series, start[:len(start)-len(channel)])
+	}
+	return start != "" && start[0] == SpaceDirectory
 }
 
 // Directory returns the span of a meter's directory entries.

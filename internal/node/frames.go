@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/digest"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/store"
@@ -19,7 +20,7 @@ type Frames struct {
 	route   *cluster.Route
 	counter *replica.ReadCounter
 	brief   bool
-	points  int
+	work    replica.ScanWork
 	header  []byte
 	parts   [][]byte
 }
@@ -33,6 +34,7 @@ func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant)
 	// After a restart, a store can be wider than its range for a moment.
 	selection := request.Selection
 	selection.Span = selection.Span.Intersect(grant.Route.Span)
+	f.work.Wide = !keys.OneMeter(selection.Span)
 	if request.Digest != nil {
 		if err := request.Digest.Check(); err != nil {
 			f.fault = n.fault(protocol.Invalid, "cannot make that digest: "+err.Error())
@@ -85,7 +87,7 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 	if piece.Last {
 		frame.Route = f.route
 	}
-	f.points += piece.Points
+	f.work.Points, f.work.Runs = f.work.Points+piece.Points, f.work.Runs+piece.Runs
 	f.header, _ = frame.MarshalMsg(f.header[:0]) // cannot fail: all fields are plain
 	f.parts = append(append(f.parts[:0], f.header), piece.Parts...)
 	return f.parts, frame.Last
@@ -111,7 +113,7 @@ func (f *Frames) nextPiece() (store.Piece, error) {
 }
 
 // Points returns how many points the frames so far have held.
-func (f *Frames) Points() int { return f.points }
+func (f *Frames) Points() int { return f.work.Points }
 
 // Close releases the files that the scan has pinned.
 func (f *Frames) Close() {
@@ -123,6 +125,6 @@ func (f *Frames) Close() {
 		f.digest = nil
 	}
 	if f.counter != nil {
-		f.counter.Add(f.points)
+		f.counter.Add(f.work)
 	}
 }

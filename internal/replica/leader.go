@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -208,7 +209,8 @@ func (s *seat) reportIfDue() {
 	}
 	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
 		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining &&
-		report.Hears == s.reported.Hears && report.Backlogged == s.reported.Backlogged
+		report.Hears == s.reported.Hears && report.Backlogged == s.reported.Backlogged &&
+		math.Abs(report.ReadLoad-s.reported.ReadLoad) < loadJump
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
 		return
 	}

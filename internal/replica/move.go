@@ -24,6 +24,8 @@ type LedRange struct {
 	// Unchanged is how long the descriptor and the leader have been as they are.
 	Unchanged time.Duration
 	Writes    WriteWork
+	// WideShare is the part of the leader's own reads that is for scans of many meters.
+	WideShare float64
 
 	seat *seat
 }
@@ -57,6 +59,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill:   float64(s.log.Bytes()) / float64(h.Tuning.MaxLogBytes),
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
+			WideShare: s.usage.wideLoad / max(s.usage.readLoad, 1e-9),
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))

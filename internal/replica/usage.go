@@ -15,8 +15,8 @@ import (
 // Rough costs in CPU-seconds, which turn counts into one comparable load. The
 // balancer scales them by what each machine really uses.
 const (
-	scanCost      = 100e-6
-	readPointCost = 1e-9
+	scanCost                   = 70e-6
+	readRunCost, readPointCost = 200e-9, 0.4e-9
 	// Every seat pays for logging, a keeper for keeping too, and the leader for all three.
 	logEntryCost, logPointCost   = 100e-6, 15e-9
 	keepPointCost                = 120e-9
@@ -25,9 +25,8 @@ const (
 	// usageHalfLife is how fast the rates forget.
 	usageHalfLife = 2 * time.Second
 
-	// A scan of widePoints is taken to run across a feeder's meters. One meter's
-	// long history is mistaken for it, but that costs by its points in any case.
-	widePoints = 1000
+	// A change of loadJump cores in a seat's reads is reported at once.
+	loadJump = 0.1
 	// extentEvery is how many writes there are to each one whose extent is noted.
 	extentEvery = 7
 
@@ -56,16 +55,24 @@ func (w WriteWork) total() float64 { return cluster.Voters*w.Log + cluster.Copie
 
 // ReadCounter counts a range's scans. It is goroutine-safe.
 type ReadCounter struct {
-	scans, wideScans, points atomic.Int64
+	points atomic.Int64
+	// cost and wideCost are in nanoseconds.
+	cost, wideCost atomic.Int64
+}
+
+// ScanWork is what one scan read. A Wide one is not confined to a meter.
+type ScanWork struct {
+	Runs, Points int
+	Wide         bool
 }
 
 // Add counts one scan.
-func (c *ReadCounter) Add(points int) {
-	c.scans.Add(1)
-	if points >= widePoints {
-		c.wideScans.Add(1)
+func (c *ReadCounter) Add(work ScanWork) {
+	cost := int64(1e9 * (scanCost + float64(work.Runs)*readRunCost + float64(work.Points)*readPointCost))
+	if c.cost.Add(cost); work.Wide {
+		c.wideCost.Add(cost)
 	}
-	c.points.Add(int64(points))
+	c.points.Add(int64(work.Points))
 }
 
 // usage is a seat's recent work.
@@ -76,7 +83,8 @@ type usage struct {
 
 	readRate, readLoad   float64
 	writeRate, entryRate float64
-	wideScanRate         float64
+	// wideLoad is the part of readLoad that is for wide scans.
+	wideLoad float64
 
 	// extents is a ring of the first and last keys of some recent writes.
 	extents [16]keys.Span
@@ -114,7 +122,7 @@ func (u *usage) writeWork() WriteWork {
 }
 
 // Undivided returns the work that both halves would still have after a split at
-// a key: the fixed costs of the writes and scans that have points on both sides.
+// a key: the fixed costs of the writes that have points on both sides.
 func (r *LedRange) Undivided(at keys.Key) WriteWork {
 	u := &r.seat.usage
 	noted, across := 0, 0
@@ -126,11 +134,7 @@ func (r *LedRange) Undivided(at keys.Key) WriteWork {
 		}
 	}
 	entries := u.entryRate * float64(across) / float64(max(noted, 1))
-	work := WriteWork{Log: entries * logEntryCost, Lead: entries * leadEntryCost}
-	if _, _, _, insideFeeder := keys.Cut(at.Series); insideFeeder && at.Series[0] == keys.SpacePoints {
-		work.Keep = u.wideScanRate * scanCost
-	}
-	return work
+	return WriteWork{Log: entries * logEntryCost, Lead: entries * leadEntryCost}
 }
 
 // size estimates the bytes that a store will have on disk once it is flushed.
@@ -147,6 +151,8 @@ func (u *usage) size(status *store.Status) int64 {
 func (u *usage) shareWith(right *usage) {
 	u.readRate, u.readLoad, u.writeRate, u.entryRate = u.readRate/2, u.readLoad/2, u.writeRate/2, u.entryRate/2
 	right.readRate, right.readLoad, right.writeRate, right.entryRate = u.readRate, u.readLoad, u.writeRate, u.entryRate
+	u.wideLoad /= 2
+	right.wideLoad = u.wideLoad
 }
 
 func (s *seat) sampleUsage() {
@@ -160,10 +166,9 @@ func (s *seat) sampleUsage() {
 	}
 	kept := math.Exp2(-elapsed.Seconds() / usageHalfLife.Seconds())
 	blend := func(rate *float64, amount float64) { *rate = *rate*kept + amount/elapsed.Seconds()*(1-kept) }
-	scans, read := float64(u.Reads.scans.Swap(0)), float64(u.Reads.points.Swap(0))
-	blend(&u.readRate, read)
-	blend(&u.wideScanRate, float64(u.Reads.wideScans.Swap(0)))
-	blend(&u.readLoad, scans*scanCost+read*readPointCost)
+	blend(&u.readRate, float64(u.Reads.points.Swap(0)))
+	blend(&u.readLoad, float64(u.Reads.cost.Swap(0))/1e9)
+	blend(&u.wideLoad, float64(u.Reads.wideCost.Swap(0))/1e9)
 	blend(&u.writeRate, float64(u.points))
 	blend(&u.entryRate, float64(u.entries))
 	u.entries, u.points, u.sampledAt = 0, 0, s.host.now

@@ -18,7 +18,9 @@ type Piece struct {
 	Covered keys.Span
 	// Points counts whole blocks, which may stick out of the selected times.
 	Points int
-	Last   bool
+	// Runs counts the blocks and stretches of loose points that were read.
+	Runs int
+	Last bool
 }
 
 // Scan reads a selection in key order. It sees at least all that was applied
@@ -160,7 +162,8 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if sc.next == nil {
 		sc.next = r.runs.Next()
 	}
-	for i, size := 0, 0; sc.next != nil && size < sc.pieceBytes; i++ {
+	i := 0
+	for size := 0; sc.next != nil && size < sc.pieceBytes; i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
@@ -187,7 +190,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if d != nil {
 		b.parts = append(b.parts, d.End(end))
 	}
-	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Last: sc.next == nil}
+	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Runs: i, Last: sc.next == nil}
 	sc.covered = end
 	return nil
 }
