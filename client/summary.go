@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"meterline/internal/digest"
@@ -100,7 +101,7 @@ func (s *Summaries) Next() bool {
 		return false
 	}
 	d := s.rows.query.Digested()
-	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, s.run.Summaries[:0]}
+	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
 		if s.total {

@@ -10,8 +10,8 @@ import (
 // order, so it formats the date and hour once and then only what follows.
 type timeText struct {
 	// hour is "2006-01-02T15:" for the hour that begins at hourStart, in Unix seconds.
-	hour      [16]byte
-	hourStart int64
+	hour                [16]byte
+	hourStart, dayStart int64
 }
 
 const hourLayout = "2006-01-02T15:"
@@ -30,15 +30,25 @@ func (t *timeText) hourNanos() (nanos int64, ok bool) {
 	return t.hourStart * 1e9, t.hour[0] != 0 && t.hourStart > math.MinInt64/1_000_000_000
 }
 
+func (t *timeText) moveTo(seconds int64) {
+	const day = 24 * 3600
+	into := (seconds%day + day) % day
+	if t.hour[0] == 0 || seconds-into != t.dayStart {
+		t.dayStart = seconds - into
+		time.Unix(seconds, 0).UTC().AppendFormat(t.hour[:0], hourLayout)
+	}
+	hour := byte(into / 3600)
+	t.hour[len("2006-01-02T")], t.hour[len("2006-01-02T1")] = '0'+hour/10, '0'+hour%10
+	t.hourStart = seconds - into%3600
+}
+
 func (t *timeText) append(dst []byte, nanos int64) []byte {
 	seconds, fraction := nanos/1e9, nanos%1e9
 	if fraction < 0 {
 		seconds, fraction = seconds-1, fraction+1e9
 	}
 	if uint64(seconds-t.hourStart) >= 3600 || t.hour[0] == 0 {
-		start := time.Unix(seconds, 0).UTC().Truncate(time.Hour)
-		start.AppendFormat(t.hour[:0], hourLayout)
-		t.hourStart = start.Unix()
+		t.moveTo(seconds)
 	}
 	end := len(dst) + len(hourLayout)
 	dst = append(dst, t.hour[:]...)[:end]
