@@ -190,6 +190,17 @@ func (r *Rows) Columns() *Columns {
 // returned. Any other error means that the answer was cut short.
 func (r *Rows) Err() error { return r.err }
 
+// Drain receives the rest of the answer and verifies its checksums, and returns
+// Err. For a query by feeder it decodes nothing, so it suits probes and load tests.
+func (r *Rows) Drain() error {
+	if r.driver != nil {
+		r.query.Drain()
+	}
+	for r.Next() {
+	}
+	return r.err
+}
+
 // Close ends the query early. It may be repeated, and is not an error.
 func (r *Rows) Close() {
 	if r.driver != nil {

@@ -210,6 +210,13 @@ func (q *Query) fail(err error) {
 	}
 }
 
+// Drain says that no more points are wanted, so that Next may leave them out. Frames are still fetched and checked.
+func (q *Query) Drain() {
+	if q.all != nil {
+		q.all.scan.draining = true
+	}
+}
+
 // Columns returns the current run, whose slices are valid until Next or Close.
 func (q *Query) Columns() *Columns { return &q.columns }
 

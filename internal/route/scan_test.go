@@ -393,3 +393,25 @@ func TestFindFallsBackOnHintsForADeadRange(t *testing.T) {
 		t.Errorf("found %+v", found)
 	}
 }
+
+func TestDrainFetchesEverythingAndYieldsNothing(t *testing.T) {
+	w := newWorld(t, 1, 8)
+	w.load(4)
+	whole := w.expect(feeders(0, 3))
+	drain := func() *task {
+		k := w.startQuery(feeders(0, 3))
+		k.query().Drain()
+		w.run()
+		return k
+	}
+	k := drain()
+	if k.check(nil); k.query().Trace().Bytes != whole.query().Trace().Bytes {
+		t.Errorf("drained %d bytes of %d", k.query().Trace().Bytes, whole.query().Trace().Bytes)
+	}
+	for _, addr := range w.addrs {
+		w.dead[addr] = true
+	}
+	if err := drain().op.Err(); !errors.Is(err, route.ErrUnavailable) {
+		t.Errorf("with every node dead: %v", err)
+	}
+}

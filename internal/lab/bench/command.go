@@ -115,6 +115,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.DurationVar(&c.Timeout, "timeout", c.Timeout, "a request that takes longer is an error")
 	f.DurationVar(&c.MaxLateness, "max-lateness", c.MaxLateness, "the run is void if 1% of requests begin later than this")
 	f.Float64Var(&c.CheckShare, "check-share", c.CheckShare, "share of the answers about a feeder's live readings that is checked; all others always are")
+	f.BoolVar(&c.Drain, "drain", false, "receive unchecked answers without decoding them, to load more nodes; their waits are then too short")
 	f.BoolVar(&c.FinalCheck, "final-check", c.FinalCheck, "read back everything that was written")
 	f.IntVar(&c.Shards, "shards", c.Shards, "drivers that share the run")
 	f.IntVar(&c.Shard, "shard", 0, "which of them this is, from 0")

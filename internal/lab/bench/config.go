@@ -31,6 +31,7 @@ type Config struct {
 	Timeout          time.Duration
 	MaxLateness      time.Duration
 	CheckShare       float64
+	Drain            bool
 	FinalCheck       bool
 
 	ReadVia, WriteVia string

@@ -66,8 +66,8 @@ func (r *run) strikeOneFeeder(ctx context.Context) (err error) {
 func (r *run) whereabouts(ctx context.Context, feeder int) (ranges, keepers int, err error) {
 	id := strconv.Itoa(int(workload.FeederID(feeder)))
 	rows := r.store.direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{client.Feeder(id)}, To: time.Unix(0, 1)})
-	defer rows.Close()
-	for rows.Next() {
+	if err := rows.Drain(); err != nil {
+		return 0, 0, err
 	}
 	visited, nodes := map[string]bool{}, map[string]bool{}
 	for _, visit := range rows.Explain().Visits {
@@ -81,7 +81,7 @@ func (r *run) whereabouts(ctx context.Context, feeder int) (ranges, keepers int,
 			}
 		}
 	}
-	return len(visited), len(nodes), errors.Join(rows.Err(), err)
+	return len(visited), len(nodes), err
 }
 
 func (s *schedule) sendHotFeeder(ctx context.Context) error {

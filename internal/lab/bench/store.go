@@ -103,7 +103,7 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	}
 	gateways := target.NewHTTP(addrs, security.Token, security.DialTLS)
 	s.closers = append(s.closers, direct.Close, gateways.Close)
-	s.direct, s.reader, s.writer = direct, target.Client{Client: direct}, target.Client{Client: direct}
+	s.direct, s.reader, s.writer = direct, target.Client{Client: direct, Drain: c.Drain}, target.Client{Client: direct}
 	if c.ReadVia != "client" {
 		s.reader = target.Points{HTTP: gateways, Format: c.ReadVia}
 	}

@@ -12,7 +12,11 @@ import (
 )
 
 // Client reads and writes through the Go client.
-type Client struct{ Client *client.Client }
+type Client struct {
+	Client *client.Client
+	// Drain leaves undecoded the answers that are only to be counted, and counts none of their points.
+	Drain bool
+}
 
 // Query implements Reader.
 func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
@@ -25,6 +29,9 @@ func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink)
 	rows := c.Client.Query(ctx, request)
 	defer rows.Close()
 	count, counting := sink.(*Count)
+	if counting && c.Drain {
+		return rows.Drain()
+	}
 	for rows.Next() {
 		columns := rows.Columns()
 		if counting {
