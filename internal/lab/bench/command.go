@@ -53,7 +53,7 @@ answer is wrong or the run is void. See docs/benchmarking.md.`,
 	dataFlags(flags, &config.Shape)
 	loadFlags(flags, &config)
 
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(plotCommand(), &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Merge the JSON reports of a run's shards",
 		Args:  cobra.MinimumNArgs(1),
