@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +35,13 @@ func (n *node) setDisk(state diskState) {
 	if state != diskSound {
 		check(n.t, os.WriteFile(n.dir+string(state), nil, 0o600))
 	}
+}
+
+const diskSizeFile = ".size"
+
+// setDiskSize needs a cluster with faultyDisks.
+func (n *node) setDiskSize(bytes int) {
+	check(n.t, os.WriteFile(n.dir+diskSizeFile, []byte(strconv.Itoa(bytes)), 0o600))
 }
 
 // runFaultyNode makes the test program a node, the same as `meterline node` but for its disk.
@@ -74,7 +82,12 @@ func (d faultyDisk) wrap(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (d faultyDisk) Space() (free, total int64, err error) {
-	if free, total, err = d.FS.Space(); d.is(diskHasNone) {
+	free, total, err = d.FS.Space()
+	if size, missing := os.ReadFile(d.dir + diskSizeFile); missing == nil {
+		total, err = strconv.ParseInt(string(size), 10, 64)
+		free = total // tests store too little to matter
+	}
+	if d.is(diskHasNone) {
 		free = 0
 	}
 	return free, total, err

@@ -23,6 +23,23 @@ func TestNewNodeTakesItsShareGivenOneAddress(t *testing.T) {
 	f.verifyCopy(newcomers[1])
 }
 
+func TestLargerDisksKeepMore(t *testing.T) {
+	large := []string{"n6", "n7"}
+	c := startCluster(t, setup{nodes: 8, faultyDisks: true, prepare: func(n *node) {
+		if n.setDiskSize(1 << 30); slices.Contains(large, n.name) {
+			n.setDiskSize(2 << 30)
+		}
+	}})
+	f := c.fill(16)
+	kept := func(n *node) float64 { return n.metric("meterline_kept_bytes") }
+	eventually(t, "disks of twice the size to keep half as much again", func() error {
+		first, second := kept(c.named(large[0])), kept(c.named(large[1]))
+		usual := (c.total(kept) - first - second) / 6
+		return expect(min(first, second) > 1.5*usual, "they keep %.0f and %.0f bytes, and the others %.0f", first, second, usual)
+	})
+	f.verify()
+}
+
 func TestRestartedNodeFindsPeersWhenItsSeedsAreGone(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2).live(1)
