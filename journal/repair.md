@@ -46,10 +46,30 @@ Not measured. Four million points a second for a year, at about 0.9 bytes a poin
 A node copying at the full rate would spend up to 2 cores between it and its sources, so a one-core machine will be slower than this, as will a disk or a link under 64 MiB a second.
 The ten minutes of `--repair-after` are most of the time that a range has two copies. A range with one copy waits 5 s, and then about 30 s for 2 GiB.
 
-## Open: a disk that fills during a split
+## A disk that fills during a split
 
-`TestFullDiskShedsItsRanges/injected` failed in two runs of the whole suite and passed in 18 repeats. Each time the disk filled just after a split, and the node's count of ranges had not fallen 90 s later.
+`TestFullDiskShedsItsRanges` failed in two runs of the whole suite and passed in 18 repeats. We guessed at two stuck states from the
+logs and ended both (5bf4334), and it failed again. What worked was to stop reading and make the race likely: a scratch test filled
+the disk within 8 ms of the log line for a split, and at least three runs of twelve stuck.
 
-We guessed at two stuck states and ended both in 5bf4334: a learner that reports but never catches up, and a change that Raft declines silently. The guess was wrong, or not enough: the second failure came on that commit. There the full node began two splits in the second that it filled, and logged nothing more, while a range led elsewhere left it at once. The simulator's full-disk story passes, so it does not reproduce this.
+A follower applies only what it has synced. A full node cannot sync the split, so its seat in the right half never starts, and the
+rule that empties full machines looked only at seats that run. The right half then had two whole keepers and no floor, and the left
+half may lose no keeper until the right has one. Both would have waited eleven minutes for the rule on ailing seats. The earlier story
+in the simulator filled the disk after the split was applied, which is why it passed. Seats that have not started for 2 s now move too,
+and the scratch test passed twelve of twelve.
 
-`TestShortAbsenceCopiesOnlyWhatWasMissed` failed once, when a copy for balance began at about the time of the kill. We tried two versions of the test that wait for such copies to end. Both could hide a copy that the absence caused, so the test stands as it was. Whether it or the balancer is at fault is not known.
+Asking what else is live, whole and useless found a worse case. A keeper whose disk hangs for good gives up its leads, and nothing more
+happened: the floor stood still, and in the simulator every range that it kept refused writes once its log was full, with one machine
+at fault. A stalled disk now counts as ailing, and its keeper is replaced once the log is half full. Our first fix made a fourth keeper
+and then, as the cheapest spare, dropped that same one again.
+
+## Copies around a short absence
+
+`TestShortAbsenceCopiesOnlyWhatWasMissed` failed once, and both the test and the balancer were at fault.
+
+- With no absence at all, six clusters that had been still for 3 s began six more copies in the next 30 s. The test blamed the absence
+  for one that began just before it. Two versions that waited for such copies to end were rejected in review, since they could hide
+  one that the absence caused. Nodes now log when they notice a silence and what each copy brought. The test leaves out exactly the copies
+  that a leader began before it noticed, and counts from before the absence.
+- That version failed at once, by one range. Leaders held back only after 1.5 s of silence, though leads move and distort the loads
+  from the start. They now hold back from the first moment. A node that had itself been away did not hold back at all; we found that by reading.

@@ -54,6 +54,14 @@ func (b *Balancer) noteSilences() {
 	}
 }
 
+// NoteAbsence tells the balancer how long its own machine has just been stopped or
+// paused. Its partners hold back their copies after that, and it must too.
+func (b *Balancer) NoteAbsence(now, lasted time.Duration) {
+	if lasted > blip {
+		b.shakenUntil = now + shakenFor
+	}
+}
+
 // spread may make one change to a healthy range, for zones or for balance.
 func (b *Balancer) spread(r *Range) bool {
 	if b.now-r.since < reportsIn {

@@ -109,6 +109,9 @@ func (n *Node) keepHouse() {
 		n.describe()
 	}
 	if n.now >= n.balanceAt {
+		if n.balanceAt > 0 {
+			n.balancer.NoteAbsence(n.now, n.now-n.balanceAt)
+		}
 		n.balanceAt = n.now + balance.PlanEvery
 		n.logSilences()
 		if led := n.Seats.Led(n.now); len(led) > 0 {

@@ -11,6 +11,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -96,6 +97,9 @@ func Open(config Config, now time.Duration) (*Node, error) {
 	}, now)
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
+	}
+	if len(n.Seats.Ranges()) > 0 {
+		n.balancer.NoteAbsence(now, math.MaxInt64)
 	}
 	return n, nil
 }

@@ -56,6 +56,7 @@ func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 			_, listed := s.nodeOf(old)
 			return !listed
 		}), id)
+		s.fence = s.host.Rand.Uint64()
 		s.saveMeta()
 		if s.recovery != nil && s.recovery.goal == nil {
 			// The others must have fenced it before their reports can count.
@@ -67,7 +68,7 @@ func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 	}
 }
 
-// unforget notes that a forgotten seat is back and recovering, which is safe.
+// unforget notes that a forgotten seat has been in recovery since it was forgotten.
 func (s *seat) unforget(id cluster.SeatID) {
 	if at := slices.Index(s.meta.Forgotten, id); at >= 0 {
 		s.meta.Forgotten = slices.Delete(slices.Clone(s.meta.Forgotten), at, at+1)
@@ -75,10 +76,25 @@ func (s *seat) unforget(id cluster.SeatID) {
 	}
 }
 
+// pressFence has a forgotten seat that is running after all recover now, and not
+// at the next election, when the range may need its vote.
+func (s *seat) pressFence() {
+	if len(s.meta.Forgotten) == 0 || s.host.now < s.fenceAt {
+		return
+	}
+	s.fenceAt = s.host.now + resendAfter
+	for _, other := range s.known().Seats {
+		if slices.Contains(s.meta.Forgotten, other.ID) && s.host.Peers.Alive(other.Node.Name) {
+			s.sendTo(other, Message{Kind: KindFenced, Nonce: s.fence})
+		}
+	}
+}
+
 // fenced sends a running seat back through recovery.
 func (s *seat) fenced() {
 	if s.recovery == nil {
 		s.stop()
+		s.reads.census = nil // surveys have passed this seat by
 		s.beginRecovery()
 	}
 }

@@ -42,10 +42,12 @@ const (
 	KindFetch
 	KindExcerpt
 	// KindFenced tells a running seat that an operator has declared it gone.
+	// KindStopped returns its Nonce once the seat is in recovery.
 	KindFenced
 	// KindCensus asks how far the seat has synced in that entry's term. KindCounted gives that Position.
 	KindCensus
 	KindCounted
+	KindStopped
 )
 
 // KindAwaiting tells the leader that reads wait on the sender, which therefore wants word of each commit at once.

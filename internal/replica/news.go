@@ -125,14 +125,16 @@ func (s *seat) admit(sender cluster.Seat, m *Message) bool {
 	if _, listed := d.Seat(sender.ID); !listed && (m.Version.Index < d.Changed.Index || d.Epoch > 0) {
 		s.sendNews(sender)
 	}
-	if m.Kind == KindRejoin {
+	if m.Kind == KindFenced || !slices.Contains(s.meta.Forgotten, sender.ID) {
+		return true
+	}
+	switch {
+	case m.Kind == KindStopped && m.Nonce == s.fence:
 		s.unforget(sender.ID)
+	case m.Kind != KindNoSeat: // that is itself an answer, and the two would never end
+		s.sendTo(sender, Message{Kind: KindFenced, Nonce: s.fence})
 	}
-	if m.Kind != KindFenced && slices.Contains(s.meta.Forgotten, sender.ID) {
-		s.sendTo(sender, Message{Kind: KindFenced})
-		return false
-	}
-	return true
+	return false
 }
 
 func (s *seat) noteVersion(at cluster.Position) {

@@ -38,7 +38,10 @@ type seat struct {
 	clearedAt uint64
 	// consentUntil is when an operator's acceptance of a loss runs out.
 	consentUntil time.Duration
-	admissions   map[cluster.SeatID]admission
+	// fence is drawn anew whenever a seat is forgotten, so that no older message can lift the mark.
+	fence      uint64
+	fenceAt    time.Duration
+	admissions map[cluster.SeatID]admission
 
 	raft *raft.RawNode // nil when recovering
 	durability
@@ -61,7 +64,7 @@ func (h *Host) addSeat(meta seatMeta) *seat {
 		admissions: map[cluster.SeatID]admission{},
 		usage:      usage{Reads: new(ReadCounter), sampledAt: h.now, checkpointedAt: h.now},
 	}
-	s.ledAt = h.now
+	s.ledAt, s.fence = h.now, h.Rand.Uint64()
 	s.beginRecovery()
 	s.saveMeta()
 	h.seats[id] = s
@@ -192,6 +195,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 		s.promptSeat(m.From)
 	case KindFenced:
 		s.fenced()
+		s.sendTo(sender, Message{Kind: KindStopped, Nonce: m.Nonce})
 	}
 }
 
@@ -212,6 +216,7 @@ func (s *seat) tick() {
 		return
 	}
 	s.tickReads()
+	s.pressFence()
 	s.audit()
 	s.trim()
 	if s.raft != nil {

@@ -80,7 +80,6 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	}
 	held := &Holding{Suspect: true}
 	if s := h.seats[m.Range]; s != nil {
-		s.unforget(m.From)
 		s.reads.census = nil // the asker may have lost what it vouched for
 		s.forget(m.Forgotten, m.Consent)
 		held, s.hindrance = s.holding(), string(m.Data)
