@@ -15,6 +15,15 @@ import (
 // consentLasts ties the acceptance of a loss to the incident that it was given for.
 const consentLasts = time.Minute
 
+// fences keep a forgotten seat that is still running from acting on what it knew.
+type fences struct {
+	// fence is drawn anew whenever a seat is forgotten, so that no older message can lift the mark.
+	fence   uint64
+	fenceAt time.Duration
+	// obeyed are the latest fences of other seats for which this one has stopped.
+	obeyed []uint64
+}
+
 // Forget records an operator's word that seats are gone for good. A forgotten
 // seat counts as an empty disk in a survey, and is replaced at once. Should it
 // turn out to be running, it is ignored until it has been through recovery.
@@ -74,6 +83,21 @@ func (s *seat) unforget(id cluster.SeatID) {
 		s.meta.Forgotten = slices.Delete(slices.Clone(s.meta.Forgotten), at, at+1)
 		s.saveMeta()
 	}
+}
+
+// isBack reports whether a seat that another holds to be forgotten is live and in good standing here.
+func (s *seat) isBack(id cluster.SeatID) bool {
+	node, listed := s.nodeOf(id)
+	return listed && s.host.Peers.Alive(node.Name) && !slices.Contains(s.meta.Forgotten, id)
+}
+
+// answerFence stops the seat, once for each fence however often its message comes.
+func (s *seat) answerFence(sender cluster.Seat, fence uint64) {
+	if !slices.Contains(s.obeyed, fence) {
+		s.obeyed = append(s.obeyed[max(0, len(s.obeyed)+1-2*cluster.Voters):], fence)
+		s.fenced()
+	}
+	s.sendTo(sender, Message{Kind: KindStopped, Nonce: fence})
 }
 
 // pressFence has a forgotten seat that is running after all recover now, and not

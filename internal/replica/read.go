@@ -116,6 +116,8 @@ func (s *seat) readFault(start keys.Key) protocol.Fault {
 		return s.fault(protocol.Moved, "the keys are outside the range")
 	case s.recovery != nil:
 		return s.fault(protocol.Unavailable, s.recoveryProblem())
+	case !s.isKeeper() && !s.hasLiveMajority():
+		return s.fault(protocol.Unavailable, s.majorityProblem())
 	case !s.isKeeper():
 		return s.fault(protocol.Unavailable, "this seat is a witness")
 	}

@@ -38,9 +38,7 @@ type seat struct {
 	clearedAt uint64
 	// consentUntil is when an operator's acceptance of a loss runs out.
 	consentUntil time.Duration
-	// fence is drawn anew whenever a seat is forgotten, so that no older message can lift the mark.
-	fence      uint64
-	fenceAt    time.Duration
+	fences
 	admissions map[cluster.SeatID]admission
 
 	raft *raft.RawNode // nil when recovering
@@ -194,8 +192,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindAwaiting:
 		s.promptSeat(m.From)
 	case KindFenced:
-		s.fenced()
-		s.sendTo(sender, Message{Kind: KindStopped, Nonce: m.Nonce})
+		s.answerFence(sender, m.Nonce)
 	}
 }
 

@@ -80,6 +80,9 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	}
 	held := &Holding{Suspect: true}
 	if s := h.seats[m.Range]; s != nil {
+		if slices.ContainsFunc(m.Forgotten, s.isBack) {
+			return // the question is old, or the asker will soon hear from that seat
+		}
 		s.reads.census = nil // the asker may have lost what it vouched for
 		s.forget(m.Forgotten, m.Consent)
 		held, s.hindrance = s.holding(), string(m.Data)

@@ -92,3 +92,14 @@ func loseMajority(t *testing.T, keepersLost int) {
 		w.requireService("after accepting the loss")
 	})
 }
+
+func TestWitnessesSayWhatToDoWhenEveryKeeperIsGone(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		for _, m := range append(r.keepers, r.leader) {
+			m.stop(false)
+		}
+		w.runFor(failoverLimit)
+		w.requireRefusal("meterline node forget")
+	})
+}
