@@ -19,7 +19,7 @@ var allFaults = []func(*world){
 	crashOne, crashOne, crashSeveral, crashInDiskStep, pause, partition, badWeather,
 	takeImage, oldDisk, rollBackNewest, corruptSegment, corruptLog, fillDisk, stallDisk,
 	join, leave, destroy, stirRanges, stirRanges, newClient,
-	jamLinks, loseNarrowCommit, dieInChange, replaceAbsentKeeper,
+	jamLinks, loseNarrowCommit, dieInChange, replaceAbsentKeeper, forgetByMistake,
 }
 
 // victim returns a running machine, often a leader, or nil.
@@ -161,7 +161,7 @@ func (w *world) mayLose(m *machine) bool {
 func (w *world) forgiveLosses() {
 	if w.lostDisks() > 0 && w.trouble() == "" {
 		for _, m := range w.machines {
-			if m.lost && !m.unscrubbed && (m.gone || m.synced()) {
+			if m.lost && !m.unscrubbed && !m.mistaken && (m.gone || m.synced()) {
 				w.logf("%s is made up for", m)
 				m.lost = false
 			}
@@ -314,6 +314,11 @@ func (w *world) destroy(m *machine) {
 
 // forget does what `node forget` does, again and again as an operator would while status asks for it.
 func (w *world) forget(gone *machine, acceptLoss bool) {
+	w.forgetOnce(gone, acceptLoss)
+	w.later(2*time.Second, func() { w.forget(gone, acceptLoss) })
+}
+
+func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
 	for _, m := range w.running() {
 		request := protocol.ForgetRequest{AcceptLoss: acceptLoss}
 		for _, id := range m.node.Seats.Ranges() {
@@ -324,7 +329,21 @@ func (w *world) forget(gone *machine, acceptLoss bool) {
 		}
 		m.after(w.latency(), func() { m.node.Seats.Forget(m.clock(), &request) })
 	}
-	w.later(2*time.Second, func() { w.forget(gone, acceptLoss) })
+}
+
+// forgetByMistake gives up a machine that is only paused or down. It counts as a lost disk.
+func forgetByMistake(w *world) {
+	m := w.victim()
+	if !w.mayLose(m) {
+		return
+	}
+	w.note("forgotten by mistake", m)
+	if m.mistaken = true; w.chance(0.7) {
+		w.pause(m)
+	} else {
+		w.crash(m, nil)
+	}
+	w.forgetOnce(m, false)
 }
 
 // stirRanges makes changes that no policy would, as far as the replication layer allows them.

@@ -27,8 +27,10 @@ type machine struct {
 	lost bool
 	// unscrubbed means that it has damage which the node may not have found.
 	unscrubbed bool
-	gone       bool
-	leaving    bool
+	// mistaken means that it has been forgotten, since the last healing, though it was to come back.
+	mistaken bool
+	gone     bool
+	leaving  bool
 	// hasHeld is the ranges that it has been seen to have a seat in.
 	hasHeld map[cluster.RangeID]bool
 	// stores is what its disk held when it was last looked at.

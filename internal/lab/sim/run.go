@@ -136,6 +136,9 @@ func (w *world) heal() {
 		}
 	}
 	w.requireHealth()
+	for _, m := range w.machines {
+		m.mistaken = false
+	}
 }
 
 // requireHealth waits for every range to be whole, and for leaving machines to have left.

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/node"
+	"meterline/internal/replica"
+)
+
+// One seat misses the forgotten one's recovery, and has no word from it until the next election.
+func TestASeatThatWasForgottenByMistakeAndHasRejoinedStillVotes(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		mistaken, unaware := r.witnesses[0], r.witnesses[1]
+		mistaken.paused = true
+		w.runFor(time.Second)
+		w.forgetOnce(mistaken, false)
+		w.weather.cut.part([]*machine{mistaken}, []*machine{unaware})
+		w.runFor(time.Second)
+		mistaken.resume()
+		w.runFor(5 * time.Second)
+		w.heal()
+		w.runFor(10 * time.Second)
+		w.requireHealth()
+		r.leader.stop(true)
+		r.keepers[0].stop(true)
+		w.runFor(failoverLimit)
+		w.requireService("with two machines lost")
+	})
+}
+
+func TestAForgottenNodeThatWakesAfterItsReplacementIsLeftInPeace(t *testing.T) {
+	script(t, func(w *world) {
+		w.spare()
+		r := w.settled(pointsRange)
+		mistaken := r.witnesses[0]
+		mistaken.paused = true
+		w.runFor(time.Second)
+		w.forgetOnce(mistaken, false)
+		w.insist(pointsRange, "its seat is replaced", func(r *target) bool { return r.seatOf(mistaken) == 0 })
+		mistaken.resume()
+		w.runFor(5 * time.Second)
+		fences := 0
+		w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool {
+			if carries(e, replica.KindFenced) {
+				fences++
+			}
+			return false
+		}
+		if w.runFor(time.Second); fences > 0 {
+			w.failf("%d envelopes a second still tell a seat that has gone that it is fenced", fences)
+		}
+	})
+}
+
+// The leader counts one seat that then loses the entry and is cleared without asking it, since it
+// is forgotten. A request from the leader's own recovery, long over, must not lift the fence.
+func TestALateRejoinLiftsNoFence(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.settled(pointsRange)
+		forgotten, late, loser := r.keepers[0], r.witnesses[0], r.witnesses[1]
+		rest := []*machine{loser, r.leader, r.keepers[1]}
+		var rejoins, appends []*node.Envelope
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			if from == forgotten && to == late && carries(e, replica.KindRejoin) {
+				rejoins = append(rejoins, e)
+				return true
+			}
+			return false
+		}
+		forgotten.stop(false)
+		forgotten.start()
+		w.requireHealth()
+		w.until("the restarted seat leads", func() bool {
+			r = w.quietRange()
+			r.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(forgotten)) })
+			return r.leader == forgotten
+		})
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(200 * time.Millisecond)
+
+		image := loser.disk.Clone()
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			held := from == forgotten && to != loser && carries(e, replica.KindAppend)
+			if held && to == late {
+				appends = append(appends, e)
+			}
+			return held
+		}
+		w.clients[0].write(w.spread(), func(error) {})
+		w.runFor(100 * time.Millisecond)
+		w.weather.cut.part([]*machine{forgotten}, rest)
+		w.weather.withhold = func(from, _ *machine, _ *node.Envelope) bool { return from == forgotten }
+		loser.restoreAndPart(image, late)
+		forgotten.lost = true
+		w.forgetOnce(forgotten, false)
+		w.until("the restored seat is cleared", func() bool { return loser.serves(pointsRange) })
+		w.weather.cut.part([]*machine{late}, rest)
+		for _, e := range append(rejoins, appends...) {
+			late.now(func() { late.node.Receive(late.clock(), e) })
+		}
+		w.runFor(failoverLimit)
+		w.heal()
+		w.requireService("after a mistaken forget and a restored disk")
+	})
+}
+
+// A seat reports that it has fenced the leader, and loses that mark, and nothing else, in a power cut.
+func TestAPowerCutLiftsNoFence(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.quietRange()
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(200 * time.Millisecond)
+		forgotten, cycled, loser := r.leader, r.witnesses[0], r.witnesses[1]
+		rest := append(r.keepers, loser)
+
+		image, reached := loser.disk.Clone(), loser
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return from == forgotten && to != reached && carries(e, replica.KindAppend) || carries(e, replica.KindFenced)
+		}
+		w.clients[0].write(w.spread(), func(error) {})
+		w.runFor(100 * time.Millisecond)
+		w.weather.cut.part([]*machine{forgotten}, rest)
+		loser.stop(true)
+		loser.restore(image)
+		loser.start()
+		forgotten.lost, cycled.stalledUntil = true, w.now+time.Second
+		w.forgetOnce(forgotten, false)
+		w.runUntil(2*time.Second, func() bool { return loser.serves(pointsRange) })
+
+		cycled.stop(true)
+		cycled.stalledUntil, reached = 0, cycled
+		cycled.start()
+		w.asSoonAs(func() bool { return cycled.serves(pointsRange) }, func() { w.weather.cut.part([]*machine{cycled}, rest) })
+		w.runFor(failoverLimit)
+		w.heal()
+		w.requireService("after a mistaken forget, a restored disk and a power cut")
+	})
+}
