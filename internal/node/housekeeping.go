@@ -92,7 +92,8 @@ func (n *Node) Leave() protocol.LeaveReply {
 	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || n.neededAt == 0 {
 		n.neededAt = n.now
 	}
-	reply.Done = n.now-n.neededAt >= leaveQuiet
+	// Time spent paused shows nothing, and is noticed only at the next tick.
+	reply.Done = min(n.now, n.balanceAt)-n.neededAt >= leaveQuiet
 	return reply
 }
 
@@ -109,8 +110,9 @@ func (n *Node) keepHouse() {
 		n.describe()
 	}
 	if n.now >= n.balanceAt {
-		if n.balanceAt > 0 {
-			n.balancer.NoteAbsence(n.now, n.now-n.balanceAt)
+		if late := n.now - n.balanceAt; n.balanceAt > 0 && late > balance.PlanEvery {
+			n.balancer.NoteAbsence(n.now, late)
+			n.neededAt = n.now
 		}
 		n.balanceAt = n.now + balance.PlanEvery
 		n.logSilences()

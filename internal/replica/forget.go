@@ -20,6 +20,8 @@ type fences struct {
 	// fence is drawn anew whenever a seat is forgotten, so that no older message can lift the mark.
 	fence   uint64
 	fenceAt time.Duration
+	// fenceTicket is the log ticket of the latest mark.
+	fenceTicket uint64
 	// obeyed are the latest fences of other seats for which this one has stopped.
 	obeyed []uint64
 }
@@ -63,10 +65,11 @@ func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 		}
 		s.meta.Forgotten = append(slices.DeleteFunc(slices.Clone(s.meta.Forgotten), func(old cluster.SeatID) bool {
 			_, listed := s.nodeOf(old)
-			return !listed
+			return !listed && !slices.Contains(seats, old)
 		}), id)
-		s.fence = s.host.Rand.Uint64()
 		s.saveMeta()
+		s.raiseBarrier()
+		s.fence, s.fenceTicket = s.host.Rand.Uint64(), s.barrier
 		if s.recovery != nil && s.recovery.goal == nil {
 			// The others must have fenced it before their reports can count.
 			s.recovery.survey.restart(s.host.Rand.Uint64())

@@ -125,13 +125,13 @@ func (s *seat) admit(sender cluster.Seat, m *Message) bool {
 	if _, listed := d.Seat(sender.ID); !listed && (m.Version.Index < d.Changed.Index || d.Epoch > 0) {
 		s.sendNews(sender)
 	}
-	if m.Kind == KindFenced || !slices.Contains(s.meta.Forgotten, sender.ID) {
+	// A node with no seat has nothing to fence, and needs news if it is to make one.
+	if m.Kind == KindFenced || m.Kind == KindNoSeat || !slices.Contains(s.meta.Forgotten, sender.ID) {
 		return true
 	}
-	switch {
-	case m.Kind == KindStopped && m.Nonce == s.fence:
+	if m.Kind == KindStopped && m.Nonce == s.fence {
 		s.unforget(sender.ID)
-	case m.Kind != KindNoSeat: // that is itself an answer, and the two would never end
+	} else {
 		s.sendTo(sender, Message{Kind: KindFenced, Nonce: s.fence})
 	}
 	return false

@@ -84,7 +84,9 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 			return // the question is old, or the asker will soon hear from that seat
 		}
 		s.reads.census = nil // the asker may have lost what it vouched for
-		s.forget(m.Forgotten, m.Consent)
+		if s.forget(m.Forgotten, m.Consent); !h.Durable(s.fenceTicket) {
+			return // the report vouches for the fence, which a power cut must not lift
+		}
 		held, s.hindrance = s.holding(), string(m.Data)
 	} else if tombstone, buried := h.tombstones[m.Range]; buried {
 		d := &tombstone.Known.Descriptor
