@@ -271,13 +271,31 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 				others = append(others, route.ID)
 			}
 		}
-		before := positions(others)
+		before := map[cluster.RangeID]uint64{}
+		for _, id := range others {
+			before[id] = positions([]cluster.RangeID{id})
+		}
+		woken := func(id cluster.RangeID) bool { return positions([]cluster.RangeID{id}) != before[id] }
+		noticed := func(other *machine) bool {
+			return other != m && slices.ContainsFunc(other.node.Seats.Ranges(), func(id cluster.RangeID) bool {
+				held, _ := other.node.Seats.Held(id)
+				return len(held.Stats.Silent) > 0
+			})
+		}
 		w.note("pause", m)
 		m.paused = true
-		w.runFor(2 * time.Second)
+		resumeAt := w.now + 2*time.Second
+		// A last move for balance may begin at any time. Before anyone has noticed the pause, it is not the cause.
+		for w.now < resumeAt && !slices.ContainsFunc(w.running(), noticed) {
+			if at := slices.IndexFunc(others, woken); at >= 0 && len(others) == len(before) {
+				others = slices.Delete(others, at, at+1)
+			}
+			w.runFor(5 * time.Millisecond)
+		}
+		w.runFor(resumeAt - w.now)
 		m.resume()
 		w.runFor(300 * time.Millisecond)
-		if positions(others) != before {
+		if slices.ContainsFunc(others, woken) {
 			w.failf("ranges that %s did not lead held elections or wrote entries", m)
 		}
 	})
