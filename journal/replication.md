@@ -31,7 +31,7 @@ These were decided by argument and then put through the simulator. Only the read
 
 ## What was wrong
 
-No random fault test found a lost write or a stale read within the promise of two lost disks. They found plenty else. Most rows have a
+No random fault test found a lost write or a stale read within the promise of two lost disks; independent review found several ways to one. The tests found plenty else. Most rows have a
 story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds found have only that seed, at its commit.
 
 | found by | what happened | now |
@@ -51,10 +51,17 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | review | Consent to one loss outlived it, and would have covered the next in silence. A keeper once salvaged from filled later holes with nothing. Salvage ignored a former keeper that had everything. New seats could lower a range's generation. | Consent lasts a minute at most. Salvage ends with the floor, and waits for former keepers. Descriptors have an epoch. |
 | simulator | Backing off elections too far left a range leaderless for seconds after its disks had recovered. Two inits at once could block each other for ever. | The wait runs from the seat's own sync. A failed init waits a random time. |
 | process test | With every disk full, reads waited for an entry that only two seats had synced, and a lead was passed that nobody could sync a vote for. | A read goes by the majority whose logs end soonest. The lead stays put. |
-| review | The census, added for speed, kept the count of seats that had since restarted. With two restored disks and two delayed messages, a keeper committed an entry that the range overwrote. It is the one wrong answer that we know replication could give, and tens of thousands of seeds had not found it. | The count is dropped when any seat surveys. |
+| review | The census, added for speed, kept the count of seats that had since restarted. With two restored disks and two delayed messages, a keeper committed an entry that the range overwrote. Tens of thousands of seeds had not found it. | The count is dropped when any seat surveys. |
+| review | The same hole for a learner, which no survey asks. | Only voters take a census. |
+| review | **A lost write.** A leader is cut off and forgotten by mistake, and one follower is restored. A delayed request from the leader's own earlier recovery lifted the fence on it, and it acknowledged an entry that the others overwrote. So did a power cut that lost the unsynced fence. The simulator had only ever forgotten dead nodes. | Only the seat's answer to that very fence lifts it, and a fence is synced before a report vouches for it. Storms now forget live nodes. |
+| review, simulator | With live nodes forgotten: two refusals answered each other for ever; a seat kept a fence in silence until the range needed that vote; late copies of old messages stopped a healthy seat again and again. | Fences are pressed on a timer and obeyed once. A survey that names a live node as forgotten is not answered. |
+| simulator | A leader of two idle ranges found its jammed links once for each, so a meter's first write ran out of time. | A jam moves every lead off the machine. |
+| simulator | A wiped node that was leaving counted its own pause as 2 s in which nobody had asked after it. | A late tick starts the wait again. |
+| simulator | With all three keepers gone, a query said only that three connections had failed. | It asks the witnesses, which name the command to run. |
+| review | `status` counted a keeper behind the trimmed log as whole, and ignored all reports in a leader's first second. | Neither. |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
 
 The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
-modelled, and held. Nearly every bug was in liveness, or in accepting a loss, which we had written last and thought of as an
-operator's rare tool.
+modelled, and held. Nearly every bug was in liveness, in the census, or in forgetting a node, which we had written last and thought of as an
+operator's rare tool. The bugs of safety have one shape: something counted a seat, and was not told when that seat lost its disk.

@@ -95,7 +95,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		}
 	}
 	whole := s.wholeKeepers(0)
-	if s.host.now-s.leader.since < reportGrace {
+	if s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) {
 		return ""
 	}
 	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies

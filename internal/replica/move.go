@@ -79,7 +79,9 @@ func (s *seat) member(other cluster.Seat) Member {
 		m.Machine = cluster.Machine{Node: other.Node}
 	}
 	if report := s.reportOf(other); report != nil {
-		m.Running, m.Whole, m.ReadLoad = true, report.Whole && other.Keeper, report.ReadLoad
+		// A keeper that is behind the trimmed log has a hole, though it does not know yet.
+		stranded := s.host.now-s.leader.since > reportGrace && max(report.Flushed, s.leader.progressOf(other.ID).match) < s.log.Base().Index
+		m.Running, m.Whole, m.ReadLoad = true, report.Whole && other.Keeper && !stranded, report.ReadLoad
 		m.Bytes = report.Bytes
 	}
 	return m

@@ -327,7 +327,9 @@ func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
 				request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: id, Seat: seat.ID})
 			}
 		}
-		m.after(w.latency(), func() { m.node.Seats.Forget(m.clock(), &request) })
+		delay := w.latency()
+		w.orderedUntil = max(w.orderedUntil, w.now+delay)
+		m.after(delay, func() { m.node.Seats.Forget(m.clock(), &request) })
 	}
 }
 

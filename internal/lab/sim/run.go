@@ -145,7 +145,9 @@ func (w *world) heal() {
 func (w *world) requireHealth() {
 	problem := ""
 	healthy := func() bool {
-		problem = w.trouble()
+		if problem = w.trouble(); w.now <= w.orderedUntil {
+			problem = "an order to forget a node is on its way"
+		}
 		for _, m := range w.machines {
 			if !m.gone && (m.process == nil || m.leaving || m.stalledUntil > w.now) {
 				problem = fmt.Sprintf("%s is down (%t), yet to leave (%t) or stalled", m, m.process == nil, m.leaving)

@@ -60,6 +60,8 @@ type world struct {
 	seats    []seatView // reused by noteCommits
 	// lull holds every fault as it is: none begins and none ends.
 	lull bool
+	// orderedUntil is when the last of an operator's orders arrives. Until then that fault has not ended.
+	orderedUntil time.Duration
 	// heals counts the times that all faults were ended.
 	heals int
 	// lossAccepted lifts the checks that need three copies.
