@@ -33,6 +33,10 @@ func (w *world) trouble() string {
 			return fmt.Sprintf("no range begins at %s", next)
 		}
 		next = route.Span.End
+		for _, m := range w.running() {
+			own, _ := m.node.Seats.Route(route.ID)
+			route.Floor = max(route.Floor, own.Floor) // a keeper that is behind knows only an old one
+		}
 		if problem := w.rangeTrouble(&route); problem != "" {
 			return fmt.Sprintf("range %s: %s", route.ID, problem)
 		}
