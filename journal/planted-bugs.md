@@ -72,3 +72,19 @@ Reading the code found the rest, and each has a story that fails without the fix
 - The keeper that a range was salvaged from filled later holes with nothing.
 - Salvage ignored a former keeper that had the whole history.
 - New seats after a loss could have a lower generation than the seats that were written off.
+
+## Where the simulator was blind
+
+Each of these was found by reading a check and asking what would pass it.
+
+| check | what passed | now |
+|---|---|---|
+| Agreement | It compared only seats that were not behind. A learner that had committed a wrong entry stays behind for good, and its story passed. | Every seat is compared at its own commit index. |
+| Service, with a split in a recovered log | It was skipped for all ranges. | It is always tried, and only that right half may fail. A planted bug shows that the excuse hides no other recovery. |
+| A full log | Any range short of keepers, even after the write, excused any other. | The same range, before the write. |
+| Three copies | Any lost disk counted, so with two lost elsewhere one copy passed. | It must have had a seat. |
+
+Three failures were the simulator's own. Seed 502976 at 70cb231 demanded service after a disk error, set before the lull, had taken
+a third seat. Judging again at the end was rejected, since that would excuse seats which the product itself sent into recovery; the
+check now names the cause. Seed 711078 at 4463e6a forgave a lost disk by the old floor of a keeper that was behind. And a stall let the
+sync under way finish, with entries that came after it.
