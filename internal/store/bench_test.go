@@ -291,9 +291,10 @@ func BenchmarkFirstContact(b *testing.B) {
 		stage("entries-flush", []batch.Batch{nil}, flush)
 		stage("readings", readings, w.apply)
 		stage("again", readings, w.apply)
-		w.store.Split(w.index, keys.First("\x21"), 2)
+		stage("split", []batch.Batch{nil}, func(batch.Batch) { w.store.Split(w.index, keys.First("\x21"), 2) })
 		stage("readings-flush", []batch.Batch{nil}, flush)
 		stage("ask-after-split", readings, func(each batch.Batch) { w.store.Unregistered(each) })
+		stage("apply-after-split", readings, w.apply)
 		b.ReportMetric(longest.Seconds()*1000, "longest-call-ms")
 	}
 }

@@ -131,17 +131,18 @@ func (s *Store) restructure(edit func(*view) *view) {
 // durable in one step; until then a crash gives back the unsplit store.
 func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 	s.Advance(index)
-	e := s.engine
+	e, whole := s.engine, s.view.Load().head
 	s.restructure(func(v *view) *view {
 		v.barrier = v.checkpoint
 		sides := around(keys.Span{Start: at, End: at})
 		if span := v.span.Intersect(sides[1]); e.Store(right) == nil && !span.Empty() {
-			half := v.narrowed(span, e.newHead())
+			half := v.narrowed(span, whole.SuccessorIn(span))
 			half.flushed = 0
 			e.markDirty(e.add(right, half))
 		}
 		e.ties = append(e.ties, [2]cluster.RangeID{s.id, right})
-		return v.narrowed(v.span.Intersect(sides[0]), e.newHead())
+		left := v.span.Intersect(sides[0])
+		return v.narrowed(left, whole.SuccessorIn(left))
 	})
 }
 

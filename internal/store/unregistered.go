@@ -20,7 +20,7 @@ const (
 // Unregistered returns the positions, among b's series, of those whose (feeder,
 // meter) pair the store is not known to hold. It may list a pair that has long
 // been silent, and never lists a directory entry. Any goroutine may call it; it
-// reads files only for series that are new since the last start or split.
+// reads files only for series that are new since the last start or move.
 func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
 	var unknown strangers

@@ -39,6 +39,8 @@ type Head struct {
 	family    *Family
 	serial    uint64
 	inherited int64 // the table's size when this head began
+	// briefHeads counts the heads in a row before this one in which few of the table's series reported.
+	briefHeads int
 
 	// Guarded by table.mu.
 	pages            []*[pageSeries]stream // by id
@@ -71,15 +73,6 @@ func (f *Family) over(t *table) *Head {
 		table: t, family: f, serial: f.serial.Add(1), inherited: t.bytes(),
 		minTime: keys.MaxTime, maxTime: keys.MinTime, sampleGap: 1,
 	}
-}
-
-// Successor returns the head that takes writes after h, which takes no more.
-// It knows h's series, unless most of those have fallen silent.
-func (h *Head) Successor() *Head {
-	if 2*h.Series() <= h.table.count || h.table.name(0)[0] == keys.SpaceDirectory {
-		return h.family.New()
-	}
-	return h.family.over(h.table)
 }
 
 // Series counts the series that have points in h.
@@ -176,7 +169,7 @@ func (h *Head) touch(i id, first, last int64, n int) *stream {
 func (h *Head) addPage(i id) *stream {
 	page := int(i / pageSeries)
 	h.pages = append(h.pages, make([]*[pageSeries]stream, max(page+1-len(h.pages), 0))...)
-	h.pages[page] = new([pageSeries]stream)
+	h.pages[page] = (*[pageSeries]stream)(written[stream](pageSeries))
 	h.streamBytes += int64(unsafe.Sizeof(*h.pages[page]))
 	return h.stream(i)
 }
@@ -280,6 +273,9 @@ func (h *Head) Present() int64 {
 	var times []int64
 	for i, gap := 0, h.table.count/(maxSamples/2)+1; i < h.table.count; i++ {
 		s := h.stream(id(i))
+		if s == nil {
+			i |= pageSeries - 1
+		}
 		if s == nil || s.empty() {
 			continue
 		}

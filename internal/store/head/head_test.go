@@ -161,3 +161,59 @@ func TestSeriesStayInOrderAcrossCheckpoints(t *testing.T) {
 		t.Fatal("an idle head still counts or keeps its series")
 	}
 }
+
+func TestHalvesOfASplitKnowTheirSeries(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1))
+		h, span, known := NewFamily(100).New(), keys.Everything, map[string]bool{}
+		for generation := range 4 {
+			m := model{}
+			for range rng.IntN(6) {
+				points, first, stride := model{}, rng.IntN(2000), 1+rng.IntN(3)
+				for i := range 300 {
+					if key := (keys.Key{Series: series(first + i*stride), Time: 1}); span.Contains(key) {
+						points[key], known[key.Series] = math.Float64bits(float64(generation)), true
+					}
+				}
+				if len(points) > 0 {
+					m.apply(h, points)
+				}
+			}
+			m.check(t, h, keys.All(keys.Everything), false)
+			if h.table.count != len(known) {
+				t.Fatalf("the table has %d series, not %d", h.table.count, len(known))
+			}
+			if at := (keys.Key{Series: series(rng.IntN(3000)), Time: 1}); span.Contains(at) && rng.IntN(2) == 0 {
+				span.Start = at
+			} else if span.Contains(at) {
+				span.End = at
+			}
+			h = h.SuccessorIn(span)
+			maps.DeleteFunc(known, func(name string, _ bool) bool { return name < span.Start.Series || name > span.End.Series })
+			asked, strangers := model{}, 0
+			for i := range 50 {
+				asked[keys.Key{Series: series(10_000 + i)}] = 0
+			}
+			if h.Strangers(encode(asked), func(uint32, []byte) { strangers++ }); strangers != len(asked) {
+				t.Fatalf("%d of %d new series are strangers", strangers, len(asked))
+			}
+			for name := range known {
+				if !h.Knows([]byte(name)) {
+					t.Fatalf("%q is forgotten", name)
+				}
+			}
+		}
+	})
+}
+
+func TestBriefHeadsPassOnTheirSeriesForAWhile(t *testing.T) {
+	h := NewFamily(100).New()
+	model{}.apply(h, model{{Series: series(1)}: 0, {Series: series(2)}: 0, {Series: series(3)}: 0})
+	first := h.table
+	for i := range maxBriefHeads + 2 {
+		if h = h.Successor(); (h.table == first) != (i <= maxBriefHeads) {
+			t.Fatalf("head %d has the first table: %v", i, h.table == first)
+		}
+		model{}.apply(h, model{{Series: series(1)}: 0})
+	}
+}

@@ -97,14 +97,21 @@ func (t *table) addInOrder(i id) {
 		p = t.seek(series)
 	}
 	l := o.leaves[p.leaf]
-	l.entries, o.finger = slices.Insert(l.entries, p.at, added), place{p.leaf, p.at + 1}
-	if half := maxLeaf / 2; len(l.entries) == maxLeaf {
-		lower := slices.Clone(l.entries[:half])
-		upper := l.entries[:copy(l.entries, l.entries[half:])]
-		l.entries = lower
-		o.leaves, o.firsts = slices.Insert(o.leaves, p.leaf+1, &leaf{upper}), slices.Insert(o.firsts, p.leaf+1, upper[0])
-		if p.at >= half {
-			o.finger = place{p.leaf + 1, p.at + 1 - half}
+	if len(l.entries) == maxLeaf {
+		// Series that arrive in order leave full leaves behind them.
+		cut := maxLeaf / 2
+		if p == o.finger && p.at > cut {
+			cut = p.at
+		}
+		upper := &leaf{append(make([]entry, 0, maxLeaf), l.entries[cut:]...)}
+		first := added
+		if l.entries = l.entries[:cut]; p.at != cut {
+			first = upper.entries[0]
+		}
+		o.leaves, o.firsts = slices.Insert(o.leaves, p.leaf+1, upper), slices.Insert(o.firsts, p.leaf+1, first)
+		if p.at >= cut {
+			l, p = upper, place{p.leaf + 1, p.at - cut}
 		}
 	}
+	l.entries, o.finger = slices.Insert(l.entries, p.at, added), place{p.leaf, p.at + 1}
 }

@@ -161,7 +161,7 @@ func (t *table) resolve(readings []batch.Reading, ids []id, w *walk, identify fu
 
 // warm loads what looking up the readings will, so that the cache misses overlap. Its result means nothing.
 func (t *table) warm(readings []batch.Reading) (sum uint64) {
-	if len(t.slots) == 0 {
+	if t.count == 0 {
 		return 0
 	}
 	var found [batch.MaxReadings]uint32
@@ -199,7 +199,7 @@ func (t *table) find(n name, w *walk) id {
 }
 
 func (t *table) lookUp(n name) id {
-	if len(t.slots) == 0 {
+	if t.count == 0 {
 		return none
 	}
 	hash := t.hash(n)
@@ -251,30 +251,51 @@ func (t *table) intern(n name, w *walk) id {
 
 func (t *table) add(n name) id {
 	i := id(t.count)
-	if t.count++; i%pageSeries == 0 {
-		t.pages = append(t.pages, make([]row, pageSeries))
-	}
-	r := t.row(i)
+	r := t.addRow()
 	if r.next = none; n.short != nil {
 		r.key = *n.short
 	} else {
-		at, room := t.longNames.alloc(len(n.long))
-		binary.LittleEndian.PutUint64(r.key[:], uint64(at))
-		binary.LittleEndian.PutUint64(r.key[8:], uint64(copy(room, n.long)))
-		r.key[batch.MaxShortKey] = longMark
+		t.setLongName(r, n.long)
 	}
 	if 4*t.count > 3*len(t.slots) {
-		old := t.slots
-		t.slots = make([]uint64, max(2*len(old), 16))
-		for _, slot := range old {
-			if slot != 0 {
-				t.addSlot(slot)
-			}
-		}
+		t.resizeSlots(t.slots)
 	}
 	t.addSlot(uint64(t.hash(n))<<32 | uint64(i+1))
 	t.addInOrder(i)
 	return i
+}
+
+func (t *table) addRow() *row {
+	i := id(t.count)
+	if t.count++; i%pageSeries == 0 {
+		t.pages = append(t.pages, written[row](pageSeries))
+	}
+	return t.row(i)
+}
+
+func (t *table) setLongName(r *row, name []byte) {
+	at, room := t.longNames.alloc(len(name))
+	binary.LittleEndian.PutUint64(r.key[:], uint64(at))
+	binary.LittleEndian.PutUint64(r.key[8:], uint64(copy(room, name)))
+	r.key[batch.MaxShortKey] = longMark
+}
+
+// resizeSlots makes room for the table's series, and adds the given slots.
+func (t *table) resizeSlots(slots []uint64) {
+	t.slots = written[uint64](max(1<<bits.Len(uint(4*t.count/3)), 16))
+	for _, slot := range slots {
+		if slot != 0 {
+			t.addSlot(slot)
+		}
+	}
+}
+
+// written returns zeros that have been written to. Memory fresh from the system
+// that is read first faults twice, and the second fault interrupts every core.
+func written[T row | stream | uint64](n int) []T {
+	zeros := make([]T, n)
+	clear(zeros)
+	return zeros
 }
 
 func (t *table) addSlot(slot uint64) {
