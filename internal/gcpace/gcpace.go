@@ -14,21 +14,25 @@ import (
 
 const (
 	interval = 250 * time.Millisecond
-	// maxHeadroom bounds the garbage that is let pile up beyond minPercent of the live heap.
-	maxHeadroom = 256 << 20
-	minPercent  = 50
+	// A second's garbage is let pile up, to usualHeadroom. Past that, collections
+	// come up to maxPerSecond times a second before it grows further, to maxHeadroom.
+	usualHeadroom, maxHeadroom = 32 << 20, 256 << 20
+	maxPerSecond               = 8
+	// A collection costs by the memory that has pointers, which points and series
+	// have not. So a large heap gets as much headroom as that, or minPercent.
+	minPercent = 15
 	// minHeap is the heap size that Go scales by the percentage when less is live.
 	minHeap = 4 << 20
 	// quietIntervals of little allocation give spare memory back to the system.
 	quietIntervals = 20
 )
 
-// Run aims at about one collection a second until ctx ends. It does nothing if GOGC is set.
+// Run paces collections until ctx ends. It does nothing if GOGC is set.
 func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var allocated, headroom, peak uint64
@@ -42,9 +46,10 @@ func Run(ctx context.Context) {
 		metrics.Read(samples)
 		total, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), minHeap)
 		perSecond := (total - allocated) * uint64(time.Second/interval)
-		allocated, headroom = total, min(max(perSecond, headroom/2), maxHeadroom)
+		allocated, headroom = total, min(max(min(perSecond, usualHeadroom), perSecond/maxPerSecond, headroom/2), maxHeadroom)
+		withPointers := min(samples[2].Value.Uint64(), live/2)
 		// Changing the pace stops the world, so only a large change is worth it.
-		if wanted := max(int(100*headroom/live), minPercent); wanted > 2*percent || 2*wanted <= percent {
+		if wanted := max(int(100*max(headroom, withPointers)/live), minPercent); 2*wanted > 3*percent || 3*wanted <= 2*percent {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}

@@ -3,8 +3,10 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
 )
 
@@ -65,10 +67,20 @@ func (s *seat) checkpointIfDue() {
 		report := s.reportOf(other)
 		return report != nil && report.Pressed
 	}))
-	if pressed || u.sinceCheckpoint >= tuning.CheckpointBytes || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
+	limit := tuning.CheckpointBytes
+	if s.state.Descriptor.Span.Start.Less(firstPoint) && s.host.now-u.checkpointedAt >= directoryAge {
+		limit = min(limit, directoryBytes)
+	}
+	if pressed || u.sinceCheckpoint >= limit || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}
 }
+
+// In a head a directory entry takes as much memory as a live series, and nothing is
+// ever added to it. So directoryBytes of them are flushed once they are directoryAge old.
+const directoryBytes, directoryAge = 64 << 10, 10 * time.Second
+
+var firstPoint = keys.Space(keys.SpacePoints).Start
 
 // maxIdleEntries bounds the log of a range that takes no points.
 const maxIdleEntries = 1000

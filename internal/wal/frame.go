@@ -87,6 +87,15 @@ func newUnit(position int64) *unit {
 	return u
 }
 
+// maxSpareUnit keeps one burst from leaving a large buffer in use for small units.
+const maxSpareUnit = 1 << 20
+
+func (u *unit) release() {
+	if cap(u.frame) <= maxSpareUnit {
+		units.Put(u)
+	}
+}
+
 // add doubles a full frame. Left to append, a large one would grow by a quarter,
 // and copying would cost more than all else.
 func (u *unit) add(r *record) {

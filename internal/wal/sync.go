@@ -15,6 +15,9 @@ const (
 	// Padding doubles the bytes written, so it is used only where it saves
 	// recording the file's size at least this many times.
 	minWritesPerPad = 8
+
+	// maxJoinedBytes of units are copied together, to be written at once.
+	maxJoinedBytes = 256 << 10
 )
 
 // zeroPage is the unit of padding. One large write would have Linux cache it as
@@ -43,7 +46,7 @@ func (s *stream) sync() (uint64, error) {
 	return s.ticket, err
 }
 
-// syncSome makes the first units of the queue durable, with one write and one
+// syncSome makes the first units of the queue durable, with one
 // fsync of one file, and returns how many.
 func (s *stream) syncSome(waiting []*unit) (int, error) {
 	s.marked = true // Until this succeeds, nobody knows what follows the synced end.
@@ -69,7 +72,7 @@ func (s *stream) syncSome(waiting []*unit) (int, error) {
 	last := batch[n-1]
 	s.synced, s.ticket, s.keep = last.end(), last.ticket, last.keep
 	for _, u := range batch {
-		units.Put(u)
+		u.release()
 	}
 	clear(s.queue[:n])
 	s.queue = s.queue[n:]
@@ -102,28 +105,40 @@ func (s *stream) writableSegment(keep int64) (seg *segment, limit int64, err err
 }
 
 func (s *stream) write(seg *segment, batch []*unit, limit int64) error {
-	first := batch[0]
-	fillHeader(first.frame, first.position, flagAfterSync)
-	frames := first.frame
-	if len(batch) > 1 {
-		joined := newUnit(first.position)
-		defer units.Put(joined)
-		frames = append(joined.frame[:0], first.frame...)
-		for _, u := range batch[1:] {
-			fillHeader(u.frame, u.position, 0)
-			frames = append(frames, u.frame...)
+	start, end := batch[0].position-seg.start, batch[len(batch)-1].end()-seg.start
+	grows, size := end > seg.size, end-start
+	for flags := uint8(flagAfterSync); len(batch) > 0; {
+		n := 1
+		for n < len(batch) && batch[n].end()-batch[0].position <= maxJoinedBytes {
+			n++
 		}
-		joined.frame = frames
-	}
-	offset, size := first.position-seg.start, int64(len(frames))
-	grows := offset+size > seg.size
-	if err := s.writeAt(seg, frames, offset); err != nil {
-		return err
+		for _, u := range batch[:n] {
+			fillHeader(u.frame, u.position, flags)
+			flags = 0
+		}
+		if err := s.writeJoined(seg, batch[:n]); err != nil {
+			return err
+		}
+		batch = batch[n:]
 	}
 	if grows && size*minWritesPerPad <= s.options.PadBytes {
 		return s.pad(seg, min(seg.size+s.options.PadBytes, limit))
 	}
 	return nil
+}
+
+func (s *stream) writeJoined(seg *segment, batch []*unit) error {
+	first := batch[0]
+	if len(batch) == 1 {
+		return s.writeAt(seg, first.frame, first.position-seg.start)
+	}
+	joined := newUnit(first.position)
+	defer joined.release()
+	joined.frame = joined.frame[:0]
+	for _, u := range batch {
+		joined.frame = append(joined.frame, u.frame...)
+	}
+	return s.writeAt(seg, joined.frame, first.position-seg.start)
 }
 
 // pad extends a file with zeros. A nearly full disk just goes without.
