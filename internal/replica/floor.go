@@ -65,7 +65,7 @@ func (s *seat) checkpointIfDue() {
 	// While the floor is stuck, a checkpoint frees no log, so only the head's size calls for one.
 	pressed := s.log.Base().Index >= s.state.Checkpoint && (long || slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
 		report := s.reportOf(other)
-		return report != nil && report.Pressed
+		return report != nil && report.Pressed && (report.Backlogged || s.worthFlushing())
 	}))
 	limit := tuning.CheckpointBytes
 	if s.state.Descriptor.Span.Start.Less(firstPoint) && s.host.now-u.checkpointedAt >= directoryAge {
@@ -74,6 +74,14 @@ func (s *seat) checkpointIfDue() {
 	if pressed || u.sinceCheckpoint >= limit || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}
+}
+
+// A flush and its merges cost about as much for each series as copying
+// logBytesPerSeries forward in the log does, which is the other way to free a file.
+const logBytesPerSeries = 256
+
+func (s *seat) worthFlushing() bool {
+	return s.store == nil || s.usage.sinceCheckpoint >= logBytesPerSeries*int64(s.store.Status().Series)
 }
 
 // In a head a directory entry takes as much memory as a live series, and nothing is
