@@ -142,6 +142,22 @@ func (b Batch) Bounds() (first, last keys.Key) {
 	return first, first
 }
 
+// Within reports whether all keys lie in span.
+func (b Batch) Within(span keys.Span) bool {
+	r := b.parser()
+	defer r.release()
+	r.readKey()
+	first, last := r.series(), r.series()
+	if t, _ := b.trailer(); t.count > 1 {
+		last = t.series
+	}
+	if string(first) > span.Start.Series && string(last) < span.End.Series {
+		return true
+	}
+	firstKey, lastKey := b.Bounds()
+	return span.Contains(firstKey) && span.Contains(lastKey)
+}
+
 // load reads up to 8 bytes as a little-endian number. Callers mask what they need.
 func load(data []byte, at int) uint64 {
 	if at+8 <= len(data) {

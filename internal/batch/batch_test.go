@@ -106,6 +106,11 @@ func readValid(t *testing.T, b Batch) (readings []reading) {
 	if first, last := b.Bounds(); b.Len() != len(readings) || first != readings[0].Key || last != readings[len(readings)-1].Key {
 		t.Fatalf("%d points, but Len is %d and Bounds are %v, %v", len(readings), b.Len(), first, last)
 	}
+	first, last := readings[0].Key, readings[len(readings)-1].Key
+	if !b.Within(keys.Everything) || !b.Within(keys.Span{Start: first, End: last.Next()}) ||
+		b.Within(keys.Span{Start: first.Next(), End: keys.Everything.End}) || b.Within(keys.Span{Start: keys.Everything.Start, End: last}) {
+		t.Fatalf("Within is wrong about keys from %v to %v", first, last)
+	}
 	if !slices.Equal(walked(b), readings) {
 		t.Fatal("Walk and Reader disagree")
 	}

@@ -156,6 +156,7 @@ func (h *Host) Tick(now time.Duration) {
 	}
 	if now >= h.maintainAt {
 		h.maintainAt = now + time.Second
+		h.raftBytes = nil // so that one burst does not keep its memory
 		h.relievePressure()
 		h.auditOrphans()
 		h.syncSoon = true // commit indexes and trims are synced lazily
@@ -212,9 +213,7 @@ func (h *Host) Synced(now time.Duration, ticket uint64) {
 func (h *Host) Drain() []Outgoing {
 	out := h.outbox
 	h.outbox = h.outbox[:0]
-	if h.raftBytes = h.raftBytes[:0]; cap(h.raftBytes) > maxKeptRaftBytes {
-		h.raftBytes = nil
-	}
+	h.raftBytes = h.raftBytes[:0]
 	return out
 }
 

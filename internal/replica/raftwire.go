@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -48,6 +49,9 @@ func appendRaft(dst []byte, m *pb.Message) []byte {
 	dst = appendNumber(appendNumber(appendNumber(dst, fieldType, m.Type), fieldTo, m.To), fieldFrom, m.From)
 	dst = appendNumber(appendNumber(appendNumber(dst, fieldTerm, m.Term), fieldLogTerm, m.LogTerm), fieldIndex, m.Index)
 	for _, e := range m.Entries {
+		if len(e.Data) > cap(dst)-len(dst) {
+			dst = slices.Grow(dst, len(dst)+len(e.Data)) // append would grow it by only a quarter
+		}
 		var room [4 * (1 + binary.MaxVarintLen64)]byte
 		front := appendNumber(appendNumber(appendNumber(room[:0], entryType, e.Type), entryTerm, e.Term), entryIndex, e.Index)
 		if e.Data != nil {

@@ -16,8 +16,6 @@ const (
 	maxInflightBytes = 8 << 20
 	// transferBeats is how many heartbeats a transfer of leadership may take.
 	transferBeats = 5
-	// maxKeptRaftBytes bounds the room for encoding messages that is kept between flushes.
-	maxKeptRaftBytes = 1 << 20
 )
 
 // durability holds back what a seat may say only once its log is synced.

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 )
 
@@ -132,14 +133,16 @@ func (s *stream) writeJoined(seg *segment, batch []*unit) error {
 	if len(batch) == 1 {
 		return s.writeAt(seg, first.frame, first.position-seg.start)
 	}
-	joined := newUnit(first.position)
-	defer joined.release()
-	joined.frame = joined.frame[:0]
+	room := joinRooms.Get().(*[maxJoinedBytes]byte)
+	defer joinRooms.Put(room)
+	joined := room[:0]
 	for _, u := range batch {
-		joined.frame = append(joined.frame, u.frame...)
+		joined = append(joined, u.frame...)
 	}
-	return s.writeAt(seg, joined.frame, first.position-seg.start)
+	return s.writeAt(seg, joined, first.position-seg.start)
 }
+
+var joinRooms = sync.Pool{New: func() any { return new([maxJoinedBytes]byte) }}
 
 // pad extends a file with zeros. A nearly full disk just goes without.
 func (s *stream) pad(seg *segment, size int64) (err error) {

@@ -45,8 +45,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 
 // Judge returns the verdict that w would get as the next entry.
 func (s *State) Judge(w *Write) Verdict {
-	first, last := batch.Batch(w.Batch).Bounds()
-	if span := s.Descriptor.Span; !span.Contains(first) || !span.Contains(last) {
+	if !batch.Batch(w.Batch).Within(s.Descriptor.Span) {
 		return Outside
 	}
 	return s.Retries.Judge(w)

@@ -1,7 +1,7 @@
 package rangestate
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -61,8 +61,13 @@ func (r *Retries) Judge(w *Write) Verdict {
 	}
 }
 
-func (r *Retries) find(id uint64) (int, bool) {
-	return slices.BinarySearchFunc(r.Writers, id, func(w Writer, id uint64) int { return cmp.Compare(w.ID, id) })
+// find is called for every piece on every seat, and does not branch on the random ids.
+func (r *Retries) find(id uint64) (at int, known bool) {
+	for size := len(r.Writers); size > 0; size /= 2 {
+		_, below := bits.Sub64(r.Writers[at+size/2].ID, id, 0)
+		at += (size - size/2) & -int(below)
+	}
+	return at, at < len(r.Writers) && r.Writers[at].ID == id
 }
 
 func (r *Retries) record(w *Write, index uint64) {

@@ -87,7 +87,7 @@ func (h *Head) Apply(b batch.Batch, skip int, pick func(series []byte, time int6
 	h.table.mu.Lock()
 	defer h.unlock()
 	w := &h.walk
-	*w = walk{previous: none}
+	*w = walkOf(b)
 	b.Walk(func(readings []batch.Reading) {
 		h.addReadings(readings, w)
 		for skip < len(readings) {
@@ -307,7 +307,7 @@ const lockedSeries = 128
 func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []byte)) {
 	h.table.mu.RLock()
 	defer h.table.mu.RUnlock()
-	t, w, position := h.table, &walk{previous: none}, uint32(0)
+	t, w, position := h.table, new(walkOf(b)), uint32(0)
 	note := func(i id, series []byte) {
 		if i == none {
 			report(position, series)

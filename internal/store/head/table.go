@@ -117,7 +117,11 @@ type walk struct {
 	previous id
 	misses   int // guesses that failed in a row
 	touched  uint64
+	// near is the furthest step between ids at which rows are likely to be in the cache already.
+	near id
 }
+
+func walkOf(b batch.Batch) walk { return walk{previous: none, near: 2*id(b.Len()) + pageSeries} }
 
 // follow finds the ids of readings for as long as each is the first guess, and returns how many.
 func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
@@ -126,8 +130,17 @@ func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
 	}
 	// Stepping through a page, not from row to row, lets the processor run ahead.
 	var rows []row
+	farAt := -1
 	for i, previous := w.previous, t.row(w.previous); n < len(readings) && previous.next != none && !previous.missed; n++ {
 		if i++; previous.next != i || len(rows) == 0 {
+			// Far steps wait for memory one after another. Hashing lets the waits overlap.
+			if previous.next-i+w.near > 2*w.near {
+				if farAt == n-1 {
+					w.misses = patience + 1
+					break
+				}
+				farAt = n
+			}
 			i = previous.next
 			rows = t.rowsFrom(i)
 		}
@@ -140,7 +153,10 @@ func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
 		ids[n] = i
 	}
 	if n > 0 {
-		w.previous, w.misses = ids[n-1], 0
+		w.previous = ids[n-1]
+	}
+	if n > 0 && w.misses < patience {
+		w.misses = 0
 	}
 	return n
 }
