@@ -140,3 +140,40 @@ func TestAPowerCutLiftsNoFence(t *testing.T) {
 		w.requireService("after a mistaken forget, a restored disk and a power cut")
 	})
 }
+
+// A seat is forgotten twice, and leads in between. Its answer to the first fence says nothing about the second.
+func TestAnAnswerToAnEarlierFenceLiftsNoLaterOne(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.quietRange()
+		forgotten, unaware, loser := r.keepers[0], r.witnesses[0], r.witnesses[1]
+		rest := []*machine{loser, r.leader, r.keepers[1]}
+		unanswered := func(_, to *machine, e *node.Envelope) bool { return to == unaware && carries(e, replica.KindStopped) }
+		w.weather.withhold, w.weather.intercept = unanswered, blockCopies // so that no other seat takes over its role
+		forgotten.lost = true
+		w.forgetOnce(forgotten, false)
+		w.runFor(failoverLimit)
+		w.insist(pointsRange, "the forgotten seat leads", func(r *target) bool {
+			r.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(forgotten)) })
+			return r.leader == forgotten
+		})
+		w.complain(w.write(w.clients[0], w.spread()))
+
+		image := loser.disk.Clone()
+		aside := func(from, to *machine, e *node.Envelope) bool {
+			return from == forgotten && to != loser && to != unaware && carries(e, replica.KindAppend) ||
+				from != unaware && carries(e, replica.KindFenced)
+		}
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool { return unanswered(from, to, e) || aside(from, to, e) }
+		w.clients[0].write(w.spread(), func(error) {})
+		w.runFor(100 * time.Millisecond)
+		loser.restoreAndPart(image, unaware)
+		w.forgetOnce(forgotten, false)
+		w.until("the restored seat is cleared", func() bool { return loser.serves(pointsRange) })
+		w.weather.cut.part([]*machine{unaware}, rest)
+		w.weather.withhold = aside
+		w.runFor(failoverLimit)
+		w.heal()
+		w.requireService("after two mistaken forgets and a restored disk")
+	})
+}
