@@ -87,6 +87,9 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		if s.forget(m.Forgotten, m.Consent); !h.Durable(s.fenceTicket) {
 			return // the report vouches for the fence, which a power cut must not lift
 		}
+		if len(m.Forgotten) > 0 {
+			s.fence = h.Rand.Uint64() // the seat must stop after this report, whatever fences it has obeyed
+		}
 		held, s.hindrance = s.holding(), string(m.Data)
 	} else if tombstone, buried := h.tombstones[m.Range]; buried {
 		d := &tombstone.Known.Descriptor
