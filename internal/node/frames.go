@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 
 	"meterline/internal/cluster"
 	"meterline/internal/digest"
@@ -20,6 +21,10 @@ type Frames struct {
 	route   *cluster.Route
 	counter *replica.ReadCounter
 	brief   bool
+	// early is the first piece, if it was made before the read check ended.
+	early *store.Piece
+	// growing, unless zero, is the size of the latest piece, which the next will double.
+	growing int
 	work    replica.ScanWork
 	header  []byte
 	parts   [][]byte
@@ -27,9 +32,46 @@ type Frames struct {
 
 // OpenScan starts the reply to a scan whose read check has ended.
 func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant) *Frames {
-	f := &Frames{node: n, fault: grant.Fault, counter: grant.Counter}
+	f := n.NewFrames()
+	f.Open(request, grant)
+	return f
+}
+
+// NewFrames returns a reply that may be given a HeadStart, and must then be opened or closed.
+func (n *Node) NewFrames() *Frames { return &Frames{node: n} }
+
+// firstPieceBytes lets a client begin to decode while the rest is being read.
+const firstPieceBytes = 64 << 10
+
+// HeadStart makes the first piece while the read check is out, for a node with
+// CPU to spare. Open keeps it only if the store has not changed since, and so
+// only if a scan begun after the check could have made the very same.
+func (f *Frames) HeadStart(request *protocol.ScanRequest) {
+	st := f.node.Stores.Store(request.Range)
+	if st == nil || request.Digest != nil {
+		return
+	}
+	var err error
+	if f.scan, err = st.Scan(request.Selection); err != nil {
+		return // Open will meet it again
+	}
+	f.growing = firstPieceBytes
+	f.scan.LimitPieces(f.growing)
+	if piece, err := f.scan.Next(); err == nil {
+		f.early = &piece
+	}
+}
+
+// Open takes the outcome of the scan's read check.
+func (f *Frames) Open(request *protocol.ScanRequest, grant *replica.ReadGrant) {
+	n := f.node
+	f.fault, f.counter = grant.Fault, grant.Counter
+	if f.scan != nil && (f.early == nil || f.fault.Code != protocol.OK || !f.scan.Current(grant.Store) || !grant.Route.Span.Covers(f.scan.Span())) {
+		f.scan.Close()
+		f.scan, f.early, f.growing = nil, nil, 0
+	}
 	if f.fault.Code != protocol.OK {
-		return f
+		return
 	}
 	// After a restart, a store can be wider than its range for a moment.
 	selection := request.Selection
@@ -38,17 +80,19 @@ func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant)
 	if request.Digest != nil {
 		if err := request.Digest.Check(); err != nil {
 			f.fault = n.fault(protocol.Invalid, "cannot make that digest: "+err.Error())
-			return f
+			return
 		}
 		f.digest = digest.NewBuilder(request.Digest, selection)
 	}
 	var err error
-	if f.scan, err = grant.Store.Scan(selection); err != nil {
+	if f.scan == nil {
+		f.scan, err = grant.Store.Scan(selection)
+	}
+	if err != nil {
 		f.fail(err)
 	} else if f.scan.Span().End != request.Selection.Span.End || request.Generation < grant.Route.Generation() {
 		f.route = &grant.Route
 	}
-	return f
 }
 
 // OpenCopy starts the reply to another keeper's request for history.
@@ -109,8 +153,19 @@ func (f *Frames) nextPiece() (store.Piece, error) {
 	if f.digest != nil {
 		return f.scan.NextDigest(f.digest)
 	}
+	if piece := f.early; piece != nil {
+		f.early = nil
+		return *piece, nil
+	}
+	if f.growing > 0 {
+		f.growing = min(2*f.growing, math.MaxInt32/2)
+		f.scan.LimitPieces(f.growing)
+	}
 	return f.scan.Next()
 }
+
+// Unpaused says that the last frame was made only a moment ago. See store.Scan.Unpaused.
+func (f *Frames) Unpaused() { f.scan.Unpaused() }
 
 // Points returns how many points the frames so far have held.
 func (f *Frames) Points() int { return f.work.Points }

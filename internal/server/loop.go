@@ -38,11 +38,13 @@ type loop struct {
 	relief  chan struct{}
 	stopped chan struct{}
 
+	alarmLock sync.Mutex
+	alarm     *time.Timer
+	alarmAt   time.Duration
+
 	// Owned by whoever has the turn.
 	slowTurns rate.Sometimes
 	spare     []event
-	alarm     *time.Timer
-	alarmAt   time.Duration
 	syncAsked uint64
 	// granted is the brief scans whose read checks have ended in this turn.
 	granted []*briefScan
@@ -85,6 +87,7 @@ func (r *runner) takeTurn() {
 	var room [8]transport.Push
 	pushes, err := r.runEvents(events, room[:0])
 	clear(events)
+	wakeAt, wanted := r.node.Seats.WakeAt()
 	granted := r.granted
 	r.spare, r.granted = events[:0], nil
 
@@ -99,6 +102,9 @@ func (r *runner) takeTurn() {
 	r.lock.Unlock()
 	for _, push := range pushes {
 		push.Do()
+	}
+	if wanted && err == nil {
+		r.setAlarm(wakeAt)
 	}
 	r.startBriefs(granted)
 }
@@ -134,21 +140,27 @@ func (r *runner) runEvents(events []event, pushes []transport.Push) (_ []transpo
 		default:
 		}
 	}
-	r.setAlarm()
 	return pushes, nil
 }
 
-// setAlarm leaves alone an alarm that is early enough, since moving a timer can wake a thread.
-func (r *runner) setAlarm() {
-	at, wanted := r.node.Seats.WakeAt()
-	if !wanted || r.alarmAt != 0 && r.alarmAt <= at {
+// setAlarm leaves alone an alarm that is early enough. Moving a timer can wake a
+// thread, so it also waits until the turn's messages have gone.
+func (r *runner) setAlarm(at time.Duration) {
+	r.alarmLock.Lock()
+	defer r.alarmLock.Unlock()
+	if r.alarmAt != 0 && r.alarmAt <= at {
 		return
 	}
 	if r.alarmAt = at; r.alarm != nil {
 		r.alarm.Reset(at - r.clock())
 		return
 	}
-	r.alarm = time.AfterFunc(at-r.clock(), func() { r.post(func(time.Duration) { r.alarmAt = 0 }) })
+	r.alarm = time.AfterFunc(at-r.clock(), func() {
+		r.alarmLock.Lock()
+		r.alarmAt = 0
+		r.alarmLock.Unlock()
+		r.post(func(time.Duration) {})
+	})
 }
 
 // runLoop takes the turns that others pass on.

@@ -11,8 +11,14 @@ import (
 	"meterline/internal/transport"
 )
 
-// maxScans bounds the scans in progress, and so the memory that they hold.
-const maxScans = 2048
+const (
+	// maxScans bounds the scans in progress, and so the memory that they hold.
+	maxScans = 2048
+	// With up to idleScans in progress, a node spends CPU to save time.
+	idleScans = 2
+	// A scan that takes longer than noPause over a frame may have had its pages dropped from memory.
+	noPause = 2 * time.Millisecond
+)
 
 func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) error {
 	var request protocol.ScanRequest
@@ -29,17 +35,24 @@ func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) 
 		return finish(reply, r.refusal(noCPU))
 	}
 	var ready atomic.Int64
-	grant, err := await(ctx, r, func(now time.Duration, deliver func(replica.ReadGrant)) {
+	checked := begin(r, func(now time.Duration, deliver func(replica.ReadGrant)) {
 		r.node.Seats.Read(now, request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
 			ready.Store(int64(r.clock()))
 			deliver(grant)
 		})
 	})
+	frames := r.node.NewFrames()
+	defer frames.Close()
+	made := r.clock()
+	if len(r.scans) <= idleScans {
+		frames.HeadStart(&request)
+	}
+	grant, err := collect(ctx, r, checked)
 	if r.shedder.started(time.Duration(ready.Load()), r.clock()); err != nil {
 		return err
 	}
-	frames := r.node.OpenScan(&request, &grant)
-	err = r.stream(frames, reply)
+	frames.Open(&request, &grant)
+	err = r.stream(frames, made, reply)
 	r.metrics.scans.Inc()
 	r.metrics.pointsRead.Add(float64(frames.Points()))
 	return err
@@ -62,11 +75,13 @@ func (r *runner) copy(data []byte, reply *transport.Reply) error {
 	if _, err := request.UnmarshalMsg(data); err != nil {
 		return err
 	}
-	return r.stream(r.node.OpenCopy(&request), reply)
+	frames := r.node.OpenCopy(&request)
+	defer frames.Close()
+	return r.stream(frames, r.clock(), reply)
 }
 
-func (r *runner) stream(frames *node.Frames, reply *transport.Reply) error {
-	defer frames.Close()
+// stream sends the frames, of which the first was begun no sooner than made.
+func (r *runner) stream(frames *node.Frames, made time.Duration, reply *transport.Reply) error {
 	for {
 		parts, last := frames.Next()
 		if last {
@@ -80,5 +95,10 @@ func (r *runner) stream(frames *node.Frames, reply *transport.Reply) error {
 			return errStopped
 		default:
 		}
+		now := r.clock()
+		if now-made < noPause {
+			frames.Unpaused()
+		}
+		made = now
 	}
 }

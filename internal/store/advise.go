@@ -22,5 +22,5 @@ func adviseRandom(handle vfs.File, data []byte) bool {
 var systemPage = int64(os.Getpagesize())
 
 func prefetch(data []byte, from, to int64) {
-	_ = unix.Madvise(data[from&^(systemPage-1):to], unix.MADV_WILLNEED)
+	willNeed(data[from&^(systemPage-1) : to])
 }

@@ -91,6 +91,19 @@ func TestBytesThatGoBadDuringAPauseAreNotUsed(t *testing.T) {
 			t.Fatal("the scan went on with a page that had changed")
 		}
 	})
+	t.Run("scan that had not paused before", func(t *testing.T) {
+		r, _ := twins(t, Options{PieceBytes: 1})
+		sc, err := r.store.Scan(keys.All(keys.Everything))
+		must(t, err)
+		defer sc.Close()
+		_, first := sc.Next()
+		sc.Unpaused()
+		_, second := sc.Next()
+		must(t, errors.Join(first, second, r.disk.Corrupt(r.segments()[0], 700)))
+		if _, err := sc.Next(); err == nil {
+			t.Fatal("the scan went on with a page that had changed")
+		}
+	})
 	for _, offset := range []int64{3, 200, 700, 1500} {
 		r, peer := twins(t, Options{StepPoints: 1})
 		for _, keeper := range []*rig{r, peer} {

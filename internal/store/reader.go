@@ -23,6 +23,8 @@ type reader struct {
 	live   layer
 
 	started bool
+	// unpaused holds until the next guard.
+	unpaused bool
 	// skipping says that little is read after each start, so reading ahead would be a waste.
 	skipping bool
 	borrowed []*file
@@ -67,11 +69,12 @@ func (r *reader) guard(work func() error) (err error) {
 		}
 		return work()
 	}
-	for i := range r.segments {
+	for i := 0; i < len(r.segments) && !r.unpaused; i++ {
 		if !r.segments[i].Unchanged() {
 			return errFault
 		}
 	}
+	r.unpaused = false
 	return work()
 }
 
@@ -156,7 +159,7 @@ func (r *reader) close() {
 	}
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
-	r.engine, r.live, r.runs, r.nHeads, r.started, r.skipping = nil, layer{}, nil, 0, false, false
+	r.engine, r.live, r.runs, r.nHeads, r.started, r.skipping, r.unpaused = nil, layer{}, nil, 0, false, false, false
 }
 
 // emptied returns s with no length, and nothing left in it to keep memory alive.

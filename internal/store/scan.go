@@ -30,7 +30,10 @@ type Scan struct {
 	span  keys.Span
 	// pieceBytes is the size at which a piece ends.
 	pieceBytes int
-	err        error
+	// The store's view and index when the scan began.
+	view    *view
+	through uint64
+	err     error
 	*scanMemory
 }
 
@@ -48,6 +51,7 @@ var scanPool = sync.Pool{New: func() any { return new(scanMemory) }}
 // ErrNotCovered if sel does not start in the span, and ErrHole if it meets a hole.
 func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
 	for {
+		through := s.through.Load()
 		v := s.view.Load()
 		if v.dropped || !v.span.Contains(sel.Span.Start) {
 			return nil, ErrNotCovered
@@ -60,6 +64,7 @@ func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
 			}
 		}
 		if sc := s.startScan(v, clipped, 0); sc != nil {
+			sc.view, sc.through = v, through
 			return sc, nil
 		}
 	}
@@ -127,8 +132,19 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 // Span returns the keys that the scan answers for.
 func (sc *Scan) Span() keys.Span { return sc.span }
 
-// LimitPieces ends pieces at the given size, if that is less than usual.
-func (sc *Scan) LimitPieces(bytes int) { sc.pieceBytes = min(sc.pieceBytes, bytes) }
+// Current reports whether the scan is of s, and sees all that one begun now would be sure to.
+func (sc *Scan) Current(s *Store) bool {
+	return sc.store == s && sc.through == s.through.Load() && sc.view == s.view.Load()
+}
+
+// LimitPieces ends later pieces at the given size, if that is less than usual.
+func (sc *Scan) LimitPieces(bytes int) {
+	sc.pieceBytes = min(sc.reader.engine.options.PieceBytes, bytes)
+}
+
+// Unpaused says that the last piece was made only a moment ago, so the next need
+// not check again the pages that the scan is in the middle of.
+func (sc *Scan) Unpaused() { sc.reader.unpaused = true }
 
 // Next returns the next piece, or io.EOF after the last. If it finds damaged
 // data the error is ErrHole, and the store has gained that hole.

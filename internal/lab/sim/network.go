@@ -161,8 +161,15 @@ func (m *machine) serve(x *exchange) {
 	case protocol.MethodScan:
 		var request protocol.ScanRequest
 		decode(&request)
+		frames := n.NewFrames()
+		if !x.brief && w.chance(0.7) {
+			frames.HeadStart(&request)
+		}
 		n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
-			m.after(w.upTo(time.Millisecond), func() { m.scan(x, n.OpenScan(&request, &grant)) })
+			m.after(w.upTo(time.Millisecond), func() {
+				frames.Open(&request, &grant)
+				m.scan(x, frames)
+			})
 		})
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest

@@ -49,6 +49,10 @@ var plantedBugs = []plantedBug{
 		new: "s.reads.count++\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}",
 	},
 	{
+		name: "keep a head start although the store has changed", file: "store/scan.go", old: "func (sc *Scan) Current(s *Store) bool {",
+		new: "func (sc *Scan) Current(s *Store) bool {\nif BUG {\nreturn sc.store == s\n}",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},
