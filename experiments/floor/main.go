@@ -1,3 +1,5 @@
+//go:build linux
+
 // Floor measures the least that a headline query could cost on this machine if
 // it were decoded in plain Go: one request over loopback, a reply of one byte a
 // point, a checksum, and a loop that turns each byte into a time and a value.
