@@ -333,7 +333,7 @@ func checkAnyBytes(t failer, blk Block) {
 		blk.Summary()
 		_ = blk.Summarize([]int64{first, first/2 + last/2, last}, make([]Summary, 2))
 		_ = blk.AddSums([]int64{first, first/2 + last/2, last}, make([]Sum, 2))
-		Hours(blk.AppendHours(nil)).Summarize(first, last, []int64{first, last}, make([]Summary, 1))
+		Hours(blk.AppendHours(nil)).Append(nil)
 	})
 }
 

@@ -51,14 +51,18 @@ func (h *header) span() uint64 { return uint64(h.last - h.first) }
 // append appends all of a block but its checksum.
 func (h *header) append(dst, body []byte) []byte {
 	var room [3 * binary.MaxVarintLen64]byte
-	fields := binary.AppendUvarint(room[:0], uint64(h.count))
-	fields = binary.AppendVarint(fields, h.first/scales[h.scale])
-	if h.count > 1 {
-		fields = binary.AppendUvarint(fields, h.span()/uint64(scales[h.scale]))
-	}
+	fields := h.appendFields(room[:0])
 	dst = append(dst, version<<versionShift|byte(h.clock)<<clockShift|h.scale)
 	dst = binary.AppendUvarint(dst, uint64(len(fields)+len(body)+checksumSize))
 	return append(append(dst, fields...), body...)
+}
+
+func (h *header) appendFields(dst []byte) []byte {
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(h.count)), h.first/scales[h.scale])
+	if h.count > 1 {
+		dst = binary.AppendUvarint(dst, h.span()/uint64(scales[h.scale]))
+	}
+	return dst
 }
 
 // A reader is a block's header and the bytes after it, less the checksum.

@@ -4,17 +4,20 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"meterline/internal/block/kernel"
 )
 
 // Hours holds a Summary for each hour of UTC that a block spans, so that buckets
-// of whole hours need not unpack it. It is stored apart from the block, is never
+// of whole hours need not read it. It is stored apart from the block, is never
 // sent, and has no checksum of its own. docs/formats/block.md gives every byte.
 type Hours []byte
 
+// Hour is in nanoseconds.
+const Hour = 3_600_000_000_000
+
 const (
-	hour = 3_600_000_000_000
 	// Shorter blocks belong to recent files, which are soon rewritten.
 	minHours = 4
 	// An hour takes about 10 bytes, which fewer points would not repay.
@@ -24,32 +27,33 @@ const (
 	hoursPadding = 7
 )
 
-// hourEdges appends the edges of the hours from first's to last's, unless they are too many or would overflow.
-func hourEdges(dst []int64, first, last int64) []int64 {
-	if first < math.MinInt64+hour || last > math.MaxInt64-hour || uint64(last-first) > MaxPoints/minHourPoints*hour {
-		return dst
-	}
-	edge := first - (first%hour+hour)%hour
-	for ; edge <= last; edge += hour {
-		dst = append(dst, edge)
-	}
-	return append(dst, edge)
-}
+// maxHours bounds the hours of a block that has Hours.
+const maxHours = MaxPoints/minHourPoints + 1
 
-// hoursRoom holds the edges of any block that has Hours.
-type hoursRoom [MaxPoints/minHourPoints + 2]int64
+// hoursAround returns the hours from first's to last's, or none if they are too many or an edge would overflow.
+func hoursAround(first, last int64) (start int64, n int) {
+	if first < math.MinInt64+Hour || last > math.MaxInt64-Hour || uint64(last-first) > (maxHours-1)*Hour {
+		return 0, 0
+	}
+	start = first - (first%Hour+Hour)%Hour
+	return start, int((last-start)/Hour) + 1
+}
 
 // AppendHours appends the Hours of a verified block, or nothing if they would not pay.
 func (b Block) AppendHours(dst []byte) []byte {
 	var r reader
-	if h := &r.header; !r.readHeader(b) || h.span() < minHours*hour || h.span()/hour >= uint64(h.count/minHourPoints) {
+	if h := &r.header; !r.readHeader(b) || h.span() < minHours*Hour || h.span()/Hour >= uint64(h.count/minHourPoints) {
 		return dst
 	}
-	var room hoursRoom
+	var edges [maxHours + 1]int64
+	start, n := hoursAround(r.header.first, r.header.last)
+	for i := range n + 1 {
+		edges[i] = start + int64(i)*Hour
+	}
 	var v valueColumn
 	d := r.decoder()
 	defer d.close()
-	cuts := d.cutValues(&v, hourEdges(room[:0], r.header.first, r.header.last))
+	cuts := d.cutValues(&v, edges[:n+1])
 	if len(cuts) < 2 || !v.ordered() {
 		return dst
 	}
@@ -60,7 +64,9 @@ func (b Block) AppendHours(dst []byte) []byte {
 	}
 	extent := uint64(int64(top) - int64(base))
 	countWidth, stepWidth, sumWidth := bits.Len32(uint32(most)), bits.Len64(extent), bits.Len64(extent*uint64(most))
-	dst = append(dst, hoursVersion, v.decimal.Exponent|byte(v.decimal.Rounding)<<roundingShift, byte(countWidth), byte(stepWidth), byte(sumWidth))
+	h := &r.header
+	dst = h.appendFields(append(dst, hoursVersion<<versionShift|h.scale))
+	dst = append(dst, v.decimal.Exponent|byte(v.decimal.Rounding)<<roundingShift, byte(countWidth), byte(stepWidth), byte(sumWidth))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, v.first+v.unit*int64(base)), v.unit)
 
 	out := bitWriter{data: dst}
@@ -84,43 +90,37 @@ func (b Block) AppendHours(dst []byte) []byte {
 	return append(out.data, make([]byte, hoursPadding)...)
 }
 
-// Summarize is Block.Summarize for the block whose times run from first to last.
-// It does nothing and reports false if h is unreadable, or an edge cuts one of its hours.
-func (h Hours) Summarize(first, last int64, edges []int64, buckets []Summary) bool {
-	for _, edge := range edges {
-		if first < edge && edge <= last && edge%hour != 0 {
-			return false
-		}
-	}
-	var edgeRoom hoursRoom
-	var room [len(edgeRoom)]Summary
-	starts := hourEdges(edgeRoom[:0], first, last)
-	if len(starts) == 0 || !h.read(room[:len(starts)-1]) {
-		return false
-	}
-	starts[0] = first
-	after := 0 // the first edge after the hour's start
-	for i, start := range starts[:len(starts)-1] {
-		for after < len(edges) && edges[after] <= start {
-			after++
-		}
-		if 0 < after && after < len(edges) {
-			buckets[after-1].Merge(room[i])
-		}
-	}
-	return true
+// Extent returns the block's count of points, and its first and last time. The count is 0 if h is unreadable.
+func (h Hours) Extent() (count int, first, last int64) {
+	c := cursor{data: h}
+	return c.extent()
 }
 
-func (h Hours) read(hours []Summary) bool {
+func (c *cursor) extent() (count int, first, last int64) {
+	tag := c.byte()
+	scale := scales[tag&3]
+	count, first = c.count(MaxPoints), c.varint()*scale
+	last = first + int64(c.uvarint())*scale
+	if c.require(tag>>versionShift == hoursVersion && first < last); c.bad {
+		return 0, 0, 0
+	}
+	return count, first, last
+}
+
+// Append appends a Summary for each hour, and returns when the first begins. It appends nothing if h is unreadable.
+func (h Hours) Append(dst []Summary) (_ []Summary, start int64) {
 	c := cursor{data: h}
-	c.require(c.byte() == hoursVersion)
+	_, first, last := c.extent()
+	start, n := hoursAround(first, last)
+	hours := slices.Grow(dst, n)[:len(dst)+n]
 	form, countWidth, stepWidth, sumWidth := c.byte(), c.byte(), c.byte(), c.byte()
 	decimal := kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift & 3)}
 	base, unit, power := c.varint(), c.varint(), decimal.Power()
 	in := bitReader{data: h[c.at:]}
-	for i := range hours {
+	for i := len(dst); i < len(hours); i++ {
 		s := &hours[i]
 		if s.Count = int(in.take(countWidth)); s.Count == 0 {
+			*s = Summary{}
 			continue
 		}
 		s.Min = decimal.Float(base + unit*in.take(stepWidth))
@@ -133,7 +133,10 @@ func (h Hours) read(hours []Summary) bool {
 			s.Sum = float64(base*int64(s.Count)+unit*in.take(sumWidth)) / power
 		}
 	}
-	return !c.bad && int(in.bit+7)/8+hoursPadding == len(in.data)
+	if c.bad || int(in.bit+7)/8+hoursPadding != len(in.data) {
+		return dst, 0
+	}
+	return hours, start
 }
 
 // bitWriter appends fields of up to 56 bits, lowest bit first.

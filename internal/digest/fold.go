@@ -37,6 +37,14 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	if from >= to || first > last {
 		return rows, nil
 	}
+	if r.Hours != nil {
+		if extended, ok := f.hours(rows, r, from, to); ok {
+			return extended, nil
+		}
+	}
+	if err := r.Load(); err != nil {
+		return rows, err
+	}
 	// A sparse block may span any number of empty buckets.
 	if r.Block == nil || f.Buckets.Count(first, last) > int64(r.Count()) {
 		f.points.Reset()
@@ -50,17 +58,14 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	n := len(edges) - 1
 	start, end := edges[0], edges[n]
 	edges[0], edges[n] = max(start, from), min(end, to)
-	if f.sumsOnly && n > 1 && (r.Hours == nil || f.Buckets.Seconds%3600 != 0) {
+	if f.sumsOnly && n > 1 {
 		f.sums = append(f.sums[:0], make([]block.Sum, n)...)
 		err = r.Block.AddSums(edges, f.sums)
 		edges[0], edges[n] = start, end
 		return rows, err
 	}
 	f.summaries = append(f.summaries[:0], make([]block.Summary, n)...)
-	// In one bucket, the block's own summary is quicker still.
-	if r.Hours == nil || n == 1 && from <= r.First && r.Last < to || !r.Hours.Summarize(r.First, r.Last, edges, f.summaries) {
-		err = r.Block.Summarize(edges, f.summaries)
-	}
+	err = r.Block.Summarize(edges, f.summaries)
 	edges[0], edges[n] = start, end
 	for i := range f.summaries {
 		if f.summaries[i].Count > 0 {
@@ -68,6 +73,30 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 		}
 	}
 	return rows, err
+}
+
+// hours is run for a block whose stored hours are cut by no bucket, nor by the window. It reports false for any other.
+func (f *Folder) hours(rows []Row, r *run.Run, from, to int64) ([]Row, bool) {
+	cuts := func(edge int64) bool { return r.First < edge && edge <= r.Last && edge%block.Hour != 0 }
+	if f.Buckets.Seconds%3600 != 0 || cuts(from) || cuts(to) {
+		return rows, false
+	}
+	edges := f.edgesAround(r.First, r.Last)
+	if slices.ContainsFunc(edges, cuts) {
+		return rows, false
+	}
+	var start int64
+	f.summaries, start = r.Hours.Append(f.summaries[:0])
+	for i := range f.summaries {
+		at := max(start+int64(i)*block.Hour, r.First)
+		for len(edges) > 2 && edges[1] <= at {
+			edges = edges[1:]
+		}
+		if f.summaries[i].Count > 0 && from <= at && at < to {
+			rows = extend(rows, edges[0], &f.summaries[i])
+		}
+	}
+	return rows, len(f.summaries) > 0
 }
 
 // edgesAround returns the edges of the buckets from first's to last's. A feeder's meters mostly need the same ones.

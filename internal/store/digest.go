@@ -20,8 +20,13 @@ type Digester interface {
 // runsPerSeek is about how many runs can be passed over in the time of one seek.
 const runsPerSeek = 8
 
-// NextDigest is Next, but the piece's one part is what d makes of its runs.
-func (sc *Scan) NextDigest(d Digester) (Piece, error) { return sc.nextPiece(d) }
+// NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
+func (sc *Scan) NextDigest(d Digester) (Piece, error) {
+	if sc.err == nil {
+		sc.reader.hoursFirst = true
+	}
+	return sc.nextPiece(d)
+}
 
 // digest gives sc.next to d and moves on. It returns d's size.
 func (sc *Scan) digest(d Digester) (size int, err error) {

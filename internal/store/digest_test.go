@@ -126,8 +126,8 @@ func TestStoredHoursFollowCorrections(t *testing.T) {
 		sc, err := r.store.Scan(keys.All(keys.Everything))
 		must(t, err)
 		_, err = sc.NextDigest(spy)
-		if sc.Close(); err != nil || spy.withHours == 0 {
-			t.Fatalf("round %d: %d of %d runs have hours: %v", round, spy.withHours, spy.runs, err)
+		if sc.Close(); err != nil || spy.unread == 0 {
+			t.Fatalf("round %d: %d of %d runs were left unread: %v", round, spy.unread, spy.runs, err)
 		}
 		for _, seconds := range []int64{1800, 3600, 3 * 3600, 86400} {
 			sel, spec := keys.All(keys.Everything), utcSpec(digest.Summaries, seconds)
@@ -169,12 +169,14 @@ func TestListingSkipsAhead(t *testing.T) {
 
 type skipSpy struct {
 	Digester
-	runs, withHours int
+	runs, unread int
 }
 
 func (s *skipSpy) Add(r *run.Run) ([]byte, error) {
 	s.runs++
-	s.withHours += min(len(r.Hours), 1)
+	if r.Source != nil {
+		s.unread++
+	}
 	return s.Digester.Add(r)
 }
 

@@ -27,13 +27,15 @@ type reader struct {
 	unpaused bool
 	// skipping says that little is read after each start, so reading ahead would be a waste.
 	skipping bool
-	borrowed []*file
-	segments []segment.Cursor
-	heads    []*head.Cursor
-	nHeads   int
-	inputs   []run.Cursor
-	merger   run.Merger
-	runs     run.Cursor
+	// hoursFirst says that the runs go to a digest, which may not need their blocks.
+	hoursFirst bool
+	borrowed   []*file
+	segments   []segment.Cursor
+	heads      []*head.Cursor
+	nHeads     int
+	inputs     []run.Cursor
+	merger     run.Merger
+	runs       run.Cursor
 }
 
 // hold adds a layer above the earlier ones. It fails if the layer's file has
@@ -133,6 +135,7 @@ func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
 	cursor.Reset(l.file.index, data, sel)
+	cursor.HoursFirst = r.hoursFirst
 	return cursor, nil
 }
 
@@ -159,7 +162,8 @@ func (r *reader) close() {
 	}
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
-	r.engine, r.live, r.runs, r.nHeads, r.started, r.skipping, r.unpaused = nil, layer{}, nil, 0, false, false, false
+	r.engine, r.live, r.runs, r.nHeads = nil, layer{}, nil, 0
+	r.started, r.skipping, r.unpaused, r.hoursFirst = false, false, false, false
 }
 
 // emptied returns s with no length, and nothing left in it to keep memory alive.

@@ -24,9 +24,26 @@ type Run struct {
 	Record []byte
 	// Hours, if set, summarizes Block.
 	Hours block.Hours
+	// Source is set in place of Block, while only Hours has been read. Only a digest asks for such runs.
+	Source Source
 
 	Times  []int64
 	Values []float64
+}
+
+// Source reads the block of the run that a cursor gave last.
+type Source interface {
+	Block() (block.Block, error)
+}
+
+// Load sets Block, if it has not been read yet.
+func (r *Run) Load() (err error) {
+	if r.Source != nil {
+		if r.Block, err = r.Source.Block(); err == nil {
+			r.Source = nil
+		}
+	}
+	return err
 }
 
 // Cursor yields runs in key order. A series' runs do not overlap.
@@ -52,6 +69,10 @@ func (r *Run) Count() int {
 	if r.Block != nil {
 		return r.Block.Count()
 	}
+	if r.Source != nil {
+		count, _, _ := r.Hours.Extent()
+		return count
+	}
 	return len(r.Times)
 }
 
@@ -69,6 +90,9 @@ func (p *Points) Reset() { p.Times, p.Values = p.Times[:0], p.Values[:0] }
 
 // Append adds the points of r.
 func (p *Points) Append(r *Run) (err error) {
+	if err := r.Load(); err != nil {
+		return err
+	}
 	if r.Block != nil {
 		p.Times, p.Values, err = r.Block.Decode(p.Times, p.Values)
 		return err

@@ -26,6 +26,9 @@ const (
 // It checks every table and page before it uses a byte of it. Blocks are whole,
 // so they may stick out of the selection.
 type Cursor struct {
+	// HoursFirst, set after Reset, leaves a page unread until a run is asked for its block, if stored hours describe all of it.
+	HoursFirst bool
+
 	index *Index
 	file  Mapping
 	sel   keys.Selection
@@ -43,6 +46,9 @@ type Cursor struct {
 	pageSum uint32 // as it was when the page was opened
 	records chunk.Reader
 	hours   pageHours
+	// unread counts the runs given so far of a page that has not been opened, and ahead is the hours of its others.
+	unread  int
+	ahead   pageHours
 	suspect bool // the page failed its checksum, and only its sound blocks count
 	inside  bool // the page's series all lie strictly inside the selection
 
@@ -77,7 +83,10 @@ func (c *Cursor) Fault() *DamageError {
 // those that it checked. During a pause the system may have dropped them from
 // memory, to read them again from a disk that has since gone bad.
 func (c *Cursor) Unchanged() bool {
-	return c.done || c.page == nil || checksum(c.page) == c.pageSum && checksum(c.leafBytes) == c.index.root.sum(c.nextLeaf-1)
+	if c.done || c.page == nil && c.unread == 0 {
+		return true
+	}
+	return (c.page == nil || checksum(c.page) == c.pageSum) && checksum(c.leafBytes) == c.index.root.sum(c.nextLeaf-1)
 }
 
 // Next implements run.Cursor.
@@ -90,6 +99,12 @@ func (c *Cursor) Next() *run.Run {
 
 func (c *Cursor) nextRun() *run.Run {
 	for !c.done {
+		if len(c.ahead) > 0 {
+			if c.nextUnread() {
+				return &c.run
+			}
+			continue
+		}
 		at := len(c.page) - len(c.records.Rest())
 		if !c.records.Next() {
 			if c.records.Err() != nil {
@@ -112,7 +127,7 @@ func (c *Cursor) nextRun() *run.Run {
 			continue
 		}
 		if first, last := b.Times(); first < c.to && last >= c.from {
-			c.run.First, c.run.Last, c.run.Block, c.run.Record = first, last, b, record
+			c.run.First, c.run.Last, c.run.Block, c.run.Record, c.run.Source = first, last, b, record, nil
 			return &c.run
 		}
 	}
@@ -145,7 +160,9 @@ func (c *Cursor) nextPage() {
 		}
 		c.next++
 		if c.done = !c.leaf.before(i, c.sel.Span.End); !c.done && c.wanted(&c.leaf, i) {
-			c.openPage(i)
+			if !c.HoursFirst || !c.leaveUnread(i) {
+				c.openPage(i)
+			}
 			return
 		}
 	}
@@ -188,7 +205,11 @@ func (c *Cursor) announce(t *table, i int, ahead *int64) {
 }
 
 func (c *Cursor) openPage(i int) {
-	c.announce(&c.leaf, i, &c.pagesAhead)
+	// Pages with hours are mostly left unread.
+	if !c.HoursFirst || len(c.leaf.hours(i)) == 0 {
+		c.announce(&c.leaf, i, &c.pagesAhead)
+	}
+	c.unread, c.ahead = 0, nil
 	c.page = c.leaf.extent(i, c.file.Bytes)
 	c.records, c.hours = chunk.NewReader(c.page), c.leaf.hours(i)
 	c.inside = len(c.sel.Channels) == 0 &&

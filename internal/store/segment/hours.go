@@ -1,9 +1,11 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"meterline/internal/block"
+	"meterline/internal/chunk"
 )
 
 // A leaf table may end with the block.Hours of its pages' blocks. There they are
@@ -86,4 +88,59 @@ func (p *pageHours) cut() (hours block.Hours) {
 	}
 	*p = (*p)[width+int(size):]
 	return hours
+}
+
+// leaveUnread starts on page i without opening it, if it holds one series and all its blocks have hours.
+func (c *Cursor) leaveUnread(i int) bool {
+	hours := c.leaf.hours(i)
+	if len(hours) == 0 || !bytes.Equal(c.leaf.series(i), c.leaf.series(i+1)) {
+		return false
+	}
+	var last int64
+	for rest := hours; len(rest) > 0; {
+		var count int
+		if count, _, last = rest.cut().Extent(); count == 0 {
+			return false
+		}
+	}
+	if last != c.leaf.maxTime(i) {
+		return false
+	}
+	c.page, c.records, c.hours = nil, chunk.Reader{}, nil
+	c.run.Series, c.ahead, c.unread = c.leaf.series(i), hours, 0
+	c.from, c.to = c.sel.Window(c.run.Series)
+	return true
+}
+
+// nextUnread moves to the next block of a page that is unread, and reports whether that is selected.
+func (c *Cursor) nextUnread() bool {
+	r := &c.run
+	r.Hours, r.Block, r.Record, r.Source = c.ahead.cut(), nil, nil, (*source)(c)
+	_, r.First, r.Last = r.Hours.Extent()
+	c.unread++
+	return c.from < c.to && r.First < c.to && r.Last >= c.from
+}
+
+// source is a Cursor whose last run is of an unread page.
+type source Cursor
+
+// Block checks the page as any read does, and the cursor goes on from there.
+func (s *source) Block() (found block.Block, _ error) {
+	c := (*Cursor)(s)
+	c.reading = true
+	given, i := c.unread, c.next-1
+	c.openPage(i)
+	c.from, c.to = c.sel.Window(c.run.Series)
+	for ; given > 0 && c.err == nil && c.records.Next(); given-- {
+		found = c.records.Block()
+		c.hours.next()
+	}
+	// Damage outside the selection is passed over, but a block that straddles its edge may lie in it.
+	if c.err == nil && (given > 0 || c.suspect && found.Verify() != nil) {
+		c.damaged(c.leaf.span(i))
+	}
+	if c.reading = false; c.err != nil {
+		return nil, c.err
+	}
+	return found, nil
 }

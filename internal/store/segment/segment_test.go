@@ -2,10 +2,12 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"meterline/internal/block"
@@ -99,6 +101,62 @@ func TestEveryBadByteIsFoundAndCostsLittle(t *testing.T) {
 	}
 }
 
+// A cursor that starts from the hours must give what was written, or report damage, whichever blocks are then asked for.
+func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
+	var out memoryFile
+	var want []string
+	w, at := NewWriter(&out, 100), int64(0)
+	for i, count := range []int{1500, 1600, 1700, 1500, 1600, 1700, 3, 1500, 1500, 1600, 1700, 5, 1500, 1600, 1700, 1500, 1600} {
+		times, values := make([]int64, count), slices.Repeat([]float64{float64(i)}, count)
+		for j := range times {
+			times[j], at = at, at+10e9
+		}
+		b, series := block.Block(block.Append(nil, times, values)), keys.Series{Meter: fmt.Sprint(i / 13)}.Key()
+		if err := w.Add([]byte(series), b); err != nil {
+			t.Fatal(err)
+		}
+		want = append(want, fmt.Sprint(series, times[0], times[count-1], count, b.AppendHours(nil), b))
+	}
+	x, err := w.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	read := func(file []byte, loadEvery int) (runs, unread int, err error) {
+		var c Cursor
+		c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything))
+		c.HoursFirst = true
+		for r := c.Next(); r != nil && err == nil; r = c.Next() {
+			if r.Source != nil {
+				unread++
+			}
+			got := fmt.Sprint(string(r.Series), r.First, r.Last, r.Count(), []byte(r.Hours))
+			if runs%loadEvery == loadEvery-1 {
+				if err = r.Load(); err == nil {
+					got = fmt.Sprint(got, " ", r.Block)
+				}
+			}
+			if !strings.HasPrefix(want[runs], got) {
+				t.Fatalf("run %d is %s, want %s", runs, got, want[runs])
+			}
+			runs++
+		}
+		return runs, unread, cmp.Or(err, c.Err())
+	}
+	for _, loadEvery := range []int{1, 2, 3, 100} {
+		if runs, unread, err := read(out, loadEvery); err != nil || runs != len(want) || unread == 0 {
+			t.Fatalf("%d of %d runs, %d unread: %v", runs, len(want), unread, err)
+		}
+		for offset := range x.root.offset(x.root.len()) {
+			bad := slices.Clone(out)
+			bad[offset] ^= 1 << (offset % 8)
+			runs, _, err := read(bad, loadEvery)
+			if _, damage := errors.AsType[*DamageError](err); !damage && (err != nil || runs != len(want) || loadEvery == 1) {
+				t.Fatalf("byte %d, loading every %d: %d runs and %v", offset, loadEvery, runs, err)
+			}
+		}
+	}
+}
+
 func TestVersion1StaysReadable(t *testing.T) {
 	file, err := os.ReadFile("testdata/version1.seg")
 	if err != nil {
@@ -146,8 +204,12 @@ func FuzzRead(f *testing.F) {
 		}
 		x.Share(keys.Feeders("1", "1"))
 		var c Cursor
-		for c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything)); c.Next() != nil; {
-			c.Unchanged()
+		for _, hoursFirst := range []bool{false, true} {
+			c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything))
+			c.HoursFirst = hoursFirst
+			for r := c.Next(); r != nil && r.Load() == nil; r = c.Next() {
+				c.Unchanged()
+			}
 		}
 	})
 }
