@@ -206,21 +206,21 @@ func TestSummarizeAgreesWithPoints(t *testing.T) {
 		edges = append(edges, times[0]+r.Int64N(2))
 		slices.Sort(edges)
 		edges = slices.Compact(edges)
-		buckets, sums := make([]Summary, len(edges)-1), make([]Sum, len(edges)-1)
+		buckets := make([]Summary, len(edges)-1)
 		cut := r.IntN(len(times))
 		for _, part := range [][2]int{{0, cut}, {cut, len(times)}} {
 			if from, to := part[0], part[1]; from < to {
 				blk := Block(Append(nil, times[from:to], values[from:to]))
-				if err := errors.Join(blk.Summarize(edges, buckets), blk.AddSums(edges, sums)); err != nil {
+				var sums Sums
+				if err := errors.Join(blk.Summarize(edges, buckets), sums.Set(blk, edges)); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
+				checkSums(seeded{t, seed}, &sums, edges, times[from:to], values[from:to])
 			}
 		}
 		for i, bucket := range buckets {
 			from, _ := slices.BinarySearch(times, edges[i])
 			to, _ := slices.BinarySearch(times, edges[i+1])
-			checkSummary(seeded{t, seed}, bucket, values[from:to])
-			bucket.Count, bucket.Sum = sums[i].Count, sums[i].Sum
 			checkSummary(seeded{t, seed}, bucket, values[from:to])
 		}
 	}
@@ -249,15 +249,25 @@ func TestCutsOnAJitteredGrid(t *testing.T) {
 				length = max(1, r.Int64N(3)*period+r.Int64N(2)*r.Int64N(period))
 			}
 		}
-		sums := make([]Sum, len(edges)-1)
-		if err := Block(Append(nil, times, make([]float64, len(times)))).AddSums(edges, sums); err != nil {
+		var sums Sums
+		values := make([]float64, len(times))
+		if err := sums.Set(Append(nil, times, values), edges); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		for i, sum := range sums {
-			from, _ := slices.BinarySearch(times, edges[i])
-			if to, _ := slices.BinarySearch(times, edges[i+1]); sum.Count != to-from {
-				t.Fatalf("seed %d: %d points from %d to %d, want %d", seed, sum.Count, edges[i], edges[i+1], to-from)
-			}
+		checkSums(seeded{t, seed}, &sums, edges, times, values)
+	}
+}
+
+func checkSums(t failer, sums *Sums, edges, times []int64, values []float64) {
+	t.Helper()
+	for i := range edges[1:] {
+		from, _ := slices.BinarySearch(times, edges[i])
+		to, _ := slices.BinarySearch(times, edges[i+1])
+		summary, sum := SummaryOf(values[from:to]), sums.Sums[i]
+		summary.Count, summary.Sum = int(sums.Counts[i]), sum
+		checkSummary(t, summary, values[from:to])
+		if from == to && sum != 0 || sums.Plain && (math.IsNaN(sum) || math.IsInf(sum, 0) || sum == 0 && math.Signbit(sum)) {
+			t.Fatalf("%d values have the sum %v", to-from, sum)
 		}
 	}
 }
@@ -332,7 +342,7 @@ func checkAnyBytes(t failer, blk Block) {
 		first, last := blk.Times()
 		blk.Summary()
 		_ = blk.Summarize([]int64{first, first/2 + last/2, last}, make([]Summary, 2))
-		_ = blk.AddSums([]int64{first, first/2 + last/2, last}, make([]Sum, 2))
+		_ = new(Sums).Set(blk, []int64{first, first/2 + last/2, last})
 		Hours(blk.AppendHours(nil)).Append(nil)
 	})
 }

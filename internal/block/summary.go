@@ -1,7 +1,6 @@
 package block
 
 import (
-	"math"
 	"slices"
 
 	"meterline/internal/block/kernel"
@@ -111,58 +110,6 @@ func (b Block) Summarize(edges []int64, buckets []Summary) error {
 	return d.err()
 }
 
-// Sum is the Count and Sum of a Summary.
-type Sum struct {
-	Count int
-	Sum   float64
-}
-
-// AddSums is Summarize for counts and sums alone. It suits buckets of a few
-// points, since each costs one subtraction of running totals.
-func (b Block) AddSums(edges []int64, buckets []Sum) error {
-	var r reader
-	if !r.readHeader(b) {
-		return errUnreadable
-	}
-	d := r.decoder()
-	defer d.close()
-	var v valueColumn
-	cuts := d.cutValues(&v, edges)
-	if len(cuts) < 2 || cuts[0] == cuts[len(cuts)-1] {
-		return d.err()
-	}
-	start, end := cuts[0], cuts[len(cuts)-1]
-	if v.exact() {
-		// Running totals wrap at 32 bits, so their differences are right only while the true ones fit.
-		least, greatest, _ := kernel.Reduce(v.steps[start:end])
-		if max(-int64(least), int64(greatest))*int64(end-start) <= math.MaxInt32 {
-			running := signed(d.codes[stepsLead:])
-			running[0] = 0
-			kernel.Accumulate(running[1:], unsigned(v.steps[start:end]), kernel.Fold{})
-			v.addDifferences(buckets, cuts, running)
-			return nil
-		}
-	}
-	for i, to := range cuts[1:] {
-		if from := cuts[i]; to > from {
-			buckets[i].Count += int(to - from)
-			buckets[i].Sum += d.sum(&v, int(from), int(to))
-		}
-	}
-	return nil
-}
-
-func (v *valueColumn) addDifferences(buckets []Sum, cuts, running []int32) {
-	first, unit, power, start := v.first, v.unit, v.decimal.Power(), cuts[0]
-	from, before := start, int32(0)
-	for i, to := range cuts[1:] {
-		count, through, bucket := int64(to-from), running[to-start], &buckets[i]
-		bucket.Count += int(count)
-		bucket.Sum += float64(first*count+unit*int64(through-before)) / power
-		from, before = to, through
-	}
-}
-
 // cutValues reads the rest of a block, and returns how many points lie before each edge. It returns nothing if d is bad.
 func (d *decoder) cutValues(v *valueColumn, edges []int64) []int32 {
 	d.summable(v)
@@ -188,13 +135,6 @@ func (d *decoder) summarize(v *valueColumn, from, to int) Summary {
 		s.Sum = sumOf(d.plain[from:to])
 	}
 	return s
-}
-
-func (d *decoder) sum(v *valueColumn, from, to int) float64 {
-	if v.ordered() && !v.exact() {
-		return sumOf(d.plain[from:to])
-	}
-	return d.summarize(v, from, to).Sum
 }
 
 // sumOf adds values that cannot overflow in four lanes, so that each addition need not wait for the last.

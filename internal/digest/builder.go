@@ -47,7 +47,8 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
-	b.start, b.work, b.total, b.folder.sums = start, 0, Total{}, b.folder.sums[:0]
+	b.start, b.work, b.total = start, 0, Total{}
+	b.folder.sums.Reset()
 }
 
 // Add takes the next run. No series before skipTo is of any more use.
@@ -91,9 +92,8 @@ func (b *Builder) endSeries(ended bool) {
 	begun := string(b.series) != b.start.Series || b.start.Time == keys.MinTime
 	whole := b.kind == Totals && begun && ended
 	_, _, channel, _ := keys.Cut(b.series)
-	if whole && len(b.rows) == 0 && len(f.sums) > 0 {
-		b.total.addSums(channel, f.edges, f.sums)
-		f.sums = f.sums[:0]
+	if whole && len(b.rows) == 0 && f.sums.Plain && b.total.addSums(channel, f.edges, &f.sums) {
+		f.sums.Reset()
 	}
 	switch b.rows = f.flush(b.rows); {
 	case len(b.rows) == 0:
@@ -107,7 +107,7 @@ func (b *Builder) endSeries(ended bool) {
 
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
-	return max(b.work, len(b.body)+(len(b.rows)+len(b.folder.sums)+b.total.Len())*rowBytes)
+	return max(b.work, len(b.body)+(len(b.rows)+len(b.folder.sums.Counts)+b.total.Len())*rowBytes)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.

@@ -26,7 +26,7 @@ type Folder struct {
 	summaries []block.Summary
 	// sums are those of the last run, by edges, until they are made into rows.
 	// A series that is one run goes into a total without ever being rows.
-	sums   []block.Sum
+	sums   block.Sums
 	points run.Points
 }
 
@@ -59,8 +59,7 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	start, end := edges[0], edges[n]
 	edges[0], edges[n] = max(start, from), min(end, to)
 	if f.sumsOnly && n > 1 {
-		f.sums = append(f.sums[:0], make([]block.Sum, n)...)
-		err = r.Block.AddSums(edges, f.sums)
+		err = f.sums.Set(r.Block, edges)
 		edges[0], edges[n] = start, end
 		return rows, err
 	}
@@ -109,22 +108,13 @@ func (f *Folder) edgesAround(first, last int64) []int64 {
 
 // flush makes f.sums into rows.
 func (f *Folder) flush(rows []Row) []Row {
-	n, starts, sums := len(rows), f.edges, f.sums
-	if f.sums = sums[:0]; len(sums) == 0 {
-		return rows
+	for i, count := range f.sums.Counts {
+		if count > 0 {
+			rows = extend(rows, f.edges[i], &block.Summary{Count: int(count), Sum: f.sums.Sums[i]})
+		}
 	}
-	if n > 0 && rows[n-1].Start == starts[0] {
-		rows[n-1].Count += sums[0].Count
-		rows[n-1].Sum += sums[0].Sum
-		starts, sums = starts[1:], sums[1:]
-	}
-	rows = append(rows, make([]Row, len(sums))...)
-	for i, s := range sums {
-		row := &rows[n]
-		row.Start, row.Count, row.Sum = starts[i], s.Count, s.Sum
-		n += min(s.Count, 1)
-	}
-	return rows[:n]
+	f.sums.Reset()
+	return rows
 }
 
 // Points extends a series' rows by its next points.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meterline/internal/block"
+	"meterline/internal/block/kernel"
 )
 
 // Total holds a row for each channel and bucket, whose values are the means of
@@ -20,16 +21,20 @@ type channelTotal struct {
 	// rows is in order of arrival, and index finds a row by its Start.
 	rows  []Row
 	index map[int64]int
+	// usual holds more means, of the consecutive buckets that begin at starts.
+	usual  kernel.Means
+	starts []int64
 }
 
-// Len returns the number of rows.
+// Len returns the number of rows. On a keeper it may count some twice.
 func (t *Total) Len() int { return t.rows }
 
 // AddMeans adds finished rows of one series.
 func (t *Total) AddMeans(channel []byte, rows []Row) {
 	c, at := t.channel(channel), -1
 	for i := range rows {
-		if at++; !c.has(at, rows[i].Start) {
+		// Meters mostly report in the same buckets.
+		if at++; at >= len(c.rows) || c.rows[at].Start != rows[i].Start {
 			at = t.find(c, rows[i].Start)
 		}
 		mean := rows[i].Mean()
@@ -37,24 +42,35 @@ func (t *Total) AddMeans(channel []byte, rows []Row) {
 	}
 }
 
-// addSums is AddMeans for buckets that may be empty.
-func (t *Total) addSums(channel []byte, starts []int64, sums []block.Sum) {
-	c, at := t.channel(channel), -1
-	for i, start := range starts[:len(sums)] {
-		if at++; sums[i].Count == 0 {
-			continue
+// addSums is AddMeans for plain sums, if their buckets are among those of the channel's longest such call.
+// That covers most of a feeder's meters, whose means are then added side by side.
+func (t *Total) addSums(channel []byte, starts []int64, sums *block.Sums) bool {
+	c, n := t.channel(channel), len(sums.Counts)
+	if n > len(c.starts) {
+		t.mergeUsual(c)
+		c.starts, t.rows = slices.Clone(starts[:n]), t.rows+n
+		c.usual = kernel.Means{
+			Count: make([]float64, n), Sum: make([]float64, n),
+			Least: slices.Repeat([]float64{math.Inf(1)}, n), Greatest: slices.Repeat([]float64{math.Inf(-1)}, n),
 		}
-		if !c.has(at, start) {
-			at = t.find(c, start)
-		}
-		mean := sums[i].Sum / float64(sums[i].Count)
-		c.rows[at].include(1, mean, mean, mean)
 	}
+	from, found := slices.BinarySearch(c.starts[:len(c.starts)-n+1], starts[0])
+	if found {
+		u, to := &c.usual, from+n
+		part := kernel.Means{Count: u.Count[from:to], Sum: u.Sum[from:to], Least: u.Least[from:to], Greatest: u.Greatest[from:to]}
+		part.Add(sums.Sums, sums.Counts)
+	}
+	return found
 }
 
-// has tries a guess at a bucket's row, since meters mostly report in the same buckets.
-func (c *channelTotal) has(at int, start int64) bool {
-	return uint(at) < uint(len(c.rows)) && c.rows[at].Start == start
+func (t *Total) mergeUsual(c *channelTotal) {
+	for i, start := range c.starts {
+		if u := &c.usual; u.Count[i] > 0 {
+			at := t.find(c, start)
+			c.rows[at].include(int(u.Count[i]), u.Least[i], u.Greatest[i], u.Sum[i])
+		}
+	}
+	c.starts, t.rows = nil, t.rows-len(c.starts)
 }
 
 // AddTotals adds rows of another Total.
@@ -105,6 +121,7 @@ type ChannelRows struct {
 // Take empties t, and returns what it held in order of channel.
 func (t *Total) Take() (all []ChannelRows) {
 	for _, name := range slices.Sorted(maps.Keys(t.channels)) {
+		t.mergeUsual(t.channels[name])
 		if rows := t.channels[name].rows; len(rows) > 0 {
 			slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.Start, b.Start) })
 			all = append(all, ChannelRows{name, rows})

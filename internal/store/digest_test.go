@@ -62,7 +62,7 @@ func modelDigest(points []point, spec *digest.Spec) (lines []string) {
 	for _, p := range points {
 		line := fmt.Sprintf("%q", digest.Name(spec.Kind, []byte(p.key.Series)))
 		if !spec.Kind.Lists() {
-			line += fmt.Sprint(" ", p.key.Time-p.key.Time%(spec.Buckets.Seconds*second))
+			line += fmt.Sprint(" ", p.key.Time-(p.key.Time+spec.Buckets.Zone[0].Offset*second)%(spec.Buckets.Seconds*second))
 			counts[line]++
 			sums[line] += math.Float64frombits(p.bits)
 		}
@@ -131,6 +131,7 @@ func TestStoredHoursFollowCorrections(t *testing.T) {
 		}
 		for _, seconds := range []int64{1800, 3600, 3 * 3600, 86400} {
 			sel, spec := keys.All(keys.Everything), utcSpec(digest.Summaries, seconds)
+			spec.Buckets.Zone[0].Offset = []int64{0, 3600, 19800}[rng.IntN(3)]
 			if round%2 == 1 {
 				sel.From, sel.To = start+rng.Int64N(48)*hour/2, start+24*hour+rng.Int64N(96)*hour/2
 			}
@@ -145,6 +146,53 @@ func TestStoredHoursFollowCorrections(t *testing.T) {
 		if round%3 > 1 {
 			settle(t, r.engine)
 		}
+	}
+}
+
+// Meters begin and end in different buckets, and lie in one block or several, with plain values or not.
+func TestTotalsAgreeWithThePoints(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 11))
+		r := newRig(t, Options{BlockPoints: 64 << rng.IntN(6)})
+		for meter := range 30 {
+			var points []point
+			style := rng.IntN(6)
+			for slot, end := rng.Int64N(3)*rng.Int64N(100), 300-rng.Int64N(3)*rng.Int64N(50); slot < end; slot += 1 + 20*(rng.Int64N(50)/49) {
+				value := float64(rng.IntN(2000)-500) / 1000
+				value = []float64{float64(float32(value)), math.Sqrt(value + 0.499), value}[min(style, 2)]
+				points = append(points, at(seriesKey(1, meter, []string{"", "v"}[meter%2]), epoch+slot*10*second, value))
+			}
+			r.write(points...)
+		}
+		r.flush()
+		sel, spec := keys.All(keys.Everything), utcSpec(digest.Totals, 30<<rng.IntN(4))
+		sel.From = epoch + rng.Int64N(2)*rng.Int64N(600)*second
+		var got, want digest.Total
+		eachPiece(t, r.store, sel, spec, func(piece Piece) {
+			for records := digest.NewReader(piece.Parts[0]); records.Next(); {
+				channel, _ := records.Total()
+				got.AddTotals(channel, records.AppendRows(nil))
+			}
+		})
+		folder, all := digest.Folder{Buckets: &spec.Buckets}, r.model.selected(sel)
+		var rows []digest.Row
+		for i, p := range all {
+			rows = folder.Points(rows, []int64{p.key.Time}, []float64{math.Float64frombits(p.bits)})
+			if i+1 == len(all) || all[i+1].key.Series != p.key.Series {
+				_, _, channel, _ := keys.Cut([]byte(p.key.Series))
+				want.AddMeans(channel, rows)
+				rows = nil
+			}
+		}
+		near := func(a, b float64) bool { return math.Abs(a-b) < 1e-12 || math.IsNaN(a) && math.IsNaN(b) }
+		if got, want := got.Take(), want.Take(); len(want) != 2 || !slices.EqualFunc(got, want, func(a, b digest.ChannelRows) bool {
+			return a.Channel == b.Channel && slices.EqualFunc(a.Rows, b.Rows, func(a, b digest.Row) bool {
+				return a.Start == b.Start && a.Count == b.Count && near(a.Sum, b.Sum) && near(a.Min, b.Min) && near(a.Max, b.Max)
+			})
+		}) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, got, want)
+		}
+		must(t, r.engine.Close())
 	}
 }
 

@@ -32,6 +32,7 @@ func main() {
 		v.floats()
 		v.reduce()
 	}
+	avx2.means()
 	avx512.quantize()
 	avx512.narrow()
 	avx512.differences()
