@@ -115,7 +115,7 @@ func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
 		if err := w.Add([]byte(series), b); err != nil {
 			t.Fatal(err)
 		}
-		want = append(want, fmt.Sprint(series, times[0], times[count-1], count, b.AppendHours(nil), b))
+		want = append(want, fmt.Sprintf("%q %d %d %d %x; %x", series, times[0], times[count-1], count, b.AppendHours(nil), b))
 	}
 	x, err := w.Finish()
 	if err != nil {
@@ -129,10 +129,10 @@ func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
 			if r.Source != nil {
 				unread++
 			}
-			got := fmt.Sprint(string(r.Series), r.First, r.Last, r.Count(), []byte(r.Hours))
+			got := fmt.Sprintf("%q %d %d %d %x;", r.Series, r.First, r.Last, r.Count(), r.Hours)
 			if runs%loadEvery == loadEvery-1 {
 				if err = r.Load(); err == nil {
-					got = fmt.Sprint(got, " ", r.Block)
+					got += fmt.Sprintf(" %x", r.Block)
 				}
 			}
 			if !strings.HasPrefix(want[runs], got) {
