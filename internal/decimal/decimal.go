@@ -48,8 +48,8 @@ func ParseShort[T ~string | ~[]byte](text T, point byte) (float64, bool) {
 	return sign * float64(mantissa) / powersOfTen[digits-whole], true
 }
 
-// ShortRoom is the room that PutShort needs.
-const ShortRoom = 16
+// shortRoom is the room that putShort needs.
+const shortRoom = 16
 
 // wholes and fractions hold the text of 0 to 999 and of .000 to .999, less idle zeros. The top byte is its length.
 var wholes, fractions = func() (wholes, fractions [1000]uint64) {
@@ -67,9 +67,9 @@ var wholes, fractions = func() (wholes, fractions [1000]uint64) {
 // Fraction returns the text of under 1,000 thousandths, such as ".25" or none, with its length in the top byte.
 func Fraction(thousandths uint32) uint64 { return fractions[thousandths] }
 
-// PutShort writes what Append would, if v is a count of thousandths below a million, as
+// putShort writes what Append would, if v is a count of thousandths below a million, as
 // most readings are. It returns the length, or 0 for any other value.
-func PutShort(dst *[ShortRoom]byte, v float64) int {
+func putShort(dst *[shortRoom]byte, v float64) int {
 	size, sign := math.Abs(v), math.Float64bits(v)>>63
 	thousandths := uint64(int64(size*1e3 + 0.5))
 	if thousandths-sign >= 1e9-1 || float64(int64(thousandths))/1e3 != size {
@@ -94,8 +94,8 @@ func PutShort(dst *[ShortRoom]byte, v float64) int {
 // Append appends the shortest text that reads back as v. Values that are not
 // finite are +Inf, -Inf, NaN or, for a NaN other than math.NaN(), NaN(0xBITS).
 func Append(dst []byte, v float64) []byte {
-	dst = slices.Grow(dst, ShortRoom)
-	if n := PutShort((*[ShortRoom]byte)(dst[len(dst):cap(dst)]), v); n > 0 {
+	dst = slices.Grow(dst, shortRoom)
+	if n := putShort((*[shortRoom]byte)(dst[len(dst):cap(dst)]), v); n > 0 {
 		return dst[:len(dst)+n]
 	}
 	size := math.Abs(v)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"sync"
 
 	"meterline/client"
 	"meterline/internal/decimal"
@@ -101,6 +102,8 @@ func (w *textWriter) usualRows(times []int64, values []float64) int {
 	leadSize := uint8(copy(lead[:], w.prefix) + copy(lead[len(w.prefix):], w.clock.hour[:len(hourLayout)]))
 	middle[0] = 'Z'
 	middleSize, end := uint8(1+copy(middle[1:], w.beforeValue)), w.end
+	texts := spareValueTexts.Get().(*valueTexts)
+	defer spareValueTexts.Put(texts)
 	memory, size, i := w.out.memory, len(w.out.data), 0
 	for values = values[:len(times)]; i < len(times) && size < bufferBytes; i++ {
 		nanos := uint64(times[i] - hourStart)
@@ -109,7 +112,7 @@ func (w *textWriter) usualRows(times []int64, values []float64) int {
 			break
 		}
 		// A row is under 256 bytes, so positions of one byte need no bounds checks.
-		row := (*[256 + len(middle)]byte)(memory[size:])
+		row := (*[256 + len(valueText{}.text)]byte)(memory[size:])
 		*(*[usualLead]byte)(row[:]) = lead
 		at, fraction := leadSize, decimal.Fraction(uint32(millis)%1000)
 		binary.LittleEndian.PutUint64(row[at:], minutesAndSeconds[millis/1000])
@@ -118,16 +121,43 @@ func (w *textWriter) usualRows(times []int64, values []float64) int {
 		at += uint8(fraction >> 56)
 		*(*[len(middle)]byte)(row[at:]) = middle
 		at += middleSize
-		n := decimal.PutShort((*[decimal.ShortRoom]byte)(row[at:]), values[i])
-		if n == 0 {
-			n = len(w.appendValue(row[at:at], values[i]))
+		known := texts.entry(values[i])
+		if known.bits != math.Float64bits(values[i]) || known.size == 0 {
+			at += uint8(w.learn(known, row[at:at], values[i]))
+		} else {
+			*(*[len(known.text)]byte)(row[at:]) = known.text
+			at += known.size
 		}
-		at += uint8(n)
 		row[at] = end
 		size += int(at) + 1
 	}
 	w.out.data = memory[:size]
 	return i
+}
+
+// valueTexts remembers the text of finite values, as readings repeat.
+type valueTexts [1 << valueTextBits]valueText
+
+const valueTextBits = 12
+
+type valueText struct {
+	bits uint64
+	text [23]byte
+	size uint8
+}
+
+var spareValueTexts = sync.Pool{New: func() any { return new(valueTexts) }}
+
+func (t *valueTexts) entry(value float64) *valueText {
+	return &t[math.Float64bits(value)*0x9e3779b97f4a7c15>>(64-valueTextBits)]
+}
+
+func (w *textWriter) learn(known *valueText, room []byte, value float64) int {
+	text := w.appendValue(room, value)
+	if len(text) <= len(known.text) && math.Abs(value) <= math.MaxFloat64 {
+		*known = valueText{math.Float64bits(value), [len(known.text)]byte(text[:len(known.text)]), uint8(len(text))}
+	}
+	return len(text)
 }
 
 func (w *textWriter) Finish(missing []client.Gap) error {
