@@ -59,6 +59,8 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | simulator | A wiped node that was leaving counted its own pause as 2 s in which nobody had asked after it. | A late tick starts the wait again. |
 | simulator | With all three keepers gone, a query said only that three connections had failed. | It asks the witnesses, which name the command to run. |
 | review | `status` counted a keeper behind the trimmed log as whole, and ignored all reports in a leader's first second. | Neither. |
+| a story written for an earlier fix | A new seat whose disk hung went on reporting, so its move never ended, and nor could any repair of that range begin. | The move is given up after 10 s. |
+| the release's folders | Five nodes that all restarted at new addresses stuck in two starts of eight: one that had found half of its partners stopped looking. | It asks a live partner where the rest are. |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
 

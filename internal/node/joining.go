@@ -14,7 +14,7 @@ import (
 
 const (
 	greetEvery = 200 * time.Millisecond
-	// seekEvery is how often a member that finds most partners silent asks the seeds where they are.
+	// seekEvery is how often a member asks where its silent partners are, in case they have moved.
 	seekEvery = 2 * time.Second
 	// maxMet bounds the nodes that one waiting for a cluster keeps in touch with.
 	maxMet = 16
@@ -162,7 +162,11 @@ func (n *Node) tickJoining() {
 	g := Greeting{Asking: true}
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
 		n.greetAt, g.Seeking = n.now+seekEvery, n.peers.Missing()
-		if len(g.Seeking) <= n.machine.Partners && n.Ready() {
+		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
+		if partners := n.peers.Partners(); len(g.Seeking) <= len(partners) && n.Ready() {
+			if len(g.Seeking) > 0 {
+				n.greet(partners[n.rand.IntN(len(partners))], g)
+			}
 			return
 		}
 	}

@@ -197,6 +197,8 @@ func (s *seat) continueMove() {
 		giveUp("the old seat cannot be spared")
 	case h.now-max(began, p.activeAt) > learnerPatience:
 		giveUp("the new seat is silent")
+	case h.now-began > learnerPatience && (h.Peers.Stalled(learner.Node.Name) || !s.hasRoom(learner)):
+		giveUp("the new seat's disk is stalled or full")
 	case p.stuckChecks > int(learnerPatience/busyBeat):
 		giveUp("the new seat does not catch up")
 	case p.activeAt == 0:

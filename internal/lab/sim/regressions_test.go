@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
@@ -289,4 +290,29 @@ func TestALeaderOfTwoIdleRangesYieldsBothWhenItsEntriesDoNotGetThrough(t *testin
 		points[0].Meter = "999"
 		w.complain(w.write(w.clients[0], points))
 	})
+}
+
+// A move blocks every other change to its range, so a new seat that runs but never catches up must be dropped.
+func TestAMoveToASeatThatNeverCatchesUpIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(learner *machine){
+		"entries do not reach it": func(learner *machine) {
+			learner.w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == learner && carries(e, replica.KindAppend) }
+		},
+		"its disk is stalled": func(learner *machine) { learner.stalledUntil = learner.w.now + time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				learner := w.spare()
+				r := w.settled(pointsRange)
+				hinder(learner)
+				w.insist(pointsRange, "a move begins", func(r *target) bool { return r.move(r.witnesses[0], learner, false) })
+				w.until("the learner runs", func() bool {
+					held, seated := learner.node.Seats.Held(r.ID)
+					return seated && !held.Recovering
+				})
+				w.insist(pointsRange, "the move ends", func(r *target) bool { return !r.Moving() })
+			})
+		})
+	}
 }
