@@ -30,14 +30,7 @@ type Frames struct {
 	parts   [][]byte
 }
 
-// OpenScan starts the reply to a scan whose read check has ended.
-func (n *Node) OpenScan(request *protocol.ScanRequest, grant *replica.ReadGrant) *Frames {
-	f := n.NewFrames()
-	f.Open(request, grant)
-	return f
-}
-
-// NewFrames returns a reply that may be given a HeadStart, and must then be opened or closed.
+// NewFrames returns the reply to a scan. It may be given a HeadStart, and is opened when the read check has ended.
 func (n *Node) NewFrames() *Frames { return &Frames{node: n} }
 
 // firstPieceBytes lets a client begin to decode while the rest is being read.
@@ -170,16 +163,16 @@ func (f *Frames) Unpaused() { f.scan.Unpaused() }
 // Points returns how many points the frames so far have held.
 func (f *Frames) Points() int { return f.work.Points }
 
-// Close releases the files that the scan has pinned.
+// Close releases the files that the scan has pinned. The Frames may then be opened again.
 func (f *Frames) Close() {
 	if f.scan != nil {
 		f.scan.Close()
 	}
 	if f.digest != nil {
 		f.digest.Close()
-		f.digest = nil
 	}
 	if f.counter != nil {
 		f.counter.Add(f.work)
 	}
+	*f = Frames{node: f.node, header: f.header, parts: f.parts[:0]}
 }

@@ -92,13 +92,13 @@ func (r *runner) answerBriefs(scans []*briefScan) {
 	if running {
 		defer r.calls.RUnlock()
 	}
-	points := 0
+	frames, points := r.node.NewFrames(), 0
 	for _, scan := range scans {
 		if r.shedder.started(scan.ready, r.clock()); !running {
 			scan.reply.Decline()
 			continue
 		}
-		frames := r.node.OpenScan(&scan.request, &scan.grant)
+		frames.Open(&scan.request, &scan.grant)
 		scan.reply.Answer(frames.Brief()...)
 		points += frames.Points()
 		frames.Close()

@@ -43,6 +43,8 @@ type view struct {
 type layer struct {
 	file *file
 	head *head.Head
+	// times is the file's. A scan passes over dozens of layers by it, and need not fetch their files.
+	times window
 
 	span           keys.Span
 	since, through uint64
@@ -50,7 +52,7 @@ type layer struct {
 }
 
 func fileLayer(f *file, since, through uint64) *layer {
-	return &layer{file: f, span: f.index.Span, since: since, through: through, bytes: f.index.Size}
+	return &layer{file: f, times: window{f.index.MinTime, f.index.MaxTime}, span: f.index.Span, since: since, through: through, bytes: f.index.Size}
 }
 
 // appendClipped appends the part of l inside span, if there is any.
@@ -70,7 +72,7 @@ func appendClipped(layers []*layer, l *layer, span keys.Span) []*layer {
 
 // meets reports whether l may hold a selected point.
 func (l *layer) meets(sel *keys.Selection) bool {
-	if l.file != nil && (l.file.index.MinTime >= sel.To || l.file.index.MaxTime < sel.From) {
+	if l.file != nil && (l.times.first >= sel.To || l.times.last < sel.From) {
 		return false
 	}
 	return l.span.Start.Less(sel.Span.End) && sel.Span.Start.Less(l.span.End)

@@ -73,7 +73,8 @@ func (m *machine) readWithin(limit time.Duration, t *target) []string {
 	m.now(func() {
 		m.node.Seats.Read(m.clock(), t.ID, t.Span.Start, func(grant replica.ReadGrant) {
 			if waiting && grant.Fault.Code == protocol.OK {
-				frames = m.node.OpenScan(&request, &grant)
+				frames = m.node.NewFrames()
+				frames.Open(&request, &grant)
 			}
 		})
 	})

@@ -150,7 +150,8 @@ func (m *machine) openScan(t *target) (frames *node.Frames, fault protocol.Fault
 	request := protocol.ScanRequest{Range: t.ID, Selection: keys.Selection{Span: t.Span, From: keys.MinTime, To: keys.MaxTime}}
 	m.now(func() {
 		m.node.Seats.Read(m.clock(), t.ID, t.Span.Start, func(grant replica.ReadGrant) {
-			frames, fault = m.node.OpenScan(&request, &grant), grant.Fault
+			frames, fault = m.node.NewFrames(), grant.Fault
+			frames.Open(&request, &grant)
 		})
 	})
 	m.w.until("a read check ends", func() bool { return frames != nil })
