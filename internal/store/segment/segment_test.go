@@ -101,10 +101,8 @@ func TestEveryBadByteIsFoundAndCostsLittle(t *testing.T) {
 	}
 }
 
-// A cursor that starts from the hours must give what was written, or report damage, whichever blocks are then asked for.
-func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
-	var out memoryFile
-	var want []string
+// sampleWithHours returns a file of long and short blocks, and a description of each.
+func sampleWithHours(t testing.TB) (out memoryFile, x *Index, want []string) {
 	w, at := NewWriter(&out, 100), int64(0)
 	for i, count := range []int{1500, 1600, 1700, 1500, 1600, 1700, 3, 1500, 1500, 1600, 1700, 5, 1500, 1600, 1700, 1500, 1600} {
 		times, values := make([]int64, count), slices.Repeat([]float64{float64(i)}, count)
@@ -121,6 +119,12 @@ func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return out, x, want
+}
+
+// A cursor that starts from the hours must give what was written, or report damage, whichever blocks are then asked for.
+func TestUnreadPagesAreCheckedWhenRead(t *testing.T) {
+	out, x, want := sampleWithHours(t)
 	read := func(file []byte, loadEvery int) (runs, unread int, err error) {
 		var c Cursor
 		c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything))
@@ -185,7 +189,9 @@ func TestNewerVersionIsRefused(t *testing.T) {
 // FuzzRead repairs the outer checksums, so that bad tables get past them.
 func FuzzRead(f *testing.F) {
 	file, _ := sample(f)
+	withHours, _, _ := sampleWithHours(f)
 	f.Add(file)
+	f.Add([]byte(withHours))
 	f.Fuzz(func(_ *testing.T, file []byte) {
 		file = slices.Clone(file)
 		if end := len(file) - footerSize; end > 0 {
