@@ -68,9 +68,13 @@ func (b *Balancer) splitLarge(r *Range) bool {
 		return false
 	}
 	at, ok := r.Do.Middle(false)
-	// Every cut in a meter adds a read check to its queries, so only a huge one is cut.
+	// A cut in a feeder adds a piece to its collectors' batches, and one in a meter a read
+	// check to its queries. So only a huge feeder is cut, and in that only a huge meter.
+	meterEnd, found := betweenMeters(at, r.Descriptor.Span, ok)
 	if r.Stats.Bytes <= min(b.policy.SplitBytes, max(2*limit, hugeMeter*b.policy.MinSplitBytes)) {
-		at, ok = betweenMeters(at, r.Descriptor.Span, ok)
+		at, ok = betweenFeeders(meterEnd, r.Descriptor.Span, found)
+	} else if found && r.Stats.Bytes <= b.policy.SplitBytes {
+		at = meterEnd
 	}
 	if !ok {
 		r.cutAt = b.now + lookEvery
