@@ -14,8 +14,8 @@ import (
 
 const (
 	interval = 250 * time.Millisecond
-	// A second's garbage is let pile up, to usualHeadroom. Past that, collections
-	// come up to maxPerSecond times a second before it grows further, to maxHeadroom.
+	// A second's garbage is let pile up, to usualHeadroom or half the live heap. Past that,
+	// collections come up to maxPerSecond times a second before it grows further, to maxHeadroom.
 	usualHeadroom, maxHeadroom = 32 << 20, 256 << 20
 	maxPerSecond               = 8
 	// A collection costs by the memory that has pointers, which points and series
@@ -46,7 +46,7 @@ func Run(ctx context.Context) {
 		metrics.Read(samples)
 		total, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), minHeap)
 		perSecond := (total - allocated) * uint64(time.Second/interval)
-		allocated, headroom = total, min(max(min(perSecond, usualHeadroom), perSecond/maxPerSecond, headroom/2), maxHeadroom)
+		allocated, headroom = total, min(max(min(perSecond, max(usualHeadroom, live/2)), perSecond/maxPerSecond, headroom/2), maxHeadroom)
 		withPointers := min(samples[2].Value.Uint64(), live/2)
 		// Changing the pace stops the world, so only a large change is worth it.
 		if wanted := max(int(100*max(headroom, withPointers)/live), minPercent); 2*wanted > 3*percent || 3*wanted <= 2*percent {

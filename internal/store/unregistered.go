@@ -69,7 +69,8 @@ func (s *strangers) add(position uint32, series []byte) {
 }
 
 func (s *strangers) dropKnown(h *head.Head) {
-	s.list = slices.DeleteFunc(s.list, func(x stranger) bool { return h.Knows(x.pair) })
+	pairs := h.Prefixes()
+	s.list = slices.DeleteFunc(s.list, func(x stranger) bool { return pairs.Knows(x.pair) })
 }
 
 // dropStored makes one pass over a file, so neighbouring pairs share the cost of a page.

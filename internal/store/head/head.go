@@ -330,11 +330,27 @@ func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []by
 	})
 }
 
-// Knows reports whether h or a predecessor has seen a series that starts with prefix.
-func (h *Head) Knows(prefix []byte) bool {
-	h.table.mu.RLock()
-	defer h.table.mu.RUnlock()
-	p := h.table.seek(prefix)
-	e := h.table.order.entryAt(&p)
-	return e != nil && bytes.HasPrefix(h.table.name(e.id), prefix)
+// Prefixes tells which of some ascending prefixes begin a series that a head or a predecessor has seen.
+type Prefixes struct {
+	table *table
+	// next is the first series from the last prefix on. Prefixes below it need no search.
+	next  []byte
+	ended bool
+}
+
+// Prefixes returns a search that stands before all prefixes. It may miss series that are added meanwhile.
+func (h *Head) Prefixes() Prefixes { return Prefixes{table: h.table} }
+
+// Knows reports whether a series starts with prefix, which must not be below the last.
+func (p *Prefixes) Knows(prefix []byte) bool {
+	if t := p.table; !p.ended && bytes.Compare(p.next, prefix) < 0 {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		if e := t.order.entryAt(new(t.seek(prefix))); e != nil {
+			p.next = t.name(e.id)
+		} else {
+			p.ended = true
+		}
+	}
+	return bytes.HasPrefix(p.next, prefix)
 }

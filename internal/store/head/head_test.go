@@ -197,9 +197,10 @@ func TestHalvesOfASplitKnowTheirSeries(t *testing.T) {
 			if h.Strangers(encode(asked), func(uint32, []byte) { strangers++ }); strangers != len(asked) {
 				t.Fatalf("%d of %d new series are strangers", strangers, len(asked))
 			}
-			for name := range known {
-				if !h.Knows([]byte(name)) {
-					t.Fatalf("%q is forgotten", name)
+			prefixes := h.Prefixes()
+			for meter := range 3000 {
+				if name := series(meter); prefixes.Knows([]byte(name)) != known[name] {
+					t.Fatalf("%q is known: %v", name, !known[name])
 				}
 			}
 		}
