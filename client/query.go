@@ -190,8 +190,8 @@ func (r *Rows) Columns() *Columns {
 // returned. Any other error means that the answer was cut short.
 func (r *Rows) Err() error { return r.err }
 
-// Drain receives the rest of the answer and verifies its checksums, and returns
-// Err. For a query by feeder it decodes nothing, so it suits probes and load tests.
+// Drain receives the rest of the answer, drops it, and returns Err. For a query by
+// feeder it neither decodes nor verifies the points, so it suits probes and load tests.
 func (r *Rows) Drain() error {
 	if r.driver != nil {
 		r.query.Drain()

@@ -11,15 +11,20 @@ import (
 // query that loses one of its scans has wasted the others. So once a node has
 // said that it is overloaded, a client keeps a window for it: the scans that may
 // await its answer. A new query that needs a range whose keepers' windows are all
-// full ends before anything is sent. Only a node's own word opens a window.
+// full ends before anything is sent. A standing queue opens a window too, since
+// it may be in this client, where the node cannot see it.
 const (
-	minWindow = 2
+	minWindow = 4
 	// A refusal narrows a window by one, and so many answers widen it by one.
 	answersToWiden = 32
 	// windowLife is how long a window is kept after it last turned a new query away.
 	windowLife = time.Second
 	// admittedSlack is how many times over a window a query may go once it has begun.
 	admittedSlack = 2
+	// A queue stands when answers have taken over lateAfter for latePatience, with no
+	// break longer than lateMemory, and with more than longQueue scans behind them.
+	lateAfter, latePatience, lateMemory = 100 * time.Millisecond, 500 * time.Millisecond, 200 * time.Millisecond
+	longQueue                           = 64
 )
 
 type window struct {
@@ -28,6 +33,9 @@ type window struct {
 	width   int
 	answers int
 	until   time.Duration
+	// The latest run of late answers.
+	lateFrom, lateAt time.Duration
+	answeredAt       time.Duration
 }
 
 func (w *window) full(now time.Duration, slack int) bool {
@@ -41,7 +49,18 @@ func (w *window) settle(call *Call) {
 	}
 }
 
-func (w *window) answered() {
+// answered notes the first good frame of a scan.
+func (h *health) answered(now time.Duration, w *window, call *Call) {
+	w.answeredAt = now
+	if w.settle(call); now-call.started > lateAfter && w.silent > longQueue {
+		if now-w.lateAt > lateMemory {
+			w.lateFrom = now
+		}
+		if w.lateAt = now; now-w.lateFrom > latePatience {
+			h.narrow(now, w)
+		}
+		return
+	}
 	if 2*w.silent < w.width {
 		return // a window that is hardly used proves nothing about a wider one
 	}
@@ -54,12 +73,15 @@ func (w *window) answered() {
 func (r *Router) overloaded(now time.Duration, addr string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := &r.health.node(addr).window
+	r.health.narrow(now, &r.health.node(addr).window)
+}
+
+func (h *health) narrow(now time.Duration, w *window) {
 	if now >= w.until {
 		w.width = w.silent
 	}
 	w.width, w.until = max(min(w.width, w.silent)-1, minWindow), now+windowLife
-	r.health.windowsUntil = w.until
+	h.windowsUntil = w.until
 }
 
 // crowded reports whether some of the keepers have full windows, and the rest are suspects.
@@ -78,6 +100,14 @@ func (r *Router) crowded(now time.Duration, keepers []string, slack int) bool {
 		}
 	}
 	return full
+}
+
+// queueing reports whether a node is working through a long queue of this client's scans.
+func (r *Router) queueing(now time.Duration, addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := &r.health.node(addr).window
+	return w.silent > longQueue && now-w.answeredAt < lateAfter
 }
 
 // prolong keeps the windows that have just turned a new query away.

@@ -102,3 +102,17 @@ func TestWindowsEndWithTheOverload(t *testing.T) {
 	}
 	w.expect(wide(0))
 }
+
+func TestAQueueThatNoNodeOwnsUpToIsCutShort(t *testing.T) {
+	w, byMeter := overloadedWorld(t)
+	w.queues(false)
+	tasks, served := w.offer(3000, 5*time.Second, byMeter), 0
+	for _, k := range tasks[len(tasks)-3000:] {
+		if k.op.Err() == nil && k.took < 250*ms {
+			served++
+		}
+	}
+	if served < 0.9*1500 {
+		t.Errorf("%d queries of the last second were served promptly", served)
+	}
+}

@@ -28,6 +28,8 @@ type env struct {
 	waited  time.Duration
 	waiting bool
 	trace   Trace
+	// draining means that the blocks in frames are not wanted.
+	draining bool
 	// The latest brief scan of points went to briefTo, at briefAt.
 	briefTo string
 	briefAt time.Duration

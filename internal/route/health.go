@@ -184,8 +184,7 @@ func (r *Router) served(now time.Duration, call *Call) {
 	defer r.mu.Unlock()
 	n := r.health.node(call.Addr)
 	n.strikes, n.probeGap = 0, 0
-	n.window.settle(call)
-	n.window.answered()
+	r.health.answered(now, &n.window, call)
 	n.measure(now, call.latency)
 	r.hedging.observe(call.latency)
 }

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	minHedgeDelay = 2 * time.Millisecond
-	// maxHedgeDelay is also when a silent scan is hedged with no budget left.
+	// maxHedgeDelay is also when a silent scan is hedged with no budget left, unless it is only queued.
 	maxHedgeDelay = 200 * time.Millisecond
 	// Each scan earns one credit and a hedge costs hedgeCost, so that hedges
 	// add at most a tenth to the load of a cluster that is slow all over.

@@ -213,7 +213,14 @@ func (l *leg) hedgeDelay() time.Duration {
 
 func (l *leg) hedgeDue(keepers []string) bool {
 	r := l.env.router
-	return l.env.due(l.quiet+l.hedgeDelay()) && (l.env.due(l.quiet+maxHedgeDelay) || !r.crowded(l.env.now, keepers, 1) && r.affordHedge())
+	if !l.env.due(l.quiet + l.hedgeDelay()) {
+		return false
+	}
+	// Racing every scan that is only queued would multiply the queues.
+	if l.env.due(l.quiet+maxHedgeDelay) && !r.queueing(l.env.now, l.calls[len(l.calls)-1].Addr) {
+		return true
+	}
+	return !r.crowded(l.env.now, keepers, 1) && r.affordHedge()
 }
 
 func (l *leg) locate() {
@@ -275,8 +282,10 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 	} else {
 		f.selection = l.selection
 		f.selection.Span = covered.Intersect(span)
-		if err := f.check(l.digest); err != nil {
-			return err
+		if !l.env.draining {
+			if err := f.check(l.digest); err != nil {
+				return err
+			}
 		}
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End

@@ -210,12 +210,9 @@ func (q *Query) fail(err error) {
 	}
 }
 
-// Drain says that no more points are wanted, so that Next may leave them out. Frames are still fetched and checked.
-func (q *Query) Drain() {
-	if q.all != nil {
-		q.all.scan.draining = true
-	}
-}
+// Drain says that no more points are wanted, so that Next may leave them out. Frames
+// must still tile the query, but their blocks are not looked at.
+func (q *Query) Drain() { q.draining = q.all != nil && q.digest == nil }
 
 // Columns returns the current run, whose slices are valid until Next or Close.
 func (q *Query) Columns() *Columns { return &q.columns }

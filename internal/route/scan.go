@@ -34,8 +34,6 @@ type scan struct {
 	blocks  blocks
 	records digest.Reader
 	reading bool
-	// draining passes over the blocks of every frame.
-	draining bool
 }
 
 // newScan applies selection's window and channels to each of the spans. A nil spec asks for blocks.
@@ -116,7 +114,7 @@ func (s *scan) advance() bool {
 	if s.digest != nil {
 		return s.records.Next()
 	}
-	return !s.draining && s.blocks.next()
+	return !s.query.draining && s.blocks.next()
 }
 
 func (s *scan) close() {

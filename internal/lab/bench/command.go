@@ -112,6 +112,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.DurationVar(&c.FaultFor, "fault-for", 0, "how long it lasts (default: a quarter of --duration, at most 30s)")
 	f.BoolVar(&c.Saturate, "saturate", false, "closed loop: each kind of query alone, then writes alone, as fast as they go")
 	f.IntVar(&c.Workers, "workers", c.Workers, "requests at once while loading, saturating and in the final check")
+	f.IntVar(&c.Clients, "clients", c.Clients, "Go clients that the queries are dealt among, as among gateways")
 	f.DurationVar(&c.Timeout, "timeout", c.Timeout, "a request that takes longer is an error")
 	f.DurationVar(&c.MaxLateness, "max-lateness", c.MaxLateness, "the run is void if 1% of requests begin later than this")
 	f.Float64Var(&c.CheckShare, "check-share", c.CheckShare, "share of the answers about a feeder's live readings that is checked; all others always are")

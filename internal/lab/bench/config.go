@@ -27,7 +27,7 @@ type Config struct {
 	Warmup, Duration time.Duration
 	BurstAt          time.Duration
 	Saturate         bool
-	Workers          int
+	Workers, Clients int
 	Timeout          time.Duration
 	MaxLateness      time.Duration
 	CheckShare       float64
@@ -68,7 +68,7 @@ func DefaultConfig() Config {
 			LongMeters: 20, LongDays: 90, PastFeeders: 10, PastHours: 3, FleetHistory: time.Hour,
 		},
 		Mix: "daily", Rate: 100, Collectors: district, BatchMeters: 1000,
-		Warmup: 5 * time.Second, Duration: time.Minute, Workers: 8,
+		Warmup: 5 * time.Second, Duration: time.Minute, Workers: 8, Clients: 1,
 		Timeout: 10 * time.Second, MaxLateness: 10 * time.Millisecond, CheckShare: 1, FinalCheck: true,
 		Nodes: 5, Watch: true,
 	}
@@ -147,8 +147,8 @@ func (c *Config) checkCombination(mix workload.Mix) error {
 		return errors.New("--pin needs a local cluster")
 	case !(c.CheckShare >= 0 && c.CheckShare <= 1):
 		return errors.New("--check-share must be 0 to 1")
-	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Warmup < 0:
-		return errors.New("--duration, --timeout, --batch and --workers must be positive, and --warmup not negative")
+	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Clients < 1 || c.Warmup < 0:
+		return errors.New("--duration, --timeout, --batch, --workers and --clients must be positive, and --warmup not negative")
 	case c.Warmup > maxDuration || c.Duration > maxDuration:
 		return fmt.Errorf("--warmup and --duration are at most %v", maxDuration)
 	case c.Shard < 0 || c.Shard >= c.Shards:

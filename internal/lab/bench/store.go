@@ -104,6 +104,15 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	gateways := target.NewHTTP(addrs, security.Token, security.DialTLS)
 	s.closers = append(s.closers, direct.Close, gateways.Close)
 	s.direct, s.reader, s.writer = direct, target.Client{Client: direct, Drain: c.Drain}, target.Client{Client: direct}
+	readers := target.Readers{s.reader}
+	for range c.Clients - 1 {
+		another, err := client.New(client.Config{Addrs: addrs, Credentials: c.Credentials})
+		if err != nil {
+			return nil, nil, err
+		}
+		s.closers, readers = append(s.closers, another.Close), append(readers, target.Client{Client: another, Drain: c.Drain})
+		s.reader = readers
+	}
 	if c.ReadVia != "client" {
 		s.reader = target.Points{HTTP: gateways, Format: c.ReadVia}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/meters"
@@ -13,6 +14,14 @@ import (
 // Reader runs queries. A nil error means that the answer was complete.
 type Reader interface {
 	Query(ctx context.Context, q workload.Query, sink workload.Sink) error
+}
+
+// Readers deals queries among several readers, at random.
+type Readers []Reader
+
+// Query implements Reader.
+func (r Readers) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
+	return r[rand.IntN(len(r))].Query(ctx, q, sink)
 }
 
 // Count is the sink for an answer that is not checked.
