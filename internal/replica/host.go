@@ -185,6 +185,9 @@ func (h *Host) Flush(now time.Duration) {
 // WakeAt returns when to call Flush if no input comes before, if that is sooner than the next Tick.
 func (h *Host) WakeAt() (at time.Duration, wanted bool) {
 	at, wanted = h.writesWakeAt()
+	if behind := h.readWave.behind; len(behind) > 0 && (!wanted || behind[0].reads.chaseAt < at) {
+		at, wanted = behind[0].reads.chaseAt, true
+	}
 	if len(h.readWave.asking) > 0 && (!wanted || h.readWave.hedgeAt < at) {
 		return h.readWave.hedgeAt, true
 	}

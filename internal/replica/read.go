@@ -26,6 +26,8 @@ type readChecks struct {
 	count   int
 	// inLine means that the seat waits for the next wave.
 	inLine bool
+	// chaseAt is when to chase the log ahead of the next tick, or zero.
+	chaseAt time.Duration
 }
 
 type readRound struct {
@@ -144,6 +146,7 @@ func (s *seat) advanceReads() {
 		}
 		return true
 	})
+	s.watchLog()
 	if r.asking == nil && len(r.queued) > 0 && !r.inLine {
 		r.inLine = true
 		s.host.readWave.next = append(s.host.readWave.next, s)
@@ -208,7 +211,17 @@ func (s *seat) tickReads() {
 	if r.asking != nil && now-r.asking.began >= TickInterval/4 {
 		s.askAll(r.asking)
 	}
-	if len(r.decided) > 0 && now-r.decided[0].began >= 2*hedgeAfter {
+	s.chaseLog()
+	patience, problem := readPatience, "the read check timed out waiting for the log"
+	if !s.hasLiveMajority() {
+		patience, problem = 2*TickInterval, s.majorityProblem()
+	}
+	s.endReads(s.fault(protocol.Unavailable, problem), now-patience)
+}
+
+// chaseLog looks for a way past an entry that has kept reads waiting.
+func (s *seat) chaseLog() {
+	if r := &s.reads; len(r.decided) > 0 && s.host.now-r.decided[0].began >= 2*hedgeAfter {
 		for _, round := range r.decided {
 			s.askAll(round)
 		}
@@ -216,11 +229,6 @@ func (s *seat) tickReads() {
 			s.takeCensus()
 		}
 	}
-	patience, problem := readPatience, "the read check timed out waiting for the log"
-	if !s.hasLiveMajority() {
-		patience, problem = 2*TickInterval, s.majorityProblem()
-	}
-	s.endReads(s.fault(protocol.Unavailable, problem), now-patience)
 }
 
 func (s *seat) failReads(fault protocol.Fault) { s.endReads(fault, s.host.now) }

@@ -15,6 +15,8 @@ const (
 	hedgeAfter = 2 * time.Millisecond
 	// slowMemory is how long a node that kept a wave waiting is asked last.
 	slowMemory = 100 * time.Millisecond
+	// chaseAfter is how long reads wait for word of a commit before they look for it themselves.
+	chaseAfter = 8 * time.Millisecond
 )
 
 // readWave is the read checks that are out. The next wave goes when it is answered.
@@ -22,10 +24,19 @@ type readWave struct {
 	asking, next []*seat
 	asked        []string
 	hedgeAt      time.Duration
+	// behind has the seats whose reads wait for the log, in order of chaseAt.
+	behind []*seat
 }
 
 func (h *Host) advanceReadWave() {
 	w := &h.readWave
+	for len(w.behind) > 0 && w.behind[0].reads.chaseAt <= h.now {
+		s := w.behind[0]
+		if w.behind, s.reads.chaseAt = w.behind[1:], 0; !s.retired {
+			s.chaseLog()
+			s.watchLog()
+		}
+	}
 	w.asking = slices.DeleteFunc(w.asking, func(s *seat) bool { return s.reads.asking == nil })
 	if len(w.asking) > 0 {
 		if h.now < w.hedgeAt {
@@ -44,6 +55,14 @@ func (h *Host) advanceReadWave() {
 		}
 	}
 	w.next = w.next[:0]
+}
+
+// watchLog covers the start of a wait for the log, which ticks are too coarse for.
+func (s *seat) watchLog() {
+	h, r := s.host, &s.reads
+	if r.chaseAt == 0 && len(r.decided) > 0 && h.now-r.decided[0].began < TickInterval/2 {
+		r.chaseAt, h.readWave.behind = h.now+chaseAfter, append(h.readWave.behind, s)
+	}
 }
 
 func (w *readWave) asks(node string) bool { return slices.Contains(w.asked, node) }
