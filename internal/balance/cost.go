@@ -91,6 +91,7 @@ func (b *Balancer) measure() scale {
 
 // promise is a change to a machine that has been begun.
 type promise struct {
+	of    cluster.RangeID
 	node  string
 	delta amounts
 	copy  bool
@@ -259,7 +260,7 @@ func (b *Balancer) promise(r *Range, goal *layout, copies bool) {
 		until += r.copyTime()
 	}
 	r.eachDelta(goal, func(m *cluster.Machine, delta amounts) {
-		b.promised = append(b.promised, promise{node: m.Node.Name, delta: delta, copy: delta[bytesHeld] > 0, until: until})
+		b.promised = append(b.promised, promise{of: r.Descriptor.ID, node: m.Node.Name, delta: delta, copy: delta[bytesHeld] > 0, until: until})
 	})
 }
 

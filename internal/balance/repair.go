@@ -2,6 +2,7 @@ package balance
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -235,6 +236,11 @@ func (b *Balancer) trimKeepers(r *Range) bool {
 	if r.count(whole) <= cluster.Copies || b.needsKeepers(r) {
 		return false
 	}
+	// The move's own promises are set aside. They show the old keeper as relieved
+	// already, so the new one would be dropped, and the same move begun again.
+	own := func(p promise) bool { return p.of == r.Descriptor.ID }
+	copies := slices.DeleteFunc(slices.Clone(b.promised), func(p promise) bool { return !own(p) || !p.copy })
+	b.promised = slices.DeleteFunc(b.promised, own)
 	var best choice
 	for i := range r.Members {
 		if r.Members[i].Whole {
@@ -242,5 +248,6 @@ func (b *Balancer) trimKeepers(r *Range) bool {
 			best.consider(i, goal, b.placementCost(r, &goal))
 		}
 	}
+	b.promised = append(b.promised, copies...)
 	return b.begin(r, &best, "a keeper is spare")
 }

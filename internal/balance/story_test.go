@@ -343,3 +343,19 @@ func TestImportInKeyOrderStaysEvenWithBoundedRanges(t *testing.T) {
 		w.require(t, w.byteSkew() <= 1.3 && w.summary.MeanSeats < spareSeats, "even, with seats to spare for hot spots")
 	})
 }
+
+// With few ranges, each is a large part of a machine, and a move only just pays.
+func TestFewLargeRangesComeToRest(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for run := range uint64(40) {
+			w := newModel(40*seed+run, 7, 0)
+			for i := range 9 {
+				w.edit(2000*i, 2000*i+1, func(c *cell) { c.bytes = 1<<20 + w.rand.Int64N(2<<20) })
+			}
+			w.run(5 * time.Minute)
+			clear(w.changes)
+			w.run(5 * time.Minute)
+			w.require(t, w.changes["copy"] <= 1, "no copy is made only to be dropped")
+		}
+	})
+}
