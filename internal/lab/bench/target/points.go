@@ -94,6 +94,12 @@ func (x *rowSyntax) decode(body io.Reader, sink workload.Sink) error {
 		return orBroken(garbled("the first line is %q", line), s.in)
 	}
 	var series workload.Series
+	var clock hourClock
+	var ends [256]bool
+	for i := range len(x.after) {
+		ends[x.after[i]] = true
+	}
+	beforeValue := []byte(x.before[4])
 	flush := func() {
 		sink.Add(series, s.times, s.values)
 		s.times, s.values = s.times[:0], s.values[:0]
@@ -116,14 +122,49 @@ func (x *rowSyntax) decode(body io.Reader, sink workload.Sink) error {
 			}
 			s.raw = append(s.raw[:0], line[:size]...)
 		}
-		stamp, number, _ := bytes.Cut(line[len(s.raw):], []byte(x.before[4]))
-		var at time.Time
-		value, err := parseValue(bytes.TrimRight(number, x.after))
-		if err != nil || at.UnmarshalText(stamp) != nil {
+		at, rest, timely := clock.cut(line[len(s.raw):])
+		number, joined := bytes.CutPrefix(rest, beforeValue)
+		for len(number) > 0 && ends[number[len(number)-1]] {
+			number = number[:len(number)-1]
+		}
+		value, err := parseValue(number)
+		if err != nil || !timely || !joined {
 			return orBroken(garbled("row %q", line), s.in)
 		}
-		s.times, s.values = append(s.times, at.UnixNano()), append(s.values, value)
+		s.times, s.values = append(s.times, at), append(s.values, value)
 	}
+}
+
+// hourClock reads RFC 3339 times in UTC, and their date only when the hour changes.
+type hourClock struct {
+	hour  [len("2006-01-02T15:")]byte
+	start int64
+}
+
+func (c *hourClock) cut(text []byte) (nanos int64, rest []byte, ok bool) {
+	if len(text) < len(c.hour)+len("04:05Z") {
+		return 0, nil, false
+	}
+	if hour := [len(c.hour)]byte(text); hour != c.hour {
+		start, err := time.Parse("2006-01-02T15:", string(text[:len(hour)]))
+		if err != nil {
+			return 0, nil, false
+		}
+		c.hour, c.start = hour, start.UnixNano()
+	}
+	t := text[len(c.hour):]
+	ok = t[0]-'0' < 6 && t[1]-'0' < 10 && t[2] == ':' && t[3]-'0' < 6 && t[4]-'0' < 10
+	nanos, rest = c.start+(600*int64(t[0]-'0')+60*int64(t[1]-'0')+10*int64(t[3]-'0')+int64(t[4]-'0'))*1e9, t[5:]
+	if rest[0] == '.' {
+		rest = rest[1:]
+		for unit := int64(1e8); unit > 0 && len(rest) > 1 && rest[0]-'0' < 10; unit, rest = unit/10, rest[1:] {
+			nanos += unit * int64(rest[0]-'0')
+		}
+	}
+	if !ok || len(rest) == 0 || rest[0] != 'Z' {
+		return 0, nil, false
+	}
+	return nanos, rest[1:], true
 }
 
 func (x *rowSyntax) parseNames(line []byte) (series workload.Series, size int, err error) {
