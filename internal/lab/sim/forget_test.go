@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -175,5 +176,63 @@ func TestAnAnswerToAnEarlierFenceLiftsNoLaterOne(t *testing.T) {
 		w.runFor(failoverLimit)
 		w.heal()
 		w.requireService("after two mistaken forgets and a restored disk")
+	})
+}
+
+// As TestAPowerCutLiftsNoFence, in the right half of a split that the seat applies after it has been told to forget.
+func TestAPowerCutLiftsNoInheritedFence(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.quietRange()
+		forgotten, cycled, loser := r.leader, r.witnesses[0], r.witnesses[1]
+		rest := append(r.keepers, loser)
+		log := cycled.node.Log.Group(pointsRange)
+		last := log.Last()
+		unaware := func(_, to *machine, _ *node.Envelope) bool { return to == cycled && log.Last() != last }
+		w.weather.withhold = unaware
+		w.insist(pointsRange, "a split begins", (*target).split)
+		right := w.rightOf(r)
+		w.until("the right half is led", func() bool { return w.aimAt(right) != nil })
+		w.complain(w.write(w.clients[0], w.spread()))
+		if held, _ := forgotten.node.Seats.Held(right); !held.Leading || cycled.node.Log.Lookup(right) != nil {
+			w.failf("the story is stuck: the halves are not as it needs them")
+		}
+
+		image := loser.disk.Clone()
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return unaware(from, to, e) || from == forgotten && to != loser && carries(e, replica.KindAppend)
+		}
+		w.clients[0].write(w.spread(), func(error) {})
+		w.runFor(100 * time.Millisecond)
+		// Heartbeats still pass, so that the forgotten seat keeps its lead.
+		apart := func(from, to *machine, e *node.Envelope) bool {
+			if from == forgotten && slices.Contains(rest, to) || to == forgotten && from != cycled || carries(e, replica.KindFenced) {
+				e.Seats = nil
+			}
+			if from != forgotten && to != forgotten { // no election yet
+				e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Kind == replica.KindRaft })
+			}
+			return false
+		}
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return from == forgotten && to == cycled && len(e.Seats) > 0 || apart(from, to, e)
+		}
+		loser.stop(true)
+		loser.restore(image)
+		loser.start()
+		forgotten.lost, cycled.stalledUntil = true, w.now+2*time.Second
+		w.forgetOnce(forgotten, false)
+		w.runUntil(3*time.Second, func() bool { return loser.serves(right) })
+
+		cycled.stop(true)
+		cycled.stalledUntil, w.weather.withhold = 0, apart
+		cycled.start()
+		w.runUntil(failoverLimit, func() bool { return cycled.serves(right) })
+		w.runFor(500 * time.Millisecond)
+		w.weather.withhold = nil
+		w.weather.cut.part([]*machine{forgotten, cycled}, rest)
+		w.runFor(failoverLimit)
+		w.heal()
+		w.requireService("after a split, a mistaken forget, a restored disk and a power cut")
 	})
 }
