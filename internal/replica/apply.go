@@ -122,6 +122,9 @@ func (s *seat) applySplit(right *rangestate.State) {
 		Intact: h.intactSpan(s.id, &right.Descriptor),
 	})
 	half.install(right)
+	if len(half.meta.Forgotten) > 0 {
+		half.raiseFence()
+	}
 	half.touch()
 	s.usage.shareWith(&half.usage)
 	if fresh {

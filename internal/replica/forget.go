@@ -68,8 +68,7 @@ func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 			return !listed && !slices.Contains(seats, old)
 		}), id)
 		s.saveMeta()
-		s.raiseBarrier()
-		s.fence, s.fenceTicket = s.host.Rand.Uint64(), s.barrier
+		s.raiseFence()
 		if s.recovery != nil && s.recovery.goal == nil {
 			// The others must have fenced it before their reports can count.
 			s.recovery.survey.restart(s.host.Rand.Uint64())
@@ -78,6 +77,12 @@ func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
 	if s.consent() > 0 && !s.survivorsCanVote() {
 		s.fenced() // only a survey can give the range new seats
 	}
+}
+
+// raiseFence follows the saving of a mark. No report vouches for it until it is synced.
+func (s *seat) raiseFence() {
+	s.raiseBarrier()
+	s.fence, s.fenceTicket = s.host.Rand.Uint64(), s.barrier
 }
 
 // unforget notes that a forgotten seat has been in recovery since it was forgotten.
