@@ -53,7 +53,7 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | process test | With every disk full, reads waited for an entry that only two seats had synced, and a lead was passed that nobody could sync a vote for. | A read goes by the majority whose logs end soonest. The lead stays put. |
 | review | The census, added for speed, kept the count of seats that had since restarted. With two restored disks and two delayed messages, a keeper committed an entry that the range overwrote. Tens of thousands of seeds had not found it. | The count is dropped when any seat surveys. |
 | review | The same hole for a learner, which no survey asks. | Only voters take a census. |
-| review | **A lost write.** A leader is cut off and forgotten by mistake, and one follower is restored. A delayed request from the leader's own earlier recovery lifted the fence on it, and it acknowledged an entry that the others overwrote. So did a power cut that lost the unsynced fence, and, after the first fix, an answer to an earlier fence. The simulator had only ever forgotten dead nodes. | Each report draws a new fence, which is synced first, and only the seat's answer to that one lifts it. Storms now forget live nodes. |
+| review | **A lost write.** A leader is cut off and forgotten by mistake, and one follower is restored. A delayed request from the leader's own earlier recovery lifted the fence on it, and it acknowledged an entry that the others overwrote. So did a power cut that lost the unsynced fence, also one that a split had copied, and, after the first fix, an answer to an earlier fence. The simulator had only ever forgotten dead nodes. | Each report draws a new fence, which is synced first, and only the seat's answer to that one lifts it. Storms now forget live nodes. |
 | review, simulator | With live nodes forgotten: two refusals answered each other for ever; a seat kept a fence in silence until the range needed that vote; late copies of old messages stopped a healthy seat again and again. | Fences are pressed on a timer and obeyed once. A survey that names a live node as forgotten is not answered. |
 | simulator | A leader of two idle ranges found its jammed links once for each, so a meter's first write ran out of time. | A jam moves every lead off the machine. |
 | simulator | A wiped node that was leaving counted its own pause as 2 s in which nobody had asked after it. | A late tick starts the wait again. |
