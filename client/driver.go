@@ -139,8 +139,10 @@ func (s *stream) post(frame []byte, err error) {
 	d := s.driver
 	e := event{stream: s, at: d.client.now(), frame: frame, err: err}
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.events = append(d.events, e); len(d.events) == 1 {
+	d.events = append(d.events, e)
+	first := len(d.events) == 1
+	d.mu.Unlock()
+	if first {
 		select {
 		case d.news <- struct{}{}:
 		default:

@@ -81,17 +81,17 @@ func (h *health) narrow(now time.Duration, w *window) {
 		w.width = w.silent
 	}
 	w.width, w.until = max(min(w.width, w.silent)-1, minWindow), now+windowLife
-	h.windowsUntil = w.until
+	h.windowsUntil.set(w.until)
 }
 
 // crowded reports whether some of the keepers have full windows, and the rest are suspects.
 func (r *Router) crowded(now time.Duration, keepers []string, slack int) bool {
+	if !r.hasWindows(now) {
+		return false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h, full := &r.health, false
-	if now >= h.windowsUntil {
-		return false
-	}
 	for _, addr := range keepers {
 		if n := h.node(addr); !n.suspect() {
 			if full = n.window.full(now, slack); !full {
@@ -116,15 +116,14 @@ func (r *Router) prolong(now time.Duration, keepers []string) {
 	defer r.mu.Unlock()
 	for _, addr := range keepers {
 		if w := &r.health.node(addr).window; now < w.until {
-			w.until, r.health.windowsUntil = now+windowLife, now+windowLife
+			w.until = now + windowLife
+			r.health.windowsUntil.set(w.until)
 		}
 	}
 }
 
 func (r *Router) hasWindows(now time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return now < r.health.windowsUntil
+	return now < r.health.windowsUntil.get()
 }
 
 // admit fails a new query whose first scans would meet a crowded range. A

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/protocol"
@@ -28,8 +29,10 @@ type health struct {
 	// oldest is the slot to reuse when nodes is full.
 	oldest int
 	probes []string
+	// probesDue says, without the lock, that probes is not empty.
+	probesDue atomic.Bool
 	// windowsUntil is when the last window ends.
-	windowsUntil time.Duration
+	windowsUntil published
 }
 
 type node struct {
@@ -108,6 +111,7 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 		} else if now >= n.probeAt && !slices.Contains(h.probes, addr) {
 			n.postponeProbe(now)
 			h.probes = append(h.probes, addr)
+			h.probesDue.Store(true)
 		}
 	}
 	if sound == 0 {
@@ -134,8 +138,12 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 // Probes returns the avoided nodes that are due a Hello. The driver sends it
 // apart from any operation, so that no query waits on a node that is likely down.
 func (r *Router) Probes() []string {
+	if !r.health.probesDue.Load() {
+		return nil
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.health.probesDue.Store(false)
 	probes := r.health.probes
 	r.health.probes = nil
 	return probes

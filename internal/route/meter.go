@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
@@ -156,12 +157,13 @@ func (m *meterRead) close() {
 // guesses maps meters to their feeders. When recent fills up it replaces
 // older, so that meters in use stay and the rest fade.
 type guesses struct {
+	mu            sync.Mutex
 	recent, older map[string][]string
 }
 
 func (r *Router) guess(meter string) []string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.guesses.mu.Lock()
+	defer r.guesses.mu.Unlock()
 	if feeders, ok := r.guesses.recent[meter]; ok {
 		return feeders
 	}
@@ -169,8 +171,8 @@ func (r *Router) guess(meter string) []string {
 }
 
 func (r *Router) remember(meter string, feeders []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.guesses.mu.Lock()
+	defer r.guesses.mu.Unlock()
 	g := &r.guesses
 	if g.recent == nil || len(g.recent) >= maxGuesses {
 		g.recent, g.older = map[string][]string{}, g.recent

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/cluster"
@@ -29,34 +30,47 @@ type Router struct {
 	seeds    []string
 	patience time.Duration
 
-	mu      sync.Mutex
-	rand    *rand.Rand
-	cache   cache
-	health  health
-	hedging hedging
+	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
+
+	// routesMu may be taken while mu is held.
+	routesMu sync.Mutex
+	cache    cache
 	// searching counts the searches under way in each hole of the cache, by the hole's start.
 	searching map[keys.Key]int
+
+	mu      sync.Mutex
+	rand    *rand.Rand
+	health  health
+	hedging hedging
 	// writers is a stack, so that the next write fences one just abandoned.
 	writers []*writer
 }
 
+// published is a time that is written under a lock, and may be read without it.
+type published struct{ value atomic.Int64 }
+
+func (p *published) get() time.Duration  { return time.Duration(p.value.Load()) }
+func (p *published) set(t time.Duration) { p.value.Store(int64(t)) }
+
 // New returns a Router that knows only the seeds.
 func New(config Config) *Router {
-	return &Router{
+	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
 		patience:  cmp.Or(config.Patience, 3*time.Second),
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
-		hedging:   newHedging(),
+		hedging:   hedging{credit: maxHedgeCredit},
 		searching: map[keys.Key]int{},
 	}
+	r.hedging.slow.set(firstSlow)
+	return r
 }
 
 func (r *Router) lookup(key keys.Key) place {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	return r.cache.lookup(key)
 }
 
@@ -67,6 +81,8 @@ func (r *Router) learn(addr string, routes ...cluster.Route) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	for _, route := range routes {
 		_, firsthand := seatAt(&route, addr)
 		r.cache.learn(route, firsthand)
@@ -87,8 +103,8 @@ func (r *Router) noteNodes(addrs []string) {
 
 // update changes the cached entry of a range, if it is still there.
 func (r *Router) update(route *cluster.Route, change func(*entry)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	if i, found := r.cache.find(route.Span.Start); found && r.cache.entries[i].route.ID == route.ID {
 		change(r.cache.entries[i])
 	}

@@ -177,8 +177,8 @@ func (s *search) queued() bool {
 		return false
 	}
 	r := s.env.router
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	at := r.cache.lookup(s.key)
 	if at.route != nil {
 		return false
@@ -193,8 +193,8 @@ func (s *search) queued() bool {
 }
 
 func (r *Router) approaches(key keys.Key) [][]string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	var leads [][]string
 	for _, route := range r.cache.approaches(key) {
 		leads = append(leads, addresses(route))
@@ -218,8 +218,8 @@ func (s *search) giveUp() {
 		return
 	}
 	r := s.env.router
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.routesMu.Lock()
+	defer r.routesMu.Unlock()
 	if at := r.cache.lookup(s.key); at.route == nil || at.route.ID != s.owner.ID || at.route.Generation() > s.owner.Generation() {
 		r.cache.drop(s.owner.Span)
 	}
@@ -235,8 +235,8 @@ func (s *search) close() {
 	s.calls = nil
 	if s.hole != nil {
 		r := s.env.router
-		r.mu.Lock()
-		defer r.mu.Unlock()
+		r.routesMu.Lock()
+		defer r.routesMu.Unlock()
 		if r.searching[*s.hole]--; r.searching[*s.hole] == 0 {
 			delete(r.searching, *s.hole)
 		}
