@@ -37,6 +37,7 @@ type Pool struct {
 	mu      sync.Mutex
 	hosts   map[string]*host
 	sweeper *time.Timer // nil while there are no hosts
+	spares  spares
 }
 
 // host is the pool's state for one address. Pool.mu guards it.
@@ -51,6 +52,8 @@ type host struct {
 	// shared is one of open, or nil. wantsShared says that the next free connection should become it.
 	shared      *Shared
 	wantsShared bool
+	// inLine means that it is among the pool's spares.line.
+	inLine bool
 }
 
 type grant struct {
@@ -147,11 +150,19 @@ func (p *Pool) takeOrQueue(addr string) (*clientConn, chan grant, error) {
 // startDials dials for the waiters. A dial outlives the call that caused it,
 // or calls that are hedged and cancelled early would never get a connection.
 func (p *Pool) startDials(h *host) {
-	for h.dials < min(len(h.waiters), maxDials, maxConnections-len(h.open)) {
-		delay := h.dialledUntil + time.Duration(h.dials-dialBurst)*dialEvery - now()
-		h.dials++
-		p.workers.Go(func() { p.dial(h, delay) })
+	for h.wantsDial() && p.mayDial(h) {
+		p.startDial(h)
 	}
+}
+
+func (h *host) wantsDial() bool {
+	return h.dials < min(len(h.waiters), maxDials, maxConnections-len(h.open))
+}
+
+func (p *Pool) startDial(h *host) {
+	delay := h.dialledUntil + time.Duration(h.dials-dialBurst)*dialEvery - now()
+	h.dials++
+	p.workers.Go(func() { p.dial(h, delay) })
 }
 
 func (p *Pool) dial(h *host, delay time.Duration) {
