@@ -20,27 +20,45 @@ nodes of a machine share. Nodes holding the demo's data sat at 30 MB.
 
 ## Arrow's speed: the target is missed
 
-The target was a third of the Go client's speed. For 90 days of one meter (`BenchmarkInterfaces`, load 20 to 33, so noisy):
+The target is a third of the Go client's speed. The first measurements, for 90 days of one meter (`BenchmarkInterfaces`, load 20 to 33, so noisy):
 
 | | bytes a point | ns a point |
 |---|---|---|
 | Go client, streaming | 0.7 | 3.1 to 6.0, mostly 3.3 |
 | Go client, keeping the points | 0.7 | 6.6 to 11, mostly 7.5 |
-| **Arrow, 32-bit dictionary indexes, 32,768 rows a batch** | 28 | 15 to 23 |
+| Arrow, 32-bit dictionary indexes, 32,768 rows a batch | 28 | 15 to 23 |
 | the same bytes, ready made, from a bare HTTP server | 28 | 11.4 to 12.2 |
 | 8,192 or 131,072 rows a batch | 28 | 21 to 24; 17 to 21 |
-| sending one batch while filling the next (overlapped-sending.patch) | 28 | 20 to 22 |
+| sending one batch while filling the next | 28 | 20 to 22 |
 | 8-bit indexes | 19 | 14 to 15 |
 | zstd buffers, by the library | not measured | 290 |
 
 That is about a fifth of the streaming client's speed, and two fifths of one that keeps its points. We guessed that encoding was
 the cost; it is 2 ns. Moving 28 bytes a point over loopback is already slower than the target, so only fewer bytes can help, and
-both ways to fewer bytes break readers:
+the two obvious ways break readers:
 
 - With 8-bit indexes, pyarrow's `combine_chunks` fails once the batches together hold more than 127 names.
 - Polars 1.44 refuses run-end encoding, which would need 16 bytes a point.
 
-We kept the form that pyarrow, pandas, Polars and DuckDB all read.
+**Shared zeros.** A record batch's metadata gives each buffer's offset, and nothing makes the offsets differ. A column with one name in
+the batch is all zeros, so such columns now point at one buffer: 20 bytes a point for a meter, and 24 for a feeder. The library still
+writes every message, and we patch the offsets. pyarrow 25 (with full validation), pandas 3.0, Polars 1.44 and DuckDB 1.5 give the same
+frames as before.
+
+On a quiet machine, three alternating runs of `meterlab formats` gave 330 to 395 queries a second for a meter before, and 433 to 574 after. For
+a feeder the gain was within the noise. That is 0.19 to 0.23 of the Go client's speed. Later, with a faster client on four shared cores, it was 0.13 to 0.21.
+
+**What stands in the way.** System calls are 48% of the nodes' time, and copying into the batch 8%. On four shared cores, 20 ready-made bytes a point from a
+bare HTTP server took 6.4 to 7.7 ns, where ours took 10 to 16 and the Go client 2.3 to 2.9. So the bytes alone use up the allowance. Every gain
+in the client moves the target further off.
+
+- Sending one batch while filling the next (experiments/columnar-libraries/overlapped-sending.patch) failed a second time: 100 to 139 queries a second, one at
+  a time, against 116 to 164.
+- Compressing only the index buffers would leave 16 bytes. It was not built: by proportion the bare server would still need over 5 ns, and
+  every reader would need a codec that Arrow makes optional.
+- Prefetching the next block in the client, where 4 to 7% of the time is misses on tier headers, moved that time and saved none:
+  1,096 to 1,407 queries a second, against 1,270 to 1,431. Decoding is two thirds of the client's time, spread over unpacking (17%),
+  summing (9%), floats (7%) and times (6%), all in vector loops already.
 
 ## Parquet
 

@@ -49,7 +49,7 @@ way round, so the encoder looks at whether eight differences' errors cancel or a
 
 **A summary is stored only where it is cheap**: about 8 bytes, from 512 points up. Hourly buckets cut through long blocks anyway,
 so `Summarize` works on the integers. It still has to unpack them, and is no faster than decoding alone: 0.61 / 1.05 ms for 90 days
-of the default mix. A target of 0.65 ms for the whole query needs stored hourly totals, or a quiet machine and clean data.
+of the default mix. So files [store hourly summaries](summaries.md#stored-hours) beside their old blocks.
 
 ## Making it faster
 

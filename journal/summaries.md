@@ -39,29 +39,68 @@ An exact accumulator would make a sum independent of every cut, but a block's st
 mean unpacking every block. Daily buckets, where most blocks lie inside one, take 0.6 to 0.7 ms against 1.2 to 1.5 ms for
 hourly ones, where none do. We kept the stored summaries and state the bound. The tests hold every sum to it.
 
-## Short buckets
+## Speed
 
-The first version used the block's own `Summarize` everywhere. It never makes floats, so we expected it to win. For a
-feeder's hour by minute it did not: with six points a bucket, the five conversions and the copies of each summary
-dominated, at about 80 ns a bucket. A total needs only sums and counts, so below 48 points a bucket it decodes and adds.
-The 48 is an estimate; only 6 was measured.
+The aims are a twentieth of VictoriaMetrics' server time for 90 days by hour, and a tenth for a feeder's total by minute. At 6182583, `meterlab formats`
+gave about a sixth and a seventh. Making the digest was 43% and 60% of the nodes' time. Hourly buckets never hold a whole block, so the
+blocks' own summaries did not help them at all.
 
-| three alternating runs, one store | ms |
-|---|---|
-| `Summarize` (commit 1b07a7f) | 5.3, 5.1, 4.9 |
-| decode and add | 1.4, 1.7, 2.1 |
+### Without the times
 
-## The targets were missed
+A quarter of the store's time went to writing out times only to search them. Most clocks are a grid with a short list of gaps, so an
+edge's place is a division. Jitter matters only if it could carry a reading over an edge, and the widths of its tiers bound it without unpacking.
 
-The aims were 0.65 ms of server time for 90 days by hour and 2.3 ms for the total, a twentieth and a tenth of
-VictoriaMetrics. In one run side by side, five nodes took 6.3 and 4.6 ms through the Go client, and VictoriaMetrics 19.4 and
-15.9 (`avg_over_time` by `query_range`, cache off): about a third, in both.
+For 90 days by hour, `Summarize` went from 0.92 / 1.41 ms to 0.52 / 0.99 (best / median). We had hoped for a third: unpacking and
+summing the values is 40%, and stays. The first version (one search an edge, always looking at its neighbours) made totals **slower**, 3.1 ms against
+2.7, since they have an edge every six points. Equal buckets now advance by a constant stride.
 
-In the nodes' profile of the hourly query, making the digest is 46%. The rest is read checks, sockets, scheduling and idle
-work, paid several times over, since a small cluster cuts one meter into two to four ranges. The raw query costs nearly as much. Within
-the store, the time is 25% unpacking values, 26% writing out times, 13% page checksums and 12% reducing. The next step
-would be to find bucket edges from a block's list of gaps, without writing out its times. Hourly buckets never hold a
-whole block of 2,048 readings, so stored summaries do not help them at all.
+### Stored hours
+
+So no way of unpacking could reach the aim, and we stored the answer. The question was where.
+
+| place | for | against |
+|---|---|---|
+| In the block | One package changes. | Every raw query sends it, and clients of the earlier format could not decode such blocks. |
+| Blocks cut on the hour | No new format. | Blocks of 360 points take 0.97 bytes a point against 0.91, and decode at half the speed. |
+| A cache on the keeper | No bytes on disk. | It would flatter a benchmark of 20 meters, and do nothing for 40 million. |
+| **After the names in a leaf table** | The leaf's checksum covers it, and earlier programs ignore it. | 0.037 bytes a point. |
+
+Only the last was built. It adds 4% to the generator's mix, 5% to a clean grid and 16% to registers, and 1.5 ns a point to each compaction of old
+data. Twenty meters' 90 days took 1.04 bytes a point soon after loading, against 1.01 before and the peer's 1.14. On a clean grid
+we were already behind the peer's 0.76, at 0.83 to 0.86.
+
+The page checksums were then the largest part, so the hours also repeat their block's count and times, and a page that they describe in full is left unread.
+Its block is fetched and checked only if an edge, the window or a later write falls inside it. Corrections need no case of their own: the merge
+decodes whatever overlaps, and what comes out has no hours. Zones on the half hour, and buckets under an hour, still unpack.
+
+### Totals
+
+A minute's sum is a difference of running totals over the integers. A series that is one block in the window never becomes rows, and its means are
+added to the total four buckets at a time.
+
+| one store, ms, medians on a busy machine | by hour | by day | total of 1,000 meters |
+|---|---|---|---|
+| 6182583 | 1.70 | 0.79 | 2.70 |
+| hours stored, pages still checked; totals from running sums | 0.60 | 0.42 | 2.32 |
+| the same, in a later sitting | 0.44 | 0.35 | 1.57 |
+| pages left unread; means side by side | 0.30 | 0.26 | 1.48 |
+
+The last gain for totals is within the noise, although adding the means fell from 26% of the digest to 7%.
+
+### Beside the peer
+
+| server CPU, times less than the peer's | by hour | total |
+|---|---|---|
+| 6182583, eight quiet cores | 6.8, 4.8, 6.4 | 8.6, 6.6, 5.6 |
+| hours stored, pages still checked, in turn with those | 16.5, 15.8, 14.7 | 9.4, 9.7, 8.8 |
+| all of the above and the cheaper scans made meanwhile, four shared cores, seeds 2 to 4 | 17.2, 16.3, 15.9 | 14.0, 14.4, 12.6 |
+
+The total meets its aim. **The hourly summary misses it** by about a fifth. Its profile is now flat: reading hours is 10% of the nodes' time,
+unpacking the newest days and the window's ends 8%, opening the meter's files 15%, and sending 120 KB of rows 11%. Most of the rest is the two read checks,
+sockets and scheduling that any query by meter pays, and a raw answer of 90 days now costs the nodes more than its summary does. The next step would
+be rows of 10 bytes on the wire in place of 56, which needs a new digest version.
+
+Over HTTP the gateway also writes 2,160 rows of seven numbers, and the ratio is 5 to 6. The peer writes one number a row.
 
 ## Time zones
 

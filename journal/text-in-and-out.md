@@ -32,21 +32,57 @@ seconds. It met refused connections and 503s, and each output's 30,000 points ar
 |---|---|
 | encoding/csv, time.Format and strconv | 200 to 310 |
 | ours, first version: two conversions for six decimals | CSV 35 to 46, JSON 50 |
-| **ours, with one conversion for three decimals** | CSV 32 to 44, JSON 30 to 35 |
+| ours, with one conversion for three decimals | CSV 32 to 44, JSON 30 to 35 |
 
 The names are formatted once a series and the date once an hour. A value that is an exact count of thousandths or millionths skips
 strconv, which stays as the twin. A tenth of the generator's meters have float noise and take the slow path. The gain of the last
 row is within the noise for CSV.
 
+That left JSON at about twice the peer's speed. These were then run in turn on one busy machine, for JSON, as best / median of 48 runs, in ms
+for a feeder's hour. Rows from different sittings are compared through the first.
+
+| writer | first sitting | second | second, on registers (32 runs) |
+|---|---|---|---|
+| appending each part (6182583) | 12.1 / 20.5 | 10.4 / 16.7 | 9.9 / 17.4 |
+| stores of a fixed size, and tables for three digits | 7.7 / 13.3 | 6.6 / 10.4 | 9.1 / 15.0 |
+| the same in two passes (experiments/text-in-two-passes) | 7.9 / 12.9 | | |
+| **fixed stores, and a table of the 4,096 values last seen** | | 4.6 / 7.1 | 11.4 / 16.6 |
+
+We guessed that each row's stores were waiting for its division, and that converting 32 values ahead would free them. It changed nothing, so the
+count of instructions seems to be the limit. The table of values removes them, and also spares float noise its trip through strconv. Registers never repeat, so they lose
+what the fixed stores had gained.
+
+### Beside the peer
+
+CSV meets the target of three times the peer's speed, and JSON does not. These are ratios of queries a second, from `meterlab formats` but for the last row.
+
+| JSON | meter, 90 days | feeder, an hour |
+|---|---|---|
+| 6182583, eight quiet cores | 2.8, 2.4, 3.5 | 2.3, 1.9, 1.6 |
+| fixed stores, in turn with those | 3.6, 3.1, 4.1 | 2.7, 2.4, 2.0 |
+| with the table of values, four shared cores, seeds 2 to 4 | 2.4, 2.3, 2.5 | 2.2, 2.0, 2.2 |
+| the same, in server CPU | 3.1, 3.0, 3.3 | 2.6, 2.6, 2.6 |
+| the same, parsed and checked on those cores (`meterlab bench`) | 1.6, 1.9, 1.5 | 1.6, 2.2, 1.7 |
+
+The peer itself varied by 40% on the quiet machine, and was at its best in the later runs.
+
+What stands in the way is size. Our JSON has an object a point, about 100 bytes, and the peer's two arrays a series, about 20. Before the table of values, system calls
+were 42 to 49% of the nodes' time and formatting 34%, and a reader on the same cores pays for the bytes again. Arrays would close the gap, but would break
+every reader of the documented form, and Arrow already serves those who want speed. In CSV both stores send the same bytes, and we are 9 to 24 times as fast.
+
+The benchmark's own parser hid all this at first: it took three of four cores, and the ratio read 0.9 to 1.2. It now reads a date once an hour.
+
 ## Import
 
 encoding/csv stayed, since it gets quoting right. With it the long form cost 370 to 660 ns a point before anything was saved, and
 a real import ran at 1.5 to 1.7 million points a second. Splitting cells on a second goroutine and remembering the last date made that
-2.3 to 2.7 million. Only one write is in flight, so that a correction further down a file always wins.
+2.3 to 2.7 million, but only 2.0 on four cores shared with the five nodes. A block with no quotation mark is now split directly, as one string,
+and is fuzzed against encoding/csv. Parsing the long form went from 371 to 221 ns a point (medians of four), and that import to 3.7 million. Only one write is in flight, so that a correction further down a file always wins.
 
 We ran 180 automatically made variants of four sample files (other separators, titles, locales, encodings). None was silently misread.
 They showed that one bad cell in a Unix column got the misleading message that two time columns disagree. Reading the code then
-showed a real silent loss: dropping a text column such as `phase` made rows replace one another. That is now an error.
+showed a real silent loss: dropping a text column such as `phase` made rows replace one another. That is now an error. A second round of 163
+variants found one silent change: a spreadsheet had turned meter `8800` into `8,800`. Ids are text, so it is saved as written, with a note.
 
 A file in local time that has the repeated hour only once does not say which pass it means. Guessing the first would misplace up to an
 hour of readings without a trace, so those points are held back until the file steps back, and are an error if it never does.
