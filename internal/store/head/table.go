@@ -121,7 +121,7 @@ type walk struct {
 	near id
 }
 
-func walkOf(b batch.Batch) walk { return walk{previous: none, near: 2*id(b.Len()) + pageSeries} }
+func walkOf(b batch.Batch) walk { return walk{previous: none, near: 8*id(b.Len()) + pageSeries} }
 
 // follow finds the ids of readings for as long as each is the first guess, and returns how many.
 func (t *table) follow(readings []batch.Reading, ids []id, w *walk) (n int) {
