@@ -22,6 +22,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? |
 | | [A thousand processes](a-thousand-processes.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
+| | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
 | | [Overload](overload.md) | What gives way when there is too much to do? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
 | **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | |

@@ -34,8 +34,8 @@ The profile is now flat, and 56% of it is in the kernel: 17% switching tasks, 13
 is Go's own monitor thread. Our code's largest items are opening a scan (6%) and the loop (9%).
 
 We had guessed that the read check's messages were the whole gap. They are about a third. The rest is that a call has a connection
-and a goroutine to itself, so nothing is shared between small scans, however busy the node is. The next steps are to batch small scans to
-one node in one call, and to [spare most meters the directory](read-check.md#not-built).
+and a goroutine to itself, so nothing is shared between small scans, however busy the node is. The next steps were to [let small scans
+share a connection](shared-scans.md), and to [spare most meters the directory](read-check.md#not-built).
 
 The paced writes gained little in this benchmark, because there the cost was in the points, not the entries:
 see [per-point-costs.md](per-point-costs.md).

@@ -50,6 +50,8 @@ server. Ours cost 42 µs. Multiplexing comes close on CPU when busy, but a small
 reply waits behind large ones in the shared socket, and its tail is 3.5 times ours.
 With a connection a call the kernel does flow control and fairness, and we write neither.
 
+Small scans [later got a shared connection](shared-scans.md), which large replies stay out of.
+
 The price is more connections, and a handshake when a burst outgrows the pool. So a
 waiting call takes whichever connection is free first, dials are limited to eight
 at once, and a dial outlives the call that started it.
