@@ -106,6 +106,20 @@ func TestForgottenWriter(t *testing.T) {
 	}
 }
 
+func TestDirectoryEntryInDoubtOutlivesItsWriter(t *testing.T) {
+	w := warmWorld(t)
+	w.onWrite(func(points *route.Call) reply {
+		w.onWrite(func(entries *route.Call) reply {
+			w.honest(entries)
+			w.cluster.Evict(keys.Directory("9999").Start)
+			return reply{cut: true}
+		})
+		return w.honest(points)
+	})
+	first := row(2, 9999, 1, 101)
+	w.write(first).wantSavedOnce(first)
+}
+
 // After a split the halves count their logs separately, so the left half's
 // index would vouch for too much in the right half.
 func TestIndexOfOneHalfIsNotUsedInTheOther(t *testing.T) {
