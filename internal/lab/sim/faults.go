@@ -267,7 +267,7 @@ func (m *machine) makeRoom() {
 func stallDisk(w *world) {
 	if m := w.victim(); m != nil {
 		w.note("stalled disk", m)
-		m.stalledUntil = w.now + w.outage()
+		m.stalledUntil = max(m.stalledUntil, w.now+w.outage()) // a sync that is already held waits out the first stall
 	}
 }
 
