@@ -78,6 +78,21 @@ func (n *inode) afterCrash(rng *rand.Rand) *inode {
 	return &inode{data: contents, durable: slices.Clone(contents)}
 }
 
+// Synced returns a new disk with what the unluckiest power cut would leave of one folder.
+func (m *Memory) Synced(dir string) *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := NewMemory()
+	c.dirs = maps.Clone(m.dirs)
+	for name, n := range m.durable {
+		if path.Dir(name) == dir {
+			c.names[name] = &inode{data: slices.Clone(n.durable), durable: slices.Clone(n.durable)}
+		}
+	}
+	c.durable = maps.Clone(c.names)
+	return c
+}
+
 // Clone returns an independent disk in the same state, unsynced changes
 // included, with no hook and no open handles.
 func (m *Memory) Clone() *Memory {

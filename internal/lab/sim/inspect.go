@@ -23,30 +23,37 @@ func (w *world) lostDisks() int {
 	return len(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.lost }))
 }
 
-// checkCopies cuts the power to a copy of every disk at the moment of an
-// acknowledgement, and counts the logs that still have the entry.
+// checkCopies counts, at the moment of an acknowledgement, the logs that would have its entries after the worst power cut.
 func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, reply *protocol.WriteReply) {
-	at := w.rand.IntN(len(reply.Results))
-	result, id := reply.Results[at], request.Pieces[at].Range
-	route, _ := leader.node.Seats.Route(id)
-	// An acknowledgement of a repeat can name an entry from before the range split off.
-	if result.Fault.Code != protocol.OK || result.Index <= route.Changed.Index || !w.chance(0.05) {
-		return
-	}
-	term, ok := leader.node.Log.Group(id).Term(result.Index)
-	if !ok {
-		return
-	}
-	copies := 0
-	for _, m := range w.machines {
-		// A process that has never heard of the range is not worth the look.
-		unrelated := m.process != nil && m.node.Log.Lookup(id) == nil
-		if copies < cluster.Quorum && (m.lost && m.mayHaveHeld(&route) || !unrelated && m.holdsDurably(id, cluster.Position{Term: term, Index: result.Index})) {
-			copies++
+	for i, result := range reply.Results {
+		id := request.Pieces[i].Range
+		route, _ := leader.node.Seats.Route(id)
+		// An acknowledgement of a repeat can name an entry from before the range split off.
+		if result.Fault.Code != protocol.OK || result.Index <= route.Changed.Index {
+			continue
 		}
-	}
-	if w.counts["copies counted"]++; copies < cluster.Quorum {
-		w.failf("a write was acknowledged with %d durable copies: range %s, entry %d", copies, id, result.Index)
+		term, ok := leader.node.Log.Group(id).Term(result.Index)
+		if !ok {
+			continue
+		}
+		at := cluster.Position{Term: term, Index: result.Index}
+		count := func(has func(*machine, cluster.RangeID, cluster.Position) bool) (copies int) {
+			for _, m := range w.machines {
+				if copies < cluster.Quorum && (m.lost && m.mayHaveHeld(&route) || has(m, id, at)) {
+					copies++
+				}
+			}
+			return copies
+		}
+		copies := count((*machine).hasSynced)
+		// Opening the disks every time would nearly double the cost of a run.
+		if copies < cluster.Quorum || w.chance(0.05) {
+			w.counts["copies read back"]++
+			copies = count((*machine).holdsDurably)
+		}
+		if w.counts["copies counted"]++; copies < cluster.Quorum {
+			w.failf("a write was acknowledged with %d durable copies: range %s, entry %d", copies, id, result.Index)
+		}
 	}
 }
 
@@ -56,11 +63,23 @@ func (m *machine) mayHaveHeld(route *cluster.Route) bool {
 	return seated || m.hasHeld[route.ID]
 }
 
+// hasSynced reports whether this process has synced its log since it got an entry.
+func (m *machine) hasSynced(id cluster.RangeID, at cluster.Position) bool {
+	if m.process == nil {
+		return false
+	}
+	end, log := m.syncedEnds[id], m.node.Log.Lookup(id)
+	return end.Index >= at.Index && end.Term >= at.Term && log != nil && holds(log, at)
+}
+
 func (m *machine) holdsDurably(id cluster.RangeID, at cluster.Position) bool {
-	disk := m.disk.Clone()
-	disk.SetCapacity(ampleDisk)
-	disk.Crash(m.w.rand)
-	log, err := wal.Open(disk, "log", m.w.shape.log)
+	// A process that does not have the entry is not worth the look.
+	if m.process != nil {
+		if live := m.node.Log.Lookup(id); live == nil || !holds(live, at) {
+			return false
+		}
+	}
+	log, err := wal.Open(m.disk.Synced("log"), "log", m.w.shape.log)
 	if err != nil {
 		m.w.failf("%s: the log does not open after a power loss: %v", m, err)
 	}

@@ -60,6 +60,8 @@ type process struct {
 	owed map[cluster.RangeID]cluster.Position
 	// recovered is where each log ended when its seat was first seen to be cleared.
 	recovered map[cluster.RangeID]uint64
+	// syncedEnds is where each log ended at the latest sync.
+	syncedEnds map[cluster.RangeID]cluster.Position
 	// bases caches what the snapshots at the bases of its logs say.
 	bases map[cluster.RangeID]*rangestate.State
 }
@@ -99,7 +101,7 @@ func (m *machine) start() {
 	m.process = &process{
 		began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
-		recovered: map[cluster.RangeID]uint64{},
+		recovered: map[cluster.RangeID]uint64{}, syncedEnds: map[cluster.RangeID]cluster.Position{},
 	}
 	var err error
 	m.node, err = node.Open(node.Config{
@@ -249,6 +251,9 @@ func (m *machine) sync() {
 		return
 	}
 	if ticket, err := m.node.Log.Sync(); m.diskStep(err, m.sync) {
+		for _, id := range m.node.Seats.Ranges() {
+			m.syncedEnds[id] = m.node.Log.Group(id).Last()
+		}
 		m.after(m.w.upTo(m.w.shape.slowDisk/4), func() {
 			m.syncBegan = 0
 			m.node.Seats.Synced(m.clock(), ticket)
