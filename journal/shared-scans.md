@@ -42,9 +42,14 @@ nothing else, but its cores often waited for their host.
 | meter, 90 days | 0.99, 1.04, 1.11 | 1.04, 1.03, 0.89 | 3.47, 4.03, 3.25 |
 | feeder, a past hour | 0.83, 0.92, 1.25 | 1.02, 0.91, 1.46 | 13.4, 13.9, 18.1 |
 
-With 512 loops a meter's hour cost 0.144, 0.124 and 0.113 ms there, and the rate stayed near 32,000 a second. With a driver of
-two cores it cost 0.076 ms and the peer 0.165 (single runs, shared machine). That points at the client, whose router took one lock about 27
-times a query. Commit ca7545f splits that lock.
+With 512 loops a meter's hour cost 0.144, 0.124 and 0.113 ms there, and the rate stayed near 32,000 a second, which a driver of two
+cores exceeds. That points at the client, whose router took one lock about 27 times a query. Commit ca7545f splits that lock; its
+effect on 24 cores was not measured. These runs came after it, on a shared machine, with the store on four cores and the driver on two:
+
+| meter, one hour | Meterline | VictoriaMetrics |
+|---|---|---|
+| 64 loops | 0.070, 0.122, 0.087 | 0.123, 0.107, 0.093 |
+| 512 loops | 0.052, 0.076, 0.058 | 0.165 (one earlier run) |
 
 ## What did not pay
 
@@ -64,7 +69,7 @@ or between nodes at any moment. Sharing also needs a busy client: many quiet one
 
 ## What stands in the way
 
-**A meter's hour** is level with the peer, where the target is half. With 64 loops, task switches, sockets and the scheduler are still
+**A meter's hour** is level with the peer at 64 loops, where the target is half, and 1.4 to 2.4 times cheaper than the peer's best at 512. With 64 loops, task switches, sockets and the scheduler are still
 half of the CPU, as each wave wakes two peers. The two scans themselves are a fifth and the loop a seventh. Compaction after the moves
 that the load sets off is 6 to 16%. The next step is still to [spare most meters the directory](read-check.md#not-built).
 
