@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
+	"meterline/internal/protocol"
 	"meterline/internal/replica"
 )
 
@@ -234,5 +235,44 @@ func TestAPowerCutLiftsNoInheritedFence(t *testing.T) {
 		w.runFor(failoverLimit)
 		w.heal()
 		w.requireService("after a split, a mistaken forget, a restored disk and a power cut")
+	})
+}
+
+// A seat that is behind has missed both the order to forget a live node and its replacement. That seat will never answer a fence.
+func TestASurveyThatNamesAReplacedSeatIsAnswered(t *testing.T) {
+	script(t, func(w *world) {
+		w.spare()
+		r := w.settled(pointsRange)
+		mistaken, behind := r.witnesses[0], r.witnesses[1]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange && (to == behind || to == mistaken) })
+			return false
+		}
+		order := protocol.ForgetRequest{Seats: []protocol.ForgottenSeat{{Range: pointsRange, Seat: r.seatOf(mistaken)}}}
+		told := append(r.keepers, r.leader)
+		for _, m := range told {
+			m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
+		}
+		w.insist(pointsRange, "its seat is replaced", func(now *target) bool { return now.seatOf(mistaken) != r.seatOf(mistaken) })
+		w.runFor(time.Second)
+		for _, m := range told {
+			m.stop(false)
+		}
+		w.heal()
+		w.requireService("after three restarts")
+	})
+}
+
+// With a seat down, the fenced leader cannot recover by itself, and so never stands again.
+func TestNoSeatStaysLoyalToAFencedLeader(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		r.witnesses[0].stop(false)
+		w.forgetOnce(r.leader, false)
+		w.runFor(failoverLimit)
+		if w.aimAt(pointsRange) == nil {
+			w.failf("three running seats have elected no leader")
+		}
+		w.requireService("with one seat down and one forgotten")
 	})
 }
