@@ -94,9 +94,10 @@ func (s *seat) unforget(id cluster.SeatID) {
 }
 
 // isBack reports whether a seat that another holds to be forgotten is live and in good standing here.
-func (s *seat) isBack(id cluster.SeatID) bool {
-	node, listed := s.nodeOf(id)
-	return listed && s.host.Peers.Alive(node.Name) && !slices.Contains(s.meta.Forgotten, id)
+// It must be in the other's descriptor, since only then does that one press its fence and get an answer.
+func (s *seat) isBack(id cluster.SeatID, theirs *cluster.Route) bool {
+	other, listed := theirs.Seat(id)
+	return listed && s.host.Peers.Alive(other.Node.Name) && !slices.Contains(s.meta.Forgotten, id)
 }
 
 // answerFence stops the seat, once for each fence however often its message comes.

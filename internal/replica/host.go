@@ -131,13 +131,13 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 		h.learn(m.Route)
 	}
 	s := h.seats[m.Range]
+	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.From == s.lead && m.Route != nil && m.Route.Leader != s.lead {
+		s.leadStart = 0 // it has resigned, or been fenced
+	}
 	switch {
 	case m.Kind == KindSurvey:
 		h.answerSurvey(from, m)
-	case m.Kind == KindNews:
-		if s != nil && m.From == s.lead && m.Route != nil && m.Route.Leader != s.lead {
-			s.leadStart = 0 // it has resigned
-		}
+	case m.Kind == KindNews: // its route was all
 	case s != nil && s.id == m.To:
 		s.step(from, m)
 	default:

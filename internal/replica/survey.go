@@ -80,7 +80,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	}
 	held := &Holding{Suspect: true}
 	if s := h.seats[m.Range]; s != nil {
-		if slices.ContainsFunc(m.Forgotten, s.isBack) {
+		if slices.ContainsFunc(m.Forgotten, func(id cluster.SeatID) bool { return s.isBack(id, m.Route) }) {
 			return // the question is old, or the asker will soon hear from that seat
 		}
 		s.reads.census = nil // the asker may have lost what it vouched for
