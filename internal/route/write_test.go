@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -72,6 +73,37 @@ func TestRetryAfterSplitReachesBothHalvesOnce(t *testing.T) {
 		})
 		rows := []routetest.Row{row(2, 20, 1, 101), row(2, 22, 1, 102)}
 		w.write(rows...).wantSavedOnce(rows...)
+	}
+}
+
+// A split is learned, and the piece cut, while its first attempt is still out.
+func TestHalvesShareTheOutcomeOfAnAttemptMadeBeforeTheCut(t *testing.T) {
+	for name, savedFirst := range map[string]bool{"refused": false, "saved": true} {
+		t.Run(name, func(t *testing.T) {
+			w := warmWorld(t)
+			right := keys.Meter("2", "21").Start
+			w.onWrite(func(call *route.Call) reply {
+				var late reply
+				if savedFirst {
+					late = w.honest(call)
+				}
+				w.cluster.Split(right)
+				w.cluster.Evict(right)
+				if !savedFirst {
+					late = w.honest(call)
+				}
+				usual := w.delay
+				w.delay = func(string) time.Duration { w.delay = usual; return time.Second }
+				return late
+			})
+			rows := []routetest.Row{row(2, 20, 1, 101), row(2, 22, 1, 102)}
+			k := w.write(rows...)
+			if !savedFirst {
+				k.wantSavedOnce(rows...)
+			} else if saves := w.cluster.Saves(102); saves != 1 || errors.Is(k.op.Err(), route.ErrRefused) {
+				t.Errorf("saved %d times: %v", saves, k.op.Err())
+			}
+		})
 	}
 }
 
