@@ -39,6 +39,8 @@ type piece struct {
 	doubt bool
 	// open lists the attempts that have not ended, oldest first.
 	open []*Call
+	// whole is a piece that this one was cut from while it had attempts open. Those are this one's too.
+	whole *piece
 	// settled means saved, or replaced by smaller pieces.
 	settled bool
 
@@ -57,7 +59,12 @@ type piece struct {
 }
 
 // maybeSaved reports whether any attempt so far could have taken effect, or still can.
-func (p *piece) maybeSaved() bool { return p.doubt || len(p.open) > 0 }
+func (p *piece) maybeSaved() bool {
+	return p != nil && (p.doubt || len(p.open) > 0 || p.whole.maybeSaved())
+}
+
+// inDoubt reports whether an attempt that has ended could have taken effect.
+func (p *piece) inDoubt() bool { return p != nil && (p.doubt || p.whole.inDoubt()) }
 
 // target returns the seat to send the piece to now, if there is one.
 func (p *piece) target(e *env, route *cluster.Route) (string, bool) {

@@ -144,15 +144,18 @@ func (r *rounds) place(i int) (place, bool) {
 	return at, true
 }
 
-// cut replaces pieces[i] by two if it has points beyond a known bound. Replies
-// to its attempts are then ignored: the halves go again, and count as repeats.
+// cut replaces pieces[i] by two if it has points beyond a known bound. The halves
+// go again, and count as repeats. Replies to its attempts then only settle their doubt.
 func (r *rounds) cut(i int, at place) {
 	p := r.pieces[i]
 	bound := r.points.Search(at.span.End)
 	if bound >= p.to {
 		return
 	}
-	half := piece{sized: p.sized, since: p.since, doubt: p.maybeSaved(), registered: p.registered}
+	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered}
+	if len(p.open) > 0 {
+		half.whole = p
+	}
 	left, right := half, half
 	left.from, left.to, left.first, left.floor = p.from, bound, p.first, p.floor
 	right.from, right.to, right.first, right.floor = bound, p.to, r.points.Key(bound), at.span.End
@@ -192,6 +195,11 @@ func (r *rounds) receive(a *attempt) {
 	r.env.end(call)
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
+		if call.err == nil {
+			p.doubt = p.doubt || !savedNothing(reply.Results[i].Fault.Code)
+		} else {
+			p.doubt = p.doubt || call.failure != NotSent && call.failure != Denied
+		}
 		switch {
 		case p.settled:
 		case call.err == nil:
@@ -199,9 +207,18 @@ func (r *rounds) receive(a *attempt) {
 		case call.failure == Denied:
 			r.fail(denied(call))
 		default:
-			p.doubt = p.doubt || call.failure != NotSent
 			p.failed(a.addr, call.err.Error())
 		}
+	}
+}
+
+// savedNothing reports whether a code shows that the attempt it answers had no effect.
+func savedNothing(code protocol.Code) bool {
+	switch code {
+	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -228,9 +245,9 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, addr, result.Index)
-		if p.doubt && !r.repeatable {
+		if p.inDoubt() && !r.repeatable {
 			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))
-		} else if (len(p.open) == 0 || r.repeatable) && result.Index > p.since {
+		} else if (!p.maybeSaved() || r.repeatable) && result.Index > p.since {
 			p.nextAt = 0
 		} else {
 			p.failed(addr, FaultText(fault))
@@ -240,10 +257,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	case protocol.Overloaded:
 		p.complaints.note(addr, FaultText(fault))
 		p.pause(r.env, 20*time.Millisecond, 500*time.Millisecond)
-	case protocol.Moved, protocol.NotLeader, protocol.Unavailable:
-		p.failed(addr, FaultText(fault))
 	default:
-		p.doubt = true
 		p.failed(addr, FaultText(fault))
 	}
 }
