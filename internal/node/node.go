@@ -9,6 +9,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -35,7 +36,9 @@ type Config struct {
 	Seeds []string
 	Disk  vfs.FS
 	// Rand must be seeded afresh at every start.
-	Rand      *rand.Rand
+	Rand *rand.Rand
+	// Dice, if set, takes the place of Rand in the balancer.
+	Dice      *rand.Rand
 	Heartbeat time.Duration
 	Tuning    replica.Tuning
 	Policy    balance.Policy
@@ -90,7 +93,7 @@ func Open(config Config, now time.Duration) (*Node, error) {
 	if err := n.index.HintsError(); err != nil {
 		n.logger.Warn("starting without the stored hints", "error", err)
 	}
-	n.balancer = balance.New(config.Policy, n.rand, n.logger)
+	n.balancer = balance.New(config.Policy, cmp.Or(config.Dice, n.rand), n.logger)
 	n.Seats, err = replica.Open(replica.Config{
 		Self: n.Self, Rand: n.rand, Log: n.Log, Stores: n.Stores, Peers: n.peers,
 		Index: &n.index, Tuning: config.Tuning, Logger: n.logger,

@@ -3,6 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -56,6 +58,8 @@ type process struct {
 	// failing means that its disk is about to return errors.
 	failing bool
 	trap    *trap
+	// unlucky makes its balancer lose every throw, so that it begins only what it must.
+	unlucky bool
 	// owed is what had been committed when it began.
 	owed map[cluster.RangeID]cluster.Position
 	// recovered is where each log ended when its seat was first seen to be cleared.
@@ -64,6 +68,19 @@ type process struct {
 	syncedEnds map[cluster.RangeID]cluster.Position
 	// bases caches what the snapshots at the bases of its logs say.
 	bases map[cluster.RangeID]*rangestate.State
+}
+
+// dice are a balancer's source of chance.
+type dice struct {
+	of   *process
+	fair *rand.Rand
+}
+
+func (d dice) Uint64() uint64 {
+	if d.of.unlucky {
+		return math.MaxUint64
+	}
+	return d.fair.Uint64()
 }
 
 func (m *machine) String() string { return m.self.Name }
@@ -103,9 +120,10 @@ func (m *machine) start() {
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
 		recovered: map[cluster.RangeID]uint64{}, syncedEnds: map[cluster.RangeID]cluster.Position{},
 	}
+	random := w.fork()
 	var err error
 	m.node, err = node.Open(node.Config{
-		Self: m.self, Seeds: w.seeds(), Disk: m.disk, Rand: w.fork(), Heartbeat: node.DefaultHeartbeat,
+		Self: m.self, Seeds: w.seeds(), Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: w.logger(m.self.Name),
 	}, m.clock())
 	if err != nil {

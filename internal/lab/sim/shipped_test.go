@@ -239,10 +239,10 @@ func TestRecoveryCountsNoRepliesFromNodesThatHaveSinceRestarted(t *testing.T) {
 // CockroachDB 50865.
 func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 	tell(t, func(w *world) {
-		positions := func(ids []cluster.RangeID) (sum uint64) {
+		positions := func(routes []cluster.Route) (sum uint64) {
 			for _, m := range w.running() {
-				for _, id := range ids {
-					if log := m.node.Log.Lookup(id); log != nil {
+				for _, route := range routes {
+					if log := m.node.Log.Lookup(route.ID); log != nil {
 						sum += log.HardState().Term + log.Last().Index
 					}
 				}
@@ -250,53 +250,61 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 			return sum
 		}
 		m := pick(w, w.running()...)
-		// The balancer moves by chance, and may take a minute or two to come to rest.
-		still := func() bool {
-			var ids []cluster.RangeID
-			for _, route := range w.newestRoutes() {
-				ids = append(ids, route.ID)
-			}
-			before := positions(ids)
-			w.runFor(25 * time.Second)
-			return positions(ids) == before
+		w.runFor(30 * time.Second)
+		stillFor := func(d time.Duration) bool {
+			before := positions(w.newestRoutes())
+			w.runFor(d)
+			return positions(w.newestRoutes()) == before
 		}
-		for began := w.now; !still(); {
-			if w.now-began > 3*time.Minute {
+		// A move for balance may begin at any time, so a machine's dice are held until it has something to react to.
+		// Those across a wide gap in bytes rightly go on during an absence, and must be over first.
+		for began, rested := w.now, false; ; rested = stillFor(25 * time.Second) {
+			w.holdDice(true)
+			if w.until("the moves under way have ended", func() bool { return stillFor(3 * time.Second) }); rested || w.gapInBytes() < 0.35 {
+				break
+			}
+			if w.holdDice(false); w.now-began > 3*time.Minute {
 				w.failf("the ranges never fall asleep")
 			}
 		}
-		var others []cluster.RangeID
-		for _, route := range w.newestRoutes() {
-			if held, _ := m.node.Seats.Held(route.ID); !held.Leading {
-				others = append(others, route.ID)
-			}
-		}
-		before := map[cluster.RangeID]uint64{}
-		for _, id := range others {
-			before[id] = positions([]cluster.RangeID{id})
-		}
-		woken := func(id cluster.RangeID) bool { return positions([]cluster.RangeID{id}) != before[id] }
-		noticed := func(other *machine) bool {
-			return other != m && slices.ContainsFunc(other.node.Seats.Ranges(), func(id cluster.RangeID) bool {
-				held, _ := other.node.Seats.Held(id)
-				return len(held.Stats.Silent) > 0
-			})
-		}
+		others := slices.DeleteFunc(w.newestRoutes(), func(route cluster.Route) bool {
+			held, _ := m.node.Seats.Held(route.ID)
+			return held.Leading
+		})
+		before := positions(others)
 		w.note("pause", m)
-		m.paused = true
-		resumeAt := w.now + 2*time.Second
-		// A last move for balance may begin at any time. Before anyone has noticed the pause, it is not the cause.
-		for w.now < resumeAt && !slices.ContainsFunc(w.running(), noticed) {
-			if at := slices.IndexFunc(others, woken); at >= 0 && len(others) == len(before) {
-				others = slices.Delete(others, at, at+1)
-			}
-			w.runFor(5 * time.Millisecond)
+		m.paused, m.unlucky = true, false
+		for _, each := range w.running() {
+			w.asSoonAs(func() bool { return each == m || each.missesAPartner() }, func() { each.unlucky = false })
 		}
-		w.runFor(resumeAt - w.now)
+		w.runFor(2 * time.Second)
 		m.resume()
 		w.runFor(300 * time.Millisecond)
-		if slices.ContainsFunc(others, woken) {
+		if positions(others) != before {
 			w.failf("ranges that %s did not lead held elections or wrote entries", m)
 		}
 	})
+}
+
+func (m *machine) missesAPartner() bool {
+	return slices.ContainsFunc(m.node.Seats.Ranges(), func(id cluster.RangeID) bool {
+		held, _ := m.node.Seats.Held(id)
+		return len(held.Stats.Silent) > 0
+	})
+}
+
+func (w *world) holdDice(held bool) {
+	for _, m := range w.running() {
+		m.unlucky = held
+	}
+}
+
+// gapInBytes returns how far the fullest and emptiest machines are apart, in means. As in the balancer, a mean is four small ranges at least.
+func (w *world) gapInBytes() float64 {
+	var held []int64
+	var sum int64
+	for _, m := range w.running() {
+		held, sum = append(held, m.node.Machine().Bytes), sum+m.node.Machine().Bytes
+	}
+	return float64(slices.Max(held)-slices.Min(held)) / float64(max(sum/int64(len(held)), 4*w.shape.policy.MinSplitBytes))
 }
