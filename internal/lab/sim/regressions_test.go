@@ -105,6 +105,35 @@ func TestALeaderWhoseEntriesDoNotGetThroughYields(t *testing.T) {
 	})
 }
 
+// The leader hears a majority, of which one is recovering and one is jammed. That one could elect another with the rest.
+func TestAJammedLeaderYieldsToSeatsThatItCannotHear(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		recovering, bridge := r.witnesses[0], r.witnesses[1]
+		w.weather.cut.part([]*machine{r.leader, recovering}, r.keepers)
+		w.weather.jammed.part([]*machine{r.leader}, []*machine{bridge})
+		recovering.stop(false)
+		recovering.start()
+		w.runFor(failoverLimit)
+		w.requireService("with a seat recovering, two cut off and one jammed")
+	})
+}
+
+func TestALeadIsNotPassedToAJammedSeatAgainAndAgain(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		// The first keeper in the descriptor is the first choice.
+		first := r.Seats[slices.IndexFunc(r.Seats, func(s cluster.Seat) bool { return s.Keeper && s.ID != r.seatOf(r.leader) })]
+		w.weather.jammed.part([]*machine{r.leader}, []*machine{w.byAddr[first.Node.Addr]})
+		w.complain(w.write(w.clients[0], w.spread()))
+		free, total, _ := r.leader.disk.Space()
+		r.leader.disk.SetCapacity(total - free)
+		r.leader.full = true
+		w.runFor(failoverLimit)
+		w.requireService("with the leader's disk full and one link jammed")
+	})
+}
+
 // The seat that is leaving is alone in holding the newest entry, so it wins, and then removes itself.
 func TestNoSeatStaysLoyalToALeaderThatHasRemovedItself(t *testing.T) {
 	script(t, func(w *world) {
