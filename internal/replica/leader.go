@@ -115,13 +115,18 @@ func (s *seat) tickLeader() {
 // entriesAreJammed reports whether the leader lacks a majority because seats that
 // answer heartbeats, and are well, get no entries. Large messages may fail where small ones pass.
 func (s *seat) entriesAreJammed() bool {
-	jammed := func(other cluster.Seat) bool {
-		return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat) &&
-			s.reportOf(other) != nil
-	}
 	d := &s.state.Descriptor
-	return slices.ContainsFunc(d.Seats, jammed) && !d.Majority(func(other cluster.Seat) bool { return s.canSync(other) && !jammed(other) }) &&
-		d.Majority(s.canSync)
+	return slices.ContainsFunc(d.Seats, s.isJammed) && !d.Majority(func(other cluster.Seat) bool { return s.canSync(other) && !s.isJammed(other) }) &&
+		s.couldElect()
+}
+
+func (s *seat) isJammed(other cluster.Seat) bool {
+	return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat) && s.reportOf(other) != nil
+}
+
+// couldElect reports whether a majority may be able to sync a vote. Seats that this one does not hear may vote for the next.
+func (s *seat) couldElect() bool {
+	return s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) == nil || s.canSync(other) })
 }
 
 func (s *seat) canSync(other cluster.Seat) bool {
@@ -298,7 +303,7 @@ func (s *seat) successor() cluster.SeatID {
 		if fitness > 0 && s.hasRoom(other) && s.canSync(other) && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
 			fitness += maxFitness
 		}
-		if fitness > bestFitness && s.keepsUp(other.ID) {
+		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {
 			best, bestFitness = other.ID, fitness
 		}
 	}
@@ -320,8 +325,7 @@ func (s *seat) yieldIfUnfit() {
 func (s *seat) transfer(to cluster.SeatID) bool {
 	l, now := s.leader, s.host.now
 	// An election that no majority can sync would leave the range with no leader.
-	// Seats that this one does not hear may still vote for the next.
-	if now < l.transferAt || !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) == nil || s.canSync(other) }) {
+	if now < l.transferAt || !s.couldElect() {
 		return false
 	}
 	// Writes wait during a transfer, so one that fails is not repeated at once.
