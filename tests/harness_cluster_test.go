@@ -231,8 +231,21 @@ func (c *cluster) named(name string) *node {
 }
 
 // ranges lists the ranges of points in key order, leaving out those of the directory.
-func (c *cluster) ranges() (spans []span) {
+func (c *cluster) ranges() []span {
 	c.t.Helper()
+	_, points := c.allRanges()
+	return points
+}
+
+func (c *cluster) directory() []span {
+	c.t.Helper()
+	directory, _ := c.allRanges()
+	return directory
+}
+
+func (c *cluster) allRanges() (directory, points []span) {
+	c.t.Helper()
+	var spans []span
 	var ranges []client.Range
 	eventually(c.t, "the list of ranges", func() (err error) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
@@ -241,7 +254,7 @@ func (c *cluster) ranges() (spans []span) {
 		return err
 	})
 	first := slices.IndexFunc(ranges, func(r client.Range) bool { return r.From == "points" })
-	for _, r := range ranges[first:] {
+	for _, r := range ranges {
 		s := span{id: r.ID, from: r.From, to: r.To, leader: c.named(r.Leader)}
 		for _, seat := range r.Seats {
 			if s.seats = append(s.seats, c.named(seat.Node.Name)); seat.Role == "keeper" {
@@ -250,7 +263,7 @@ func (c *cluster) ranges() (spans []span) {
 		}
 		spans = append(spans, s)
 	}
-	return spans
+	return spans[:first:first], spans[first:]
 }
 
 // settle waits until the cluster is healthy, with no split or move under way, and returns its ranges.

@@ -79,7 +79,7 @@ func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: megabyte / 2})
 	f := c.fill(5)
 	spans := c.stillFor(settleTime)
-	leaver := c.busiest(spans)
+	leaver, directoryWas := c.busiest(spans), c.directory()[0]
 	// Slow every node down, so that no copy is finished, by the target or by a stand-in.
 	for _, n := range c.nodes {
 		n.flags = append(n.flags, "--repair-rate", "1KiB")
@@ -102,7 +102,11 @@ func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
 	target.awaitMetric("meterline_seats", positive)
 
 	// With the two other keepers of a range gone, only the retiring node can answer for it.
-	// The tiny directory may have been handed over, so this reads by feeder.
-	kill(without(keptBy(spans, leaver)[0].keepers, leaver)...)
-	check(t, f.read(t.Context(), c.connect(c.running()...), wholeFleet()))
+	// The tiny directory may have been handed over to a node that is still copying, so one of its old keepers is spared.
+	steady := slices.DeleteFunc(c.directory()[0].keepers, func(n *node) bool { return !slices.Contains(directoryWas.keepers, n) })
+	kept := keptBy(spans, leaver)
+	at := slices.IndexFunc(kept, func(s span) bool { return len(without(steady, without(s.keepers, leaver)...)) > 0 })
+	check(t, expect(at >= 0, "all that %s keeps has the directory's other keepers, %v", leaver, steady))
+	kill(without(kept[at].keepers, leaver)...)
+	f.verify()
 }
