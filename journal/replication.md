@@ -61,6 +61,9 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | review | `status` counted a keeper behind the trimmed log as whole, and ignored all reports in a leader's first second. | Neither. |
 | a story written for an earlier fix | A new seat whose disk hung went on reporting, so its move never ended, and nor could any repair of that range begin. | The move is given up after 10 s. |
 | the release's folders | Five nodes that all restarted at new addresses stuck in two starts of eight: one that had found half of its partners stopped looking. | It asks a live partner where the rest are. |
+| simulator | Two of those fixes broke service: a survey was ignored for ever if it named a live node whose seat had been replaced, and followers stayed loyal for 6 s to a leader that had obeyed a fence. | The asker's descriptor decides. A request to rejoin ends loyalty. |
+| simulator | With a jammed link and a partition or a full disk together, the lead stayed where it was useless. | No lead is offered to a jammed seat, and unheard seats count as able to elect. |
+| simulator | A write that was cut at a new bound while its call was open ended as unknown, though every attempt was refused. | The halves learn that call's outcome. |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
 

@@ -41,6 +41,12 @@ var portOffset, portsUsed = rand.IntN(portCount), atomic.Int32{}
 func freeAddr(t *testing.T) string {
 	for range portCount {
 		addr := "127.0.0.1:" + strconv.Itoa(firstPort+(portOffset+int(portsUsed.Add(1)))%portCount)
+		// The UDP port of that number keeps other runs of these tests away, also while the node is down.
+		claim, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { claim.Close() })
 		if listener, err := net.Listen("tcp", addr); err == nil {
 			listener.Close()
 			return addr

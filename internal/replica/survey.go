@@ -210,6 +210,9 @@ func (s *seat) concludeSurvey() bool {
 			return true
 		}
 	default:
+		if len(s.meta.Forgotten) > 0 {
+			s.raiseFence() // this seat's own report vouches for the fence too
+		}
 		s.setGoal(g)
 		return true
 	}
