@@ -49,7 +49,20 @@ did as well (49 copies against 36 for a hot district, and equally still at rest)
   Never cutting one below `--split-bytes` would leave up to 2 GiB of a fast series on three machines.
 - **The floor** was 1 MiB. A new cluster of 24 nodes then had 54 ranges after 50 s, and stayed at 1.2 to 1.3 times the mean bytes. At 512 KiB it has 115, and 1.13.
 
+## A copy made only to be dropped
+
+An idle simulated cluster never fell asleep: every ten seconds or so a range gained a keeper and dropped the same one. The leader's promises for a move show the old keeper as
+already relieved, and they were still counted when it chose which of the four to drop. So any move whose gap was under twice the range's size was undone, and then looked
+worth making again. It takes ranges that are a large part of a machine, which the model's stories lacked. With such ranges 2 of 40 *model* runs kept copying, and none once a
+move's own promises were set aside for that choice.
+
+## The backlog, which now misses
+
+It met the target (1.31 to 1.45 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Now it is 1.48 and 1.98, and a third run was at 2.17 after 30 s.
+In that run eight nodes used 0.19 to 0.27 cores against about 0.14 for the rest, while counted work explained only a fifth to a third of the difference. Several of the eight led next to nothing.
+We infer, without a profile, that the rest is the sync that each seat pays for each of 100 entries a second. A collector's batch spans its feeder, so a cut would put that cost on five more
+machines and take it from none. That lowers the ratio by raising the median, and we did not do it. Fewer, larger entries would be the real cure.
+
 ## Not done
 
-Nothing merges ranges. A range with a silent seat is not relieved of load until it is repaired. A feeder whose queries are all feeder-wide and small gains only five keepers in place of three.
-The rate that a burst can reach on saturated one-core machines has not been measured.
+Nothing merges ranges. A range with a silent seat is not relieved of load until it is repaired. A burst of reads on one feeder has [its own entry](hot-feeder.md).

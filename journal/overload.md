@@ -35,4 +35,40 @@ Single runs on a shared machine, the first two on different commits and under di
 | 10,000, after | 7,100 | 18 to 29 ms | 0 of 80 | 108 ms |
 | 5,000, after | 5,000 | 3 to 5 ms | 0 of 80 | 64 ms |
 
-A quiet machine's figures are in [performance](../docs/performance.md).
+## It was not enough
+
+That result stopped short of twice the capacity. Eight nodes, each confined to a core, served 12,800 `daily` queries a second. Offered 18,000, the p99 was 8 s, and at 24,000 writes
+failed. There were five causes. The last four showed only in a model of queues in the router's tests, or on reading the code.
+
+| cause | remedy |
+|---|---|
+| A refusal costs a node nearly what a small scan does, and the excess queued in the client for a connection, ahead of writes. | The client keeps a window of silent scans for each node that has refused. A query that does not fit ends before anything is sent. |
+| "A query that has begun goes on" covered nearly all, since a directory scan or one of many ranges got through. | Begun now means that the caller has been given a point. |
+| A keeper that refused was asked last for a second, which idled a third of the range. | Overload no longer counts for that. With windows alone the model served 56% of its capacity; with this, 97%. |
+| A queue in the client is invisible to the node, which then never refuses. | Answers that take over 100 ms for half a second, with 64 scans behind them, narrow the window too. |
+| After 200 ms every scan was hedged whatever the budget, up to eight times. | Not if its node is answering and has a long queue. |
+
+We had rejected a bound in the client because it does nothing about three thousand gateways. That is so, and the node still sheds. But the node alone does nothing about one busy gateway.
+A fixed bound would refuse short bursts that succeed today, so a window exists only after evidence, and ends a second after it last turned a query away.
+
+The node's bound of 32 waiting scans a core may also have left it idle (5.4 to 6.5 of 8 cores in use), since read checks wait on peers that are just as busy. It is now 192 while the mean
+wait for a core is under 6 ms, and 6.7 to 7.2 cores were in use. Other changes lie between those two runs.
+
+| eight one-core nodes, `daily`, offered a second | 8,000 | 12,000 | 16,000 | 24,000 | 32,000 |
+|---|---|---|---|---|---|
+| before (268f1bc; 11,000 and 14,000 in place of 12,000 and 16,000): served | all | 10,400 | 11,800 | void | void |
+| p99 of those, ms | 39 | 67 | 77 | 11,900 | 9,500 |
+| with windows (04b2c1a, which also has cheaper small scans): served | 7,600 | 11,800 | 14,700 | 16,800 | 17,100 |
+| p99 of those, ms | 73 | 45 | 50 | 50 | 45 |
+| p99 to a refusal, ms | 53 | 23 | 30 | 18 | 22 |
+
+One run each, on a virtual machine whose host took back 4% of its time. No write failed with windows, and the slowest took 60 ms.
+
+## What is left
+
+- Refusals begin before the cores are full: 4% at 8,000 above, in a step that the host disturbed.
+- Under overload the queries served are the cheaper ones, since a wide query needs room in more windows. So the count served overstates capacity. We first took half of it as
+  "half of capacity" for the fault runs, and that load was itself an overload.
+- A client that has no CPU left for its own answers still piles up its callers' goroutines. The driver did at about 45,000 queries a second.
+
+Current figures are in [performance](../docs/performance.md).
