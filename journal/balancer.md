@@ -58,8 +58,8 @@ move's own promises were set aside for that choice.
 
 ## The backlog, which now misses
 
-It met the target (1.31 to 1.45 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Now it is 1.48 and 1.98, and a third run was at 2.17 after 30 s.
-In that run eight nodes used 0.19 to 0.27 cores against about 0.14 for the rest, while counted work explained only a fifth to a third of the difference. Several of the eight led next to nothing.
+It met the target (1.31 to 1.42 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Now it is 1.48 and 1.98, and a third run was at 2.17 after 30 s.
+In that run eight nodes used 0.19 to 0.27 cores against about 0.14 for the rest, while counted work explained only a fifth to two fifths of the difference. Several of the eight led next to nothing.
 We infer, without a profile, that the rest is the sync that each seat pays for each of 100 entries a second. A collector's batch spans its feeder, so a cut would put that cost on five more
 machines and take it from none. That lowers the ratio by raising the median, and we did not do it. Fewer, larger entries would be the real cure.
 

@@ -38,7 +38,7 @@ Single runs on a shared machine, the first two on different commits and under di
 ## It was not enough
 
 That result stopped short of twice the capacity. Eight nodes, each confined to a core, served 12,800 `daily` queries a second. Offered 18,000, the p99 was 8 s, and at 24,000 writes
-failed. There were five causes. The last four showed only in a model of queues in the router's tests, or on reading the code.
+failed. There were five causes. The third and the last showed first in a model of queues in the router's tests.
 
 | cause | remedy |
 |---|---|
