@@ -20,7 +20,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [The head](head.md) | Recent points in memory |
 | | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
 | **Looking after itself** | [Balancer](balancer.md), [placement](placement.md), [repair](repair.md) | What moves, where to, and when? |
-| | [A thousand processes](a-thousand-processes.md) | What broke as the cluster grew? |
+| | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
 | | [Overload](overload.md) | What gives way when there is too much to do? |

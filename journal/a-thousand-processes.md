@@ -81,4 +81,5 @@ the limit on threads. The start took 6 to 13 s, and a node has 8 threads.
 - **Neither size came to rest** within 120 s, where rest is at most 1% of the nodes changing seats in 10 s.
   Bytes are even long before, but small moves go on: 3% of 1,000 nodes and 6% of 100 in the last window
   before the measurement. The idle figures include those moves, and the connections that they leave open.
+  The model traced them to [ties without a margin](placement.md#partners). That is mended there, and has not been measured again on processes.
 - An offer reaches only one leader, so it should not be discounted like a stranger that all can see.

@@ -82,6 +82,6 @@ their own splits. It now takes the range's seats away instead.
 - In the fastest growth a new client's p99 is 14 hops at 1,000 splits a second, and 17 at 3,300.
 - Warm searches take one hop 99% of the time only just: 98.96% to 99.31% over the runs
   at 3,000 machines, and 98.97% at 10,000. That is with a day's churn in 10,000 searches.
-- The partition fix has been run at up to 3,000 machines, not at 10,000.
+- At 10,000 machines the partition fix has been run with up to 50,000 ranges, not with 200,000.
 - The model of consensus is simple: elections take 1.5 s, messages 1 ms, and no
   machine is slow.
