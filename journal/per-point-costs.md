@@ -54,7 +54,7 @@ Keeping series in order fetched a name at each step of a binary search. Each id 
 neighbouring meter numbers tied and a first reading took 2.1 µs. The longest call is probably the hash table doubling.
 
 New meters are now looked for in one pass over each file, so that neighbours share a page. Scattered ones share nothing, and got slower.
-Both halves of a split still start with empty tables, and pay for first contact again.
+Both halves of a split started with empty tables, and paid for first contact again, until [they inherited them](write-costs.md).
 
 ## Reads
 
