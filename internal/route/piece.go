@@ -37,6 +37,8 @@ type piece struct {
 	since uint64
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
+	// evicted means that a leader has refused it because it no longer knows the writer.
+	evicted bool
 	// open lists the attempts that have not ended, oldest first.
 	open []*Call
 	// whole is a piece that this one was cut from while it had attempts open. Those are this one's too.
@@ -164,6 +166,9 @@ func (p *piece) describe() string {
 	}
 	for _, call := range p.open {
 		p.complaints.silent(call.Addr)
+	}
+	if p.evicted && p.maybeSaved() {
+		return describeRange(p.route, p.complaints) + "; the writer is not in the retry table, so the range cannot tell whether an unanswered attempt was saved"
 	}
 	return describeRange(p.route, p.complaints)
 }

@@ -245,7 +245,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, addr, result.Index)
-		if p.inDoubt() && !r.repeatable {
+		if p.evicted = true; p.inDoubt() && !r.repeatable {
 			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))
 		} else if (!p.maybeSaved() || r.repeatable) && result.Index > p.since {
 			p.nextAt = 0
