@@ -230,7 +230,15 @@ func (w *world) requireServiceInLull() {
 	was, heals, judged := w.weather, w.heals, w.notePremise()
 	w.weather.loss, w.weather.straggling = 0, 0
 	w.runFor(failoverLimit)
-	if err := w.tryService("in the storm"); err != nil {
+	armed := slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
+	err := w.tryService("in the storm")
+	// A disk error or a trap that was set earlier may strike only now. Its failover then gets the same time as any other.
+	if err != nil && slices.ContainsFunc(armed, func(m *machine) bool { return m.process == nil }) {
+		w.counts["faults that struck during a check"]++
+		w.runFor(failoverLimit)
+		err = w.tryService("in the storm")
+	}
+	if err != nil {
 		w.requireThirdSeatDown(judged, err)
 	}
 	if w.heals == heals {
