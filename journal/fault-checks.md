@@ -38,7 +38,8 @@ half of a run's calls are owed service. This is the only rule that the store has
 |---|---|---|
 | In a bridged partition, 115 writes through six healthy gateways failed until it ended. | The leader kept its majority through the bridge, and they could not dial it. | Fixed: the lead passes to the seat that hears most others. Six more such cuts passed. |
 | With three or four of nine nodes out, live nodes called each other silent for a few seconds: three times, with 1 to 51 calls failed. | Each came within 3 s of repair starting to move seats, once 89 in 2 s. Of two runs side by side, the one with repair put off had none. | Addressed in 9a1ee70. No full run since has shown it, but two of the four before did not either. |
-| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Addressed in a1f96c6, and not confirmed: two requests for machines to repeat the run were refused. |
+| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Eased by a1f96c6, and not cured. At e4d2224 it took 13.8 s, and clients ran out of descriptors again. |
+| On separate machines, 34 queries of ranges with a majority failed while other ranges had none. | Probably load shedding: see [below](#the-second-run-on-separate-machines). | Open at e4d2224. |
 | About 6,180 calls failed in one minute. | The machine's load average was 280, and the recorder's own timers ran up to 1.8 s late. | Put down to the machine. |
 
 The short test failed in the same way when pinned to two cores at a load average of 122. With priority on two cores it
@@ -97,9 +98,49 @@ at 82% of their CPU after nine minutes and at 100% by the end. Calls carried 14.
 
 Power loss there dropped unsynced writes: a test file written just before one was lost on all eight machines that were examined.
 
+## The second run on separate machines
+
+It repeated the first at e4d2224, with the same machines' sizes, rates and drawn faults, but with 8% of queries for whole histories.
+It kept the six promises, and failed `no-service` 34 times in 534,239 calls. Calls carried 14.9 million points in and 149.5 million out,
+through 285 splits and 1,859 seat moves. 8,183 writes could reach no majority, and 4,140 keys were corrected. The servers were at 63% of
+their CPU after nine minutes, and at 92% after thirty.
+
+| fault | times |
+|---|---|
+| Power loss on one, two or four | 31 |
+| Power loss on all | 18 |
+| Power loss on all, with two silent for 93 s and then back with empty disks | 1 |
+| Power loss on two, which came back with copies of their disks from 27 s before | 1 |
+| Two destroyed at once. One was replaced after four minutes, and the other never. | 1 |
+| Partition in two, or in five pairs | 30 |
+| One-way packet loss from two; a bridged partition | 6; 1 |
+| Pause of one or two, for 2 to 12 s | 12 |
+| All disks held to 400 operations a second, through two of the power losses | 1 |
+
+New machines were hard to get, so it differed from the first run:
+
+- Nine servers carried the load from minute 17. The tenth counts as down in every later fault, and for the final read-back its name pointed to a live node.
+- In the long blackout two machines were cut off and wiped, where the first run destroyed them.
+- The last seven of the drawn faults were left out for time.
+
+A test file written just before a power loss was lost on all nine.
+
+**The 34 failures.** The verdict prints seven, and each was refused as overload. At least 16 came 6 to 9 s into a power loss of four
+nodes, and one came 2 s after a partition in halves. This cause comes from reading the code, and has not been reproduced. Scans of ranges
+with no majority wait for their read checks. A node counts them as starting, so a little lag makes it shed scans of any range. A client
+counts them in its window for that node, which then stays full, and it fails queries of sound ranges without sending them. So the
+shedding that was added after the first run lets an outage spread.
+
+**The long blackout passed, narrowly.** The last failed call began 13.8 s after it. After short blackouts that took up to 4.2 s, and 10 s
+with slow disks. The recorder reached its limit of 20,000 files 40 s before the end, which failed 3,787 calls; about 2,000 of those files were
+dials to the destroyed machine. A minute later, the seven nodes that had stayed up still had 3,000 to 4,070 connections of the 4,096 allowed.
+Pacing each node's dials delays that pile-up, but a long outage still completes it.
+
 ## What is weak
 
 - Seats are sampled once a second, and the rules that count them take every sample from before a fault to after the call.
   With three or more nodes down or recovering, that excuses some calls that were owed.
 - Reads lock in a point from their end, not from the moment that it arrived.
-- The record of 34 minutes is 1.3 GB, and checking it took 8 minutes on one core.
+- A record of 34 minutes is 1.3 to 1.6 GB, and checking it takes 7 or 8 minutes on one core. A throwaway version that checked four reads at once,
+  with one lock for its findings, was slower.
+- The verdict prints only a few violations of each rule, and the rest cannot be listed.
