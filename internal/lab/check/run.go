@@ -124,19 +124,26 @@ func recordWhile(dir string, load record.Config, meanwhile func(*history.Writer,
 
 var errViolated = errors.New("the record breaks a promise")
 
+// violationsFile, in a record's folder, lists every violation. The verdict prints only a few.
+const violationsFile = "violations.txt"
+
 // judge checks the record in a folder and prints the verdict.
 func judge(dir string, out io.Writer) error {
 	h, err := history.Open(dir)
 	if err != nil {
 		return err
 	}
-	report, err := verify.Check(h)
+	listing, err := os.Create(filepath.Join(dir, violationsFile))
 	if err != nil {
+		return err
+	}
+	report, err := verify.Check(h, listing)
+	if err := errors.Join(err, listing.Close()); err != nil {
 		return err
 	}
 	fmt.Fprint(out, report)
 	if !report.Passed() {
-		return fmt.Errorf("%w; see `meterlab check show %s --call N`", errViolated, dir)
+		return fmt.Errorf("%w; see %s and `meterlab check show %s --call N`", errViolated, listing.Name(), dir)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"testing"
@@ -73,7 +74,7 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 			each(r)
 		})
 	}
-	report, checkErr := verify.Check(h)
+	report, checkErr := verify.Check(h, io.Discard)
 	if err := errors.Join(err, checkErr); err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ type Report struct {
 	// MinorityWrites were sent where they could reach no majority.
 	MinorityWrites                     int
 	CorrectedKeys, CorrectedOperations int
+
+	listing io.Writer
 }
 
 // Violations are the breaches of one rule. A call counts once, however many of its points are wrong.
@@ -41,8 +44,9 @@ type Tally struct {
 	end               time.Duration
 }
 
-func newReport() *Report {
+func newReport(listing io.Writer) *Report {
 	return &Report{
+		listing:    listing,
 		Violations: map[Rule]*Violations{},
 		Writes:     Tally{Outcomes: map[history.Outcome]int{}},
 		Reads:      Tally{Outcomes: map[history.Outcome]int{}},
@@ -65,9 +69,11 @@ func (r *Report) violate(rule Rule, call int64, format string, args ...any) {
 	}
 	v.lastCall = call
 	v.Count++
+	words := fmt.Sprintf(format, args...)
+	fmt.Fprintf(r.listing, "%s: %s\n", rule, words)
 	// The first few, and then ever fewer, so that a flood does not hide later episodes.
 	if v.Count <= maxExamples/3 || v.Count&(v.Count-1) == 0 && len(v.Examples) < maxExamples {
-		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
+		v.Examples = append(v.Examples, words)
 	}
 }
 

@@ -8,6 +8,7 @@ package verify
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"meterline/internal/lab/check/history"
@@ -47,9 +48,10 @@ type checker struct {
 	model    *model
 }
 
-// Check returns the verdict on a history. An error means that the record could not be read.
-func Check(h *history.History) (*Report, error) {
-	c := &checker{report: newReport(), model: newModel()}
+// Check returns the verdict on a history, and lists each violation as it is found.
+// An error means that the record could not be read.
+func Check(h *history.History, listing io.Writer) (*Report, error) {
+	c := &checker{report: newReport(listing), model: newModel()}
 	var err error
 	if c.timeline, err = newTimeline(h); err != nil {
 		return nil, err

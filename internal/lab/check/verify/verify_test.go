@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 // story builds a small history. Its times are in seconds.
 type story struct {
 	history.History
-	writes []*history.Write
-	reads  []*history.Read
+	writes  []*history.Write
+	reads   []*history.Read
+	listing strings.Builder
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -44,7 +46,7 @@ func (s *story) fault(start, end float64, down []string, sides ...[]string) {
 func (s *story) broken(t *testing.T) []Rule {
 	s.Writes = replay(s.writes)
 	s.Reads = replay(s.reads)
-	report, err := Check(&s.History)
+	report, err := Check(&s.History, &s.listing)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -231,6 +233,18 @@ func TestDoctoredHistories(t *testing.T) {
 				t.Errorf("broken rules are %v, want %v", got, want)
 			}
 		})
+	}
+}
+
+func TestEveryViolationIsListed(t *testing.T) {
+	const failures = 3 * maxExamples
+	s := soundStory()
+	for range failures {
+		failedRead(s, 30, "9")
+	}
+	s.broken(t)
+	if got := strings.Count(s.listing.String(), "no-service: call #"); got != failures {
+		t.Errorf("%d violations are listed, want %d:\n%s", got, failures, &s.listing)
 	}
 }
 
