@@ -276,3 +276,37 @@ func TestNoSeatStaysLoyalToAFencedLeader(t *testing.T) {
 		w.requireService("with one seat down and one forgotten")
 	})
 }
+
+// The fence is long lifted when a copy of its message, which the seat has never seen, arrives.
+func TestALateFenceStopsNoSeatInGoodStanding(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		mistaken, fencer := r.witnesses[0], r.witnesses[1]
+		var late []*node.Envelope
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			held := to == mistaken && carries(e, replica.KindFenced)
+			if held && from == fencer {
+				late = append(late, e)
+			}
+			return held
+		}
+		w.forgetOnce(mistaken, false)
+		w.runFor(200 * time.Millisecond)
+		stale := len(late)
+		r.keepers[0].stop(false) // its survey has the others draw new fences
+		r.keepers[0].start()
+		w.weather.cut.part(r.keepers[:1], []*machine{r.leader})
+		w.runFor(time.Second)
+		if w.heal(); stale == 0 {
+			w.failf("the story is stuck: nothing was delayed")
+		}
+		w.runFor(2 * time.Second)
+		w.requireHealth()
+		for _, m := range r.keepers {
+			m.stop(true)
+		}
+		mistaken.receiveLate(late[:stale]...)
+		w.runFor(failoverLimit)
+		w.requireService("with two machines lost")
+	})
+}
