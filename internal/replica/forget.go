@@ -22,6 +22,8 @@ type fences struct {
 	fenceAt time.Duration
 	// fenceTicket is the log ticket of the latest mark.
 	fenceTicket uint64
+	// challenge is drawn whenever the seat is cleared. A fence that returns it has stood since then.
+	challenge uint64
 	// obeyed are the latest fences of other seats for which this one has stopped.
 	obeyed []uint64
 }
@@ -101,8 +103,13 @@ func (s *seat) isBack(id cluster.SeatID, theirs *cluster.Route) bool {
 }
 
 // answerFence stops the seat, once for each fence however often its message comes.
-func (s *seat) answerFence(sender cluster.Seat, fence uint64) {
+// A running seat first asks whether the fence still stands. Older nodes, whose fence is zero, cannot say.
+func (s *seat) answerFence(sender cluster.Seat, fence, challenge uint64) {
 	if !slices.Contains(s.obeyed, fence) {
+		if s.recovery == nil && fence != 0 && challenge != s.challenge {
+			s.sendTo(sender, Message{Kind: KindChallenge, Nonce: s.challenge})
+			return
+		}
 		s.obeyed = append(s.obeyed[max(0, len(s.obeyed)+1-2*cluster.Voters):], fence)
 		s.fenced()
 	}

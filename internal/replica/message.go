@@ -48,6 +48,8 @@ const (
 	KindCensus
 	KindCounted
 	KindStopped
+	// KindChallenge asks whether a fence still stands. If so, KindFenced returns its Nonce as Position.Index.
+	KindChallenge
 )
 
 // KindAwaiting tells the leader that reads wait on the sender, which therefore wants word of each commit at once.

@@ -132,7 +132,7 @@ func (s *seat) admit(sender cluster.Seat, m *Message) bool {
 	if m.Kind == KindStopped && m.Nonce == s.fence {
 		s.unforget(sender.ID)
 	} else {
-		s.sendTo(sender, Message{Kind: KindFenced, Nonce: s.fence})
+		s.sendTo(sender, Message{Kind: KindFenced, Nonce: s.fence, Position: cluster.Position{Index: m.Nonce}})
 	}
 	return false
 }
