@@ -233,7 +233,12 @@ func (w *world) requireServiceInLull() {
 	armed := slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
 	err := w.tryService("in the storm")
 	// A disk error or a trap that was set earlier may strike only now. Its failover then gets the same time as any other.
-	if err != nil && slices.ContainsFunc(armed, func(m *machine) bool { return m.process == nil }) {
+	explains := func(m *machine) bool {
+		return m.process == nil && slices.ContainsFunc(w.newestRoutes(), func(route cluster.Route) bool {
+			return m.mayHaveHeld(&route) && says(err, "range "+route.ID.String()+":")
+		})
+	}
+	if slices.ContainsFunc(armed, explains) {
 		w.counts["faults that struck during a check"]++
 		w.runFor(failoverLimit)
 		err = w.tryService("in the storm")
