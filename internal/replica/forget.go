@@ -103,10 +103,10 @@ func (s *seat) isBack(id cluster.SeatID, theirs *cluster.Route) bool {
 }
 
 // answerFence stops the seat, once for each fence however often its message comes.
-// A running seat first asks whether the fence still stands. Older nodes, whose fence is zero, cannot say.
+// A running seat first asks whether the fence still stands.
 func (s *seat) answerFence(sender cluster.Seat, fence, challenge uint64) {
 	if !slices.Contains(s.obeyed, fence) {
-		if s.recovery == nil && fence != 0 && challenge != s.challenge {
+		if s.recovery == nil && challenge != s.challenge {
 			s.sendTo(sender, Message{Kind: KindChallenge, Nonce: s.challenge})
 			return
 		}
