@@ -26,6 +26,10 @@ type readChecks struct {
 	count   int
 	// inLine means that the seat waits for the next wave.
 	inLine bool
+	// stuck is why the last read failed, if it ran out of time. Until one succeeds, only one
+	// waits at a time. The rest would hold connections and pass for load, and shut out healthy ranges.
+	stuck   string
+	stuckAt time.Duration
 	// chaseAt is when to chase the log ahead of the next tick, or zero.
 	chaseAt time.Duration
 }
@@ -94,6 +98,8 @@ func (h *Host) Read(now time.Duration, id cluster.RangeID, start keys.Key, done 
 	fault := s.readFault(start)
 	if fault.Code == protocol.OK && s.reads.count >= maxWaitingReads {
 		fault = s.fault(protocol.Overloaded, "too many reads are waiting")
+	} else if fault.Code == protocol.OK && s.reads.count > 0 && s.reads.stuck != "" && now-s.reads.stuckAt < 2*readPatience {
+		fault = s.fault(protocol.Unavailable, s.reads.stuck)
 	}
 	if fault.Code != protocol.OK {
 		done(ReadGrant{Fault: fault})
@@ -197,6 +203,7 @@ func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Posi
 
 func (s *seat) grant(reads []waitingRead) {
 	route := s.route()
+	s.reads.stuck = ""
 	for _, read := range reads {
 		s.reads.count--
 		read.done(ReadGrant{Fault: s.readFault(read.start), Store: s.store, Route: route, Counter: s.usage.Reads})
@@ -216,7 +223,10 @@ func (s *seat) tickReads() {
 	if !s.hasLiveMajority() {
 		patience, problem = 2*TickInterval, s.majorityProblem()
 	}
-	s.endReads(s.fault(protocol.Unavailable, problem), now-patience)
+	waiting := r.count
+	if s.endReads(s.fault(protocol.Unavailable, problem), now-patience); r.count < waiting {
+		r.stuck, r.stuckAt = problem, now
+	}
 }
 
 // chaseLog looks for a way past an entry that has kept reads waiting.

@@ -17,6 +17,10 @@ import (
 // of this process and is not held against the cluster.
 const maxSleep = 250 * time.Millisecond
 
+// maxRetryPause bounds the wait between rounds in which every node has failed. In an
+// outage all queries retry, and their calls must not take the CPU that recovery needs.
+const maxRetryPause = 500 * time.Millisecond
+
 // env is what all parts of one operation share.
 type env struct {
 	router *Router

@@ -17,9 +17,9 @@ const (
 	maxHeldFrames = 4
 	// maxOpenScans bounds the silent calls of one leg.
 	maxOpenScans = 8
-	// keeperRounds is how often all keepers fail before the witnesses are asked too.
+	// In one of witnessEvery rounds in which all keepers have failed, the witnesses are asked too.
 	// If the keepers are gone, only they can say what an operator should do.
-	keeperRounds = 3
+	witnessEvery = 8
 	// shunTime is how long a keeper that could not serve a range is asked last for it.
 	shunTime = time.Second
 	// maxOverloads is how many keepers may refuse a new query for overload.
@@ -151,7 +151,7 @@ func (l *leg) call(at place) {
 			l.locate()
 		}
 		if l.retryAt == 0 {
-			l.retryAt = l.env.now + l.env.backoff(10*time.Millisecond, maxSleep, l.rounds)
+			l.retryAt = l.env.now + l.env.backoff(10*time.Millisecond, maxRetryPause, l.rounds)
 			l.rounds++
 			l.env.due(l.retryAt)
 		}
@@ -197,7 +197,7 @@ func (l *leg) untried(at place, keepers []string) []string {
 	for _, seat := range at.route.Seats {
 		addr := seat.Node.Addr
 		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reaskAfter) })
-		if (seat.Keeper || l.rounds >= keeperRounds) && !open && !slices.Contains(l.tried, addr) {
+		if (seat.Keeper || l.rounds%witnessEvery == witnessEvery/2) && !open && !slices.Contains(l.tried, addr) {
 			keepers = append(keepers, addr)
 		}
 	}

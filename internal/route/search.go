@@ -121,7 +121,7 @@ func (s *search) ask() {
 	addr, ok := s.choose()
 	if !ok {
 		s.leads, s.asked = nil, nil
-		s.nextAt = s.env.now + s.env.backoff(20*time.Millisecond, maxSleep, s.rounds)
+		s.nextAt = s.env.now + s.env.backoff(20*time.Millisecond, maxRetryPause, s.rounds)
 		s.rounds++
 		s.env.due(s.nextAt)
 		return

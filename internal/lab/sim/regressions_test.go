@@ -345,3 +345,29 @@ func TestAMoveToASeatThatNeverCatchesUpIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// Waiting reads count as a node's load, so those of a range that is down would have healthy ranges refused.
+func TestReadsDoNotPileUpOnARangeWithNoMajority(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		for _, m := range append(r.witnesses, r.leader) {
+			m.stop(false)
+		}
+		w.runFor(failoverLimit)
+		keeper, waiting := r.keepers[0], 0
+		read := func() {
+			waiting++
+			keeper.now(func() { keeper.node.Seats.Read(keeper.clock(), r.ID, r.Span.Start, func(replica.ReadGrant) { waiting-- }) })
+		}
+		read()
+		w.until("the first read fails", func() bool { return waiting == 0 })
+		for range 100 {
+			read()
+		}
+		if waiting > 1 {
+			w.failf("%d reads wait", waiting)
+		}
+		w.heal()
+		w.requireService("once the seats are back")
+	})
+}
