@@ -357,7 +357,9 @@ func TestReadsDoNotPileUpOnARangeWithNoMajority(t *testing.T) {
 		keeper, waiting := r.keepers[0], 0
 		read := func() {
 			waiting++
-			keeper.now(func() { keeper.node.Seats.Read(keeper.clock(), r.ID, r.Span.Start, func(replica.ReadGrant) { waiting-- }) })
+			keeper.now(func() {
+				keeper.node.Seats.Read(keeper.clock(), r.ID, r.Span.Start, func(replica.ReadGrant) { waiting-- })
+			})
 		}
 		read()
 		w.until("the first read fails", func() bool { return waiting == 0 })
