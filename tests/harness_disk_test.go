@@ -51,6 +51,7 @@ func runFaultyNode(*testing.M) error {
 	flags.StringVar(&config.Dir, "dir", "", "")
 	flags.StringVar(&config.Listen, "listen", "", "")
 	flags.StringVar(&config.Name, "name", "", "")
+	flags.Int64Var(&config.SplitBytes, "split-bytes", 0, "")
 	join := flags.String("join", "", "")
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 	config.Join = strings.Split(*join, ",")

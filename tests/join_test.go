@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestNewNodeTakesItsShareGivenOneAddress(t *testing.T) {
@@ -25,7 +26,7 @@ func TestNewNodeTakesItsShareGivenOneAddress(t *testing.T) {
 
 func TestLargerDisksKeepMore(t *testing.T) {
 	large := []string{"n6", "n7"}
-	c := startCluster(t, setup{nodes: 8, faultyDisks: true, prepare: func(n *node) {
+	c := startCluster(t, setup{nodes: 8, splitBytes: 2 * smallRanges, faultyDisks: true, prepare: func(n *node) {
 		if n.setDiskSize(1 << 30); slices.Contains(large, n.name) {
 			n.setDiskSize(2 << 30)
 		}
@@ -72,6 +73,28 @@ func TestNodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 	throughout(t, settleTime, c.healthy)
 	check(t, stranger.get("/v1/points?feeder=0").is(http.StatusServiceUnavailable))
 	f.verify()
+}
+
+func TestSeedsThatAreNotFoundersFindTheCluster(t *testing.T) {
+	t.Parallel()
+	c := &cluster{t: t, dir: t.TempDir()}
+	t.Cleanup(c.stop)
+	for range 7 {
+		c.newNode()
+	}
+	// The founders are the first five by name.
+	seeds := c.nodes[5:]
+	for _, n := range c.nodes {
+		n.join = addrs(seeds)
+		n.start()
+	}
+	time.Sleep(settleTime) // for all to meet
+	check(t, meterline(t, "init", "--addr", c.nodes[0].addr).is(0, "founded"))
+	c.awaitHealthy()
+	for _, n := range seeds {
+		check(t, expect(n.metric("meterline_seats") == 0, "%s is a founder", n))
+		check(t, n.post("power,feeder=1,meter=1 kw=1").is(http.StatusNoContent))
+	}
 }
 
 func TestInitWaitsForFiveNodes(t *testing.T) {

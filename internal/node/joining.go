@@ -61,6 +61,7 @@ func (n *Node) admit(e *Envelope) bool {
 	case ours == "":
 		if e.Greeting != nil && e.Greeting.Settings.ID == e.Cluster {
 			n.join(e.Greeting.Settings)
+			n.index.AddContact(from.Addr) // a seed's own seeds may have no seats either
 		} else {
 			n.greet(from, Greeting{Asking: true})
 		}

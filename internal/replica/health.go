@@ -94,7 +94,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			stalled = append(stalled, other)
 		}
 	}
-	whole := s.wholeKeepers(0)
+	outgoing, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
+	whole := s.wholeKeepers(outgoing.ID)
 	if s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) {
 		return ""
 	}

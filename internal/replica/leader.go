@@ -183,6 +183,9 @@ func (s *seat) beatIfDue() {
 }
 
 func (s *seat) takeReport(sender cluster.Seat, report *Report) {
+	if s.leader == nil {
+		s.sendNews(sender) // or it would stay loyal to a lead that has ended
+	}
 	if s.leader == nil || report == nil {
 		return
 	}

@@ -141,6 +141,10 @@ func (r *rounds) place(i int) (place, bool) {
 		p.search.close()
 		p.search = nil
 	}
+	// A round of dead and silent seats takes most of a second, so the search must not wait for one at each hop.
+	if p.search != nil && p.search.owner == nil && p.search.rounds == 0 {
+		p.search.ask()
+	}
 	return at, true
 }
 

@@ -64,9 +64,14 @@ func (t *Tree) restore(b []byte) error {
 	t.setTop(stored.Top)
 	t.audit.census = stored.Census
 	for _, addr := range firstN(stored.Peers, maxStoredPeers) {
-		if !slices.Contains(t.contacts, addr) {
-			t.contacts = append(t.contacts, addr)
-		}
+		t.AddContact(addr)
 	}
 	return nil
+}
+
+// AddContact gives one more address to ask when nothing better is known.
+func (t *Tree) AddContact(addr string) {
+	if !slices.Contains(t.contacts, addr) {
+		t.contacts = append(t.contacts, addr)
+	}
 }

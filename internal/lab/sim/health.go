@@ -62,7 +62,7 @@ func (w *world) rangeTrouble(route *cluster.Route) string {
 			return fmt.Sprint(m, " has no running seat: ", held.Stats.Problem)
 		}
 		led = led || held.Leading
-		if seat.Keeper && m.keepsWhole(route) {
+		if seat.Keeper && seat.Standing != cluster.Outgoing && m.keepsWhole(route) {
 			whole++
 		}
 	}
