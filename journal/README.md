@@ -23,6 +23,8 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [A thousand processes](a-thousand-processes.md), [scaling](scaling.md) | What broke as the cluster grew? |
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
-| | [Overload](overload.md) | What gives way when there is too much to do? |
+| | [What a write costs](write-costs.md) | Syncs, messages, parsing and memory on a running cluster |
+| | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
+| | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
 | **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | |

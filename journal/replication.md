@@ -64,6 +64,12 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | simulator | Two of those fixes broke service: a survey was ignored for ever if it named a live node whose seat had been replaced, and followers stayed loyal for 6 s to a leader that had obeyed a fence. | The asker's descriptor decides. A request to rejoin ends loyalty. |
 | simulator | With a jammed link and a partition or a full disk together, the lead stayed where it was useless. | No lead is offered to a jammed seat, and unheard seats count as able to elect. |
 | simulator | A write that was cut at a new bound while its call was open ended as unknown, though every attempt was refused. | The halves learn that call's outcome. |
+| simulator | A late copy of a fence that had been lifted stopped a healthy seat, as the third one down. | A running seat first asks whether the fence stands. |
+| 100,000 seeds | A leader with a full disk stepped down for an election that one follower missed, and that one stayed loyal for 6 s. | A seat that is sent a leader's report says that it does not lead. |
+| 100,000 seeds | A write's search made one hop for each round of dead seats, and ran out of time with live nodes known. | Its first pass goes on by itself. |
+| 100,000 seeds | A forgotten keeper on its way out counted as one of three copies, in `status` and in the simulator's own test of health. | It does not. This one has only its seed, 4007476 at 1d42381. |
+| process test | Seeds that were not among the founders had only each other to ask, and never found the tree. | A node also asks whoever told it of the cluster. |
+| separate machines | Reads that waited on ranges with no majority counted as load, and healthy ranges were refused. | Once a read has timed out, one waits at a time. See [fault checks](fault-checks.md). |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
 

@@ -282,3 +282,21 @@ func TestBigBatchGoesInRoundsAcrossSplits(t *testing.T) {
 		t.Errorf("sequences %v", sequences)
 	}
 }
+
+func TestWriteSearchesOnWhileItsOldSeatsAreGoneOrPaused(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, 14)
+		w.restartClient(route.Config{Seeds: w.addrs[:10]})
+		w.write(row(2, 20, 1, 100))
+		w.cluster.Move(feederKey(2), 9, 10, 11, 12, 13)
+		w.paused[w.addrs[0]] = true
+		for _, addr := range w.addrs[1:9] {
+			w.dead[addr] = true
+		}
+		point := row(2, 20, 2, 101)
+		k := w.write(point)
+		if k.wantSavedOnce(point); k.took > 1500*ms {
+			t.Errorf("seed %d: took %s", seed, k.took)
+		}
+	}
+}

@@ -373,3 +373,44 @@ func TestReadsDoNotPileUpOnARangeWithNoMajority(t *testing.T) {
 		w.requireService("once the seats are back")
 	})
 }
+
+// The leader's full disk makes it pass the lead, and then keeps it from voting. The third vote must come from a seat that missed all that.
+func TestAFollowerLearnsThatItsLeaderHasSteppedDown(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		r.witnesses[1].stop(false)
+		w.runFor(time.Second)
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return to == r.witnesses[0] && from != r.leader && carries(e, replica.KindRaft)
+		}
+		r.leader.fillDisk()
+		w.until("the leader steps down", func() bool {
+			held, _ := r.leader.node.Seats.Held(r.ID)
+			return !held.Leading
+		})
+		w.runFor(100 * time.Millisecond)
+		w.weather.withhold = nil
+		w.runFor(failoverLimit)
+		w.complain(w.write(w.clients[0], w.spread()))
+	})
+}
+
+// A wiped node holds nothing, and knows that it is needed only because its peers ask after it.
+func TestALeavingNodeCountsNoPauseAsQuiet(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.spare()
+		w.runFor(5 * time.Second)
+		done := func() (done bool) {
+			m.now(func() { done = m.node.Leave().Done })
+			return done
+		}
+		done()
+		m.paused = true
+		w.runFor(10 * time.Second)
+		m.resume()
+		w.runFor(replica.TickInterval)
+		if done() {
+			w.failf("%s may be switched off, though it has heard nobody since it began to leave", m)
+		}
+	})
+}
