@@ -16,6 +16,9 @@ const (
 	describeEvery = 500 * time.Millisecond
 	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
 	leaveQuiet = 2 * time.Second
+	// blankQuiet takes its place for a node that has had no seat since it started. It may be wiped
+	// and cut off, and must wait until its status would show that it hears of no range.
+	blankQuiet = 20 * time.Second
 	countLag   = 4 * time.Second
 )
 
@@ -35,6 +38,7 @@ type housekeeping struct {
 	machine       cluster.Machine
 	leaving, full bool
 	partnersStale bool
+	wasSeated     bool
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
 	silent        []string // partners whose silence has been logged
@@ -92,8 +96,12 @@ func (n *Node) Leave() protocol.LeaveReply {
 	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || n.neededAt == 0 {
 		n.neededAt = n.now
 	}
+	quiet := blankQuiet
+	if n.wasSeated {
+		quiet = leaveQuiet
+	}
 	// Time spent paused shows nothing, and is noticed only at the next tick.
-	reply.Done = min(n.now, n.balanceAt)-n.neededAt >= leaveQuiet
+	reply.Done = min(n.now, n.balanceAt)-n.neededAt >= quiet
 	return reply
 }
 
@@ -159,7 +167,7 @@ func (n *Node) describe() {
 				fellows = append(fellows, seat.Node.Name)
 			}
 		}
-		m.Seats++
+		m.Seats, n.wasSeated = m.Seats+1, true
 		m.Work += held.Work
 		if held.Copying {
 			m.Copying++

@@ -20,6 +20,9 @@ type follower struct {
 	leadStart   peers.Incarnation
 	leadHeardAt time.Duration
 	leadVersion cluster.Position
+	// Until doubtUntil, late messages of doubtedTerm restore no trust in a leader that has said it is none.
+	doubtedTerm uint64
+	doubtUntil  time.Duration
 	// campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
 	// elections counts those that the seat has taken part in since it last had a leader.
@@ -61,7 +64,7 @@ func (s *seat) roleChanged(soft *raft.SoftState) {
 func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Position) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
-		if s.raft.BasicStatus().Lead == uint64(sender.ID) {
+		if s.raft.BasicStatus().Lead == uint64(sender.ID) && (m.GetTerm() != s.doubtedTerm || s.host.now >= s.doubtUntil) {
 			s.leadHeardAt, s.leadVersion, s.campaignAt = s.host.now, version, 0
 			s.leadStart = s.host.Peers.Incarnation(sender.Node.Name)
 		}
@@ -71,6 +74,11 @@ func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Pos
 	case pb.MsgTimeoutNow:
 		s.postponeCampaign()
 	}
+}
+
+// leaderResigned ends the seat's loyalty for long enough to hold an election.
+func (s *seat) leaderResigned() {
+	s.leadStart, s.doubtedTerm, s.doubtUntil = 0, s.log.HardState().Term, s.host.now+4*resendAfter
 }
 
 // hasLiveLeader is a guess, used only to time elections and to give hints.

@@ -132,7 +132,7 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 	}
 	s := h.seats[m.Range]
 	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.From == s.lead && m.Route != nil && m.Route.Leader != s.lead {
-		s.leadStart = 0 // it has resigned, or been fenced
+		s.leaderResigned() // or it has been fenced
 	}
 	switch {
 	case m.Kind == KindSurvey:

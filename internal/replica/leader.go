@@ -209,14 +209,14 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 
 func (s *seat) reportIfDue() {
 	now := s.host.now
-	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
+	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), Jammed: now < s.host.jammedUntil, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
 	report.Hears, report.Backlogged = s.liveSeats(), s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 	}
 	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
-		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining &&
+		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining && report.Jammed == s.reported.Jammed &&
 		report.Hears == s.reported.Hears && report.Backlogged == s.reported.Backlogged &&
 		math.Abs(report.ReadLoad-s.reported.ReadLoad) < loadJump
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
@@ -276,7 +276,7 @@ func (s *seat) fitness(other cluster.Seat) int {
 	machine, _ := h.Peers.Machine(other.Node.Name)
 	report := s.reportOf(other)
 	switch {
-	case report == nil || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
+	case report == nil || report.Jammed || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
 		return 0
 	case report.Hears < s.reported.Hears && !s.host.diskFull:
 		return 0

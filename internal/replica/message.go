@@ -85,6 +85,8 @@ type Report struct {
 	Pressed bool
 	// Draining means that the seat would rather not lead, as when its machine is leaving or stopping.
 	Draining bool
+	// Jammed means that its machine's entries have lately failed to get through, so it must not be given the lead.
+	Jammed bool
 	// Hears counts the range's seats that this one has a working link to, itself included.
 	Hears int
 	// Backlogged means that the machine takes no entries for now, is slow to sync them, or is short of space.

@@ -685,13 +685,14 @@ func (z *Outgoing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint64(o, z.Flushed)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Pressed)
 	o = msgp.AppendBool(o, z.Draining)
+	o = msgp.AppendBool(o, z.Jammed)
 	o = msgp.AppendInt(o, z.Hears)
 	o = msgp.AppendBool(o, z.Backlogged)
 	o = msgp.AppendFloat64(o, z.ReadRate)
@@ -707,8 +708,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
@@ -734,6 +735,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Draining, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Draining")
+		return
+	}
+	z.Jammed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Jammed")
 		return
 	}
 	z.Hears, bts, err = msgp.ReadIntBytes(bts)
@@ -762,6 +768,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
 	return
 }

@@ -45,7 +45,8 @@ type client struct {
 func (w *world) newClient() *client {
 	seeds := w.seeds()
 	// A client that is given no live address can do nothing.
-	if at := slices.IndexFunc(w.machines, (*machine).sound); at >= 0 && !slices.Contains(seeds, w.machines[at].self.Addr) {
+	staying := func(m *machine) bool { return m.sound() && !m.leaving }
+	if at := slices.IndexFunc(w.machines, staying); at >= 0 && !slices.Contains(seeds, w.machines[at].self.Addr) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
 	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})

@@ -406,7 +406,7 @@ func TestALeavingNodeCountsNoPauseAsQuiet(t *testing.T) {
 		}
 		done()
 		m.paused = true
-		w.runFor(10 * time.Second)
+		w.runFor(30 * time.Second)
 		m.resume()
 		w.runFor(replica.TickInterval)
 		if done() {
