@@ -60,8 +60,12 @@ move's own promises were set aside for that choice.
 
 It met the target (1.31 to 1.42 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Now it is 1.48 and 1.98, and a third run was at 2.17 after 30 s.
 In that run eight nodes used 0.19 to 0.27 cores against about 0.14 for the rest, while counted work explained only a fifth to two fifths of the difference. Several of the eight led next to nothing.
-We infer, without a profile, that the rest is the sync that each seat pays for each of 100 entries a second. A collector's batch spans its feeder, so a cut would put that cost on five more
+We inferred that the rest was the sync that each seat pays for each of 100 entries a second. A collector's batch spans its feeder, so a cut would put that cost on five more
 machines and take it from none. That lowers the ratio by raising the median, and we did not do it. Fewer, larger entries would be the real cure.
+
+Two later runs (aeb37e9) ended at 1.56 and 1.39, and a profile of the first corrects that guess in part. The busiest node used 0.28 cores and the median 0.16.
+Of the difference, applying points was about a third (15% of its samples against 2%), the rest of the loop a little under a tenth, syncs a fifth (19% against 18%), and scans an eighth.
+Applying is work that a cut would share, so the balancer probably underprices a backlog's points, which arrive ten to a series and out of order. That is the next thing to try.
 
 ## Not done
 

@@ -101,7 +101,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	}
 	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies
 	switch {
-	case whole == 0:
+	case s.wholeKeepers(0) == 0:
 		stats.Unavailable = true
 		return s.historyProblem()
 	case len(silent) > 0:
