@@ -414,3 +414,19 @@ func TestALeavingNodeCountsNoPauseAsQuiet(t *testing.T) {
 		}
 	})
 }
+
+// It has heard that all is well, and then hears nothing: no seat can ask after it.
+func TestABlankNodeThatIsCutOffDoesNotTakeSilenceForPermission(t *testing.T) {
+	script(t, func(w *world) {
+		m, fellow := w.spare(), w.spare()
+		w.runFor(5 * time.Second)
+		w.weather.cut.part([]*machine{m, fellow}, slices.DeleteFunc(w.running(), func(o *machine) bool { return o == m || o == fellow }))
+		done := func() (done bool) {
+			m.now(func() { done = m.node.Leave().Done })
+			return done
+		}
+		if w.runUntil(time.Minute, done) {
+			w.failf("%s may be switched off, though it hears of no range", m)
+		}
+	})
+}
