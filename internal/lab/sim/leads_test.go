@@ -20,27 +20,26 @@ func (w *world) jamUntilItResigns(r *target) {
 	w.until("the leader resigns", func() bool { return !r.leader.leads(r) })
 }
 
-// A new leader whose disk has lately stalled wants to pass the lead on, and all the others are draining.
+// Every other disk has lately stalled, so the new leader looks for anyone to take the lead.
 func TestTheLeadDoesNotGoBackToAJammedMachine(t *testing.T) {
 	script(t, func(w *world) {
 		r := w.settled(pointsRange)
 		w.jamUntilItResigns(r)
-		var heir *target
 		w.until("another leads", func() bool {
-			heir = w.aimAt(pointsRange)
+			heir := w.aimAt(pointsRange)
 			return heir != nil && heir.leader != r.leader
 		})
+		clear(w.weather.jammed) // so that it catches up; a follower cannot tell whether a jam has ended
+		w.runFor(time.Second)
 		for _, m := range w.running() {
 			if m != r.leader {
-				m.node.Seats.SetDraining(true)
+				m.stalledUntil = w.now + 4*time.Second
 			}
 		}
-		heir.leader.stalledUntil = w.now + 2*time.Second
-		w.underLoad(func() {
-			if w.runUntil(10*time.Second, func() bool { return r.leader.leads(r) }) {
-				w.failf("%s leads again", r.leader)
-			}
-		})
+		w.clients[0].write(w.spread(), func(error) {})
+		if w.runUntil(10*time.Second, func() bool { return r.leader.leads(r) }) {
+			w.failf("%s leads again", r.leader)
+		}
 	})
 }
 
@@ -54,13 +53,18 @@ func TestALateHeartbeatRenewsNoLoyaltyToALeaderThatHasResigned(t *testing.T) {
 			}
 			return false
 		}
-		w.jamUntilItResigns(r)
-		w.runFor(5 * time.Millisecond)
-		for _, m := range append(r.keepers, r.witnesses...) {
+		m, loyal := r.witnesses[0], false
+		trusts := func() bool {
+			route, _ := m.node.Seats.Route(r.ID)
+			return route.Leader == r.seatOf(r.leader)
+		}
+		w.asSoonAs(func() bool { return !trusts() }, func() {
 			m.now(func() { m.node.Receive(m.clock(), late[m]) })
-			if route, _ := m.node.Seats.Route(r.ID); route.Leader == r.seatOf(r.leader) {
-				w.failf("%s still takes %s for the leader", m, r.leader)
-			}
+			loyal = trusts()
+		})
+		w.jamUntilItResigns(r)
+		if w.runFor(time.Second); loyal {
+			w.failf("%s took %s for the leader again", m, r.leader)
 		}
 	})
 }
