@@ -280,9 +280,9 @@ func (s *seat) fitness(other cluster.Seat) int {
 		return 0
 	case report.Hears < s.reported.Hears && !s.host.diskFull:
 		return 0
-	case other.ID == s.state.Replaces:
+	case other.ID == s.state.Replaces || machine.Full:
 		return 1
-	case report.Draining || machine.Full:
+	case report.Draining:
 		return 2
 	case !other.Keeper:
 		return 3

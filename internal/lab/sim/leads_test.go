@@ -68,3 +68,17 @@ func TestALateHeartbeatRenewsNoLoyaltyToALeaderThatHasResigned(t *testing.T) {
 		}
 	})
 }
+
+// A draining machine would rather not lead, but it can take writes.
+func TestAFullLeaderYieldsEvenToADrainingMachine(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		for _, m := range append(r.keepers, r.witnesses...) {
+			m.node.Seats.SetDraining(true)
+		}
+		w.runFor(time.Second)
+		r.leader.fillDisk()
+		w.runFor(failoverLimit)
+		w.complain(w.write(w.clients[0], w.spread()))
+	})
+}
