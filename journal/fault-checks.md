@@ -38,8 +38,8 @@ half of a run's calls are owed service. This is the only rule that the store has
 |---|---|---|
 | In a bridged partition, 115 writes through six healthy gateways failed until it ended. | The leader kept its majority through the bridge, and they could not dial it. | Fixed: the lead passes to the seat that hears most others. Six more such cuts passed. |
 | With three or four of nine nodes out, live nodes called each other silent for a few seconds: three times, with 1 to 51 calls failed. | Each came within 3 s of repair starting to move seats, once 89 in 2 s. Of two runs side by side, the one with repair put off had none. | Addressed in 9a1ee70. No full run since has shown it, but two of the four before did not either. |
-| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Eased by a1f96c6, and not cured. At e4d2224 it took 13.8 s, and clients ran out of descriptors again. |
-| On separate machines, 34 queries of ranges with a majority failed while other ranges had none. | Probably load shedding: see [below](#the-second-run-on-separate-machines). | Open at e4d2224. |
+| On ten machines, recovery from a 93-second blackout took 16 s, and 18 reads failed. | Clients ran out of file descriptors and nodes reached their limit of connections, at 100% CPU. | Eased, and not cured. At e4d2224 it took 13.8 s, and clients ran out of descriptors again. At 1d42381 it took 4.4 s, and they used 17,500 of 20,000. |
+| On separate machines, 34 queries of ranges with a majority failed while other ranges had none. | Probably load shedding: see [below](#the-second-run-on-separate-machines). | Addressed in 8f9b6b4. The one run since, [the third](#the-third-run-on-separate-machines), had none. |
 | About 6,180 calls failed in one minute. | The machine's load average was 280, and the recorder's own timers ran up to 1.8 s late. | Put down to the machine. |
 
 The short test failed in the same way when pinned to two cores at a load average of 122. With priority on two cores it
@@ -125,7 +125,7 @@ New machines were hard to get, so it differed from the first run:
 
 A test file written just before a power loss was lost on all nine.
 
-**The 34 failures.** The verdict prints seven, and each was refused as overload. At least 16 came 6 to 9 s into a power loss of four
+**The 34 failures.** The verdict printed only seven, and each was refused as overload. At least 16 came 6 to 9 s into a power loss of four
 nodes, and one came 2 s after a partition in halves. This cause comes from reading the code, and has not been reproduced. Scans of ranges
 with no majority wait for their read checks. A node counts them as starting, so a little lag makes it shed scans of any range. A client
 counts them in its window for that node, which then stays full, and it fails queries of sound ranges without sending them. So the
@@ -136,11 +136,49 @@ with slow disks. The recorder reached its limit of 20,000 files 40 s before the 
 dials to the destroyed machine. A minute later, the seven nodes that had stayed up still had 3,000 to 4,070 connections of the 4,096 allowed.
 Pacing each node's dials delays that pile-up, but a long outage still completes it.
 
+## The third run on separate machines
+
+It ran once, at 1d42381, and broke no rule: all 547,506 calls that were owed service got it. Since the second run, a client paces spare connections
+over all nodes (73ed8f3), and one read at a time waits on a stuck range (8f9b6b4). Other changes came too, so the run does not show which one helped.
+The machines' sizes, the rates, the seeds and the checker's rules were the same.
+
+Calls carried 15.8 million points in and 165.9 million out, through 293 splits and 1,752 seat moves. 8,718 writes could reach no majority, and 4,354
+keys were corrected. Servers were at about three quarters of their CPU or more after nine minutes, and at 100% in the long blackout.
+
+| fault | times |
+|---|---|
+| Power loss on one, two or four | 32 |
+| Power loss on all | 20 |
+| Power loss on all, with two destroyed and replaced after 95 s | 1 |
+| Power loss on two, which came back with copies of their disks from 27 s before | 1 |
+| Two destroyed at once, and replaced after four minutes | 1 |
+| Partition in two, or in five pairs | 34 |
+| One-way packet loss from two; a bridged partition | 6; 1 |
+| Pause of one or two, for 2 to 12 s | 13 |
+| All disks held to 400 operations a second, through two of the power losses | 1 |
+
+A test file written just before a power loss was lost on all ten. The run differed from the second in these ways:
+
+- Easier: ten servers carried the load where the second had nine from minute 17. The four-minute loss of two machines came near the end.
+- Harder: it had the seven faults that the second left out, and one more blackout after the last replacement. The long blackout destroyed its two machines.
+- Each replacement was a spare machine, which took over the lost one's name at a new address.
+- Faults that hit one random node mostly drew other nodes.
+
+| | second run | third run |
+|---|---|---|
+| Last failed call after the long blackout, of 15 s allowed | 13.8 s | 4.4 s |
+| The same after short blackouts; with slow disks | 4.2 s; 10 s | 3.4 s; 7.7 s |
+| The recorder's open files, of 20,000 | all, which failed 3,787 calls | 17,500 at most, sampled every 5 s |
+| Connections to each node that was up in the long blackout, of 4,096 | 3,000 to 4,070, a minute after it | 1,900 to 3,430, just after it |
+| Failed calls whose error names overload, owed or not | 22,084 | 13,576 |
+
+So neither cause is gone. Connections still pile up in a long outage, and nodes still shed queries during faults. This time the rules excused every
+such refusal. One pass does not show that they always will.
+
 ## What is weak
 
 - Seats are sampled once a second, and the rules that count them take every sample from before a fault to after the call.
   With three or more nodes down or recovering, that excuses some calls that were owed.
 - Reads lock in a point from their end, not from the moment that it arrived.
-- A record of 34 minutes is 1.3 to 1.6 GB, and checking it takes 7 or 8 minutes on one core. A throwaway version that checked four reads at once,
+- A record of 35 minutes is 1.3 to 1.7 GB, and checking it takes 7 to 10 minutes on one core. A throwaway version that checked four reads at once,
   with one lock for its findings, was slower.
-- The verdict prints only a few violations of each rule, and the rest cannot be listed.
