@@ -73,3 +73,5 @@ and then, as the cheapest spare, dropped that same one again.
   that a leader began before it noticed, and counts from before the absence.
 - That version failed at once, by one range. Leaders held back only after 1.5 s of silence, though leads move and distort the loads
   from the start. They now hold back from the first moment. A node that had itself been away did not hold back at all; we found that by reading.
+- It failed once more after ranges became coarser. A gap in bytes of 40% of the mean overrode the hold, and with ranges of a third of a machine
+  such gaps are ordinary. We infer that from the sizes, as the log does not say which exception applied. Only a nearly empty target or a doubly full source overrides it now.

@@ -31,7 +31,7 @@ const (
 
 	// A partner that has been silent for blip to shortAbsence may be rebooting.
 	// Until shakenFor after that, seats move only from a load above graveLevel, or
-	// across a graveGap in bytes.
+	// bytes above it, or across a graveGap to a machine that has less than that.
 	blip, shortAbsence   = 1500 * time.Millisecond, 45 * time.Second
 	shakenFor            = 30 * time.Second
 	graveLevel, graveGap = 2, 0.4
@@ -88,7 +88,8 @@ func (b *Balancer) spread(r *Range) bool {
 
 // pressing reports whether a move is needed whatever a short absence has done to the loads.
 func (b *Balancer) pressing(from, to *cluster.Machine) bool {
-	return b.level(from, coresBusy) > graveLevel || b.level(from, bytesHeld)-b.level(to, bytesHeld) > graveGap
+	source, target := b.level(from, bytesHeld), b.level(to, bytesHeld)
+	return b.level(from, coresBusy) > graveLevel || source > graveLevel || target < graveGap && source-target > graveGap
 }
 
 func (b *Balancer) tryLead(r *Range, to int) bool {
