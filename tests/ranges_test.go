@@ -225,7 +225,9 @@ func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
 	const passing = `"passing the lead" range=`
 	passes := func(spans []span) (counts []int) {
 		for _, s := range spans {
-			counts = append(counts, c.logged(passing+s.id+" why=balance"))
+			// A leader that ends a move for balance by giving up its own copy passes the lead too.
+			yielding := fmt.Sprintf(`"making a witness" range=%s why="a keeper is spare" on=%s`, s.id, s.leader)
+			counts = append(counts, c.logged(passing+s.id+" why=balance")+c.logged(yielding))
 		}
 		return counts
 	}

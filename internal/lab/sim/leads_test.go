@@ -77,7 +77,8 @@ func TestAFullLeaderYieldsEvenToADrainingMachine(t *testing.T) {
 			m.node.Seats.SetDraining(true)
 		}
 		w.runFor(time.Second)
-		r.leader.fillDisk()
+		free, total, _ := r.leader.disk.Space()
+		r.leader.disk.SetCapacity((total - free) * 5 / 4) // it counts as full, but its syncs do not stall
 		w.runFor(failoverLimit)
 		w.complain(w.write(w.clients[0], w.spread()))
 	})
