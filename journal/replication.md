@@ -69,11 +69,14 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | 100,000 seeds | A write's search made one hop for each round of dead seats, and ran out of time with live nodes known. | Its first pass goes on by itself. |
 | 100,000 seeds | A forgotten keeper on its way out counted as one of three copies, in `status` and in the simulator's own test of health. | It does not. This one has only its seed, 4007476 at 1d42381. |
 | more seeds, at 08048ab | 5016774: the lead kept going back to a jammed machine, since the others were leaving or had been stalled. 5022653: a late heartbeat renewed loyalty to a leader that had resigned. 5041528: a wiped node, cut off and told to leave, took silence for permission. | A jammed machine ranks last. Resignation outweighs that term's messages for 1.2 s. A node that has had no seat waits 20 s. |
-| more seeds, at aeb37e9 | A leader with a full disk kept the lead, and refused writes, because the seats that it could reach were leaving and ranked no higher. | A full machine ranks below a leaving one. |
+| more seeds, at aeb37e9 | A leader with a full disk kept the lead, and refused writes, because the seats that it could reach were leaving and ranked no higher. | A full machine ranks below a leaving one. That mends seed 6082597, but the cause is inferred: two stories written for it passed without the fix, and were dropped. |
 | process test | Seeds that were not among the founders had only each other to ask, and never found the tree. | A node also asks whoever told it of the cluster. |
 | separate machines | Reads that waited on ranges with no majority counted as load, and healthy ranges were refused. | Once a read has timed out, one waits at a time. See [fault checks](fault-checks.md). |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
+
+Smaller runs of seeds before those in [the promises](../docs/promises.md#simulator): 41,096 at 5df1681 with 5 failures, 15,062 at 70cb231 with 1, and
+about 70,000 on commits and drafts between 6182583 and 3319347 with about 25. All were of service, but for one false alarm about the floor.
 
 The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
 modelled, and held. Nearly every bug was in liveness, in the census, or in forgetting a node, which we had written last and thought of as an

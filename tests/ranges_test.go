@@ -231,7 +231,8 @@ func TestLivenessBlipLeavesOtherRangesAsleep(t *testing.T) {
 		}
 		return counts
 	}
-	passedBefore, before := passes(c.ranges()), c.ranges()
+	before := c.ranges()
+	passedBefore := passes(before)
 	check(t, expect(len(before) >= 48, "only %d ranges", len(before)))
 	blipping := before[0].leader
 	blipping.pause()

@@ -68,18 +68,3 @@ func TestALateHeartbeatRenewsNoLoyaltyToALeaderThatHasResigned(t *testing.T) {
 		}
 	})
 }
-
-// A draining machine would rather not lead, but it can take writes.
-func TestAFullLeaderYieldsEvenToADrainingMachine(t *testing.T) {
-	script(t, func(w *world) {
-		r := w.settled(pointsRange)
-		for _, m := range append(r.keepers, r.witnesses...) {
-			m.node.Seats.SetDraining(true)
-		}
-		w.runFor(time.Second)
-		free, total, _ := r.leader.disk.Space()
-		r.leader.disk.SetCapacity((total - free) * 5 / 4) // it counts as full, but its syncs do not stall
-		w.runFor(failoverLimit)
-		w.complain(w.write(w.clients[0], w.spread()))
-	})
-}
