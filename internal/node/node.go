@@ -59,6 +59,7 @@ type Node struct {
 	rand     *rand.Rand
 	logger   *slog.Logger
 	now      time.Duration
+	agedAt   time.Duration
 	peers    *peers.Table
 	index    index
 	balancer *balance.Balancer
@@ -140,7 +141,10 @@ func (n *Node) Down(now time.Duration, addr string) { n.peers.Down(now, addr) }
 
 // Tick runs the timers. Call it every replica.TickInterval.
 func (n *Node) Tick(now time.Duration) {
-	n.now = now
+	if n.now = now; now-n.agedAt >= store.AgeEvery {
+		n.agedAt = now
+		n.Stores.Age()
+	}
 	for _, peer := range n.peers.Tick(now) {
 		n.post.parcelFor(peer, false)
 	}

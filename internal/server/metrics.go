@@ -84,6 +84,7 @@ func nodeGauges(n *node.Node) []prometheus.Metric {
 	add("disk_full", "1 while this node refuses writes for lack of space.", full)
 	add("segment_bytes", "Bytes of segment files on this node.", n.Stores.DiskBytes())
 	add("head_bytes", "Memory that unflushed points take on this node.", n.Stores.HeadBytes())
+	add("excerpt_bytes", "Memory that ready answers to busy queries take on this node.", n.Stores.ExcerptBytes())
 	add("log_bytes", "Bytes of log files on this node.", n.Log.DiskBytes())
 	if reply := n.Status(); reply.Fault.Code == 0 {
 		add("cluster_nodes", "Live nodes in the cluster.", int64(reply.Status.Nodes))

@@ -37,7 +37,7 @@ type bench struct {
 func newBench(b *testing.B, size int) *bench {
 	disk, err := vfs.OpenDir(b.TempDir())
 	must(b, err)
-	e, err := Open(disk, storeDir, Options{})
+	e, err := Open(disk, storeDir, Options{ShareAfter: math.MaxInt})
 	must(b, err)
 	b.Cleanup(func() { must(b, e.Close()); must(b, disk.Close()) })
 	fleet, err := meters.New(meters.Config{Seed: 1, Meters: size, Now: time.Unix(0, epoch)})
@@ -166,6 +166,52 @@ func BenchmarkScanHead(b *testing.B) {
 			sc.Close()
 		}
 	})
+}
+
+// BenchmarkBusyFeeder asks for the last five minutes and the last hour, 5,800 times a second by a clock
+// that moves on, while 150 scattered batches a second bring the feeder's readings. The writes are timed too.
+func BenchmarkBusyFeeder(b *testing.B) {
+	const scansPerWrite, writesPerSlot = 5800 / 150, 1500
+	for _, window := range []time.Duration{5 * time.Minute, time.Hour} {
+		for _, kept := range []string{"plain", "excerpt"} {
+			b.Run(fmt.Sprint(window, "/", kept), func(b *testing.B) {
+				w := newBench(b, feederMeters)
+				if kept == "excerpt" {
+					w.engine.options.ShareAfter = 4
+				}
+				// The last checkpoint was 20 minutes ago.
+				w.apply(w.batch(count(feederMeters), w.now-2*slotsPerHour, w.now-120))
+				w.checkpoint()
+				settle(b, w.engine)
+				for slot := w.now - 120; slot < w.now; slot++ {
+					w.apply(w.batch(count(feederMeters), slot, slot+1))
+				}
+				order, bytes := rand.New(rand.NewPCG(1, 1)).Perm(feederMeters), 0
+				for i := 0; b.Loop(); i++ {
+					write := i / scansPerWrite
+					if slot := w.now + meters.Slot(write/writesPerSlot); i%scansPerWrite == 0 {
+						if one := w.batch(order[write%writesPerSlot:][:1], slot, slot+1); len(one) > 0 {
+							w.apply(one)
+						}
+					}
+					if i%5800 == 0 {
+						w.engine.Age()
+					}
+					now := w.now.Start() + int64(i)*second/5800
+					sc, err := w.store.Scan(keys.Selection{Span: keys.Feeders("0", "0"), From: now - int64(window), To: now})
+					for piece := (Piece{}); err == nil && !piece.Last; {
+						piece, err = sc.Next()
+						for _, part := range piece.Parts {
+							bytes += len(part)
+						}
+					}
+					must(b, err)
+					sc.Close()
+				}
+				b.ReportMetric(float64(bytes/b.N), "B/answer")
+			})
+		}
+	}
 }
 
 // BenchmarkLiveHour takes a little over an hour of readings, 1% of them late, and

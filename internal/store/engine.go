@@ -42,6 +42,8 @@ type Engine struct {
 	damaged bool
 	// headBytes sums the stores' heads and the frozen ones.
 	headBytes atomic.Int64
+	// excerptBytes may be out by what was being made at the last Age.
+	excerptBytes atomic.Int64
 
 	// mu serialises changes of views, and guards the fields below. It is never held across disk work.
 	mu     sync.Mutex

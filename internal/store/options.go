@@ -23,6 +23,10 @@ type Options struct {
 	StepPoints int
 	// OpenFiles is how many segment files stay open and mapped. Running scans may hold more.
 	OpenFiles int
+	// ShareAfter is how many scans of one recent window, between two calls of Age, get it an excerpt.
+	ShareAfter int
+	// ExcerptBytes bounds the memory of all excerpts.
+	ExcerptBytes int64
 	// Tiers says how much time one file spans, by age.
 	Tiers []Tier
 }
@@ -51,10 +55,12 @@ func (o Options) withDefaults() (Options, error) {
 	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
 	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
+	o.ShareAfter = cmp.Or(o.ShareAfter, 4)
+	o.ExcerptBytes = cmp.Or(o.ExcerptBytes, 64<<20)
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles) < 0 {
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes)) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

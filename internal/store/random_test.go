@@ -52,6 +52,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.options = Options{
 		BlockPoints: 2 << rng.IntN(8), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(12),
 		FillBytes: 1 << rng.IntN(18), StepPoints: 1 << (8 + rng.IntN(10)), OpenFiles: 1 + rng.IntN(20),
+		ShareAfter: 1 + int(seed%2)*100,
 	}
 	for range 3 {
 		k := &keeper{disk: vfs.NewMemory()}

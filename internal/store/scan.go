@@ -33,7 +33,9 @@ type Scan struct {
 	// The store's view and index when the scan began.
 	view    *view
 	through uint64
-	err     error
+	// pages is what is left to send, if the scan reads an excerpt.
+	pages []*page
+	err   error
 	*scanMemory
 }
 
@@ -148,7 +150,19 @@ func (sc *Scan) Unpaused() { sc.reader.unpaused = true }
 
 // Next returns the next piece, or io.EOF after the last. If it finds damaged
 // data the error is ErrHole, and the store has gained that hole.
-func (sc *Scan) Next() (Piece, error) { return sc.nextPiece(nil) }
+func (sc *Scan) Next() (Piece, error) {
+	if sc.err == nil && sc.pages == nil && sc.view != nil && !sc.reader.started {
+		sc.pages = sc.store.recentPages(sc.view, sc.reader.sel)
+	}
+	if sc.err != nil || sc.pages == nil {
+		return sc.nextPiece(nil)
+	}
+	piece := sc.nextPages()
+	if piece.Last {
+		sc.err = io.EOF
+	}
+	return piece, nil
+}
 
 func (sc *Scan) nextPiece(d Digester) (Piece, error) {
 	if sc.err != nil {

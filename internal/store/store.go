@@ -11,11 +11,12 @@ import (
 
 // Store holds the points of one range. Its indexes are those of the range's log.
 type Store struct {
-	engine  *Engine
-	id      cluster.RangeID
-	view    atomic.Pointer[view]
-	through atomic.Uint64
-	load    loadSampler
+	engine   *Engine
+	id       cluster.RangeID
+	view     atomic.Pointer[view]
+	through  atomic.Uint64
+	load     loadSampler
+	excerpts excerpts
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 
@@ -95,6 +96,7 @@ func (s *Store) Apply(_ uint64, b batch.Batch) {
 	before := v.head.Bytes()
 	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
 	v.head.Apply(b, untilSample, s.load.add)
+	s.excerpts.spoil(b)
 	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
 

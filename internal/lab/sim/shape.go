@@ -51,6 +51,10 @@ func drawShape(w *world) shape {
 		faultGap:  pick(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		faultsFor: pick(w, 5*time.Second, 15*time.Second),
 	}
+	// Clients here are too few to make a window busy, so half of the runs keep an excerpt of every one.
+	if s.store.BlockPoints == 64 {
+		s.store.ShareAfter = 1
+	}
 	// Runs with very many ranges or operations cost ten times the rest, so they are few and short.
 	switch w.rand.IntN(20) {
 	case 0:
