@@ -98,6 +98,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.Float64Var(&c.Rate, "rate", c.Rate, "queries a second over all shards; an outage adds nine times as many")
 	f.Float64SliceVar(&c.Rates, "rates", nil, "step through these values of --rate, each for an equal part of --duration")
 	f.Float64Var(&c.HotFeeder, "hot-feeder", 0, "aim an outage at one feeder, at this multiple of what its first keepers can serve")
+	f.IntVar(&c.HotMeters, "hot-meters", c.HotMeters, "size of that feeder, as nearly as the fleet allows")
 	f.StringVar(&c.Collectors, "collectors", c.Collectors, "live writes: district, scattered or none")
 	f.IntVar(&c.BatchMeters, "batch", c.BatchMeters, "meters in a collector's batch")
 	f.StringVar(&c.ReadVia, "read-via", "", "client (default), csv, json or arrow; for a peer, native (default) or json")

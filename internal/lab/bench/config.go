@@ -22,6 +22,7 @@ type Config struct {
 	Rate             float64
 	Rates            []float64
 	HotFeeder        float64
+	HotMeters        int
 	Collectors       string
 	BatchMeters      int
 	Warmup, Duration time.Duration
@@ -67,7 +68,7 @@ func DefaultConfig() Config {
 			Seed: 1, Meters: 20_000, Channels: 1, Shards: 1,
 			LongMeters: 20, LongDays: 90, PastFeeders: 10, PastHours: 3, FleetHistory: time.Hour,
 		},
-		Mix: "daily", Rate: 100, Collectors: district, BatchMeters: 1000,
+		Mix: "daily", Rate: 100, HotMeters: 1500, Collectors: district, BatchMeters: 1000,
 		Warmup: 5 * time.Second, Duration: time.Minute, Workers: 8, Clients: 1,
 		Timeout: 10 * time.Second, MaxLateness: 10 * time.Millisecond, CheckShare: 1, FinalCheck: true,
 		Nodes: 5, Watch: true,

@@ -24,7 +24,6 @@ const (
 	// The rate alone is that of the best of aloneSlices, so that opening connections does not lower it.
 	aloneFor, aloneSlices = 2 * time.Second, 4
 	hotPeriod             = 5 * time.Second
-	usualFeeder           = 1500
 	// maxFeedersTried bounds the search for one that lies in a single range.
 	maxFeedersTried = 100
 )
@@ -38,12 +37,12 @@ func hotFeederPeriods(duration time.Duration) (names []string, starts []time.Dur
 	return names, starts
 }
 
-// strikeOneFeeder picks the feeder nearest the usual size that lies in one range.
+// strikeOneFeeder picks the feeder nearest the wanted size that lies in one range.
 func (r *run) strikeOneFeeder(ctx context.Context) (err error) {
 	fleet := r.dataset.Fleet
 	oddness := func(feeder int) int {
 		first, end := fleet.Members(feeder)
-		return max(end-first-usualFeeder, usualFeeder-end+first)
+		return max(end-first-r.config.HotMeters, r.config.HotMeters-end+first)
 	}
 	feeders := firstNodes(fleet.Feeders())
 	slices.SortStableFunc(feeders, func(a, b int) int { return oddness(a) - oddness(b) })

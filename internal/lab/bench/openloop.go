@@ -120,8 +120,8 @@ func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) err
 		own, used := usage.OwnCPU(), s.monitor.Cut(ctx)
 		if i > 0 {
 			ended := s.report.Periods[i-1]
-			ended.Server = used
-			s.report.Driver.Busy = max(s.report.Driver.Busy, (own-ownBefore).Seconds()/ended.Seconds/float64(runtime.GOMAXPROCS(0)))
+			ended.Server, ended.DriverCores = used, (own-ownBefore).Seconds()/ended.Seconds
+			s.report.Driver.Busy = max(s.report.Driver.Busy, ended.DriverCores/float64(runtime.GOMAXPROCS(0)))
 		}
 		ownBefore = own
 		if bound < s.end() && s.report.Periods[i].Name == failure {

@@ -58,6 +58,8 @@ type Period struct {
 	Rows    []*Row  `json:"kinds"`
 	// Server is nil if the nodes' use of their machines could not be read.
 	Server *Server `json:"server"`
+	// DriverCores is the driver's own CPU in an open loop; of merged shards, the first's.
+	DriverCores float64 `json:"driver_cores,omitempty"`
 }
 
 // Row is one kind of request in one period.

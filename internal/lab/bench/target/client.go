@@ -9,6 +9,8 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/meters"
+	"meterline/internal/store/run"
 )
 
 // Client reads and writes through the Go client.
@@ -21,6 +23,9 @@ type Client struct {
 // Query implements Reader.
 func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
 	request := client.Query{From: time.Unix(0, q.From.Start()), To: time.Unix(0, q.To.Start())}
+	if q.Slide > 0 {
+		request.From, request.To = request.From.Add(q.Slide-meters.Interval), request.To.Add(q.Slide)
+	}
 	if id := strconv.FormatUint(uint64(q.ID), 10); q.ByFeeder {
 		request.Feeders = []client.FeederSpan{{First: id, Last: id}}
 	} else {
@@ -38,11 +43,17 @@ func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink)
 			*count += Count(len(columns.Times))
 			continue
 		}
+		points := run.Points{Times: columns.Times, Values: columns.Values}
+		if q.Slide > 0 {
+			if points = points.Between(q.From.Start(), q.To.Start()); len(points.Times) == 0 {
+				continue
+			}
+		}
 		series, err := parseSeries(columns.Feeder, columns.Meter, columns.Channel)
 		if err != nil {
 			return err
 		}
-		sink.Add(series, columns.Times, columns.Values)
+		sink.Add(series, points.Times, points.Values)
 	}
 	return rows.Err()
 }

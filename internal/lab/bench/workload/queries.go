@@ -16,6 +16,9 @@ type Query struct {
 	Index    int
 	ID       uint32
 	From, To meters.Slot
+	// Slide, unless zero, makes the window that is sent move with the clock, as that of a real
+	// "last five minutes" does. It is then one slot longer, and ends Slide after To.
+	Slide time.Duration
 }
 
 func (q Query) String() string {
@@ -139,7 +142,10 @@ func (p *Picker) Pick(r *rand.Rand, shares []Share, at time.Duration, newest met
 	case kind.Window == 0:
 		return kind, d.pastHour(index, r.IntN(d.PastHours)), d.Asks(index)
 	case kind.ByFeeder:
-		return kind, FeederQuery(index, from, to), d.Asks(index)
+		if q = FeederQuery(index, from, to); kind.Stricken {
+			q.Slide = at%meters.Interval + 1
+		}
+		return kind, q, d.Asks(index)
 	}
 	m := d.Fleet.Meter(index)
 	return kind, Query{Index: index, ID: m.Number, From: from, To: to}, d.Asks(m.Home)
