@@ -29,16 +29,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions) error {
 	}
 	// One node gets every request, so that two never set about founding at once.
 	var founder string
-	attempt := func() error {
+	attempt := func() (err error) {
 		if founder == "" {
-			err := c.askAny(func(addr string) error {
-				_, err := c.hello(ctx, addr)
-				if err == nil {
-					founder = addr
-				}
-				return err
-			})
-			if err != nil {
+			if _, founder, err = askAny(ctx, c, c.hello); err != nil {
 				return err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// maxContacts bounds the nodes that are tried for a question that any can answer.
 	maxContacts = 16
+	// nextContactAfter is the longest that one of them is waited for alone.
+	nextContactAfter = 250 * time.Millisecond
 )
 
 // ask makes one call with one reply frame. Its errors are ErrDenied, ErrClosed,
@@ -85,17 +88,50 @@ func faultError(addr string, fault protocol.Fault) error {
 	return unavailable(fmt.Sprintf("node %s: %s", addr, route.FaultText(fault)))
 }
 
-// askAny tries one node after another until one is not unavailable.
-func (c *Client) askAny(try func(addr string) error) error {
-	var reasons []string
-	for _, addr := range c.router.Contacts(maxContacts) {
-		err := try(addr)
-		if !errors.Is(err, ErrUnavailable) {
-			return err
-		}
-		reasons = append(reasons, err.Error())
+// askAny returns the first outcome that is not ErrUnavailable. It asks one node
+// after another, and goes on to the next as soon as one fails or is slow.
+//
+// A question that is overtaken runs to its end, so that a silent node is found
+// out and is asked last from then on.
+func askAny[T any](ctx context.Context, c *Client, question func(ctx context.Context, addr string) (T, error)) (answer T, from string, err error) {
+	type outcome struct {
+		answer T
+		addr   string
+		err    error
 	}
-	return fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(reasons, "; "))
+	contacts := c.router.Contacts(maxContacts)
+	turn := nextContactAfter
+	if deadline, ok := ctx.Deadline(); ok {
+		turn = min(turn, time.Until(deadline)/time.Duration(len(contacts)+1))
+	}
+	outcomes := make(chan outcome, len(contacts))
+	var waiting, reasons []string
+	for len(contacts)+len(waiting) > 0 {
+		var turnOver <-chan time.Time
+		if len(contacts) > 0 {
+			addr := contacts[0]
+			contacts, waiting, turnOver = contacts[1:], append(waiting, addr), time.After(turn)
+			if !c.spawn(func() {
+				answer, err := question(c.closed, addr)
+				outcomes <- outcome{answer, addr, err}
+			}) {
+				return answer, "", ErrClosed
+			}
+		}
+		select {
+		case got := <-outcomes:
+			if !errors.Is(got.err, ErrUnavailable) {
+				return got.answer, got.addr, got.err
+			}
+			at := slices.Index(waiting, got.addr)
+			waiting, reasons = slices.Delete(waiting, at, at+1), append(reasons, got.err.Error())
+		case <-turnOver:
+		case <-ctx.Done():
+			reasons = append(reasons, "waiting for node "+strings.Join(waiting, ", "))
+			return answer, "", fmt.Errorf("%s: %w", strings.Join(reasons, "; "), ctx.Err())
+		}
+	}
+	return answer, "", fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(reasons, "; "))
 }
 
 // pause waits before a question is repeated. If the context ends first, the error includes the last answer.

@@ -17,7 +17,8 @@ type Status struct {
 	// Bytes is the size of one copy.
 	Bytes             int64   `json:"bytes"`
 	PointsWrittenRate float64 `json:"points_written_per_second"`
-	PointsReadRate    float64 `json:"points_read_per_second"`
+	// PointsReadRate counts the points that queries return. Summaries and listings add nothing to it.
+	PointsReadRate float64 `json:"points_read_per_second"`
 	// SilentNodes and Problems are bounded samples. Each problem says what to do.
 	SilentNodes []string `json:"silent_nodes"`
 	Problems    []string `json:"problems"`
@@ -27,13 +28,11 @@ type Status struct {
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	var reply protocol.StatusReply
-	err := c.askAny(func(addr string) error {
-		reply = protocol.StatusReply{}
-		if err := c.ask(ctx, addr, quickAnswer, protocol.MethodStatus, nil, &reply); err != nil {
-			return err
+	reply, _, err := askAny(ctx, c, func(ctx context.Context, addr string) (reply protocol.StatusReply, err error) {
+		if err = c.ask(ctx, addr, quickAnswer, protocol.MethodStatus, nil, &reply); err == nil {
+			err = faultError(addr, reply.Fault)
 		}
-		return faultError(addr, reply.Fault)
+		return reply, err
 	})
 	if err != nil {
 		return Status{}, err
@@ -67,11 +66,7 @@ type Info struct {
 func (c *Client) Info(ctx context.Context) (Info, error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	var hello protocol.HelloReply
-	err := c.askAny(func(addr string) (err error) {
-		hello, err = c.hello(ctx, addr)
-		return err
-	})
+	hello, _, err := askAny(ctx, c, c.hello)
 	if err != nil {
 		return Info{}, err
 	}
