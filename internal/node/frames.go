@@ -125,6 +125,7 @@ func (f *Frames) Next() (parts [][]byte, last bool) {
 		frame.Route = f.route
 	}
 	f.work.Points, f.work.Runs = f.work.Points+piece.Points, f.work.Runs+piece.Runs
+	f.work.Returned += piece.Returned
 	f.header, _ = frame.MarshalMsg(f.header[:0]) // cannot fail: all fields are plain
 	f.parts = append(append(f.parts[:0], f.header), piece.Parts...)
 	return f.parts, frame.Last

@@ -63,7 +63,9 @@ type ReadCounter struct {
 // ScanWork is what one scan read. A Wide one is not confined to a meter.
 type ScanWork struct {
 	Runs, Points int
-	Wide         bool
+	// Returned leaves out the points that were read only because they share a block with others, or for a digest.
+	Returned int
+	Wide     bool
 }
 
 // Add counts one scan.
@@ -72,7 +74,7 @@ func (c *ReadCounter) Add(work ScanWork) {
 	if c.cost.Add(cost); work.Wide {
 		c.wideCost.Add(cost)
 	}
-	c.points.Add(int64(work.Points))
+	c.points.Add(int64(work.Returned))
 }
 
 // usage is a seat's recent work.

@@ -18,6 +18,8 @@ type Piece struct {
 	Covered keys.Span
 	// Points counts whole blocks, which may stick out of the selected times.
 	Points int
+	// Returned is about how many of them the reader asked for. A digest returns none.
+	Returned int
 	// Runs counts the blocks and stretches of loose points that were read.
 	Runs int
 	Last bool
@@ -192,13 +194,14 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if sc.next == nil {
 		sc.next = r.runs.Next()
 	}
-	i := 0
+	i, returned := 0, 0
 	for size := 0; sc.next != nil && size < sc.pieceBytes; i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
 		if d == nil {
 			b.add(sc.next)
+			returned += sc.next.CountBetween(r.sel.From, r.sel.To)
 			size, sc.next = b.bytes, r.runs.Next()
 			continue
 		}
@@ -220,7 +223,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if d != nil {
 		b.parts = append(b.parts, d.End(end))
 	}
-	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Runs: i, Last: sc.next == nil}
+	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned, Runs: i, Last: sc.next == nil}
 	sc.covered = end
 	return nil
 }

@@ -76,6 +76,23 @@ func (r *Run) Count() int {
 	return len(r.Times)
 }
 
+// CountBetween returns the number of points with from <= time < to, without
+// decoding them. It is an estimate if the run sticks out and is unevenly spaced.
+func (r *Run) CountBetween(from, to int64) int {
+	count := r.Count()
+	before := func(time int64) int {
+		switch {
+		case time <= r.First:
+			return 0
+		case time > r.Last:
+			return count
+		}
+		step := uint64(r.Last-r.First) / uint64(count-1)
+		return int(min(uint64(time-r.First-1)/step+1, uint64(count-1)))
+	}
+	return max(before(to)-before(from), 0)
+}
+
 // Key returns the key of the first point.
 func (r *Run) Key() keys.Key { return keys.Key{Series: string(r.Series), Time: r.First} }
 
