@@ -384,10 +384,7 @@ func TestAFollowerLearnsThatItsLeaderHasSteppedDown(t *testing.T) {
 			return to == r.witnesses[0] && from != r.leader && carries(e, replica.KindRaft)
 		}
 		r.leader.fillDisk()
-		w.until("the leader steps down", func() bool {
-			held, _ := r.leader.node.Seats.Held(r.ID)
-			return !held.Leading
-		})
+		w.until("the leader steps down", func() bool { return !r.leader.leads(r) })
 		w.runFor(100 * time.Millisecond)
 		w.weather.withhold = nil
 		w.runFor(failoverLimit)
@@ -395,21 +392,23 @@ func TestAFollowerLearnsThatItsLeaderHasSteppedDown(t *testing.T) {
 	})
 }
 
+// askToLeave reports whether the machine says that it can be switched off.
+func (m *machine) askToLeave() (done bool) {
+	m.now(func() { done = m.node.Leave().Done })
+	return done
+}
+
 // A wiped node holds nothing, and knows that it is needed only because its peers ask after it.
 func TestALeavingNodeCountsNoPauseAsQuiet(t *testing.T) {
 	script(t, func(w *world) {
 		m := w.spare()
 		w.runFor(5 * time.Second)
-		done := func() (done bool) {
-			m.now(func() { done = m.node.Leave().Done })
-			return done
-		}
-		done()
+		m.askToLeave()
 		m.paused = true
 		w.runFor(30 * time.Second)
 		m.resume()
 		w.runFor(replica.TickInterval)
-		if done() {
+		if m.askToLeave() {
 			w.failf("%s may be switched off, though it has heard nobody since it began to leave", m)
 		}
 	})
@@ -421,11 +420,7 @@ func TestABlankNodeThatIsCutOffDoesNotTakeSilenceForPermission(t *testing.T) {
 		m, fellow := w.spare(), w.spare()
 		w.runFor(5 * time.Second)
 		w.weather.cut.part([]*machine{m, fellow}, slices.DeleteFunc(w.running(), func(o *machine) bool { return o == m || o == fellow }))
-		done := func() (done bool) {
-			m.now(func() { done = m.node.Leave().Done })
-			return done
-		}
-		if w.runUntil(time.Minute, done) {
+		if w.runUntil(time.Minute, m.askToLeave) {
 			w.failf("%s may be switched off, though it hears of no range", m)
 		}
 	})
