@@ -118,11 +118,11 @@ func (s *seat) applySplit(right *rangestate.State) {
 	// An earlier start may have applied this split, and voted in the right half.
 	fresh := s.recovery == nil && right.Applied.Index > s.clearedAt
 	half := h.addSeat(seatMeta{
-		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Forgotten: slices.Clone(s.meta.Forgotten),
+		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Fenced: slices.Clone(s.meta.Fenced),
 		Intact: h.intactSpan(s.id, &right.Descriptor),
 	})
 	half.install(right)
-	if len(half.meta.Forgotten) > 0 {
+	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()
 	}
 	half.touch()

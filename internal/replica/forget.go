@@ -15,19 +15,6 @@ import (
 // consentLasts ties the acceptance of a loss to the incident that it was given for.
 const consentLasts = time.Minute
 
-// fences keep a forgotten seat that is still running from acting on what it knew.
-type fences struct {
-	// fence is drawn anew whenever a seat is forgotten, so that no older message can lift the mark.
-	fence   uint64
-	fenceAt time.Duration
-	// fenceTicket is the log ticket of the latest mark.
-	fenceTicket uint64
-	// challenge is drawn whenever the seat is cleared. A fence that returns it has stood since then.
-	challenge uint64
-	// obeyed are the latest fences of other seats for which this one has stopped.
-	obeyed []uint64
-}
-
 // Forget records an operator's word that seats are gone for good. A forgotten
 // seat counts as an empty disk in a survey, and is replaced at once. Should it
 // turn out to be running, it is ignored until it has been through recovery.
@@ -39,7 +26,44 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	}
 	for _, gone := range request.Seats {
 		if s := h.seats[gone.Range]; s != nil {
-			s.forget([]cluster.SeatID{gone.Seat}, consent)
+			s.forget(gone.Seat)
+			s.takeConsent(consent)
+		}
+	}
+}
+
+// forget lets this process do without a seat. Only the fence is stored: a backup
+// would bring an order back long after the seat had returned, and counted again.
+func (s *seat) forget(id cluster.SeatID) {
+	if id == 0 || id == s.id || s.isGone(id) {
+		return
+	}
+	s.fenceOff(id)
+	s.gone = append(slices.Clone(s.gone), id)
+	if s.recovery != nil && s.recovery.goal == nil {
+		// The others must have fenced it before their reports can count.
+		s.recovery.survey.restart(s.host.Rand.Uint64())
+	}
+}
+
+func (s *seat) isGone(id cluster.SeatID) bool { return slices.Contains(s.gone, id) }
+
+// recallOrders forgets the silent seats for which a survey shows that an order stands:
+// another process has it, or more disks hold its fence than can be old.
+func (s *seat) recallOrders() {
+	for _, silent := range s.unheard() {
+		fences, ordered := 0, false
+		if s.isFenced(silent.ID) {
+			fences++
+		}
+		for _, held := range s.recovery.survey.holdings {
+			if slices.Contains(held.Fenced, silent.ID) {
+				fences++
+			}
+			ordered = ordered || slices.Contains(held.Gone, silent.ID)
+		}
+		if (ordered || fences > maxLostDisks) && !s.host.Peers.Alive(silent.Node.Name) {
+			s.forget(silent.ID)
 		}
 	}
 }
@@ -49,98 +73,25 @@ func (s *seat) consent() time.Duration { return max(0, s.consentUntil-s.host.now
 // shareConsent spreads an operator's consent to new seats, and ends it when the leader has found no need for it.
 func (s *seat) shareConsent(m *Message) {
 	if m.Consent > 0 && (s.leader == nil || s.wholeKeepers(0) == 0) {
-		s.forget(nil, m.Consent)
+		s.takeConsent(m.Consent)
 	} else if m.Consent == 0 && m.From == s.lead {
 		s.consentUntil = 0
 	}
 }
 
-func (s *seat) forget(seats []cluster.SeatID, consent time.Duration) {
+func (s *seat) takeConsent(consent time.Duration) {
 	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
 	if consent > s.consent()+consentLasts/4 {
 		s.consentUntil = s.host.now + consent
 		s.host.Index.Changed(s.rangeID) // the former keepers become partners
 	}
-	for _, id := range seats {
-		if id == 0 || id == s.id || slices.Contains(s.meta.Forgotten, id) {
-			continue
-		}
-		s.meta.Forgotten = append(slices.DeleteFunc(slices.Clone(s.meta.Forgotten), func(old cluster.SeatID) bool {
-			_, listed := s.nodeOf(old)
-			return !listed && !slices.Contains(seats, old)
-		}), id)
-		s.saveMeta()
-		s.raiseFence()
-		if s.recovery != nil && s.recovery.goal == nil {
-			// The others must have fenced it before their reports can count.
-			s.recovery.survey.restart(s.host.Rand.Uint64())
-		}
-	}
 	if s.consent() > 0 && !s.survivorsCanVote() {
-		s.fenced() // only a survey can give the range new seats
-	}
-}
-
-// raiseFence follows the saving of a mark. No report vouches for it until it is synced.
-func (s *seat) raiseFence() {
-	s.raiseBarrier()
-	s.fence, s.fenceTicket = s.host.Rand.Uint64(), s.barrier
-}
-
-// unforget notes that a forgotten seat has been in recovery since it was forgotten.
-func (s *seat) unforget(id cluster.SeatID) {
-	if at := slices.Index(s.meta.Forgotten, id); at >= 0 {
-		s.meta.Forgotten = slices.Delete(slices.Clone(s.meta.Forgotten), at, at+1)
-		s.saveMeta()
-	}
-}
-
-// isBack reports whether a seat that another holds to be forgotten is live and in good standing here.
-// It must be in the other's descriptor, since only then does that one press its fence and get an answer.
-func (s *seat) isBack(id cluster.SeatID, theirs *cluster.Route) bool {
-	other, listed := theirs.Seat(id)
-	return listed && s.host.Peers.Alive(other.Node.Name) && !slices.Contains(s.meta.Forgotten, id)
-}
-
-// answerFence stops the seat, once for each fence however often its message comes.
-// A running seat first asks whether the fence still stands.
-func (s *seat) answerFence(sender cluster.Seat, fence, challenge uint64) {
-	if !slices.Contains(s.obeyed, fence) {
-		if s.recovery == nil && challenge != s.challenge {
-			s.sendTo(sender, Message{Kind: KindChallenge, Nonce: s.challenge})
-			return
-		}
-		s.obeyed = append(s.obeyed[max(0, len(s.obeyed)+1-2*cluster.Voters):], fence)
-		s.fenced()
-	}
-	s.sendTo(sender, Message{Kind: KindStopped, Nonce: fence})
-}
-
-// pressFence has a forgotten seat that is running after all recover now, and not
-// at the next election, when the range may need its vote.
-func (s *seat) pressFence() {
-	if len(s.meta.Forgotten) == 0 || s.host.now < s.fenceAt {
-		return
-	}
-	s.fenceAt = s.host.now + resendAfter
-	for _, other := range s.known().Seats {
-		if slices.Contains(s.meta.Forgotten, other.ID) && s.host.Peers.Alive(other.Node.Name) {
-			s.sendTo(other, Message{Kind: KindFenced, Nonce: s.fence})
-		}
-	}
-}
-
-// fenced sends a running seat back through recovery.
-func (s *seat) fenced() {
-	if s.recovery == nil {
-		s.stop()
-		s.reads.census = nil // surveys have passed this seat by
-		s.beginRecovery()
+		s.recoverAgain() // only a survey can give the range new seats
 	}
 }
 
 func (s *seat) survivorsCanVote() bool {
-	return s.known().Majority(func(other cluster.Seat) bool { return !slices.Contains(s.meta.Forgotten, other.ID) })
+	return s.known().Majority(func(other cluster.Seat) bool { return !s.isFenced(other.ID) })
 }
 
 // reseat gives a range that has lost its majority for good new seats on spare
@@ -153,7 +104,7 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 		held := s.recovery.survey.holdings[other.Node.Name]
 		return held != nil && held.Last == own.Last && other.ID < s.id
 	})
-	seats := slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool { return slices.Contains(s.meta.Forgotten, other.ID) })
+	seats := slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool { return s.isGone(other.ID) })
 	voter := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.ID == s.id })
 	if s.consent() == 0 || own.Last != best.Last || outranked || !voter {
 		return false
@@ -199,7 +150,7 @@ func (s *seat) salvage() {
 	for _, other := range s.state.Descriptor.Seats {
 		report := s.reportOf(other)
 		switch {
-		case report == nil && !slices.Contains(s.meta.Forgotten, other.ID):
+		case report == nil && !s.isGone(other.ID):
 			return // it may hold the history
 		case report == nil || !other.Keeper:
 		case report.Whole || other.ID == s.state.Salvager:

@@ -79,13 +79,15 @@ func (s *seat) stats() cluster.RangeStats {
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
 	running := 0
-	var full, stalled []cluster.Seat
+	var full, stalled, fencing []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
 			stats.Bytes = max(stats.Bytes, report.Bytes)
 			stats.ReadRate += report.ReadRate
 			stats.Load += report.ReadLoad
-			running++
+			if running++; report.Fencing {
+				fencing = append(fencing, other)
+			}
 		}
 		if !s.hasRoom(other) {
 			full = append(full, other)
@@ -99,7 +101,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	if s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) {
 		return ""
 	}
-	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies
+	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
+	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
 	switch {
 	case s.wholeKeepers(0) == 0:
 		stats.Unavailable = true
@@ -113,6 +116,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return fmt.Sprintf("the disk of %s is stalled: a sync has taken over a second; check it, or stop the node", nodeNames(stalled))
 	case whole < cluster.Copies:
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
+	case len(fencing) > 0:
+		return fmt.Sprintf("a forgotten node is back, but has yet to reach %s; if this lasts, mend the network between them", nodeNames(fencing))
 	case stats.UnderReplicated:
 		return "a seat is catching up after a restart; nothing need be done"
 	}

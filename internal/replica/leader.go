@@ -201,7 +201,7 @@ func (s *seat) takeReport(sender cluster.Seat, report *Report) {
 func (s *seat) reportOf(other cluster.Seat) *Report {
 	p, others := s.leader.progress[other.ID], s.host.Peers
 	if p == nil || !others.Alive(other.Node.Name) || others.Incarnation(other.Node.Name) != p.start ||
-		s.host.now-p.reportedAt > leaderExpiry || slices.Contains(s.meta.Forgotten, other.ID) {
+		s.host.now-p.reportedAt > leaderExpiry || s.isFenced(other.ID) {
 		return nil
 	}
 	return p.report
@@ -209,16 +209,15 @@ func (s *seat) reportOf(other cluster.Seat) *Report {
 
 func (s *seat) reportIfDue() {
 	now := s.host.now
-	report := Report{Pressed: s.pressed, Draining: s.shunsLead(), Jammed: now < s.host.jammedUntil, ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad}
-	report.Hears, report.Backlogged = s.liveSeats(), s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3
+	report := Report{ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad, Condition: Condition{
+		Pressed: s.pressed, Draining: s.shunsLead(), Jammed: now < s.host.jammedUntil, Hears: s.liveSeats(), Fencing: s.fencesAny(),
+		Backlogged: s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3,
+	}}
 	if s.store != nil {
 		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 	}
-	same := report.Whole == s.reported.Whole && report.Flushed == s.reported.Flushed &&
-		report.Pressed == s.reported.Pressed && report.Draining == s.reported.Draining && report.Jammed == s.reported.Jammed &&
-		report.Hears == s.reported.Hears && report.Backlogged == s.reported.Backlogged &&
-		math.Abs(report.ReadLoad-s.reported.ReadLoad) < loadJump
+	same := report.Condition == s.reported.Condition && math.Abs(report.ReadLoad-s.reported.ReadLoad) < loadJump
 	if s.lead == 0 || same && now/idleBeat == s.reportedAt/idleBeat {
 		return
 	}

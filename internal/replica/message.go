@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Message Report Holding Excerpt Entry
+//msgp:tuple Message Report Condition Holding Excerpt Entry
 //msgp:limit arrays:16777216
 
 // Kind says what a Message is.
@@ -42,18 +42,17 @@ const (
 	KindFetch
 	KindExcerpt
 	// KindFenced tells a running seat that an operator has declared it gone.
-	// KindStopped returns its Nonce once the seat is in recovery.
+	// KindChallenge asks whether that still stands; if so, KindFenced returns its Challenge.
+	// KindStopped returns the fence's Nonce once the seat is in recovery.
 	KindFenced
+	KindChallenge
+	KindStopped
 	// KindCensus asks how far the seat has synced in that entry's term. KindCounted gives that Position.
 	KindCensus
 	KindCounted
-	KindStopped
-	// KindChallenge asks whether a fence still stands. If so, KindFenced returns its Nonce as Position.Index.
-	KindChallenge
+	// KindAwaiting tells the leader that reads wait on the sender, which therefore wants word of each commit at once.
+	KindAwaiting
 )
-
-// KindAwaiting tells the leader that reads wait on the sender, which therefore wants word of each commit at once.
-const KindAwaiting Kind = 32
 
 // Message goes from one seat to another seat of the same range.
 type Message struct {
@@ -71,28 +70,36 @@ type Message struct {
 	Holding   *Holding
 	Excerpt   *Excerpt
 	Forgotten []cluster.SeatID
+	Challenge uint64
 	// Consent is how much longer an operator's acceptance of a loss lasts.
 	Consent time.Duration
 }
 
 // Report is a running seat's account of itself.
 type Report struct {
+	Condition
+	Bytes int64
+	// ReadRate is points served a second, and ReadLoad the cores that this takes.
+	ReadRate, ReadLoad float64
+}
+
+// Condition is the part of a Report of which the leader must hear every change at once.
+type Condition struct {
 	// Whole keepers hold all history, and hold it in synced files through Flushed.
 	Whole   bool
 	Flushed uint64
-	Bytes   int64
 	// Pressed asks for a checkpoint, to free old log files.
 	Pressed bool
 	// Draining means that the seat would rather not lead, as when its machine is leaving or stopping.
 	Draining bool
-	// Jammed means that its machine's entries have lately failed to get through, so it must not be given the lead.
+	// Jammed means that its machine's entries have lately failed to get through.
 	Jammed bool
 	// Hears counts the range's seats that this one has a working link to, itself included.
 	Hears int
 	// Backlogged means that the machine takes no entries for now, is slow to sync them, or is short of space.
 	Backlogged bool
-	// ReadRate is points served a second, and ReadLoad the cores that this takes.
-	ReadRate, ReadLoad float64
+	// Fencing means that the seat still holds another to be forgotten.
+	Fencing bool
 }
 
 // Holding is what a node has of a range's log.
@@ -107,6 +114,8 @@ type Holding struct {
 	Tombstone bool
 	// Suspect means that the disk is known to have lost what it once held.
 	Suspect bool
+	// Fenced are the seats that this disk has marked, and Gone those of them that the process knows to be forgotten still.
+	Fenced, Gone []cluster.SeatID
 }
 
 // Excerpt is a part of a log.

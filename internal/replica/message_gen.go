@@ -14,6 +14,84 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendBool(o, z.Whole)
+	o = msgp.AppendUint64(o, z.Flushed)
+	o = msgp.AppendBool(o, z.Pressed)
+	o = msgp.AppendBool(o, z.Draining)
+	o = msgp.AppendBool(o, z.Jammed)
+	o = msgp.AppendInt(o, z.Hears)
+	o = msgp.AppendBool(o, z.Backlogged)
+	o = msgp.AppendBool(o, z.Fencing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Whole")
+		return
+	}
+	z.Flushed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Flushed")
+		return
+	}
+	z.Pressed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pressed")
+		return
+	}
+	z.Draining, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Draining")
+		return
+	}
+	z.Jammed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Jammed")
+		return
+	}
+	z.Hears, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hears")
+		return
+	}
+	z.Backlogged, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Backlogged")
+		return
+	}
+	z.Fencing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fencing")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Condition) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -177,8 +255,8 @@ func (z *Excerpt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -205,6 +283,22 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Tombstone)
 	o = msgp.AppendBool(o, z.Suspect)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
+	for za0002 := range z.Fenced {
+		o, err = z.Fenced[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
+	for za0003 := range z.Gone {
+		o, err = z.Gone[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -216,8 +310,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -283,6 +377,50 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Suspect")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fenced")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Fenced) >= int(zb0003) {
+		z.Fenced = (z.Fenced)[:zb0003]
+	} else {
+		z.Fenced = make([]cluster.SeatID, zb0003)
+	}
+	for za0002 := range z.Fenced {
+		bts, err = z.Fenced[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gone")
+		return
+	}
+	if zb0004 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Gone) >= int(zb0004) {
+		z.Gone = (z.Gone)[:zb0004]
+	} else {
+		z.Gone = make([]cluster.SeatID, zb0004)
+	}
+	for za0003 := range z.Gone {
+		bts, err = z.Gone[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -298,7 +436,14 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Fenced {
+		s += z.Fenced[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Gone {
+		s += z.Gone[za0003].Msgsize()
+	}
 	return
 }
 
@@ -333,8 +478,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -407,6 +552,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Challenge)
 	o = msgp.AppendDuration(o, z.Consent)
 	return
 }
@@ -419,8 +565,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	{
@@ -564,6 +710,11 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Challenge, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Challenge")
+		return
+	}
 	z.Consent, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Consent")
@@ -600,7 +751,7 @@ func (z *Message) Msgsize() (s int) {
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
@@ -685,16 +836,14 @@ func (z *Outgoing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
-	o = msgp.AppendBool(o, z.Whole)
-	o = msgp.AppendUint64(o, z.Flushed)
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
+	}
 	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendBool(o, z.Pressed)
-	o = msgp.AppendBool(o, z.Draining)
-	o = msgp.AppendBool(o, z.Jammed)
-	o = msgp.AppendInt(o, z.Hears)
-	o = msgp.AppendBool(o, z.Backlogged)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.ReadLoad)
 	return
@@ -708,48 +857,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+	bts, err = z.Condition.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Whole")
-		return
-	}
-	z.Flushed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Flushed")
+		err = msgp.WrapError(err, "Condition")
 		return
 	}
 	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Pressed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pressed")
-		return
-	}
-	z.Draining, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Draining")
-		return
-	}
-	z.Jammed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Jammed")
-		return
-	}
-	z.Hears, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hears")
-		return
-	}
-	z.Backlogged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Backlogged")
 		return
 	}
 	z.ReadRate, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -768,6 +887,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size
+	s = 1 + z.Condition.Msgsize() + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }

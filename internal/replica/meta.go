@@ -27,8 +27,8 @@ type seatMeta struct {
 	// cleared. Then it is the range's span: as far as this disk can tell, it has
 	// lost nothing of the range, nor of any that splits off later.
 	Intact keys.Span
-	// Forgotten lists the seats that an operator has declared gone.
-	Forgotten []cluster.SeatID
+	// Fenced lists the seats that have been forgotten, and have not since shown that they stopped.
+	Fenced []cluster.SeatID
 	// FedAs is the seat under which the range's store was last fed, and FedIn the range's epoch then.
 	FedAs cluster.SeatID
 	FedIn uint64

@@ -34,11 +34,11 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Intact")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Forgotten)))
-	for za0001 := range z.Forgotten {
-		o, err = z.Forgotten[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
+	for za0001 := range z.Fenced {
+		o, err = z.Fenced[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forgotten", za0001)
+			err = msgp.WrapError(err, "Fenced", za0001)
 			return
 		}
 	}
@@ -86,22 +86,22 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Forgotten")
+		err = msgp.WrapError(err, "Fenced")
 		return
 	}
 	if zb0002 > zf922a3e9limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Forgotten) >= int(zb0002) {
-		z.Forgotten = (z.Forgotten)[:zb0002]
+	if cap(z.Fenced) >= int(zb0002) {
+		z.Fenced = (z.Fenced)[:zb0002]
 	} else {
-		z.Forgotten = make([]cluster.SeatID, zb0002)
+		z.Fenced = make([]cluster.SeatID, zb0002)
 	}
-	for za0001 := range z.Forgotten {
-		bts, err = z.Forgotten[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Fenced {
+		bts, err = z.Fenced[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Forgotten", za0001)
+			err = msgp.WrapError(err, "Fenced", za0001)
 			return
 		}
 	}
@@ -122,8 +122,8 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *seatMeta) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.Intact.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Forgotten {
-		s += z.Forgotten[za0001].Msgsize()
+	for za0001 := range z.Fenced {
+		s += z.Fenced[za0001].Msgsize()
 	}
 	s += z.FedAs.Msgsize() + msgp.Uint64Size
 	return

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -72,7 +71,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 func (s *seat) member(other cluster.Seat) Member {
 	m := Member{
 		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Stalled: s.host.Peers.Stalled(other.Node.Name),
-		Forgotten: slices.Contains(s.meta.Forgotten, other.ID),
+		Forgotten: s.isFenced(other.ID),
 	}
 	var known bool
 	if m.Machine, known = s.host.Peers.Machine(other.Node.Name); !known {
@@ -104,7 +103,7 @@ func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
 	other, _ := s.state.Descriptor.Seat(id)
 	m := s.member(other)
 	switch {
-	case !m.Keeper || m.Forgotten:
+	case !m.Keeper || s.isGone(id):
 		return true
 	case !s.siblingIsSafe():
 		return false // it may have missed the split, and only this log can take it past that

@@ -126,14 +126,10 @@ func (s *seat) admit(sender cluster.Seat, m *Message) bool {
 		s.sendNews(sender)
 	}
 	// A node with no seat has nothing to fence, and needs news if it is to make one.
-	if m.Kind == KindFenced || m.Kind == KindNoSeat || !slices.Contains(s.meta.Forgotten, sender.ID) {
+	if m.Kind == KindFenced || m.Kind == KindNoSeat || !s.isFenced(sender.ID) {
 		return true
 	}
-	if m.Kind == KindStopped && m.Nonce == s.fence {
-		s.unforget(sender.ID)
-	} else {
-		s.sendTo(sender, Message{Kind: KindFenced, Nonce: s.fence, Position: cluster.Position{Index: m.Nonce}})
-	}
+	s.hearFenced(sender, m)
 	return false
 }
 

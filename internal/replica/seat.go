@@ -192,7 +192,7 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindAwaiting:
 		s.promptSeat(m.From)
 	case KindFenced:
-		s.answerFence(sender, m.Nonce, m.Position.Index)
+		s.answerFence(sender, m.Nonce, m.Challenge)
 	}
 }
 

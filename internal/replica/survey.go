@@ -43,7 +43,7 @@ func (v *survey) restart(round uint64) {
 
 func (s *seat) holding() *Holding {
 	hard := s.log.HardState()
-	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty()}
+	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty(), Fenced: s.meta.Fenced, Gone: s.gone}
 	if s.state == nil {
 		return held
 	}
@@ -84,7 +84,8 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 			return // the question is old, or the asker will soon hear from that seat
 		}
 		s.reads.census = nil // the asker may have lost what it vouched for
-		if s.forget(m.Forgotten, m.Consent); !h.Durable(s.fenceTicket) {
+		s.fenceOff(m.Forgotten...)
+		if s.takeConsent(m.Consent); !h.Durable(s.fenceTicket) {
 			return // the report vouches for the fence, which a power cut must not lift
 		}
 		if len(m.Forgotten) > 0 {
@@ -135,13 +136,12 @@ func (s *seat) surveyed() []cluster.Seat {
 // unheard returns the voters that have yet to report in this round.
 func (s *seat) unheard() []cluster.Seat {
 	return slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool {
-		return other.Node.Name == s.host.Self.Name || s.recovery.survey.holdings[other.Node.Name] != nil ||
-			slices.Contains(s.meta.Forgotten, other.ID)
+		return other.Node.Name == s.host.Self.Name || s.recovery.survey.holdings[other.Node.Name] != nil || s.isGone(other.ID)
 	})
 }
 
 func (s *seat) askSurvey() {
-	if len(s.unheard()) == 0 && s.concludeSurvey() {
+	if s.recallOrders(); len(s.unheard()) == 0 && s.concludeSurvey() {
 		return
 	}
 	route := s.route()
@@ -149,7 +149,7 @@ func (s *seat) askSurvey() {
 	for _, other := range s.recovery.survey.asked {
 		s.sendTo(other, Message{
 			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route,
-			Forgotten: s.meta.Forgotten, Data: []byte(s.recovery.survey.refusal),
+			Forgotten: s.gone, Data: []byte(s.recovery.survey.refusal),
 		})
 	}
 }
@@ -210,7 +210,7 @@ func (s *seat) concludeSurvey() bool {
 			return true
 		}
 	default:
-		if len(s.meta.Forgotten) > 0 {
+		if len(s.meta.Fenced) > 0 {
 			s.raiseFence() // this seat's own report vouches for the fence too
 		}
 		s.setGoal(g)

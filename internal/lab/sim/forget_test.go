@@ -8,6 +8,7 @@ import (
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
+	"meterline/internal/vfs"
 )
 
 // One seat misses the forgotten one's recovery, and has no word from it until the next election.
@@ -308,5 +309,90 @@ func TestALateFenceStopsNoSeatInGoodStanding(t *testing.T) {
 		mistaken.receiveLate(late[:stale]...)
 		w.runFor(failoverLimit)
 		w.requireService("with two machines lost")
+	})
+}
+
+// A node is forgotten, comes back, and counts again. Two backups from the time between are then restored,
+// while that node alone has the latest write.
+func TestABackupBringsBackNoOrderToForget(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		returned, restored := r.witnesses[0], []*machine{r.leader, r.keepers[0]}
+		returned.stop(true)
+		w.forgetOnce(returned, false)
+		w.runFor(2 * time.Second)
+		images := []*vfs.Memory{restored[0].disk.Clone(), restored[1].disk.Clone()}
+		w.heal()
+		w.runFor(15 * time.Second)
+		w.settled(pointsRange)
+
+		r.keepers[1].stop(true)
+		r.witnesses[1].stop(true)
+		w.runFor(failoverLimit)
+		w.complain(w.write(w.clients[0], w.spread()))
+		returned.paused = true
+		for i, m := range restored {
+			m.stop(true)
+			m.restore(images[i])
+		}
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.heal()
+		w.requireService("after two old backups were restored")
+	})
+}
+
+// A forgotten node counts among the two lost disks until status says otherwise, so status must know of every seat that would skip it.
+func TestARangeIsNotWholeWhileAnySeatHoldsAnotherForgotten(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		mistaken, unaware := r.witnesses[0], r.witnesses[1]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == unaware && carries(e, replica.KindStopped) }
+		w.forgetOnce(mistaken, false)
+		w.runFor(5 * time.Second)
+		w.requireHealth()
+		if w.aimAt(pointsRange).order(func(led *replica.LedRange) bool { return !led.Stats.UnderReplicated }) {
+			w.failf("the range counts as whole, though %s would recover without asking %s", unaware, mistaken)
+		}
+		w.heal()
+		w.settled(pointsRange)
+	})
+}
+
+// The marks are on more disks than can be old.
+func TestAnOrderToForgetOutlastsABlackout(t *testing.T) {
+	script(t, func(w *world) {
+		gone := w.settled(pointsRange).witnesses[0]
+		gone.stop(true)
+		gone.gone, gone.lost = true, true
+		w.forgetOnce(gone, false)
+		w.runFor(time.Second)
+		w.blackout()
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.requireService("after a blackout, with a node forgotten before it")
+	})
+}
+
+// The seat has lost its mark with its disk, and with another down there is no leader to let it rejoin.
+func TestAWipedSeatLearnsFromRunningOnesWhoIsForgotten(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		gone, wiped, restarted := r.witnesses[0], r.witnesses[1], r.keepers[0]
+		gone.stop(true)
+		gone.gone, gone.lost = true, true
+		restarted.stop(true)
+		w.forgetOnce(gone, false)
+		w.runFor(time.Second)
+		wiped.stop(true)
+		wiped.disk, wiped.lost = vfs.NewMemory(), true
+		wiped.start()
+		restarted.start()
+		w.runFor(5 * time.Second)
+		w.requireService("with two seats that never got the order")
 	})
 }
