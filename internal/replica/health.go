@@ -96,8 +96,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			stalled = append(stalled, other)
 		}
 	}
-	outgoing, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
-	whole := s.wholeKeepers(outgoing.ID)
+	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
+	whole := s.wholeKeepers(leaving.ID)
 	if s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) {
 		return ""
 	}

@@ -35,7 +35,9 @@ type leader struct {
 	woken       bool
 	// lonelyTicks counts the ticks without a live majority.
 	lonelyTicks int
-	transferAt  time.Duration
+	// outrankedTicks counts those in a row at which a fitter seat could have been elected.
+	outrankedTicks int
+	transferAt     time.Duration
 	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
 	linksChangedAt time.Duration
 }
@@ -265,74 +267,4 @@ func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.E
 	} else if command.Proposal == s.leader.changing {
 		s.leader.changing = 0
 	}
-}
-
-const maxFitness = 5
-
-// fitness ranks seats as leaders. Zero means that the seat should not lead.
-func (s *seat) fitness(other cluster.Seat) int {
-	h := s.host
-	machine, _ := h.Peers.Machine(other.Node.Name)
-	report := s.reportOf(other)
-	switch {
-	case report == nil || report.Jammed || other.Standing == cluster.Learner || h.Peers.Stalled(other.Node.Name):
-		return 0
-	case report.Hears < s.reported.Hears && !s.host.diskFull:
-		return 0
-	case other.ID == s.state.Replaces || machine.Full:
-		return 1
-	case report.Draining:
-		return 2
-	case !other.Keeper:
-		return 3
-	case !report.Whole:
-		return 4
-	}
-	return maxFitness
-}
-
-// successor returns a caught-up seat that is fitter to lead than this one, or zero.
-func (s *seat) successor() cluster.SeatID {
-	self, _ := s.state.Descriptor.Seat(s.id)
-	if s.reportOf(self) == nil {
-		return 0
-	}
-	var best cluster.SeatID
-	bestFitness := s.fitness(self)
-	for _, other := range s.state.Descriptor.Seats {
-		fitness := s.fitness(other)
-		// In a partial partition, only a seat that reaches both sides can serve both.
-		if fitness > 0 && s.hasRoom(other) && s.canSync(other) && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
-			fitness += maxFitness
-		}
-		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {
-			best, bestFitness = other.ID, fitness
-		}
-	}
-	return best
-}
-
-// keepsUp reports whether a seat was close behind the leader at the last check.
-func (s *seat) keepsUp(id cluster.SeatID) bool {
-	match := s.leader.progressOf(id).match
-	return match+maxInflight >= s.leader.lastAtCheck && match >= s.state.Descriptor.Changed.Index
-}
-
-func (s *seat) yieldIfUnfit() {
-	if to := s.successor(); to != 0 {
-		s.transfer(to)
-	}
-}
-
-func (s *seat) transfer(to cluster.SeatID) bool {
-	l, now := s.leader, s.host.now
-	// An election that no majority can sync would leave the range with no leader.
-	if now < l.transferAt || !s.couldElect() {
-		return false
-	}
-	// Writes wait during a transfer, so one that fails is not repeated at once.
-	l.transferAt = now + 3*transferBeats*busyBeat
-	s.raft.TransferLeader(uint64(to))
-	s.touch()
-	return true
 }

@@ -158,7 +158,7 @@ func (r *LedRange) Transfer(id cluster.SeatID) bool {
 	s := r.seat
 	self, _ := s.state.Descriptor.Seat(s.id)
 	other, seated := s.state.Descriptor.Seat(id)
-	return seated && id != s.id && s.fitness(other) >= max(s.fitness(self), 1) && s.keepsUp(id) && s.transfer(id)
+	return seated && id != s.id && s.fitness(other) >= max(s.fitness(self), outgoing) && s.keepsUp(id) && s.transfer(id)
 }
 
 // recordAddresses keeps the descriptor, which clients go by, in step with nodes that have moved house.

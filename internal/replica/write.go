@@ -75,7 +75,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Unavailable, s.majorityProblem())
 	case s.leader == nil:
 		return refuse(protocol.NotLeader, "this seat does not lead")
-	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor() != 0:
+	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
 	case h.diskFull || !s.known().Majority(s.hasRoom):
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")

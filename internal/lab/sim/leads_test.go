@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,69 @@ func TestALateHeartbeatRenewsNoLoyaltyToALeaderThatHasResigned(t *testing.T) {
 		if w.runFor(time.Second); loyal {
 			w.failf("%s took %s for the leader again", m, r.leader)
 		}
+	})
+}
+
+// jamEverySeat jams each machine in turn, as the lead comes to it.
+func (w *world) jamEverySeat() *target {
+	var jammed []*machine
+	for len(jammed) < len(w.machines) {
+		var r *target
+		w.until("a machine that has not been jammed leads", func() bool {
+			r = w.aimAt(pointsRange)
+			return r != nil && !slices.Contains(jammed, r.leader)
+		})
+		w.runFor(time.Second) // for the reports
+		w.jamUntilItResigns(r)
+		clear(w.weather.jammed)
+		jammed = append(jammed, r.leader)
+		w.runFor(2 * time.Second)
+	}
+	w.requireService("after the jams")
+	return w.aimAt(pointsRange)
+}
+
+// A jam is remembered for a minute, and may be long over.
+func TestALeaderThatCannotWriteYieldsThoughEverySeatWasJammed(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(*machine){
+		"full":    (*machine).runShortOfSpace,
+		"stalled": func(m *machine) { m.stalledUntil = m.w.now + time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				harm(w.jamEverySeat().leader)
+				w.underLoad(func() { w.runFor(failoverLimit) })
+				w.requireService("with the leader's disk " + name)
+			})
+		})
+	}
+}
+
+// runShortOfSpace leaves less room than the node's reserve, and enough that its syncs go on.
+func (m *machine) runShortOfSpace() {
+	m.full = true
+	var shrink func()
+	shrink = func() {
+		if free, total, _ := m.disk.Space(); m.full {
+			m.disk.SetCapacity((total - free) * 5 / 4)
+			m.w.after(time.Millisecond, shrink)
+		}
+	}
+	shrink()
+}
+
+// A leaving machine would rather not lead, but it can take writes.
+func TestAFullLeaderYieldsEvenToALeavingMachine(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		for _, m := range append(r.keepers, r.witnesses...) {
+			m.node.Seats.SetDraining(true)
+		}
+		w.runFor(time.Second)
+		w.insist(pointsRange, "the one machine that stays leads", func(now *target) bool { return now.leader == r.leader })
+		r.leader.runShortOfSpace()
+		w.runFor(failoverLimit)
+		w.complain(w.write(w.clients[0], w.spread()))
 	})
 }

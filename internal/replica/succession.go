@@ -1,0 +1,97 @@
+package replica
+
+import "meterline/internal/cluster"
+
+// fitness ranks seats as leaders. What is wrong now ranks below what was wrong lately,
+// since that may be long over, and a leader that can take no writes is of no use at all.
+type fitness int
+
+const (
+	unfit fitness = iota
+	full
+	latelyJammed
+	latelyStalled
+	outgoing
+	draining
+	witness
+	copyingKeeper
+	wholeKeeper
+)
+
+func (s *seat) fitness(other cluster.Seat) fitness {
+	h := s.host
+	report, stalled := s.reportOf(other), h.Peers.Stalled(other.Node.Name)
+	switch {
+	case report == nil || other.Standing == cluster.Learner || stalled && report.Backlogged:
+		return unfit
+	case (report.Hears < s.reported.Hears || stalled && other.ID != s.id) && !h.diskFull:
+		return unfit // among slow disks the lead would go round and round
+	case !s.hasRoom(other):
+		return full
+	case report.Jammed:
+		return latelyJammed
+	case stalled:
+		return latelyStalled
+	case other.ID == s.state.Replaces:
+		return outgoing
+	case report.Draining:
+		return draining
+	case !other.Keeper:
+		return witness
+	case !report.Whole:
+		return copyingKeeper
+	}
+	return wholeKeeper
+}
+
+// successor returns a caught-up seat that is fitter to lead than this one, or zero.
+func (s *seat) successor() (best cluster.Seat) {
+	self, _ := s.state.Descriptor.Seat(s.id)
+	if s.reportOf(self) == nil {
+		return best
+	}
+	bestFitness := s.fitness(self)
+	for _, other := range s.state.Descriptor.Seats {
+		fitness := s.fitness(other)
+		// In a partial partition, only a seat that reaches both sides can serve both.
+		if fitness >= outgoing && s.canSync(other) && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
+			fitness += wholeKeeper
+		}
+		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {
+			best, bestFitness = other, fitness
+		}
+	}
+	return best
+}
+
+// keepsUp reports whether a seat was close behind the leader at the last check.
+func (s *seat) keepsUp(id cluster.SeatID) bool {
+	match := s.leader.progressOf(id).match
+	return match+maxInflight >= s.leader.lastAtCheck && match >= s.state.Descriptor.Changed.Index
+}
+
+// lastResortTicks is how long the lead waits before it goes to a seat in poor standing.
+// When all disks have stalled together, the leader's may only be the last to recover.
+const lastResortTicks = 4
+
+func (s *seat) yieldIfUnfit() {
+	to := s.successor()
+	if s.leader.outrankedTicks++; to.ID == 0 || !s.couldElect() {
+		s.leader.outrankedTicks = 0
+	} else if s.fitness(to) >= outgoing || s.leader.outrankedTicks > lastResortTicks {
+		s.transfer(to.ID)
+	}
+}
+
+func (s *seat) transfer(to cluster.SeatID) bool {
+	l, now := s.leader, s.host.now
+	// An election that no majority can sync would leave the range with no leader.
+	if now < l.transferAt || !s.couldElect() {
+		return false
+	}
+	// Writes wait during a transfer, so one that fails is not repeated at once.
+	l.transferAt = now + 3*transferBeats*busyBeat
+	s.raft.TransferLeader(uint64(to))
+	s.touch()
+	return true
+}
