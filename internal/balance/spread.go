@@ -54,11 +54,14 @@ func (b *Balancer) noteSilences() {
 	}
 }
 
-// NoteAbsence tells the balancer how long its own machine has just been stopped or
-// paused. Its partners hold back their copies after that, and it must too.
-func (b *Balancer) NoteAbsence(now, lasted time.Duration) {
+// NoteRestart tells the balancer that its own machine has just been stopped.
+// Its partners hold back their copies after that, and it must too.
+func (b *Balancer) NoteRestart(now time.Duration) { b.shakenUntil = now + shakenFor }
+
+// NotePause does the same for a pause, if it was long enough for them to notice.
+func (b *Balancer) NotePause(now, lasted time.Duration) {
 	if lasted > blip {
-		b.shakenUntil = now + shakenFor
+		b.NoteRestart(now)
 	}
 }
 

@@ -119,7 +119,7 @@ func (n *Node) keepHouse() {
 	}
 	if n.now >= n.balanceAt {
 		if late := n.now - n.balanceAt; n.balanceAt > 0 && late > balance.PlanEvery {
-			n.balancer.NoteAbsence(n.now, late)
+			n.balancer.NotePause(n.now, late)
 			n.neededAt = n.now
 		}
 		n.balanceAt = n.now + balance.PlanEvery

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -103,7 +102,7 @@ func Open(config Config, now time.Duration) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	if len(n.Seats.Ranges()) > 0 {
-		n.balancer.NoteAbsence(now, math.MaxInt64)
+		n.balancer.NoteRestart(now)
 	}
 	return n, nil
 }

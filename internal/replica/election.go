@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meterline/internal/cluster"
-	"meterline/internal/peers"
 )
 
 // maxBackoff is how often the wait between elections may double.
@@ -15,14 +14,7 @@ const maxBackoff = 1
 
 // follower is what a seat knows of its leader.
 type follower struct {
-	lead cluster.SeatID
-	// leadStart is the leader's incarnation when it last spoke, at leadHeardAt.
-	leadStart   peers.Incarnation
-	leadHeardAt time.Duration
-	leadVersion cluster.Position
-	// Until doubtUntil, late messages of doubtedTerm restore no trust in a leader that has said it is none.
-	doubtedTerm uint64
-	doubtUntil  time.Duration
+	loyalty
 	// campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
 	// elections counts those that the seat has taken part in since it last had a leader.
@@ -64,10 +56,7 @@ func (s *seat) roleChanged(soft *raft.SoftState) {
 func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Position) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
-		if s.raft.BasicStatus().Lead == uint64(sender.ID) && (m.GetTerm() != s.doubtedTerm || s.host.now >= s.doubtUntil) {
-			s.leadHeardAt, s.leadVersion, s.campaignAt = s.host.now, version, 0
-			s.leadStart = s.host.Peers.Incarnation(sender.Node.Name)
-		}
+		s.renewLoyalty(sender, m.GetTerm(), version)
 	case pb.MsgVote:
 		s.elections++
 		s.postponeCampaign()
@@ -76,36 +65,8 @@ func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Pos
 	}
 }
 
-// leaderResigned ends the seat's loyalty for long enough to hold an election.
-func (s *seat) leaderResigned() {
-	s.leadStart, s.doubtedTerm, s.doubtUntil = 0, s.log.HardState().Term, s.host.now+4*resendAfter
-}
-
-// hasLiveLeader is a guess, used only to time elections and to give hints.
-func (s *seat) hasLiveLeader() bool {
-	if s.leader != nil {
-		return s.hasLiveMajority()
-	}
-	if _, seated := s.known().Seat(s.lead); !seated && s.leadVersion.Index <= s.known().Changed.Index {
-		return false // it has removed itself
-	}
-	node, known := s.nodeOf(s.lead)
-	others := s.host.Peers
-	return known && s.host.now-s.leadHeardAt < leaderExpiry &&
-		others.Alive(node.Name) && others.Incarnation(node.Name) == s.leadStart
-}
-
 func (s *seat) hasLiveMajority() bool {
 	return s.known().Majority(func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
-}
-
-// shunsElection keeps a seat that has merely been cut off or paused from
-// unseating a leader which the rest still hear.
-func (s *seat) shunsElection(candidate cluster.SeatID) bool {
-	if candidate == s.lead {
-		s.leadStart = 0 // it has stepped down
-	}
-	return s.hasLiveLeader()
 }
 
 func (s *seat) tickFollower() {

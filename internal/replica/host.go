@@ -131,8 +131,8 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 		h.learn(m.Route)
 	}
 	s := h.seats[m.Range]
-	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.From == s.lead && m.Route != nil && m.Route.Leader != s.lead {
-		s.leaderResigned() // or it has been fenced
+	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.Route != nil && m.Route.Leader != m.From {
+		s.leadsNoLonger(m.From)
 	}
 	switch {
 	case m.Kind == KindSurvey:

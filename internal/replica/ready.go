@@ -90,7 +90,10 @@ func (s *seat) stepRaft(sender cluster.Seat, data []byte, version cluster.Positi
 	s.noteContact(sender.ID, sender.Node)
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		if s.shunsElection(sender.ID) {
+		if m.GetTerm() > s.log.HardState().Term {
+			s.leadsNoLonger(sender.ID)
+		}
+		if s.hasLiveLeader() {
 			return
 		}
 	case pb.MsgApp:
