@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"meterline/client"
 	"meterline/internal/auth"
+	"meterline/internal/safetext"
 )
 
 // administer makes cmd a request that waits for as long as --timeout allows, and then says what was done.
@@ -65,8 +68,32 @@ func forgetCommand() *cobra.Command {
 	}
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "restart its ranges from what is left, even if acknowledged points may be lost")
 	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
-		return args[0] + " is forgotten; `meterline status` shows the repair", c.Forget(ctx, args[0], *acceptLoss)
+		if !*acceptLoss {
+			return args[0] + " is forgotten; `meterline status` shows the repair", c.Forget(ctx, args[0], false)
+		}
+		printAtRisk(ctx, cmd.OutOrStdout(), c)
+		return "any loss is accepted, and the meter directory is rebuilt; `meterline status` shows the repair", c.Forget(ctx, args[0], true)
 	})
+}
+
+// printAtRisk names the keys that may lose points, since no answer is marked once the loss is accepted.
+// A cluster that cannot describe itself must still be recoverable, so a failure is only reported.
+func printAtRisk(ctx context.Context, out io.Writer, c *client.Client) {
+	status, err := c.Status(ctx)
+	if err == nil && status.RangesUnavailable > 0 {
+		sayf(out, "%s may lose points; keep this list, and send that data again:", count(status.RangesUnavailable, "unavailable range"))
+		for _, problem := range status.Problems[:min(status.RangesUnavailable, len(status.Problems))] {
+			sayf(out, "  %s", safetext.Line(problem))
+		}
+	}
+	if err == nil && status.RangesUnavailable <= len(status.Problems) {
+		return
+	}
+	sayf(out, "status cannot name every range at risk, so here are all ranges with their nodes:")
+	ranges, err := c.Ranges(ctx)
+	if err = errors.Join(err, show(out, ranges, false, printRanges)); err != nil {
+		sayf(out, "the list is incomplete: %v", err)
+	}
 }
 
 func credentialsCommand() *cobra.Command {

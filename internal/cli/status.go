@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -15,6 +17,12 @@ import (
 	"meterline/internal/safetext"
 )
 
+const (
+	// steadyFor outlasts the lag of a status, which can also miss a range that is changing leader.
+	steadyFor  = 10 * time.Second
+	watchEvery = 500 * time.Millisecond
+)
+
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -24,7 +32,19 @@ func statusCommand() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	listRanges := cmd.Flags().Bool("ranges", false, "list every range with its bounds and seats")
+	wait := cmd.Flags().Bool("wait", false, "first wait until the cluster has been healthy for 10s, as between reboots; only an explicit --timeout ends the wait")
 	return connected(cmd, 5*time.Second, func(c *client.Client, _ []string) error {
+		if *wait {
+			ctx := cmd.Context()
+			if cmd.Flags().Changed("timeout") {
+				var cancel context.CancelFunc
+				ctx, cancel = withinTimeout(cmd)
+				defer cancel()
+			}
+			if err := awaitHealth(ctx, c.Status, cmd.ErrOrStderr()); err != nil {
+				return err
+			}
+		}
 		if *listRanges {
 			ranges, err := c.Ranges(cmd.Context())
 			if err != nil {
@@ -38,6 +58,42 @@ func statusCommand() *cobra.Command {
 		}
 		return show(cmd.OutOrStdout(), status, *asJSON, printStatus)
 	})
+}
+
+// awaitHealth returns once every status for steadyFor has been healthy, and says meanwhile what it is waiting for.
+func awaitHealth(ctx context.Context, status func(context.Context) (client.Status, error), progress io.Writer) error {
+	var healthySince time.Time
+	var said string
+	for {
+		s, err := status(ctx)
+		reason := fmt.Sprintf("healthy, but not yet for %v", steadyFor)
+		switch {
+		case errors.Is(err, client.ErrDenied):
+			return err
+		case err != nil:
+			reason, healthySince = err.Error(), time.Time{}
+		case !healthy(s):
+			reason, healthySince = fmt.Sprintf("%s under-replicated, %d unavailable, %s", count(s.RangesUnderReplicated, "range"),
+				s.RangesUnavailable, count(len(s.SilentNodes), "silent node")), time.Time{}
+		case healthySince.IsZero():
+			healthySince = time.Now()
+		case time.Since(healthySince) >= steadyFor:
+			return nil
+		}
+		if reason != said && ctx.Err() == nil {
+			sayf(progress, "waiting: %s", reason)
+			said = reason
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster has not been healthy for %v: %w", steadyFor, ctx.Err())
+		case <-time.After(watchEvery):
+		}
+	}
+}
+
+func healthy(s client.Status) bool {
+	return s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) == 0
 }
 
 // show prints a value as JSON, or aligns the tab-separated columns that describe writes.
@@ -57,7 +113,7 @@ func printStatus(out io.Writer, s client.Status) {
 	switch {
 	case s.RangesUnavailable > 0:
 		health = "UNAVAILABLE in part or whole"
-	case s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) > 0:
+	case !healthy(s):
 		health = "DEGRADED, but serving"
 	}
 	sayf(out, "cluster\t%s (%s)", health, s.Cluster)
