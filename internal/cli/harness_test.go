@@ -15,6 +15,10 @@ import (
 var binary string
 
 func TestMain(m *testing.M) {
+	// Client commands must reach the tests' own nodes, whatever cluster the shell is set up for.
+	for _, name := range []string{"ADDR", "CREDENTIALS", "TOKEN"} {
+		os.Unsetenv(environmentPrefix + name)
+	}
 	dir, err := os.MkdirTemp("", "meterline-cli")
 	if err == nil {
 		defer os.RemoveAll(dir)

@@ -3,10 +3,11 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -62,12 +63,6 @@ Run again, it reopens the same data. Flags after -- go to every node.`,
 }
 
 func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Config, withDemo bool) error {
-	// Settings meant for a real cluster, such as its credentials, must not reach these nodes.
-	for _, variable := range os.Environ() {
-		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, environmentPrefix) {
-			_ = os.Unsetenv(name) // the name is valid
-		}
-	}
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	nodes, err := localcluster.Start(starting, config)
@@ -102,7 +97,7 @@ func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Confi
 	sayf(stdout, "ready on %s with %d nodes; Ctrl-C stops them", addrs[0], len(addrs))
 	sayf(stdout, "the console is at http://%s/", addrs[0])
 	if withDemo {
-		printSuggestions(stdout, addrs[0])
+		printSuggestions(stdout, addrs[0], config.Binary)
 	}
 	return watch(ctx, stderr, nodes)
 }
@@ -131,7 +126,12 @@ func watch(ctx context.Context, stderr io.Writer, nodes *localcluster.Cluster) e
 	}
 }
 
-func printSuggestions(out io.Writer, addr string) {
+func printSuggestions(out io.Writer, addr, binary string) {
+	// After `go run` there is no meterline on the path.
+	alias := ""
+	if _, err := exec.LookPath("meterline"); err != nil {
+		alias = fmt.Sprintf("\n  alias meterline=\"'%s'\"", binary)
+	}
 	addrFlag := ""
 	if addr != client.DefaultAddr {
 		addrFlag = " --addr " + addr
@@ -140,11 +140,11 @@ func printSuggestions(out io.Writer, addr string) {
 	sayf(out, `
 %s
 
-Try, in another terminal:
+Try, in another terminal:%[6]s
   meterline query%[2]s --meter 8812 --last 1m
   meterline query%[2]s --meter 8812 --channel power.kw --last 90d --output 8812.parquet --explain
   meterline query%[2]s --feeder 14 --from %[3]s --to %[4]s --output feeder14.csv
   meterline status%[2]s
   curl 'http://%[5]s/v1/points?meter=8812&from=now-1m'`,
-		demo.Description, addrFlag, twoAM.Format(time.RFC3339), twoAM.Add(time.Hour).Format(time.RFC3339), addr)
+		demo.Description, addrFlag, twoAM.Format(time.RFC3339), twoAM.Add(time.Hour).Format(time.RFC3339), addr, alias)
 }

@@ -107,6 +107,14 @@ func TestNodeThatDiesIsReportedWithItsLog(t *testing.T) {
 	}
 }
 
+func TestSettingsForARealClusterReachNoNode(t *testing.T) {
+	t.Setenv("METERLINE_CREDENTIALS", "secrets/admin")
+	_, err := Start(bounded(t), Config{Binary: script(t, `echo "credentials: ${METERLINE_CREDENTIALS-none}"; exit 1`), Dir: t.TempDir()})
+	if err == nil || !strings.HasSuffix(err.Error(), "credentials: none") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestBadConfigsAreRefused(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -86,6 +88,8 @@ func (s *supervisor) reap(options int) {
 
 // start runs a program, appending its output to the file at logPath.
 func (s *supervisor) start(argv, env []string, logPath string) (*process, error) {
+	// Settings meant for a real cluster, such as its credentials, must not reach these nodes.
+	env = slices.DeleteFunc(slices.Clone(env), func(variable string) bool { return strings.HasPrefix(variable, "METERLINE_") })
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
