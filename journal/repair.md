@@ -19,7 +19,7 @@ On processes, a 30 s reboot (9 nodes) and a 30 s pause (12 nodes) under load mov
 ## Where
 
 All the leaders that lost a machine choose at the same moment, from the same reports. Each adds a random handicap to its candidates, and another for each copy under way. In the model, 6 of the 7 machines left in the zone took part, the busiest with 29%;
-without the random part, 5 and 35%. With exactly three zones only the lost machine's own zone can take its copies, which cuts the number of helpers to a third.
+without the random part, 5 and 35%. With exactly three zones only the lost machine's own zone can take its copies, which cuts the number of machines that share the work to a third.
 
 ## Speed
 
