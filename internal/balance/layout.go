@@ -1,6 +1,8 @@
 package balance
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -155,6 +157,9 @@ type change struct {
 type choice struct {
 	change
 	found bool
+	// For the log, a seat that moves for balance has the rule that let it, and the machine that it relieves.
+	rule string
+	from *cluster.Machine
 }
 
 func (c *choice) consider(seat int, goal layout, cost float64) {
@@ -169,28 +174,34 @@ func (b *Balancer) begin(r *Range, c *choice, why string) bool {
 		return false
 	}
 	from, to := &r.Members[c.seat], c.goal[c.seat]
-	log := b.logger.With("range", r.Descriptor.ID.String(), "why", why)
+	log := func(what string, details ...slog.Attr) {
+		attrs := append([]slog.Attr{slog.String("range", r.Descriptor.ID.String()), slog.String("why", why)}, details...)
+		if c.rule != "" {
+			attrs = append(attrs, b.grounds(c.rule, c.from, to.machine)...)
+		}
+		b.logger.LogAttrs(context.Background(), slog.LevelInfo, what, attrs...)
+	}
 	switch {
 	case to.machine != &from.Machine:
 		if !r.Do.Replace(from.ID, to.machine.Node, to.keeper) {
 			return false
 		}
 		b.asked[attempt{r.Descriptor.ID, to.machine.Node.Name}] = b.now
-		log.Info("moving a seat", "from", from.Node.Name, "to", to.machine.Node.Name, "keeper", to.keeper)
+		log("moving a seat", slog.String("from", from.Node.Name), slog.String("to", to.machine.Node.Name), slog.Bool("keeper", to.keeper))
 	case to.keeper != from.Keeper:
 		if !r.Do.SetKeeper(from.ID, to.keeper) {
 			return false
 		}
 		if to.keeper {
-			log.Info("making a keeper", "on", from.Node.Name)
+			log("making a keeper", slog.String("on", from.Node.Name))
 		} else {
-			log.Info("making a witness", "on", from.Node.Name)
+			log("making a witness", slog.String("on", from.Node.Name))
 		}
 	default:
 		if !r.Do.Transfer(from.ID) {
 			return false
 		}
-		log.Info("passing the lead", "to", from.Node.Name)
+		log("passing the lead", slog.String("to", from.Node.Name))
 	}
 	b.promise(r, &c.goal, to.keeper && (!from.Keeper || to.machine != &from.Machine))
 	return true

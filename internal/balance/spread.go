@@ -1,6 +1,8 @@
 package balance
 
 import (
+	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -89,10 +91,24 @@ func (b *Balancer) spread(r *Range) bool {
 	return false
 }
 
-// pressing reports whether a move is needed whatever a short absence has done to the loads.
-func (b *Balancer) pressing(from, to *cluster.Machine) bool {
+// pressing names the rule, if any, by which a move cannot wait for a short absence to end.
+func (b *Balancer) pressing(from, to *cluster.Machine) string {
 	source, target := b.level(from, bytesHeld), b.level(to, bytesHeld)
-	return b.level(from, coresBusy) > graveLevel || source > graveLevel || target < graveGap && source-target > graveGap
+	switch {
+	case b.level(from, coresBusy) > graveLevel:
+		return "source-hot"
+	case source > graveLevel:
+		return "source-heavy"
+	case target < graveGap && source-target > graveGap:
+		return "target-empty"
+	}
+	return ""
+}
+
+// grounds returns what the log says of a move for balance: its rule, and the levels of the two machines.
+func (b *Balancer) grounds(rule string, from, to *cluster.Machine) []slog.Attr {
+	levels := func(k measure) string { return fmt.Sprintf("%.2f,%.2f", b.level(from, k), b.level(to, k)) }
+	return []slog.Attr{slog.String("rule", rule), slog.String("bytes", levels(bytesHeld)), slog.String("load", levels(coresBusy))}
 }
 
 func (b *Balancer) tryLead(r *Range, to int) bool {
@@ -138,7 +154,10 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 		if present[i].keeper {
 			price = copyPrice
 		}
-		if present[i].keeper && b.busyCopying(to) || b.now < b.shakenUntil && !b.pressing(present[i].machine, to) {
+		if c.rule = "gain"; b.now < b.shakenUntil {
+			c.rule = b.pressing(present[i].machine, to)
+		}
+		if c.from = present[i].machine; c.rule == "" || present[i].keeper && b.busyCopying(to) {
 			return false
 		}
 		// A hot machine that has shed bytes to cool down is not topped up with colder ones.
