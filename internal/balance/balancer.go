@@ -92,10 +92,7 @@ type Balancer struct {
 	promised []promise
 	// asked is when each range was last sent to a node, to avoid one that never answers.
 	asked map[attempt]time.Duration
-	// shakenUntil holds back copies while loads are distorted by a node's short absence.
-	shakenUntil time.Duration
-	// Leads from before leadsHeldFrom are not passed on until leadsHeldUntil.
-	leadsHeldFrom, leadsHeldUntil time.Duration
+	hold
 	// slidingUntil is when friction goes back up, unless this leader moves again.
 	slidingUntil time.Duration
 }

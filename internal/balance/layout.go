@@ -158,7 +158,7 @@ type choice struct {
 	change
 	found bool
 	// For the log, a seat that moves for balance has the rule that let it, and the machine that it relieves.
-	rule string
+	rule rule
 	from *cluster.Machine
 }
 
@@ -176,7 +176,7 @@ func (b *Balancer) begin(r *Range, c *choice, why string) bool {
 	from, to := &r.Members[c.seat], c.goal[c.seat]
 	log := func(what string, details ...slog.Attr) {
 		attrs := append([]slog.Attr{slog.String("range", r.Descriptor.ID.String()), slog.String("why", why)}, details...)
-		if c.rule != "" {
+		if c.from != nil {
 			attrs = append(attrs, b.grounds(c.rule, c.from, to.machine)...)
 		}
 		b.logger.LogAttrs(context.Background(), slog.LevelInfo, what, attrs...)

@@ -32,6 +32,8 @@ type machine struct {
 	leaving  bool
 	// downAt is when it stopped answering, or zero.
 	downAt time.Duration
+	// strain is the cores that it uses for work that no seat counts.
+	strain float64
 
 	ranges []*modelRange
 	filter LoadFilter
@@ -63,6 +65,8 @@ type model struct {
 	summary Surroundings
 	light   []cluster.Machine
 	lent    Surroundings // for its memory
+	// unreported is the share of the bytes that the summary misses.
+	unreported float64
 	// changes counts by kind what the balancers have begun.
 	changes map[string]int
 }
@@ -164,6 +168,7 @@ func (w *model) work(m *machine) {
 				report.Leads++
 			}
 			if s.keeper {
+				report.Keeps++
 				report.Bytes += int64(float64(r.sum.bytes) * (1 - s.lacks))
 			}
 			if s.keeper && s.lacks > 0 {
@@ -180,7 +185,7 @@ func (w *model) work(m *machine) {
 		s.lacks, copied = s.lacks-share, copied+share*float64(s.size)
 	}
 	m.copied += int64(copied)
-	m.cores = idleCores + truePrice*report.Work
+	m.cores = idleCores + m.strain + truePrice*report.Work
 	noisy := m.cores*(0.5+w.rand.Float64())*PlanEvery.Seconds() + copied*2e-9
 	m.cpu += time.Duration(noisy * float64(time.Second))
 	report.Load = min(m.filter.Update(w.now, m.cpu, report.Work), 1)
@@ -197,7 +202,7 @@ func (w *model) summarize() {
 		sum.MeanSeats += float64(report.Seats)
 	}
 	for _, r := range w.ranges {
-		sum.MeanBytes += r.sum.bytes * cluster.Copies
+		sum.MeanBytes += int64(float64(r.sum.bytes*cluster.Copies) * (1 - w.unreported))
 	}
 	n := len(reports)
 	w.summary = Surroundings{Nodes: n, MeanBytes: sum.MeanBytes / int64(n), MeanLoad: sum.MeanLoad / float64(n), MeanSeats: sum.MeanSeats / float64(n)}

@@ -30,42 +30,7 @@ const (
 	// over one by one. So friction is higher for a leader that has been still for slideFor.
 	staticFriction = 1.5
 	slideFor       = 20 * time.Second
-
-	// A partner that has been silent for blip to shortAbsence may be rebooting.
-	// Until shakenFor after that, seats move only from a load above graveLevel, or
-	// bytes above it, or across a graveGap to a machine that has less than that.
-	blip, shortAbsence   = 1500 * time.Millisecond, 45 * time.Second
-	shakenFor            = 30 * time.Second
-	graveLevel, graveGap = 2, 0.4
 )
-
-func (b *Balancer) noteSilences() {
-	for _, silence := range b.around.Silences {
-		if silence == 0 || silence >= shortAbsence {
-			continue
-		}
-		if b.now >= b.leadsHeldUntil {
-			b.leadsHeldFrom = b.now - silence - maxGap
-		}
-		if b.leadsHeldUntil = b.now + shakenFor; silence > blip {
-			b.shakenUntil = b.leadsHeldUntil
-		} else {
-			// Its leads have already fallen to others, so the loads are distorted before it counts as absent.
-			b.shakenUntil = max(b.shakenUntil, b.now+blip)
-		}
-	}
-}
-
-// NoteRestart tells the balancer that its own machine has just been stopped.
-// Its partners hold back their copies after that, and it must too.
-func (b *Balancer) NoteRestart(now time.Duration) { b.shakenUntil = now + shakenFor }
-
-// NotePause does the same for a pause, if it was long enough for them to notice.
-func (b *Balancer) NotePause(now, lasted time.Duration) {
-	if lasted > blip {
-		b.NoteRestart(now)
-	}
-}
 
 // spread may make one change to a healthy range, for zones or for balance.
 func (b *Balancer) spread(r *Range) bool {
@@ -91,24 +56,10 @@ func (b *Balancer) spread(r *Range) bool {
 	return false
 }
 
-// pressing names the rule, if any, by which a move cannot wait for a short absence to end.
-func (b *Balancer) pressing(from, to *cluster.Machine) string {
-	source, target := b.level(from, bytesHeld), b.level(to, bytesHeld)
-	switch {
-	case b.level(from, coresBusy) > graveLevel:
-		return "source-hot"
-	case source > graveLevel:
-		return "source-heavy"
-	case target < graveGap && source-target > graveGap:
-		return "target-empty"
-	}
-	return ""
-}
-
 // grounds returns what the log says of a move for balance: its rule, and the levels of the two machines.
-func (b *Balancer) grounds(rule string, from, to *cluster.Machine) []slog.Attr {
+func (b *Balancer) grounds(by rule, from, to *cluster.Machine) []slog.Attr {
 	levels := func(k measure) string { return fmt.Sprintf("%.2f,%.2f", b.level(from, k), b.level(to, k)) }
-	return []slog.Attr{slog.String("rule", rule), slog.String("bytes", levels(bytesHeld)), slog.String("load", levels(coresBusy))}
+	return []slog.Attr{slog.String("rule", string(by)), slog.String("bytes", levels(bytesHeld)), slog.String("load", levels(coresBusy))}
 }
 
 func (b *Balancer) tryLead(r *Range, to int) bool {
@@ -154,10 +105,8 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 		if present[i].keeper {
 			price = copyPrice
 		}
-		if c.rule = "gain"; b.now < b.shakenUntil {
-			c.rule = b.pressing(present[i].machine, to)
-		}
-		if c.from = present[i].machine; c.rule == "" || present[i].keeper && b.busyCopying(to) {
+		c.from, c.rule = present[i].machine, b.permit(present[i].machine, to)
+		if c.rule == onHold || present[i].keeper && b.busyCopying(to) {
 			return false
 		}
 		// A hot machine that has shed bytes to cool down is not topped up with colder ones.
