@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/replica"
 )
 
 // Many leaders act on the same reports, which are seconds old. If each took the
@@ -20,6 +21,8 @@ const (
 	lookEvery = 4 * time.Second
 	// Hot ranges are too few to make a herd.
 	hotLookEvery = 1500 * time.Millisecond
+	// A machine at many times the mean cannot overshoot it soon, so its seats look up to maxHaste times as often.
+	maxHaste = 4
 	// Above fullLevel in bytes, a machine may shed them even to a hot one.
 	fullLevel = 1.2
 	// maxCopying leaves half of a machine's copy slots to repair.
@@ -47,13 +50,26 @@ func (b *Balancer) spread(r *Range) bool {
 		period = hotLookEvery
 	}
 	for i, p := range present {
-		if p.keeper && !p.leader && due(period) && b.tryLead(r, i) ||
-			p.keeper && due(period+4*r.copyTime()) && b.trySeat(r, i) ||
-			!p.keeper && due(period) && b.trySeat(r, i) {
+		seatPeriod := min(period, time.Duration(float64(lookEvery)/b.haste(p.machine)))
+		if p.keeper {
+			seatPeriod += 4 * r.copyTime()
+		}
+		if p.keeper && !p.leader && due(period) && b.tryLead(r, i) || due(seatPeriod) && b.trySeat(r, i) {
 			return true
 		}
 	}
 	return false
+}
+
+// haste returns how many times more often than usual a machine's seats look for another.
+func (b *Balancer) haste(m *cluster.Machine) float64 {
+	return min(max(max(b.level(m, bytesHeld), b.level(m, seatsHeld))/graveLevel, 1), maxHaste)
+}
+
+// swamped reports whether a range has a seat on a machine that holds far too much, as a founder does.
+// Under a first load such a range is always due to split, and would never get to move.
+func (b *Balancer) swamped(r *Range) bool {
+	return r.count(func(m *replica.Member) bool { return b.haste(&m.Machine) > 1 }) > 0
 }
 
 // grounds returns what the log says of a move for balance: its rule, and the levels of the two machines.

@@ -125,6 +125,17 @@ func TestNewClusterSpreadsTheWholeStream(t *testing.T) {
 	})
 }
 
+func TestFoundersShedAFirstLoadAsItArrives(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newModel(seed, *fleet, 5)
+		for range 30 {
+			w.edit(0, len(w.cells), func(c *cell) { c.bytes += 2000 })
+			w.run(time.Second)
+		}
+		w.require(t, w.byteSkew() <= 2, "nearly even as the load ends")
+	})
+}
+
 func TestHotDistrictIsSpread(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := settled(seed, 24, 3)
