@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// bufferBytes is how much output is gathered for one write.
-	bufferBytes = 256 << 10
+	// bufferBytes is how much output is gathered for one write. With its last row and
+	// HTTP's framing, it fills eight of the kernel's 64 KB packets and begins no ninth.
+	bufferBytes = 508 << 10
 	// rowRoom is more than any one row takes, so that a buffer never grows.
 	rowRoom = 8 << 10
 )

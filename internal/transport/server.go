@@ -68,6 +68,7 @@ func NewServer(config ServerConfig) *Server {
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.route),
 		ReadHeaderTimeout: handshakeTimeout,
+		ConnContext:       withSocket,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ErrorLog:          newHTTPLog(cmp.Or(config.Logger, slog.Default())),
@@ -115,7 +116,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	case path == callsPath && s.config.Calls != nil:
 		s.upgrade(w, r)
 	case s.config.HTTP != nil:
-		s.config.HTTP.ServeHTTP(w, r)
+		s.config.HTTP.ServeHTTP(&gatherer{w, r, s.ctx}, r)
 	default:
 		Refuse(w, http.StatusNotFound, "nothing is served at "+path)
 	}

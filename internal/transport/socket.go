@@ -78,15 +78,15 @@ func (s *socket) Read(b []byte) (int, error) {
 
 // send writes b after whatever is unsent. s.mu must be held.
 func (s *socket) send(b []byte) (int, error) {
+	if len(s.unsent)+len(b) == 0 {
+		return 0, nil
+	}
 	if s.direct == nil {
 		return s.Conn.Write(b)
 	}
 	if s.hasty && len(s.unsent) > 0 {
 		s.unsent = append(s.unsent, b...)
 		return len(b), nil
-	}
-	if len(s.unsent)+len(b) == 0 {
-		return 0, nil
 	}
 	s.parts = [2][]byte{s.unsent, b}
 	defer clear(s.parts[:])
@@ -106,11 +106,22 @@ func (s *socket) writeParts(parts [][]byte) error {
 	return err
 }
 
+// largeWriteBytes is more than TLS writes at once, and more than is worth copying.
+const largeWriteBytes = 2 * tlsRecordBytes
+
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
 		return s.send(b)
+	}
+	if len(b) > largeWriteBytes && s.direct == nil {
+		both := net.Buffers{s.held.bytes, b}
+		s.held.bytes = s.held.bytes[:0]
+		if _, err := both.WriteTo(s.Conn); err != nil {
+			return 0, err
+		}
+		return len(b), nil
 	}
 	s.held.bytes = append(s.held.bytes, b...)
 	return len(b), nil
