@@ -243,6 +243,15 @@ func TestTimeTextAgreesWithTime(t *testing.T) {
 	})
 }
 
+func TestStringsAgreeWithEncodingJSON(t *testing.T) {
+	for c := range 256 {
+		text := "a" + string([]byte{byte(c)})
+		if got, want := appendString(nil, text), appendJSON(nil, text); !bytes.Equal(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
 func TestUsualRowsAgreeWithAnyRow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := rapid.SampledFrom([]syntax{csvSyntax{}, jsonSyntax{}}).Draw(t, "syntax")
@@ -271,8 +280,15 @@ func TestUsualRowsAgreeWithAnyRow(t *testing.T) {
 	})
 }
 
-// BenchmarkWrite writes one hour of a feeder, with the generator's mix of clocks and head-ends.
+// BenchmarkWrite writes a feeder, mostly for one hour, with the generator's mix of clocks and head-ends.
 func BenchmarkWrite(b *testing.B) {
+	for _, channel := range []meters.Channel{meters.Power, meters.Voltage, meters.Energy} {
+		b.Run(channel.String(), func(b *testing.B) { benchmarkWrite(b, channel, meters.SlotsPerHour) })
+	}
+	b.Run("five-minutes", func(b *testing.B) { benchmarkWrite(b, meters.Power, meters.SlotsPerHour/12) })
+}
+
+func benchmarkWrite(b *testing.B, channel meters.Channel, slots meters.Slot) {
 	fleet, err := meters.New(meters.Config{Seed: 1, Meters: 1000})
 	if err != nil {
 		b.Fatal(err)
@@ -281,8 +297,8 @@ func BenchmarkWrite(b *testing.B) {
 	points, start := 0, meters.SlotOf(1767225600e9)
 	for i := range series {
 		m := fleet.Meter(i)
-		series[i] = keys.Series{Feeder: "14", Meter: m.Name(), Channel: meters.Power.String()}
-		times[i], values[i] = m.Append(nil, nil, meters.Power, start, start+meters.SlotsPerHour)
+		series[i] = keys.Series{Feeder: "14", Meter: m.Name(), Channel: channel.String()}
+		times[i], values[i] = m.Append(nil, nil, channel, start, start+slots)
 		points += len(times[i])
 	}
 	run := func(name string, write func()) {

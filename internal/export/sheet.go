@@ -63,7 +63,7 @@ func (s *sheet) appendNames(dst []byte, names ...string) []byte {
 		dst = append(dst, s.before[i]...)
 		switch start := len(dst); {
 		case s.format == JSON:
-			dst = appendJSON(dst, name)
+			dst = appendString(dst, name)
 		case s.format == Table:
 			dst = s.pad(append(dst, safetext.Line(name)...), i, start)
 		case name == "" && len(s.columns) == 1:

@@ -209,10 +209,22 @@ type jsonSyntax struct{}
 func (jsonSyntax) opening() string { return `{"points":[` }
 
 func (jsonSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
-	dst = appendJSON(append(dst, ",\n"+`{"feeder":`...), s.Feeder)
-	dst = appendJSON(append(dst, `,"meter":`...), s.Meter)
-	dst = appendJSON(append(dst, `,"channel":`...), s.Channel)
+	dst = appendString(append(dst, ",\n"+`{"feeder":`...), s.Feeder)
+	dst = appendString(append(dst, `,"meter":`...), s.Meter)
+	dst = appendString(append(dst, `,"channel":`...), s.Channel)
 	return append(dst, `,"time":"`...)
+}
+
+// appendString spares most names the trip through encoding/json, which costs as much as ten rows.
+func appendString(dst []byte, text string) []byte {
+	if strings.ContainsFunc(text, mayBeEscaped) {
+		return appendJSON(dst, text)
+	}
+	return append(append(append(dst, '"'), text...), '"')
+}
+
+func mayBeEscaped(c rune) bool {
+	return c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&'
 }
 
 func appendJSON[T string | []client.Gap](dst []byte, v T) []byte {
