@@ -68,14 +68,20 @@ func Copy(out io.Writer, format Format, rows Rows, mayBePartial bool) (points in
 
 // conclude gives the output the ending that err calls for.
 func conclude(w Ender, err error) error {
-	var missing []client.Gap
-	if partial, ok := errors.AsType[*client.PartialError](err); ok {
-		missing = partial.Missing
-	} else if err != nil {
-		w.Fail(err)
-		return err
+	missing, failure := Gaps(err)
+	if failure != nil {
+		w.Fail(failure)
+		return failure
 	}
 	return cmp.Or(w.Finish(missing), err)
+}
+
+// Gaps tells an answer's endings apart: it returns what a partial one misses, or why a failed one failed.
+func Gaps(err error) (missing []client.Gap, failure error) {
+	if partial, ok := errors.AsType[*client.PartialError](err); ok {
+		return partial.Missing, nil
+	}
+	return nil, err
 }
 
 // Interval names the keys of a gap.
@@ -103,7 +109,7 @@ type Ender interface {
 func NewWriter(out io.Writer, format Format, mayBePartial bool) Writer {
 	switch format {
 	case Table:
-		return &tableWriter{out: newBuffer(out)}
+		return newTableWriter(out)
 	case CSV:
 		return newTextWriter(out, csvSyntax{})
 	case JSON:

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"strings"
@@ -19,6 +20,11 @@ var TextFormats = []Format{Table, CSV, JSON}
 type column struct {
 	name  string
 	width int
+}
+
+// withNames returns the columns of a series' names, and then the others.
+func withNames(others ...column) []column {
+	return append([]column{{"feeder", 6}, {"meter", 8}, {"channel", 12}}, others...)
 }
 
 // sheet writes rows of named columns in a text format, with the same endings as points have.
@@ -145,7 +151,12 @@ func (s *sheet) Finish(missing []client.Gap) error {
 			s.out.data = append(mark[:len(mark)-1], strings.Repeat(",", max(len(s.columns)-markColumns, 0))+"\n"...)
 		}
 	default:
-		s.out.data = appendTableEnding(s.out.data, s.subject, s.rows == 0, missing)
+		if s.rows == 0 && len(missing) == 0 {
+			s.out.data = fmt.Appendf(s.out.data, "no %s\n", s.subject)
+		}
+		for _, gap := range missing {
+			s.out.data = fmt.Appendf(s.out.data, "PARTIAL ANSWER: %s\n", safetext.Line(describe(gap)))
+		}
 	}
 	return s.out.close()
 }
@@ -157,6 +168,6 @@ func (s *sheet) Fail(reason error) {
 	case CSV:
 		s.out.spoil(csvSyntax{}.failure(reason))
 	default:
-		s.out.spoil([]byte(tableFailure))
+		s.out.spoil([]byte("ERROR: this answer is cut short\n"))
 	}
 }

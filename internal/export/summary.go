@@ -10,12 +10,10 @@ import (
 	"meterline/client"
 )
 
-var summaryColumns = []column{
-	{"feeder", 6}, {"meter", 8}, {"channel", 12}, {"time", 20}, {"count", 6},
-	{"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9},
-}
+// summaryColumns follow the names.
+var summaryColumns = []column{{"time", 20}, {"count", 6}, {"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9}}
 
-// The positions in summaryColumns.
+// The positions of a summary's columns.
 const (
 	timeColumn = iota + 3
 	countColumn
@@ -33,7 +31,7 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 	if format.Binary() {
 		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
 	}
-	w := summaryWriter{sheet: newSheet(out, format, "summaries", slices.Clone(summaryColumns)), total: q.Total, zone: cmp.Or(q.Zone, time.UTC)}
+	w := summaryWriter{sheet: newSheet(out, format, "summaries", withNames(summaryColumns...)), total: q.Total, zone: cmp.Or(q.Zone, time.UTC)}
 	if w.zone != time.UTC {
 		w.columns[timeColumn].width = len(time.RFC3339)
 	}
@@ -90,7 +88,7 @@ func rounded(value float64, digits int) float64 {
 func CopyNames(out io.Writer, format Format, level client.Level, answer *client.Names) (rows int64, err error) {
 	defer answer.Close()
 	depth := 1 + slices.Index([]client.Level{client.Feeders, client.Meters, client.Channels}, level)
-	s := newSheet(out, format, string(level), slices.Clone(summaryColumns[:depth]))
+	s := newSheet(out, format, string(level), withNames()[:depth])
 	var cells []byte
 	for err == nil && answer.Next() {
 		name := answer.Name()

@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"context"
-	"errors"
+	"io"
 	"slices"
 
 	"meterline/client"
 	"meterline/internal/export"
 )
+
+const heldPointBytes = 16
 
 // probe finds out whether an answer is partial before any of it is sent, so
 // that the status line can say so: ordinary clients never look at trailers.
@@ -32,11 +34,9 @@ func (a *API) probe(ctx context.Context, query client.Query, rows export.Rows, l
 		run.Times, run.Values = slices.Clone(run.Times), slices.Clone(run.Values)
 		held.runs, heldBytes = append(held.runs, run), heldBytes+size
 	}
-	var missing []client.Gap
-	if partial, ok := errors.AsType[*client.PartialError](rows.Err()); ok {
-		missing = partial.Missing
-	} else if rows.Err() != nil {
-		return nil, nil, rows.Err()
+	missing, err := export.Gaps(rows.Err())
+	if err != nil {
+		return nil, nil, err
 	}
 	if held != nil {
 		held.err = rows.Err()
@@ -61,3 +61,41 @@ func (h *heldRows) Next() bool {
 func (h *heldRows) Columns() *client.Columns { return &h.runs[h.next-1] }
 func (h *heldRows) Err() error               { return h.err }
 func (h *heldRows) Close()                   {}
+
+// probeText does for the output of write what probe does for points, if a partial answer is allowed.
+func (a *API) probeText(allowed bool, write func(out io.Writer, partial bool) (rows int64, err error)) producer {
+	return func(out *answer, lease *lease) (int64, error) {
+		if allowed {
+			held := &heldText{lease: lease, limit: heldPointBytes * a.limits.heldPoints}
+			rows, err := write(held, true)
+			if out.missing, err = export.Gaps(err); err != nil {
+				return 0, err
+			}
+			if !held.dropped {
+				_, err = out.Write(held.text)
+				return rows, err
+			}
+		}
+		return write(out, len(out.missing) > 0)
+	}
+}
+
+// heldText keeps an answer while it fits, and then drops all of it.
+type heldText struct {
+	lease   *lease
+	limit   int
+	text    []byte
+	dropped bool
+}
+
+func (h *heldText) Write(p []byte) (int, error) {
+	switch {
+	case h.dropped:
+	case len(h.text)+len(p) <= h.limit && h.lease.grow(len(p)) == nil:
+		h.text = append(h.text, p...)
+	default:
+		_ = h.lease.grow(-len(h.text)) // giving back cannot fail
+		h.text, h.dropped = nil, true
+	}
+	return len(p), nil
+}

@@ -25,10 +25,10 @@ func (a *API) summary(w http.ResponseWriter, r *http.Request) {
 	if query.Total {
 		memory += totalOverhead
 	}
-	a.serveText(w, r, format, memory, query.Partial, func(out io.Writer, partial bool) (int64, error) {
+	a.serveAnswer(w, r, format, memory, a.probeText(query.Partial, func(out io.Writer, partial bool) (int64, error) {
 		query.Partial = partial
 		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(r.Context(), query))
-	})
+	}))
 }
 
 func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format, err error) {
@@ -53,10 +53,10 @@ func (a *API) list(level client.Level) http.HandlerFunc {
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
-		a.serveText(w, r, format, queryOverhead, query.Partial, func(out io.Writer, partial bool) (int64, error) {
+		a.serveAnswer(w, r, format, queryOverhead, a.probeText(query.Partial, func(out io.Writer, partial bool) (int64, error) {
 			query.Partial = partial
 			return export.CopyNames(out, format, level, a.config.Client.List(r.Context(), query))
-		})
+		}))
 	}
 }
 
