@@ -123,7 +123,7 @@ func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 }
 
 func TestReadersAgree(t *testing.T) {
-	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", " 12", "\n", "\r\n", `"`, `\`, " ", ",s=\"", "#", `\ `, `\,`, "é", "\xff", "1234567890123456"}
+	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", "u", "e", "+", "true", " 12", "\n", "\r\n", `"`, `\`, " ", ",s=\"", "#", `\ `, `\,`, "é", "\xff", "1234567890123456"}
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "pieces"), "")
 		for cut := range len(text) + 1 {
@@ -136,7 +136,7 @@ func TestLinesOfOneShapeAreReadAsIfAlone(t *testing.T) {
 	frames := []string{"p,feeder=F,meter=M w=V T\n", "p,meter=M,a=b,feeder=F w=V,v=V\r\n", `p\ q,meter=M w=V T` + "\n", "p,meter=M,a=F w\\,x=V T\n"}
 	ids := []string{"1", "14", "007", "12345678", "123456789012", "m-1", "é", `a\ b`, "", "1#", "1=", "\xff"}
 	numbers := []string{"1", "0", "-0", "1.5", "0.125", "12345.6", "1.234567", "1234567", "123456.7", "1.", ".5", "1.2.3", "-2.25",
-		"3i", "1e3", "t", "", "1#", "1é", "0.45399999999999996", "9007199254740993i", "1767225600000000000", "1767225600", "9223372036854775808", "00000000000000000001"}
+		"3i", "3u", "-3u", "1e3", "1e-05", "1e999", "+1", "true", "false", "t", "", "1#", "1é", "0.45399999999999996", "9007199254740993i", "1767225600000000000", "1767225600", "9223372036854775808", "00000000000000000001"}
 	rapid.Check(t, func(t *rapid.T) {
 		var text []byte
 		for _, c := range []byte(strings.Join(rapid.SliceOf(rapid.SampledFrom(frames)).Draw(t, "frames"), "")) {
@@ -155,7 +155,7 @@ func TestLinesOfOneShapeAreReadAsIfAlone(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add("p,feeder=1,meter=2 w=1.5,v=2 12\np,feeder=14,meter=12345678 w=12.125,v=3i 1767225600000000000\np,feeder=a,meter=b w=0,v=1\r\n", uint(9))
-	f.Add("p,meter=1,a=b w=1.5,n=3i 12\r\np,meter=2 s=\"a\n\\\"\",t=\"\" 1\n", uint(40))
+	f.Add("p,meter=1,a=b w=1.5,n=3i,u=3u,e=1e+21,on=true 12\r\np,meter=2 s=\"a\n\\\"\",t=\"\" 1\n", uint(40))
 	f.Fuzz(func(t *testing.T, text string, cut uint) { checkText(t, text, int(cut%uint(len(text)+1))) })
 }
 
@@ -183,6 +183,7 @@ func BenchmarkParse(b *testing.B) {
 	parse := func(text []byte) { newParser("").Parse(text, true, discard{}, math.MaxInt) }
 	run("plain", sample("power"), parse)
 	run("escaped", sample(`real\ power`), parse)
+	run("with-a-boolean", bytes.ReplaceAll(sample("power"), []byte(" kw="), []byte(" on=true,kw=")), parse)
 	var unlike []byte
 	for i, line := range slices.Collect(bytes.Lines(sample("power"))) {
 		unlike = fmt.Appendf(unlike, "power,serial=%d%s", i, line[len("power"):])

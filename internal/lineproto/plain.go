@@ -51,7 +51,7 @@ func (l *line) escapedWord(text []byte, at int) (run []byte, end byte, next int)
 	return nil, 0, at
 }
 
-// readPlain reads the kind of line that collectors send: numbers, no quotes,
+// readPlain reads the kind of line that collectors send: no quotes,
 // single spaces, a newline. It returns its size, or zero for any other line,
 // good or bad, which is then for readAny to judge.
 func (l *line) readPlain(text []byte) (size int) {
@@ -98,19 +98,25 @@ func (l *line) readPlain(text []byte) (size int) {
 	return size
 }
 
+// plainNumber reads the values that InfluxDB's clients write, but for strings and integers over 2^53.
 func plainNumber(text []byte) (float64, bool) {
-	if last := len(text) - 1; last > 0 && text[last] == 'i' {
-		digits, negative := bytes.CutPrefix(text[:last], []byte("-"))
-		n, ok := plainInteger(digits)
-		if negative {
-			return float64(-n), ok && n <= 1<<53
-		}
-		return float64(n), ok && n <= 1<<53
-	}
 	if number, ok := decimal.ParseShort(text, '.'); ok {
 		return number, true
 	}
-	if len(text) == 0 || len(bytes.TrimLeft(text, "-.0123456789")) > 0 {
+	switch last := len(text) - 1; {
+	case last < 0:
+		return 0, false
+	case text[last] == 'i' && text[0] == '-':
+		n, ok := plainInteger(text[1:last])
+		return float64(-n), ok && n <= 1<<53
+	case text[last] == 'i' || text[last] == 'u':
+		n, ok := plainInteger(text[:last])
+		return float64(n), ok && n <= 1<<53
+	case string(text) == "true":
+		return 1, true
+	case string(text) == "false":
+		return 0, true
+	case text[0] == '+' || len(bytes.TrimLeft(text, "0123456789.-+e")) > 0:
 		return 0, false
 	}
 	number, err := strconv.ParseFloat(string(text), 64)
