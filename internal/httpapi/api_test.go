@@ -126,7 +126,8 @@ func TestRequests(t *testing.T) {
 		{"POST", "/write", "gzip", zipped(atLimit)[:500], 400, 0, "cut short"},
 		{"POST", "/write", "gzip", goodLine, 400, 0, "gzip"},
 		{"POST", "/write", "br", goodLine, 415, 0, "gzip"},
-		{"POST", "/write", "", goodLine + "p w=1\n" + goodLine, 400, 2, "line 2: no meter tag"},
+		{"POST", "/write", "", goodLine + "p w=1\n" + goodLine, 400, 2, "partial write: line 2: no meter tag"},
+		{"POST", "/write", "", "p w=1\n", 400, 0, "nothing was saved: line 1: no meter tag"},
 		{"POST", "/write?precision=d", "", goodLine, 400, 0, "precision"},
 		{"GET", "/write", "", "", 405, 0, "POST"},
 		{"POST", "/query?q=CREATE+DATABASE+%22telegraf%22", "", "", 200, 0, "results"},
@@ -155,12 +156,35 @@ func TestUnsavedWriteIsRetryableEvenWithBadLines(t *testing.T) {
 			if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) >= 4*time.Second {
 				t.Errorf("the write may wait until %v", deadline)
 			}
-			return errors.New(`no majority for feeder "partial write" meter "unable to parse"`)
+			return errors.New(`no majority for feeder "partial write" meter "unable to parse" channel "retention policy not found"`)
 		}
 	})
 	r := g.do("POST", "/write", "", goodLine+"bad\n")
-	if r.status != 503 || strings.Contains(r.body, "partial write") || strings.Contains(r.body, "unable to parse") {
+	if r.status != 503 || strings.Contains(r.body, "partial write") || strings.Contains(r.body, "unable to parse") || strings.Contains(r.body, "policy not found") {
 		t.Errorf("%d %s", r.status, r.body)
+	}
+	g.outage.mu.Lock()
+	g.outage.began = time.Now().Add(-time.Hour)
+	g.outage.mu.Unlock()
+	if wait := g.do("POST", "/write", "", goodLine).header.Get("Retry-After"); wait != "30" {
+		t.Errorf("an hour into an outage, Retry-After is %q", wait)
+	}
+}
+
+func TestFiveRetriesOutlastALongOutage(t *testing.T) {
+	var o outage
+	now := time.Unix(1767225600, 0)
+	for range 2 { // the second outage starts afresh
+		var waits []float64
+		for range 6 {
+			failed := now.Add(defaultLimits.patience)
+			wait := o.retryAfter(now, failed)
+			now, waits = failed.Add(wait), append(waits, wait.Seconds())
+		}
+		if got := fmt.Sprint(waits); got != "[1 5 13 30 30 30]" {
+			t.Errorf("the waits are %s", got)
+		}
+		now = now.Add(time.Minute)
 	}
 }
 

@@ -37,7 +37,7 @@ func newErrorBody(status int, message string) errorBody {
 func sendJSON[T any](w http.ResponseWriter, status int, body T) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(defaultLimits.slowPeer))
 	w.Header().Set("Content-Type", "application/json; charset=utf-8")
-	if status == http.StatusServiceUnavailable {
+	if status == http.StatusServiceUnavailable && w.Header().Get("Retry-After") == "" {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.WriteHeader(status)
@@ -48,12 +48,13 @@ func refuse(w http.ResponseWriter, status int, message string) {
 	sendJSON(w, status, newErrorBody(status, message))
 }
 
-// defused breaks up the phrases on which Telegraf drops a batch whatever the
+// defused breaks up the phrases on which InfluxDB's clients drop a batch whatever the
 // status. They can reach a message through a user's ids.
 var defused = strings.NewReplacer(
 	"partial write", "partial_write",
 	"unable to parse", "unable_to_parse",
 	"beyond retention policy", "beyond_retention_policy",
+	"retention policy not found", "retention_policy_not_found",
 	"hinted handoff", "hinted_handoff",
 )
 

@@ -34,4 +34,3 @@ func parsePoints(rawQuery string) (client.Query, export.Format, error) {
 	q, err := form.query()
 	return q, format, cmp.Or(formatErr, err)
 }
-

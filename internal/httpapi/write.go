@@ -5,22 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-
 	"meterline/client"
 	"meterline/internal/lineproto"
 )
-
-// drainedBodies is how many times the size limit is read and dropped, so that a sender can finish and see its 413.
-const drainedBodies = 4
 
 const (
 	// writeOverhead is a write's memory apart from its body and points, mostly gzip's window.
@@ -30,18 +22,9 @@ const (
 	maxBatchBytes = 8 << 20
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
-	// maxSpareBody is the largest body whose memory is used again.
-	maxSpareBody = 1 << 20
 )
 
-var (
-	errTooLarge = errors.New("too large")
-	errEncoding = errors.New("the Content-Encoding must be gzip or identity")
-
-	spareBatches = sync.Pool{New: func() any { return new(client.Batch) }}
-	spareBodies  sync.Pool
-	spareGzip    = sync.Pool{New: func() any { return new(gzip.Reader) }}
-)
+var spareBatches = sync.Pool{New: func() any { return new(client.Batch) }}
 
 func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	precision, err := lineproto.ParsePrecision(r.URL.Query().Get("precision"))
@@ -59,12 +42,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	// The whole body comes first: the last line of a cut one could pass for another reading.
 	body, err := a.readBody(r, lease)
 	if err != nil {
-		unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
-		if errors.Is(err, errTooLarge) && !unsent {
-			// Closing on a sender in mid-body resets the connection, and it never sees the 413.
-			_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
-		}
-		a.refuseBody(w, err)
+		a.refuseBody(w, r, err)
 		return
 	}
 	defer keepBody(body)
@@ -72,6 +50,9 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 
 	parser := lineproto.Parser{Precision: precision, Now: time.Now()}
 	if err := a.saveLines(r.Context(), &parser, body, lease); err != nil {
+		if !errors.Is(err, errBusy) {
+			w.Header().Set("Retry-After", fmt.Sprint(a.outage.retryAfter(parser.Now, time.Now()).Seconds()))
+		}
 		unavailable(w, fmt.Errorf("not all points are saved, and it is safe to send them all again: %w", err))
 		return
 	}
@@ -81,9 +62,18 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.metrics.linesRefused.Add(float64(parser.Refused.Count))
-	reply := newErrorBody(http.StatusBadRequest, fmt.Sprintf("partial write: %s (lines refused: %d; points saved from the other lines: %d)",
-		parser.Refused.Describe(10, "; "), parser.Refused.Count, parser.Points))
-	reply.RefusedLines, reply.Lines = parser.Refused.Count, parser.Refused.First
+	refuseLines(w, &parser)
+}
+
+func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
+	refused := &parser.Refused
+	message := fmt.Sprintf("partial write: %s (lines refused: %d; points saved from the other lines: %d)", refused.Describe(10, "; "), refused.Count, parser.Points)
+	if parser.Points == 0 {
+		// InfluxDB's Go client keeps quiet about a "partial write", which would hide a wrong precision or tag name.
+		message = fmt.Sprintf("nothing was saved: %s (lines refused: %d)", refused.Describe(10, "; "), refused.Count)
+	}
+	reply := newErrorBody(http.StatusBadRequest, message)
+	reply.RefusedLines, reply.Lines = refused.Count, refused.First
 	sendJSON(w, http.StatusBadRequest, reply)
 }
 
@@ -131,91 +121,6 @@ func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info
 	}
 	a.info.Store(&info)
 	return &info, nil
-}
-
-// readBody takes memory as bytes arrive, so that a stalled sender holds little.
-func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
-	limit := a.limits.bodyBytes
-	if r.ContentLength > int64(limit) {
-		return nil, errTooLarge
-	}
-	source, expected := io.Reader(r.Body), int(r.ContentLength)
-	switch strings.ToLower(r.Header.Get("Content-Encoding")) {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		unzip := spareGzip.Get().(*gzip.Reader)
-		defer spareGzip.Put(unzip)
-		if err := unzip.Reset(http.MaxBytesReader(nil, r.Body, int64(limit))); errors.Is(err, io.EOF) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		source, expected = unzip, -1
-	default:
-		return nil, errEncoding
-	}
-	if expected < 0 {
-		expected = limit
-	}
-	var body []byte
-	for {
-		if len(body) == cap(body) {
-			// One byte more than expected leaves room to find the end.
-			size := min(max(4*len(body), 32<<10), expected+1)
-			room := spareBody(size)
-			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
-				return nil, err
-			}
-			body = append(slices.Grow(room, size)[:0:max(size, cap(room))], body...)
-		}
-		n, err := source.Read(body[len(body):cap(body)])
-		switch body = body[:len(body)+n]; {
-		case len(body) > expected:
-			return nil, errTooLarge
-		case errors.Is(err, io.EOF):
-			return body, nil
-		case err != nil:
-			return nil, err
-		}
-	}
-}
-
-// spareBody returns an earlier request's memory if that is not far over the size, or nil.
-func spareBody(size int) []byte {
-	spare, _ := spareBodies.Get().(*[]byte)
-	if spare == nil || cap(*spare) < size {
-		return nil
-	}
-	if cap(*spare) > 4*size {
-		spareBodies.Put(spare)
-		return nil
-	}
-	return (*spare)[:0]
-}
-
-// keepBody offers a body's memory to later requests.
-func keepBody(body []byte) {
-	if cap(body) <= maxSpareBody {
-		spareBodies.Put(&body)
-	}
-}
-
-// refuseBody asks for the body again unless the sender is plainly at fault.
-func (a *API) refuseBody(w http.ResponseWriter, err error) {
-	_, overLimit := errors.AsType[*http.MaxBytesError](err)
-	_, networkFailed := errors.AsType[net.Error](err)
-	switch {
-	case overLimit || errors.Is(err, errTooLarge):
-		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
-	case errors.Is(err, errEncoding):
-		refuse(w, http.StatusUnsupportedMediaType, err.Error())
-	case errors.Is(err, errBusy):
-		unavailable(w, err)
-	case networkFailed:
-		unavailable(w, fmt.Errorf("the body did not arrive in %v, and nothing was saved: %w", a.limits.slowPeer, err))
-	default:
-		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))
-	}
 }
 
 // influxQuery agrees to the CREATE DATABASE that version 1 collectors begin with.

@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	// drainedBodies is how many times the size limit is read and dropped, so that a sender can finish and see its 413.
+	drainedBodies = 4
+	// maxSpareBody is the largest body whose memory is used again.
+	maxSpareBody = 1 << 20
+)
+
+var (
+	errTooLarge = errors.New("too large")
+	errEncoding = errors.New("the Content-Encoding must be gzip or identity")
+
+	spareBodies sync.Pool
+	spareGzip   = sync.Pool{New: func() any { return new(gzip.Reader) }}
+)
+
+// readBody takes memory as bytes arrive, so that a stalled sender holds little.
+func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
+	limit := a.limits.bodyBytes
+	if r.ContentLength > int64(limit) {
+		return nil, errTooLarge
+	}
+	source, expected := io.Reader(r.Body), int(r.ContentLength)
+	switch strings.ToLower(r.Header.Get("Content-Encoding")) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		unzip := spareGzip.Get().(*gzip.Reader)
+		defer spareGzip.Put(unzip)
+		if err := unzip.Reset(http.MaxBytesReader(nil, r.Body, int64(limit))); errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		source, expected = unzip, -1
+	default:
+		return nil, errEncoding
+	}
+	if expected < 0 {
+		expected = limit
+	}
+	var body []byte
+	for {
+		if len(body) == cap(body) {
+			// One byte more than expected leaves room to find the end.
+			size := min(max(4*len(body), 32<<10), expected+1)
+			room := spareBody(size)
+			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
+				return nil, err
+			}
+			body = append(slices.Grow(room, size)[:0:max(size, cap(room))], body...)
+		}
+		n, err := source.Read(body[len(body):cap(body)])
+		switch body = body[:len(body)+n]; {
+		case len(body) > expected:
+			return nil, errTooLarge
+		case errors.Is(err, io.EOF):
+			return body, nil
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+// spareBody returns an earlier request's memory if that is not far over the size, or nil.
+func spareBody(size int) []byte {
+	spare, _ := spareBodies.Get().(*[]byte)
+	if spare == nil || cap(*spare) < size {
+		return nil
+	}
+	if cap(*spare) > 4*size {
+		spareBodies.Put(spare)
+		return nil
+	}
+	return (*spare)[:0]
+}
+
+// keepBody offers a body's memory to later requests.
+func keepBody(body []byte) {
+	if cap(body) <= maxSpareBody {
+		spareBodies.Put(&body)
+	}
+}
+
+// refuseBody asks for the body again unless the sender is plainly at fault.
+func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
+	unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
+	if errors.Is(err, errTooLarge) && !unsent {
+		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
+		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
+	}
+	_, overLimit := errors.AsType[*http.MaxBytesError](err)
+	_, networkFailed := errors.AsType[net.Error](err)
+	switch {
+	case overLimit || errors.Is(err, errTooLarge):
+		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
+	case errors.Is(err, errEncoding):
+		refuse(w, http.StatusUnsupportedMediaType, err.Error())
+	case errors.Is(err, errBusy):
+		unavailable(w, err)
+	case networkFailed:
+		unavailable(w, fmt.Errorf("the body did not arrive in %v, and nothing was saved: %w", a.limits.slowPeer, err))
+	default:
+		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))
+	}
+}
