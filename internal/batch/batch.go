@@ -18,12 +18,8 @@ import (
 // can hold thousands of points in a few bytes.
 const MaxPoints = 1 << 20
 
-var (
-	// ErrMalformed reports bytes that are not a sound batch.
-	ErrMalformed = errors.New("malformed batch")
-	// ErrVersion reports a format that this program does not know.
-	ErrVersion = errors.New("unknown batch format: sent or written by a newer Meterline")
-)
+// ErrMalformed reports bytes that are not a sound batch.
+var ErrMalformed = errors.New("malformed batch")
 
 // Batch is encoded points in key order. Only Validate may be called on bytes
 // from outside; the other methods assume that it passed.

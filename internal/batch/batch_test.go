@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
@@ -210,7 +211,7 @@ func TestValidateRefuses(t *testing.T) {
 	}
 	newer := encodeAll(at(good, 1))
 	newer[0]++
-	if err := newer.Validate(); !errors.Is(err, ErrVersion) {
+	if err := newer.Validate(); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("newer version: %v", err)
 	}
 }

@@ -7,19 +7,29 @@ import (
 	"fmt"
 	"math"
 
+	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
 // Validate checks all that a batch from outside could get wrong: its framing,
 // the order and spelling of its keys, its times, and its trailer.
 func (b Batch) Validate() error {
-	if len(b) > 0 && b[0] != version {
-		return fmt.Errorf("%w: %w (%d)", ErrMalformed, ErrVersion, b[0])
+	err := b.CheckVersion()
+	if err == nil {
+		err = b.validate()
 	}
-	if err := b.validate(); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil
+}
+
+// CheckVersion is all that a batch needs if a node has validated it, which may have been a newer one.
+func (b Batch) CheckVersion() error {
+	if len(b) == 0 {
+		return errors.New("a batch is empty")
+	}
+	return format.Check("a batch", b[0], version)
 }
 
 func (b Batch) validate() error {

@@ -126,7 +126,7 @@ func TestBadConfigsAreRefused(t *testing.T) {
 		"no such file":         {Binary: binary + "x", Dir: t.TempDir()},
 		"at least 5 nodes":     {Binary: binary, Dir: t.TempDir(), Nodes: 3},
 		"cannot have its port": {Binary: binary, Dir: t.TempDir(), Port: taken.Addr().(*net.TCPAddr).Port},
-		"has version 2":        {Binary: binary, Dir: future},
+		"has format 2":         {Binary: binary, Dir: future},
 	} {
 		if _, err := Start(bounded(t), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"strconv"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/vfs"
 )
 
@@ -42,10 +44,10 @@ func planLayout(dir vfs.FS, config Config) (layout, error) {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return l, err
-	case json.Unmarshal(stored, &l) != nil:
+	case json.Unmarshal(stored, &l) != nil && l.Version == layoutVersion:
 		return l, fmt.Errorf("%s in %s is damaged", layoutFile, config.Dir)
 	case l.Version != layoutVersion:
-		return l, fmt.Errorf("%s in %s has version %d; this program reads version %d", layoutFile, config.Dir, l.Version, layoutVersion)
+		return l, format.Check(filepath.Join(config.Dir, layoutFile), l.Version, layoutVersion)
 	case config.Port != 0 && config.Port != l.Port:
 		return l, fmt.Errorf("the cluster in %s was made on port %d and must be reopened there, not on %d", config.Dir, l.Port, config.Port)
 	}

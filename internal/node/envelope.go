@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/peers"
 	"meterline/internal/replica"
 	"meterline/internal/tree"
@@ -65,8 +66,8 @@ func DecodeEnvelope(data []byte) (*Envelope, error) {
 	if len(data) == 0 {
 		return nil, errors.New("empty peer message")
 	}
-	if data[0] != envelopeVersion {
-		return nil, fmt.Errorf("peer message of format %d, where this node reads %d; upgrade the older node", data[0], envelopeVersion)
+	if err := format.Check("a peer's message", data[0], envelopeVersion); err != nil {
+		return nil, err
 	}
 	e := new(Envelope)
 	if _, err := e.UnmarshalMsg(data[1:]); err != nil {

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/vfs"
 )
 
@@ -42,11 +44,13 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 	if err == nil {
 		err = json.Unmarshal(data, &id)
 	}
+	// A newer format may not decode as this one, so its number comes first.
+	if id.Format != 0 || err == nil {
+		err = cmp.Or(format.Check("the folder", id.Format, identityVersion), err)
+	}
 	switch {
 	case err != nil:
 		return cluster.Settings{}, fmt.Errorf("reading %s: %w", identityFile, err)
-	case id.Format != identityVersion:
-		return cluster.Settings{}, fmt.Errorf("the folder has format %d, and this version of Meterline reads format %d; upgrade this node", id.Format, identityVersion)
 	case self.Name != "" && self.Name != id.Name:
 		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
 	}

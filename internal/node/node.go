@@ -17,6 +17,7 @@ import (
 
 	"meterline/internal/balance"
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/peers"
 	"meterline/internal/replica"
 	"meterline/internal/store"
@@ -68,6 +69,7 @@ type Node struct {
 }
 
 // Open reads a node's folder, which may be empty. The clock must be above zero.
+// It changes nothing until it has read everything, so a folder that it refuses is left as it was.
 func Open(config Config, now time.Duration) (*Node, error) {
 	n := &Node{
 		Self: config.Self, disk: config.Disk, rand: config.Rand, logger: config.Logger, now: now,
@@ -77,34 +79,54 @@ func Open(config Config, now time.Duration) (*Node, error) {
 	if n.settings, err = loadIdentity(n.disk, &n.Self); err != nil {
 		return nil, err
 	}
-	if n.Log, err = wal.Open(n.disk, logDir, config.Log); err != nil {
+	if n.Log, err = wal.Read(n.disk, logDir, config.Log); err != nil {
 		return nil, err
 	}
-	if n.Stores, err = store.Open(n.disk, storeDir, config.Store); err != nil {
+	if n.Stores, err = store.Read(n.disk, storeDir, config.Store); err != nil {
 		return nil, errors.Join(err, n.Log.Close())
+	}
+	opened := false
+	defer func() {
+		if !opened { // also after a replica.DiskError
+			_ = n.Close()
+		}
+	}()
+	if err := n.assemble(config); err != nil {
+		return nil, err
+	}
+	if err := n.Log.Settle(); err != nil {
+		return nil, err
+	}
+	if err := n.Stores.Settle(); err != nil {
+		return nil, err
 	}
 	if n.Log.Damaged() || n.Stores.Damaged() {
 		n.logger.Error("the disk is damaged; this node will catch up from its peers")
 	}
+	opened = true
+	return n, nil
+}
+
+// assemble builds the node's parts on its log and stores.
+func (n *Node) assemble(config Config) (err error) {
 	hints, _ := vfs.ReadFile(n.disk, hintsFile) // without them the tree starts from the seeds
 	n.seeds = config.Seeds
-	n.peers = peers.New(n.Self, peers.Incarnation(n.rand.Uint64()|1), config.Heartbeat, now)
+	n.peers = peers.New(n.Self, peers.Incarnation(n.rand.Uint64()|1), config.Heartbeat, n.now)
 	n.index = index{node: n, Tree: tree.New(tree.Config{Self: n.Self, Rand: n.rand, Seeds: config.Seeds, Hints: hints})}
-	if err := n.index.HintsError(); err != nil {
+	if err := n.index.HintsError(); errors.Is(err, format.ErrNewer) {
+		return err
+	} else if err != nil {
 		n.logger.Warn("starting without the stored hints", "error", err)
 	}
 	n.balancer = balance.New(config.Policy, cmp.Or(config.Dice, n.rand), n.logger)
 	n.Seats, err = replica.Open(replica.Config{
 		Self: n.Self, Rand: n.rand, Log: n.Log, Stores: n.Stores, Peers: n.peers,
 		Index: &n.index, Tuning: config.Tuning, Logger: n.logger,
-	}, now)
-	if err != nil {
-		return nil, errors.Join(err, n.Close())
+	}, n.now)
+	if err == nil && len(n.Seats.Ranges()) > 0 {
+		n.balancer.NoteRestart(n.now)
 	}
-	if len(n.Seats.Ranges()) > 0 {
-		n.balancer.NoteRestart(now)
-	}
-	return n, nil
+	return err
 }
 
 // Close releases the files. The background steps must have stopped.

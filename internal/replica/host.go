@@ -101,8 +101,22 @@ func Open(config Config, now time.Duration) (*Host, error) {
 	for _, s := range byAge {
 		s.applyCommitted()
 		s.feed(unlimited)
+		s.checkUnapplied()
 	}
 	return h, nil
+}
+
+// checkUnapplied meets any entry of a newer format now, before the disk has been changed.
+func (s *seat) checkUnapplied() {
+	if s.state == nil || s.retired {
+		return
+	}
+	for next, last := s.state.Applied.Index+1, s.log.Last().Index; next <= last; {
+		for _, e := range s.entries(next, last+1, feedBudget) {
+			decodeEntry(e)
+			next++
+		}
+	}
 }
 
 func (h *Host) load(group *wal.Group) error {

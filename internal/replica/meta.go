@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"fmt"
-
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/keys"
-	"meterline/internal/replica/rangestate"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -46,9 +44,8 @@ func (m *seatMeta) encode() []byte {
 }
 
 func decodeMeta(data []byte) (m seatMeta, err error) {
-	if data[0] != metaVersion {
-		return m, fmt.Errorf("seat record of format %d: %w", data[0], rangestate.ErrNewerFormat)
+	if err = format.Check("a seat's record", data[0], metaVersion); err == nil {
+		_, err = m.UnmarshalMsg(data[1:])
 	}
-	_, err = m.UnmarshalMsg(data[1:])
 	return m, err
 }

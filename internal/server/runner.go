@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,6 @@ type runner struct {
 }
 
 func (s *server) open() (r *runner, err error) {
-	defer catchDiskError(&err)
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	policy := balance.DefaultPolicy()
@@ -49,11 +49,14 @@ func (s *server) open() (r *runner, err error) {
 		loop: newLoop(), syncWanted: make(chan struct{}, 1),
 	}
 	defer func() {
+		if errors.Is(err, syscall.ENOSPC) {
+			r.ballast.release()
+		}
 		if err != nil {
-			r.ballast.release() // in case it was for lack of space
 			r = nil
 		}
 	}()
+	defer catchDiskError(&err)
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),

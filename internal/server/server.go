@@ -17,6 +17,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/auth"
+	"meterline/internal/format"
 	"meterline/internal/node"
 	"meterline/internal/transport"
 	"meterline/internal/vfs"
@@ -136,12 +137,12 @@ func advertised(config Config, bound net.Addr) (string, error) {
 func (s *server) serve(ctx context.Context, port *transport.Server, listener net.Listener, first *runner) error {
 	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopNode()
+	failed := make(chan error, 2)
 	supervised := make(chan struct{})
 	go func() {
 		defer close(supervised)
-		s.supervise(nodeCtx, first)
+		failed <- s.supervise(nodeCtx, first)
 	}()
-	failed := make(chan error, 1)
 	go func() { failed <- port.Serve(listener) }()
 
 	var err error
@@ -163,19 +164,23 @@ func (s *server) serve(ctx context.Context, port *transport.Server, listener net
 }
 
 // supervise starts the node afresh whenever its disk fails it. What the disk
-// holds after that is treated like any other old disk.
-func (s *server) supervise(ctx context.Context, r *runner) {
+// holds after that is treated like any other old disk. It fails only if the log
+// has come to hold a newer format, which no fresh start would get past.
+func (s *server) supervise(ctx context.Context, r *runner) error {
 	for {
 		err := r.run(ctx)
 		s.current.Store(nil)
 		for r = nil; r == nil; r, err = s.open() {
 			if ctx.Err() != nil {
-				return
+				return nil
+			}
+			if errors.Is(err, format.ErrNewer) {
+				return err
 			}
 			s.metrics.diskFailures.Inc()
 			s.Logger.Error("the disk failed; this node's seats are out until it works again", "error", err)
 			if !sleep(ctx, reopenAfter) {
-				return
+				return nil
 			}
 		}
 	}

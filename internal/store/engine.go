@@ -40,6 +40,8 @@ type Engine struct {
 	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure atomic.Pointer[error]
 	damaged bool
+	// strays are the numbers of the files that Settle is to delete.
+	strays []uint64
 	// headBytes sums the stores' heads and the frozen ones.
 	headBytes atomic.Int64
 	// excerptBytes may be out by what was being made at the last Age.
@@ -144,7 +146,7 @@ func (e *Engine) HeadBytes() int64 { return e.headBytes.Load() }
 // DiskBytes returns the size of all segment files.
 func (e *Engine) DiskBytes() int64 { return e.files.bytes.Load() }
 
-// Damaged reports whether Open found the manifest corrupt, so that
+// Damaged reports whether Read found the manifest corrupt, so that
 // stores may be absent or older than they were.
 func (e *Engine) Damaged() bool { return e.damaged }
 

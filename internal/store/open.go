@@ -1,32 +1,44 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"meterline/internal/store/head"
 	"meterline/internal/store/manifest"
 	"meterline/internal/vfs"
 )
 
-// Open loads the stores in dir, each at its last saved checkpoint. A file that
-// is missing or corrupt becomes a hole, and a corrupt manifest gives older
-// stores or none. Files of a newer format are refused, and nothing is changed.
-func Open(fs vfs.FS, dir string, o Options) (*Engine, error) {
+// Open is Read and then Settle.
+func Open(disk vfs.FS, dir string, o Options) (*Engine, error) {
+	e, err := Read(disk, dir, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.Settle(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
+}
+
+// Read loads the stores in dir, each at its last saved checkpoint, and changes
+// nothing on the disk. A file that is missing or corrupt becomes a hole, and a
+// corrupt manifest gives older stores or none. Settle must follow before any
+// disk work, and before anyone is told what the stores hold.
+func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 	o, err := o.withDefaults()
 	if err != nil {
 		return nil, err
 	}
-	if err := fs.Mkdir(dir); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(dir)
-	if err != nil {
+	names, err := disk.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
-	e.files = &fileSet{fs: fs, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal}
+	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal}
 	e.stores.Store(new([]*Store))
-	if e.manifest, err = manifest.Open(fs, dir); err != nil {
+	if e.manifest, err = manifest.Read(disk, dir); err != nil {
 		return nil, err
 	}
 	e.damaged = e.manifest.Damaged()
@@ -46,10 +58,26 @@ func Open(fs vfs.FS, dir string, o Options) (*Engine, error) {
 		if f := loaded[number]; f != nil {
 			f.release()
 		} else {
-			_ = fs.Remove(e.files.name(number)) // Only to free space; the next start tries again.
+			e.strays = append(e.strays, number)
 		}
 	}
 	return e, nil
+}
+
+// Settle makes the folder if it is missing, makes what Read found durable, and deletes the files that it does not use.
+func (e *Engine) Settle() error {
+	files := e.files
+	if err := files.fs.Mkdir(files.dir); err != nil {
+		return err
+	}
+	if err := e.manifest.Settle(); err != nil {
+		return err
+	}
+	for _, number := range e.strays {
+		_ = files.fs.Remove(files.name(number)) // Only to free space; the next start tries again.
+	}
+	e.strays = nil
+	return nil
 }
 
 func (s *fileSet) reserve(number uint64) { s.lastNumber.Store(max(s.lastNumber.Load(), number)) }

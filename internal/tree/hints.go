@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+
+	"meterline/internal/format"
 )
 
 // The layout is in docs/formats/hints.md.
@@ -49,11 +51,11 @@ func (t *Tree) restore(b []byte) error {
 	if end < hintsHeader || string(b[:len(hintsMagic)]) != hintsMagic {
 		return errors.New("stored hints are not in the hints format")
 	}
-	if version := b[hintsHeader-1]; version != hintsVersion {
-		return fmt.Errorf("stored hints have version %d; this program reads version %d", version, hintsVersion)
-	}
 	if crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return errors.New("stored hints fail their checksum")
+	}
+	if err := format.Check("the file of hints", b[hintsHeader-1], hintsVersion); err != nil {
+		return err
 	}
 	var stored storedHints
 	if _, err := stored.UnmarshalMsg(b[hintsHeader:end]); err != nil {

@@ -3,17 +3,18 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "store a fixture for a new version of the hints")
@@ -68,7 +69,9 @@ func TestDamagedHintsAreLeftOut(t *testing.T) {
 		}
 	}
 	hints[hintsHeader-1]++
-	if err := newTree(0, hints).HintsError(); err == nil || !strings.Contains(err.Error(), "version 2") {
+	end := len(hints) - crc32.Size
+	binary.LittleEndian.PutUint32(hints[end:], crc32.Checksum(hints[:end], castagnoli))
+	if err := newTree(0, hints).HintsError(); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("a newer version gives: %v", err)
 	}
 }

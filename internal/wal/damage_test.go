@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/vfs"
 )
 
@@ -160,7 +161,7 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 	frame[2]++
 	binary.LittleEndian.PutUint32(frame[12:], headerChecksum(frame, 0))
 	disk := diskWith(t, frame)
-	if _, err := Open(disk, testDir, Options{}); !errors.Is(err, ErrVersion) {
+	if _, err := Open(disk, testDir, Options{}); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("Open returned %v", err)
 	}
 	if after, _ := vfs.ReadFile(disk, firstFile); !slices.Equal(after, frame) {

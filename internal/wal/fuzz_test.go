@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"meterline/internal/format"
 	"meterline/internal/vfs"
 )
 
@@ -50,7 +51,7 @@ func FuzzOpen(f *testing.F) {
 func checkOpensTwice(t *testing.T, disk *vfs.Memory) {
 	o := Options{SegmentBytes: 1}
 	l, err := Open(disk, testDir, o)
-	if errors.Is(err, ErrVersion) {
+	if errors.Is(err, format.ErrNewer) {
 		return
 	}
 	must(t, err)

@@ -26,8 +26,6 @@ var (
 	// ErrCorrupt means that stored bytes are not those written. Opening the log
 	// again drops them.
 	ErrCorrupt = errors.New("log is corrupt")
-	// ErrVersion means that a newer release wrote the log.
-	ErrVersion = errors.New("log was written by a newer version of Meterline")
 	// ErrClosed is returned by Sync and Clean after Close.
 	ErrClosed = errors.New("log is closed")
 )
@@ -73,6 +71,7 @@ type Log struct {
 	maintained  int64  // the end of the log after the last Maintain
 	relogTicket uint64 // of the last unit to which Maintain added copies
 
+	unsettled           leftovers
 	damaged, readFailed bool
 }
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,10 +9,21 @@ import (
 	"meterline/internal/vfs"
 )
 
-// Open reads and checks the whole log in a folder, which it makes if missing.
-// It cuts off what follows the first bad frame, and makes the rest durable
-// before it returns. It needs no free space to open an existing log.
+// Open is Read and then Settle.
 func Open(fs vfs.FS, dir string, o Options) (*Log, error) {
+	l, err := Read(fs, dir, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.Settle(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// Read checks the whole log in a folder, and changes nothing on the disk. Settle
+// must follow before Sync or Clean, and before anyone is told what the log holds.
+func Read(fs vfs.FS, dir string, o Options) (*Log, error) {
 	o = o.withDefaults()
 	l := &Log{
 		options: o,
@@ -38,15 +50,14 @@ func (l *Log) recover() (err error) {
 	if err != nil {
 		return err
 	}
-	l.damaged = !r.complete() || used < len(s.segments)
-	if err := s.cutAfter(used); err != nil {
+	last := s.segments[used-1]
+	offset, valid := r.lastSync-last.start, r.end-r.lastSync
+	tail := make([]byte, last.size-offset)
+	if _, err := last.file.ReadAt(tail, offset); err != nil {
 		return err
 	}
-	lostSynced, err := settleTail(s.segments[used-1], r)
-	if err != nil {
-		return err
-	}
-	l.damaged = l.damaged || lostSynced
+	l.damaged = !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
+	l.unsettled = leftovers{files: used, tail: tail[:valid], offset: offset}
 
 	for id, replayed := range r.groups {
 		if g, ok := replayed.finish(); ok {
@@ -54,7 +65,7 @@ func (l *Log) recover() (err error) {
 			l.groups[id] = &g
 		}
 	}
-	s.synced, s.keep, s.marked = r.end, r.keep, r.lastSync+headerSize >= r.end
+	s.synced, s.keep = r.end, r.keep
 	l.sealed, l.maintained, l.keep = r.end, r.end, r.keep
 	l.raiseKeep(r.start) // Once this is synced, the missing start is no longer news.
 	return nil
@@ -86,6 +97,32 @@ func bestReplay(segments []*segment) (best *replay, used int, err error) {
 	return best, used, nil
 }
 
+// leftovers says where the sound log ends: in the last of so many files, with
+// a tail that may not be durable.
+type leftovers struct {
+	files  int
+	tail   []byte
+	offset int64 // of the tail in its file
+}
+
+// Settle makes the folder if it is missing, cuts off what follows the first bad
+// frame, and makes the rest durable. An existing log needs no free space for it.
+func (l *Log) Settle() error {
+	s, left := l.stream, l.unsettled
+	l.unsettled = leftovers{}
+	err := s.folder.fs.Mkdir(s.folder.dir)
+	if err == nil && left.files > 0 {
+		if err = s.cutAfter(left.files); err == nil {
+			err = s.segments[left.files-1].endWith(left.tail, left.offset)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("open log in %s: %w", s.folder.dir, err)
+	}
+	s.marked = len(left.tail) <= headerSize
+	return nil
+}
+
 // cutAfter durably removes all but the first n files, and makes those names durable.
 func (s *stream) cutAfter(n int) error {
 	for _, seg := range slices.Backward(s.segments[n:]) {
@@ -97,24 +134,17 @@ func (s *stream) cutAfter(n int) error {
 	return s.folder.fs.SyncDir(s.folder.dir)
 }
 
-// settleTail makes the last file end durably where the replay did, so that no
-// stale frame is left to line up with future ones. It reports whether what it
-// cut off had been synced.
-func settleTail(seg *segment, r *replay) (lostSynced bool, err error) {
-	offset := r.lastSync - seg.start
-	tail := make([]byte, seg.size-offset)
-	if _, err := seg.file.ReadAt(tail, offset); err != nil {
-		return false, err
-	}
-	valid := r.end - r.lastSync
+// endWith makes the file end durably with tail, so that no stale frame is left
+// to line up with future ones.
+func (seg *segment) endWith(tail []byte, offset int64) error {
 	// Syncing is not enough: after a failed fsync, Linux still serves the pages
 	// but counts them as clean. Writing them again makes them dirty.
-	if _, err := seg.file.WriteAt(tail[:valid], offset); err != nil {
-		return false, err
+	if _, err := seg.file.WriteAt(tail, offset); err != nil {
+		return err
 	}
-	seg.size = offset + valid
+	seg.size = offset + int64(len(tail))
 	if err := seg.file.Truncate(seg.size); err != nil {
-		return false, err
+		return err
 	}
-	return provesSync(tail[valid:], r.end), seg.file.Sync()
+	return seg.file.Sync()
 }

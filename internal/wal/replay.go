@@ -3,11 +3,11 @@ package wal
 import (
 	"bufio"
 	"bytes"
-	"fmt"
 	"io"
 	"slices"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 )
 
 const replayBuffer = 64 << 10
@@ -53,7 +53,7 @@ func (r *replay) readSegment(seg *segment, limit int64) error {
 		}
 		h, ok := parseHeader(raw, r.end)
 		if ok && h.version != formatVersion {
-			return fmt.Errorf("%w: format %d, and this one reads %d", ErrVersion, h.version, formatVersion)
+			return format.Check("the log", h.version, formatVersion)
 		}
 		if !ok || int64(h.size) > limit-r.end-headerSize {
 			break

@@ -31,11 +31,8 @@ func (f folder) path(start int64) string { return path.Join(f.dir, segmentName(s
 // openAll returns the segments in order, even with an error, for the caller to
 // close. Other files are left alone.
 func (f folder) openAll() ([]*segment, error) {
-	if err := f.fs.Mkdir(f.dir); err != nil {
-		return nil, err
-	}
 	names, err := f.fs.List(f.dir)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var segments []*segment

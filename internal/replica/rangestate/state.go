@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -62,8 +64,8 @@ func (s *State) Snapshot() []byte {
 // Restore decodes a Snapshot.
 func Restore(snapshot []byte) (*State, error) {
 	s := new(State)
-	if err := decode(snapshot, s.UnmarshalMsg); err != nil {
-		return nil, fmt.Errorf("range snapshot: %w", err)
+	if err := decode("a range's snapshot", snapshot, s.UnmarshalMsg); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
@@ -80,22 +82,22 @@ func DecodeCommand(data []byte) (c Command, err error) {
 	if len(data) == 0 {
 		return c, nil
 	}
-	if err := decode(data, c.UnmarshalMsg); err != nil {
-		return c, fmt.Errorf("log entry: %w", err)
+	err = decode("a log entry", data, c.UnmarshalMsg)
+	for i := 0; err == nil && i < len(c.Writes); i++ {
+		err = batch.Batch(c.Writes[i].Batch).CheckVersion()
 	}
-	return c, nil
+	return c, err
 }
 
-// ErrNewerFormat reports data that a later release wrote.
-var ErrNewerFormat = errors.New("written by a newer version of Meterline; upgrade this node")
-
-func decode(data []byte, unmarshal func([]byte) ([]byte, error)) error {
-	if len(data) == 0 || data[0] == 0 {
-		return errors.New("no format version")
+func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error)) error {
+	if len(data) == 0 {
+		return errors.New(what + " is empty")
 	}
-	if data[0] > formatVersion {
-		return fmt.Errorf("format %d: %w", data[0], ErrNewerFormat)
+	if err := format.Check(what, data[0], formatVersion); err != nil {
+		return err
 	}
-	_, err := unmarshal(data[1:])
-	return err
+	if _, err := unmarshal(data[1:]); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
@@ -87,7 +88,7 @@ func TestBothHalvesOfASplitKnowARetry(t *testing.T) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	snapshot := newState(1).Snapshot()
 	snapshot[0]++
-	if _, err := Restore(snapshot); !errors.Is(err, ErrNewerFormat) {
+	if _, err := Restore(snapshot); !errors.Is(err, format.ErrNewer) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -3,9 +3,9 @@ package manifest
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
+
+	"meterline/internal/format"
 )
 
 const (
@@ -13,9 +13,6 @@ const (
 	version    = 1
 	headerSize = 28
 )
-
-// ErrNewerVersion reports a sound manifest that this program is too old to read.
-var ErrNewerVersion = errors.New("manifest was written by a newer version of meterline")
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -65,7 +62,7 @@ func replay(file []byte, apply func(*Edit)) (damaged bool, err error) {
 			continue
 		}
 		if v := order.Uint32(frame[12:]); v > version {
-			return false, fmt.Errorf("%w: format %d, but this one reads up to %d", ErrNewerVersion, v, version)
+			return false, format.Check("the manifest", v, version)
 		}
 		sequence := order.Uint64(frame[16:])
 		if sequence < next {

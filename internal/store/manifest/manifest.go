@@ -28,18 +28,20 @@ type Manifest struct {
 	name   string
 	stores map[cluster.RangeID]Store
 
-	// file is nil when its tail is unknown, after Open or a failed write.
+	// file is nil when its tail is unknown, after Read or a failed write.
 	// The next commit then writes a new file.
 	file        vfs.File
 	size, limit int64
 	sequence    uint64
 
-	damaged bool
+	// unsettled is the file as Read found it.
+	unsettled []byte
+	damaged   bool
 }
 
-// Open reads the manifest in dir, and makes sure that what it read is durable.
-// It needs no free space. A corrupt file gives an earlier state, or an empty one.
-func Open(disk vfs.FS, dir string) (*Manifest, error) {
+// Read reads the manifest in dir, and changes nothing. A corrupt file gives an
+// earlier state, or an empty one. Settle must follow before anything relies on it.
+func Read(disk vfs.FS, dir string) (*Manifest, error) {
 	m := &Manifest{fs: disk, name: path.Join(dir, Name), stores: map[cluster.RangeID]Store{}}
 	content, err := vfs.ReadFile(disk, m.name)
 	switch {
@@ -51,17 +53,24 @@ func Open(disk vfs.FS, dir string) (*Manifest, error) {
 	if m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
+	m.unsettled = content
+	return m, nil
+}
+
+// Settle makes sure that what Read found is durable. It needs no free space.
+func (m *Manifest) Settle() error {
+	content := m.unsettled
+	if m.unsettled = nil; content == nil {
+		return nil
+	}
 	// A killed process may have left its last edit in the page cache alone. After a
 	// failed fsync Linux counts those pages as clean, so they are written again.
-	file, err := disk.Open(m.name)
+	file, err := m.fs.Open(m.name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_, err = file.WriteAt(content, 0)
-	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(dir)); err != nil {
-		return nil, err
-	}
-	return m, nil
+	return errors.Join(err, file.Sync(), file.Close(), m.fs.SyncDir(path.Dir(m.name)))
 }
 
 func apply(stores map[cluster.RangeID]Store, edit *Edit) {
@@ -80,7 +89,7 @@ func sorted(stores map[cluster.RangeID]Store) []Store {
 // Stores returns the stores by id.
 func (m *Manifest) Stores() []Store { return sorted(m.stores) }
 
-// Damaged reports whether Open found that edits were lost, other than a torn last one.
+// Damaged reports whether Read found that edits were lost, other than a torn last one.
 func (m *Manifest) Damaged() bool { return m.damaged }
 
 // Commit makes an edit durable, and keeps it. After an error the edit may or

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
+	"meterline/internal/format"
 	"meterline/internal/keys"
 	"meterline/internal/vfs"
 )
@@ -22,8 +23,9 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, disk vfs.FS) *Manifest {
 	t.Helper()
-	m, err := Open(disk, ".")
+	m, err := Read(disk, ".")
 	must(t, err)
+	must(t, m.Settle())
 	return m
 }
 
@@ -119,7 +121,7 @@ func TestNewerVersionIsRefused(t *testing.T) {
 	frame := cutFrame(file)
 	order.PutUint32(frame[12:], version+1)
 	reseal(frame)
-	if _, err := Open(diskWith(t, file), "."); !errors.Is(err, ErrNewerVersion) {
+	if _, err := Read(diskWith(t, file), "."); !errors.Is(err, format.ErrNewer) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -133,7 +135,7 @@ func FuzzReplay(f *testing.F) {
 			order.PutUint32(frame[24:], uint32(len(frame)-headerSize))
 			reseal(frame)
 		}
-		if _, err := replay(append(frame, input...), func(*Edit) {}); err != nil && !errors.Is(err, ErrNewerVersion) {
+		if _, err := replay(append(frame, input...), func(*Edit) {}); err != nil && !errors.Is(err, format.ErrNewer) {
 			t.Fatal(err)
 		}
 	})

@@ -22,8 +22,6 @@ const (
 var (
 	// ErrCorrupt reports a file whose root or footer cannot be trusted.
 	ErrCorrupt = errors.New("corrupt segment file")
-	// ErrNewerVersion reports a sound file that this program is too old to read.
-	ErrNewerVersion = errors.New("segment file was written by a newer version of meterline")
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	order      = binary.LittleEndian

@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 
+	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
@@ -41,7 +42,7 @@ func parseFooter(b []byte) (footer, error) {
 		return footer{}, fmt.Errorf("%w: bad footer", ErrCorrupt)
 	}
 	if v := order.Uint32(b[40:]); v > version {
-		return footer{}, fmt.Errorf("%w: format %d, but this one reads up to %d", ErrNewerVersion, v, version)
+		return footer{}, format.Check("the segment file", v, version)
 	}
 	return footer{int64(order.Uint64(b)), int64(order.Uint64(b[8:])), order.Uint32(b[16:]), order.Uint32(b[20:])}, nil
 }

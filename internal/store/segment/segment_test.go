@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"meterline/internal/block"
+	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
@@ -181,7 +182,7 @@ func TestNewerVersionIsRefused(t *testing.T) {
 	end := file[len(file)-footerSize:]
 	order.PutUint32(end[40:], version+1)
 	order.PutUint32(end[44:], checksum(end[:44]))
-	if _, err := readIndex(file); !errors.Is(err, ErrNewerVersion) || errors.Is(err, ErrCorrupt) {
+	if _, err := readIndex(file); !errors.Is(err, format.ErrNewer) || errors.Is(err, ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
 }
