@@ -68,5 +68,18 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 	return vfs.WriteAtomic(disk, identityFile, append(data, '\n'))
 }
 
+// CheckFolder fails if the folder of a node that has joined is gone. Files that are
+// deleted while open can still be written and synced, so nothing else would show it.
+// Any goroutine may call it.
+func (n *Node) CheckFolder() error {
+	file, err := n.disk.Open(identityFile)
+	if err == nil {
+		_ = file.Close() // Nothing was written through it.
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the folder was emptied or moved while in use: %w", err)
+	}
+	return nil
+}
+
 // SaveHints stores the result of Hints for the next start. Any goroutine may call it.
 func (n *Node) SaveHints(hints []byte) error { return vfs.WriteAtomic(n.disk, hintsFile, hints) }

@@ -119,11 +119,17 @@ func (r *runner) scrub(ctx context.Context) error {
 	})
 }
 
-// tidy deletes dead log files, and keeps the hints and the ballast in place.
+// tidy checks that the folder is still there, deletes dead log files, and keeps the hints and the ballast in place.
 func (r *runner) tidy(ctx context.Context) error {
 	var hints []byte
 	var hintsAt time.Duration
+	var joined bool
 	return r.every(ctx, time.Second, func() error {
+		if joined = joined || r.ready.Load(); joined {
+			if err := r.node.CheckFolder(); err != nil {
+				return err
+			}
+		}
 		if now := r.clock(); now >= hintsAt && r.ready.Load() {
 			hints, hintsAt = r.saveHints(ctx, hints), now+hintsEvery
 			r.ballast.restore()

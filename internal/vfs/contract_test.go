@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -133,6 +134,17 @@ func TestDirIsLockedUntilClosed(t *testing.T) {
 	}
 	must(t, first.Close())
 	must(t, get(OpenDir(path)).Close())
+}
+
+func TestDirDoesNotTakeUpAFolderPutInItsPlace(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "data")
+	d := get(OpenDir(path))
+	defer d.Close()
+	must(t, os.Rename(path, path+".old"))
+	must(t, os.Mkdir(path, dirMode))
+	if err := d.Mkdir("log"); err == nil {
+		t.Error("it wrote to a folder that another process could lock")
+	}
 }
 
 func must(t *testing.T, err error) {

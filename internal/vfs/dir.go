@@ -107,8 +107,18 @@ func (d *Dir) Remove(name string) error { return os.Remove(d.path(name)) }
 // Rename implements FS.
 func (d *Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
 
-// Mkdir implements FS.
-func (d *Dir) Mkdir(dir string) error { return makeDir(d.path(dir)) }
+// Mkdir implements FS. A node calls it before it changes anything else, so this
+// is where it finds that the path has come to name a folder which it has not locked.
+func (d *Dir) Mkdir(dir string) error {
+	locked, err := d.lock.Stat()
+	if err != nil {
+		return err
+	}
+	if named, err := os.Stat(d.root); err != nil || !os.SameFile(locked, named) {
+		return errors.Join(fmt.Errorf("data folder %s was removed or replaced while in use; restart the node", d.root), err)
+	}
+	return makeDir(d.path(dir))
+}
 
 // SyncDir implements FS.
 func (d *Dir) SyncDir(dir string) error { return syncDir(d.path(dir)) }
@@ -132,7 +142,7 @@ func (d *Dir) Space() (free, total int64, err error) {
 	if err := unix.Statfs(d.root, &s); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.root, Err: err}
 	}
-	block := uint64(s.Bsize)
+	block := blockBytes(&s)
 	return int64(s.Bavail * block), int64(s.Blocks * block), nil
 }
 

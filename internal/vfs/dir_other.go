@@ -2,7 +2,13 @@
 
 package vfs
 
-import "os"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func blockBytes(s *unix.Statfs_t) uint64 { return uint64(s.Bsize) }
 
 // syncData leaves the choice to the runtime, which on macOS also flushes the
 // drive's own cache.

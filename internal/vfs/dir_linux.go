@@ -8,6 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// blockBytes returns the unit of s's counts. Bsize is only the best size for a
+// transfer, which on some file systems is hundreds of times larger.
+func blockBytes(s *unix.Statfs_t) uint64 { return uint64(s.Frsize) }
+
 // syncData uses fdatasync, which saves a journal commit when only the file's
 // times have changed.
 func syncData(f *os.File) error {
