@@ -161,7 +161,7 @@ func TestCorruptLogMakesAnOldDisk(t *testing.T) {
 	f := c.fill(2)
 	rotten := c.settle()[0].leader
 	kill(rotten)
-	logs, _ := filepath.Glob(filepath.Join(rotten.dir, "log", "*.log"))
+	logs, _ := filepath.Glob(filepath.Join(rotten.dir, "log", "*.wal"))
 	check(t, expect(len(logs) > 0, "no log files"))
 	for _, path := range logs {
 		data, err := os.ReadFile(path)

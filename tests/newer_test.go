@@ -48,7 +48,7 @@ func archivedFolder(t *testing.T) folder {
 
 // leaveCrashDebris adds what any start that got far enough would delete.
 func (f folder) leaveCrashDebris() {
-	f.edit(f.last("log/*.log"), func(b []byte) []byte { return append(b, "a torn write"...) })
+	f.edit(f.last("log/*.wal"), func(b []byte) []byte { return append(b, "a torn write"...) })
 	f.write("points/0000099999.seg", "a flush that was cut short")
 	f.write("ballast", "")
 }
@@ -124,7 +124,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 			f.edit("hints", func(b []byte) []byte { b[4]++; seal(b[len(b)-4:], b[:len(b)-4]); return b })
 		},
 		"the log": func(f folder) {
-			f.edit("log/0000000000000000.log", func(b []byte) []byte { b[2]++; seal(b[12:], b[:12]); return b })
+			f.edit("log/0000000000000000.wal", func(b []byte) []byte { b[2]++; seal(b[12:], b[:12]); return b })
 		},
 		"the manifest": func(f folder) {
 			f.edit("points/manifest", func(b []byte) []byte { b[12]++; seal(b[8:], b[12:28+bin.LittleEndian.Uint32(b[24:])]); return b })

@@ -24,7 +24,10 @@ type folder struct {
 	dir string
 }
 
-func segmentName(start int64) string { return fmt.Sprintf("%016x.log", start) }
+// segmentSuffix is not .log, which people and their scripts take for text that can be deleted.
+const segmentSuffix = ".wal"
+
+func segmentName(start int64) string { return fmt.Sprintf("%016x%s", start, segmentSuffix) }
 
 func (f folder) path(start int64) string { return path.Join(f.dir, segmentName(start)) }
 
@@ -37,7 +40,7 @@ func (f folder) openAll() ([]*segment, error) {
 	}
 	var segments []*segment
 	for _, name := range names {
-		start, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 16, 62)
+		start, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 62)
 		if err != nil || name != segmentName(int64(start)) {
 			continue
 		}
