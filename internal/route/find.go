@@ -1,6 +1,8 @@
 package route
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -74,6 +76,9 @@ func (f *Find) Err() error { return f.err }
 // Close ends the search.
 func (f *Find) Close(cause error) {
 	if !f.done {
+		if errors.Is(cause, context.DeadlineExceeded) && f.search != nil {
+			cause = fmt.Errorf("%w: %s", cause, f.search.describe())
+		}
 		f.done, f.err = true, cause
 		f.search.close()
 	}
