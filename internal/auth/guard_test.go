@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
@@ -82,4 +83,20 @@ func TestPlainNodeServesOnlyItsOwnPages(t *testing.T) {
 		expect(t, 403, guard, Read, "GET http://rebound.test:8420/v1/points", "Sec-Fetch-Site: same-origin")
 		expect(t, 403, guard, Read, "GET http://0.0.0.0:8420/v1/points")
 	}
+}
+
+func FuzzGuard(f *testing.F) {
+	f.Add("Token user:guess", "p=guess", "http://localhost")
+	f.Add("Basic dTpw", "p=%zz", "null")
+	f.Fuzz(func(t *testing.T, authorization, query, origin string) {
+		guard := &Guard{secured: true, tokens: map[digest]Right{digestOf("mtl_" + rand.Text()): Admin}}
+		request := httptest.NewRequest(http.MethodGet, "http://localhost/v1/status", nil)
+		request.URL.RawQuery = query
+		request.Header = http.Header{"Authorization": {authorization}, "Origin": {origin}}
+		response := httptest.NewRecorder()
+		guard.Require(Read, noContent).ServeHTTP(response, request)
+		if response.Code != http.StatusUnauthorized && response.Code != http.StatusForbidden {
+			t.Errorf("got %d without the token", response.Code)
+		}
+	})
 }

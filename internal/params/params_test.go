@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/client"
 )
 
 func TestSelection(t *testing.T) {
@@ -55,6 +57,24 @@ func FuzzSelection(f *testing.F) {
 		q, err := Selection{Meters: []string{meters}, Feeders: []string{feeders}, From: from, To: to}.Query(time.Unix(1e9, 0))
 		if err == nil && (q.From.IsZero() != (from == "") || q.To.IsZero() != (to == "")) {
 			t.Fatalf("%q to %q became %v to %v", from, to, q.From, q.To)
+		}
+	})
+}
+
+func FuzzValues(f *testing.F) {
+	for _, seed := range []string{"2w1d3h", "64MiB", "+01:00", "Europe/Berlin", "3mo", "999999w"} {
+		f.Add(seed, "UTC")
+	}
+	f.Fuzz(func(t *testing.T, text, zone string) {
+		if length, err := Duration(text); err == nil && length <= 0 {
+			t.Errorf("%q lasts %v", text, length)
+		}
+		if size, err := Bytes(text); err == nil && size <= 0 {
+			t.Errorf("%q is %d bytes", text, size)
+		}
+		summary, err := Summary{Every: text, Zone: zone}.Query(client.Query{Meters: []string{"1"}})
+		if err == nil && (summary.Zone == nil || (summary.Every > 0) == (summary.Months > 0)) {
+			t.Errorf("%q in %q became %+v", text, zone, summary)
 		}
 	})
 }

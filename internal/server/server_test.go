@@ -18,7 +18,7 @@ import (
 )
 
 // startNodes runs nodes in this process until the returned function is called.
-func startNodes(t *testing.T, dir string, addrs []string) (stop func()) {
+func startNodes(t testing.TB, dir string, addrs []string) (stop func()) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	var nodes sync.WaitGroup
@@ -41,7 +41,7 @@ func startNodes(t *testing.T, dir string, addrs []string) (stop func()) {
 	return stop
 }
 
-func freeAddrs(t *testing.T, n int) []string {
+func freeAddrs(t testing.TB, n int) []string {
 	t.Helper()
 	addrs := make([]string, n)
 	for i := range addrs {
