@@ -34,15 +34,14 @@ type folder struct {
 	path string
 }
 
-// archivedFolder returns a folder of the first release.
-func archivedFolder(t *testing.T) folder {
-	archive, err := zip.OpenReader(filepath.Join("testdata", "releases", "0.1.0.zip"))
+func archivedFolder(t *testing.T, archiveName, node string) folder {
+	archive, err := zip.OpenReader(filepath.Join("testdata", "releases", archiveName))
 	check(t, err)
 	defer archive.Close()
-	first, err := fs.Sub(archive, "n0")
+	files, err := fs.Sub(archive, node)
 	check(t, err)
 	f := folder{t, t.TempDir()}
-	check(t, os.CopyFS(f.path, first))
+	check(t, os.CopyFS(f.path, files))
 	return f
 }
 
@@ -68,19 +67,25 @@ func (f folder) last(pattern string) string {
 	return names[len(names)-1]
 }
 
-// editSeat changes what the log holds of a seat.
-func (f folder) editSeat(change func(*wal.Group)) {
+func (f folder) withLog(use func(*wal.Log)) {
 	disk, err := vfs.OpenDir(f.path)
 	check(f.t, err)
 	defer disk.Close()
 	log, err := wal.Open(disk, "log", wal.Options{})
 	check(f.t, err)
 	defer log.Close()
-	groups := log.Groups()
-	change(groups[slices.IndexFunc(groups, func(g *wal.Group) bool { return len(g.Snapshot()) > 0 })])
-	log.Seal()
-	_, err = log.Sync()
-	check(f.t, err)
+	use(log)
+}
+
+// editSeat changes what the log holds of a seat.
+func (f folder) editSeat(change func(*wal.Group)) {
+	f.withLog(func(log *wal.Log) {
+		groups := log.Groups()
+		change(groups[slices.IndexFunc(groups, func(g *wal.Group) bool { return len(g.Snapshot()) > 0 })])
+		log.Seal()
+		_, err := log.Sync()
+		check(f.t, err)
+	})
 }
 
 // addEntry appends an entry that is not known to be committed, and so would not be applied at once.
@@ -146,7 +151,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 	} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
-			f := archivedFolder(t)
+			f := archivedFolder(t, "0.1.0.zip", "n0")
 			makeNewer(f)
 			f.leaveCrashDebris()
 			f.mustBeRefusedBy(what, "node", "--listen", freeAddr(t))

@@ -4,22 +4,29 @@ import (
 	"archive/zip"
 	"flag"
 	"fmt"
+	"io/fs"
 	"math"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/vfs"
+	"meterline/internal/wal"
 )
 
 var release = flag.String("release", "", "write this version's data folders to testdata/releases, under this name")
 
 // The archives hold these points, so what this file generates must never change.
 const (
+	archivedNodes  = 6
 	archivedMeters = 12
 	archivedSlots  = 1500
 	// Slots from lateSlots on are written last, so that they are only in the logs.
@@ -78,6 +85,94 @@ func (c *cluster) verifyArchivedPoints() {
 	}
 }
 
+// verifyArchivedSummaries reads the hours that are stored beside the blocks, for the meters that have no NaN.
+func (c *cluster) verifyArchivedSummaries() {
+	c.t.Helper()
+	for meter := 3; meter < archivedMeters; meter++ {
+		var want, got []client.Summary
+		var channel string
+		for _, p := range archivedPoints(meter, 0, archivedSlots, true) {
+			if hour := p.Time - p.Time%int64(time.Hour); p.Channel != channel || want[len(want)-1].Time != hour {
+				want, channel = append(want, client.Summary{Time: hour, Min: p.Value, Max: p.Value, First: p.Value}), p.Channel
+			}
+			s := &want[len(want)-1]
+			s.Count, s.Min, s.Max, s.Sum, s.Last = s.Count+1, min(s.Min, p.Value), max(s.Max, p.Value), s.Sum+p.Value, p.Value
+		}
+		rows := c.db.Summarize(c.t.Context(), client.SummaryQuery{Query: oneMeter(meter).query, Every: time.Hour})
+		for rows.Next() {
+			got = append(got, rows.Run().Summaries...)
+		}
+		check(c.t, rows.Err())
+		rows.Close()
+		same := slices.EqualFunc(got, want, func(a, b client.Summary) bool {
+			near := math.Abs(a.Sum-b.Sum) < 1e-6
+			a.Sum, b.Sum = 0, 0
+			return a == b && near
+		})
+		check(c.t, expect(same, "the %d hours of meter %d are not those of its points", len(got), meter))
+	}
+}
+
+// noteKinds adds the kinds of file in a node's folder: their names, with 0 for each number.
+func noteKinds(t *testing.T, kinds map[string]bool, folder fs.FS) {
+	number := regexp.MustCompile(`[0-9a-f]{10,}`)
+	check(t, fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
+		kinds[number.ReplaceAllString(strings.TrimSuffix(name, vfs.TempSuffix), "0")] = true
+		return err
+	}))
+}
+
+// noteRecords adds the kinds of live record in a node's log.
+func (f folder) noteRecords(kinds map[string]bool) {
+	f.withLog(func(log *wal.Log) {
+		for _, g := range log.Groups() {
+			if len(g.Snapshot()) == 0 {
+				kinds["a tombstone"] = true
+				continue
+			}
+			kinds["a snapshot"] = true
+			for index := g.Base().Index + 1; index <= g.Last().Index; index++ {
+				entries, err := g.Entries(index, index+1, 1)
+				check(f.t, err)
+				if e := entries[0]; e.Kind != 0 {
+					kinds["a change of voters"] = true
+				} else if command, _ := rangestate.DecodeCommand(e.Data); command.Change != nil {
+					kinds["another change"] = true
+				} else if len(command.Writes) > 0 {
+					kinds["a write"] = true
+				}
+			}
+		}
+	})
+}
+
+// A new kind of file needs an archive that has one, or a later release could break it unnoticed.
+func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	c.fill(2)
+	c.settle()
+	written := map[string]bool{"a snapshot": true, "a tombstone": true, "a write": true, "a change of voters": true, "another change": true}
+	for _, n := range c.nodes {
+		n.terminate()
+		noteKinds(t, written, os.DirFS(n.dir))
+	}
+	archived := map[string]bool{"ballast": true} // only zeros
+	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
+	for _, path := range archives {
+		for i := range archivedNodes {
+			f := archivedFolder(t, filepath.Base(path), "n"+strconv.Itoa(i))
+			noteKinds(t, archived, os.DirFS(f.path))
+			f.noteRecords(archived)
+		}
+	}
+	for kind := range written {
+		if !archived[kind] {
+			t.Errorf("no archive holds %s", kind)
+		}
+	}
+	check(t, expect(written["points/0.seg"] && written["hints"], "the cluster wrote only %v", written))
+}
+
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
@@ -95,9 +190,14 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			}})
 			c.awaitHealthy()
 			c.verifyArchivedPoints()
+			c.verifyArchivedSummaries()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1").is(http.StatusNoContent))
+
+			c.add() // on the folder of a node that had left
+			c.awaitHealthy()
+			c.verifyArchivedPoints()
 		})
 	}
 }
@@ -119,11 +219,17 @@ func TestWriteTheFoldersOfThisRelease(t *testing.T) {
 	save(0, lateSlots, all, false)
 	eventually(t, "splits", func() error { return expect(len(c.ranges()) > 2, "there are too few") })
 	time.Sleep(4 * settleTime) // for the last splits, flushes and compactions
+	// A visitor leaves changes of voters in the logs, and has only tombstones in its own.
+	visitor := c.add()
+	visitor.awaitMetric("meterline_seats", func(seats float64) bool { return seats > 1 })
+	time.Sleep(settleTime)
+	check(t, c.command("node", "leave", visitor.name).is(0, "safe to switch off"))
+	visitor.terminate()
 	save(0, lateSlots, func(p client.Point) bool { return p.Value == -1 }, true)
 	save(lateSlots, archivedSlots, all, true)
 	c.awaitHealthy()
 	c.verifyArchivedPoints()
-	kill(c.nodes...)
+	kill(c.running()...)
 
 	folders := t.TempDir()
 	for _, n := range c.nodes {
