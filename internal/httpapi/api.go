@@ -40,7 +40,6 @@ type API struct {
 	limits  limits
 	// Writes and queries have separate pools, so that neither starves the other.
 	writes, queries *pool
-	outage          outage
 	// info is cached once the node belongs to a cluster, as the tag names never change.
 	info atomic.Pointer[client.Info]
 

@@ -163,29 +163,6 @@ func TestUnsavedWriteIsRetryableEvenWithBadLines(t *testing.T) {
 	if r.status != 503 || strings.Contains(r.body, "partial write") || strings.Contains(r.body, "unable to parse") || strings.Contains(r.body, "policy not found") {
 		t.Errorf("%d %s", r.status, r.body)
 	}
-	g.outage.mu.Lock()
-	g.outage.began = time.Now().Add(-time.Hour)
-	g.outage.mu.Unlock()
-	if wait := g.do("POST", "/write", "", goodLine).header.Get("Retry-After"); wait != "30" {
-		t.Errorf("an hour into an outage, Retry-After is %q", wait)
-	}
-}
-
-func TestFiveRetriesOutlastALongOutage(t *testing.T) {
-	var o outage
-	now := time.Unix(1767225600, 0)
-	for range 2 { // the second outage starts afresh
-		var waits []float64
-		for range 6 {
-			failed := now.Add(defaultLimits.patience)
-			wait := o.retryAfter(now, failed)
-			now, waits = failed.Add(wait), append(waits, wait.Seconds())
-		}
-		if got := fmt.Sprint(waits); got != "[1 5 13 30 30 30]" {
-			t.Errorf("the waits are %s", got)
-		}
-		now = now.Add(time.Minute)
-	}
 }
 
 func TestCutBodySavesNothing(t *testing.T) {

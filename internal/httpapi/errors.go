@@ -37,7 +37,8 @@ func newErrorBody(status int, message string) errorBody {
 func sendJSON[T any](w http.ResponseWriter, status int, body T) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(defaultLimits.slowPeer))
 	w.Header().Set("Content-Type", "application/json; charset=utf-8")
-	if status == http.StatusServiceUnavailable && w.Header().Get("Retry-After") == "" {
+	if status == http.StatusServiceUnavailable {
+		// While InfluxDB's Go client waits, it keeps only ten batches.
 		w.Header().Set("Retry-After", "1")
 	}
 	w.WriteHeader(status)

@@ -50,9 +50,6 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 
 	parser := lineproto.Parser{Precision: precision, Now: time.Now()}
 	if err := a.saveLines(r.Context(), &parser, body, lease); err != nil {
-		if !errors.Is(err, errBusy) {
-			w.Header().Set("Retry-After", fmt.Sprint(a.outage.retryAfter(parser.Now, time.Now()).Seconds()))
-		}
 		unavailable(w, fmt.Errorf("not all points are saved, and it is safe to send them all again: %w", err))
 		return
 	}
