@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meterline/internal/auth"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -67,6 +69,9 @@ type Client struct {
 	pool    *transport.Pool
 	timeout time.Duration
 	epoch   time.Time
+	// depots has a *depot for each address that a wide write has called.
+	depots    sync.Map
+	overtakes *rate.Limiter
 
 	// closed is done once Close is called.
 	closed context.Context
@@ -96,10 +101,11 @@ func New(config Config) (*Client, error) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	c := &Client{
-		router:  route.New(route.Config{Seeds: config.Addrs, Rand: rand.New(rand.NewChaCha8(seed)), Patience: config.Patience}),
-		pool:    transport.NewPool(security),
-		timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		epoch:   time.Now(),
+		router:    route.New(route.Config{Seeds: config.Addrs, Rand: rand.New(rand.NewChaCha8(seed)), Patience: config.Patience}),
+		pool:      transport.NewPool(security),
+		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
+		epoch:     time.Now(),
+		overtakes: rate.NewLimiter(rate.Every(overtakeEvery), overtakeBurst),
 	}
 	c.closed, c.close = context.WithCancel(context.Background())
 	return c, nil

@@ -25,7 +25,9 @@ type driver struct {
 	timer  *time.Timer
 	// unpushed has the connections on which this step has queued calls.
 	unpushed []*transport.Shared
-	spare    []event
+	// bundled has the streams that went to depots. Some may have closed.
+	bundled []*stream
+	spare   []event
 
 	// news is signalled when events stops being empty.
 	news chan struct{}
@@ -55,11 +57,16 @@ type stream struct {
 	cancel context.CancelFunc
 	// lent has an element for each frame that is not yet released. It is nil for a call with one reply frame.
 	lent chan struct{}
+	seatInBundle
 }
 
 // Start implements route.Network.
 func (d *driver) Start(call *route.Call) route.Stream {
 	s := &stream{driver: d, call: call}
+	if call.Nodes >= protocol.WideNodes && len(call.Request) <= maxBundledBytes {
+		d.bundle(s)
+		return s
+	}
 	var shared *transport.Shared
 	if call.Brief {
 		shared = d.client.pool.QueueBrief(call.Addr, call.Method, call.Request, s)
@@ -75,11 +82,15 @@ func (d *driver) Start(call *route.Call) route.Stream {
 func (s *stream) Close() {
 	if s.closed = true; s.cancel != nil {
 		s.cancel()
+	} else if s.depot != nil {
+		s.depot.withdraw(s)
 	}
 }
 
 func (s *stream) Release(frame []byte) {
-	transport.Release(frame)
+	if s.depot == nil { // a bundle's replies are copies
+		transport.Release(frame)
+	}
 	if s.lent != nil {
 		<-s.lent
 	}

@@ -122,6 +122,7 @@ func (c *Client) WriteBatch(ctx context.Context, b *Batch) error {
 				err = route.ErrTimeout
 			}
 			write.Stop(err)
+			d.withdraw()
 			interrupt = nil
 		}
 	}

@@ -51,7 +51,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Any)
 	case protocol.MethodScan, protocol.MethodStatus, protocol.MethodInspect:
 		return r.check(Read)
-	case protocol.MethodWrite:
+	case protocol.MethodWrite, protocol.MethodBundle:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget:
 		return r.check(Admin)

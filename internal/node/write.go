@@ -13,6 +13,9 @@ import (
 
 // WriteCall is a client's write, checked and ready for the loop.
 type WriteCall struct {
+	// Nodes is how many nodes the whole write is waiting on, if the client has said.
+	Nodes int
+
 	node   *Node
 	writes []replica.Write
 	reply  protocol.WriteReply
@@ -75,6 +78,7 @@ func (c *WriteCall) Submit(now time.Duration, done func(*protocol.WriteReply)) {
 			settle()
 			continue
 		}
+		w.Nodes = c.Nodes
 		w.Done = func(result protocol.WriteResult) {
 			if c.reply.Results[i] = result; result.Fault.Code == protocol.OK {
 				c.saved += batch.Batch(w.Batch).Len()

@@ -26,6 +26,7 @@ const (
 	MethodLeave                     // nothing: LeaveReply
 	MethodForget                    // ForgetRequest: Fault
 	MethodInspect                   // InspectRequest: InspectReply
+	MethodBundle                    // BundleRequest: BundleReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -78,8 +78,9 @@ func (s *seat) sendNotice(n *commitNotice) {
 }
 
 func (s *seat) sendOldNotices() {
+	delay := noticeDelay + s.host.wideWave.pace(s.host.now)
 	for _, other := range s.state.Descriptor.Seats {
-		if p := s.leader.progress[other.ID]; p != nil && s.host.now-p.notice.heldAt >= noticeDelay {
+		if p := s.leader.progress[other.ID]; p != nil && s.host.now-p.notice.heldAt >= delay {
 			s.sendNotice(&p.notice)
 		}
 	}

@@ -63,8 +63,10 @@ type Host struct {
 	needed   uint64  // the latest ticket that must be synced without delay
 	syncSoon bool    // the next Flush is to be synced, though no message waits for it
 
-	readWave  readWave
-	writeWave writeWave
+	readWave readWave
+	// wideWave takes the small pieces of wide writes, and writeWave all others.
+	writeWave, wideWave writeWave
+	syncAt              time.Duration // no sync starts before
 
 	early  []earlyMessage
 	outbox []Outgoing
@@ -210,7 +212,7 @@ func (h *Host) WakeAt() (at time.Duration, wanted bool) {
 
 // NeedsSync returns the log ticket that is waited for, and whether to sync it now.
 func (h *Host) NeedsSync() (ticket uint64, needed bool) {
-	return h.needed, h.needed > h.synced && h.now >= h.writeWave.syncAt
+	return h.needed, h.needed > h.synced && h.now >= h.syncAt
 }
 
 // Durable reports whether a ticket from NeedsSync has been synced.

@@ -2,7 +2,11 @@ package replica
 
 import (
 	"math/bits"
+	"slices"
 	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/protocol"
 )
 
 // An entry costs its seats more in wake-ups, envelopes and syncs than in points.
@@ -25,6 +29,21 @@ const (
 	gatherShare = 5
 )
 
+// A wide write leaves a few points with every range, and each wave then costs an
+// envelope to every partner. Its pieces have a wave of their own, slower in
+// proportion to the width, so that a machine's entries, envelopes and syncs a second
+// are bounded however large the cluster. Other writes do not wait for that wave.
+const (
+	maxWidePace = 80 * time.Millisecond
+	// Past capacity commits are slow, and that limit gives way to so many of them, so that waves grow and cost less.
+	commitsPerWave = 3
+	maxWideCommit  = 150 * time.Millisecond
+	// maxGather keeps reads, which wait for undecided entries, from feeling that pace.
+	maxGather = maxPace / gatherShare
+	// A piece of smallPieceBytes is worth an entry of its own.
+	smallPieceBytes = 4 << 10
+)
+
 // writeWave paces the entries of the ranges that a machine leads.
 type writeWave struct {
 	waiting []*seat
@@ -33,10 +52,10 @@ type writeWave struct {
 	openAt, nextAt time.Duration
 	// joining means that a partner's wave has been heard since the last Flush.
 	joining bool
-	// No sync starts before syncAt.
-	syncAt time.Duration
 
-	writers    writerCount
+	writers writerCount
+	// nodes is the width of the latest wide write, or zero.
+	nodes      int
 	commitTime time.Duration // smoothed
 }
 
@@ -71,66 +90,99 @@ func (w *writeWave) pace(now time.Duration) time.Duration {
 	if writers < minPacedWriters {
 		return 0
 	}
-	return min(w.commitTime+time.Duration(writers)*pacePerWriter, maxPace)
+	crowd := time.Duration(writers) * pacePerWriter
+	if w.nodes == 0 {
+		return min(w.commitTime+crowd, maxPace)
+	}
+	stretched := min(crowd, maxPace) * time.Duration(w.nodes) / cluster.Voters
+	return min(w.commitTime+stretched, max(maxWidePace, commitsPerWave*w.commitTime))
 }
 
 func (w *writeWave) note(now time.Duration, write *Write) {
-	w.writers.add(now, write.Writer)
+	if w.writers.add(now, write.Writer); write.wide() {
+		w.nodes = write.Nodes
+	}
 	if w.bytes += len(write.Batch); w.bytes >= fullWaveBytes {
 		w.nextAt = now
 	}
 }
 
 func (w *writeWave) noteCommit(took time.Duration) {
-	w.commitTime += (min(took, maxPace) - w.commitTime) / 8
+	limit := maxPace
+	if w.nodes > 0 {
+		limit = maxWideCommit
+	}
+	w.commitTime += (min(took, limit) - w.commitTime) / 8
 }
 
 // hearEntries joins a partner's wave, unless that may itself be an answer to this machine's last.
-func (w *writeWave) hearEntries(now time.Duration) {
-	if pace := w.pace(now); pace > 0 && now-w.openAt >= pace*3/4 {
-		w.joining = true
+func (h *Host) hearEntries() {
+	for _, w := range h.waves() {
+		if pace := w.pace(h.now); pace > 0 && h.now-w.openAt >= pace*3/4 {
+			w.joining = true
+		}
 	}
 }
 
-func (w *writeWave) open(now time.Duration) {
-	pace := w.pace(now)
+func (h *Host) openWave(w *writeWave) {
+	now, pace := h.now, w.pace(h.now)
 	w.openAt, w.nextAt, w.bytes, w.joining = now, now+pace, 0, false
-	if now >= w.syncAt+pace/gatherShare { // waves that fill at once must not put a sync off for ever
-		w.syncAt = now + pace/gatherShare
+	if gather := min(pace/gatherShare, maxGather); now >= h.syncAt+gather { // waves that fill at once must not put a sync off for ever
+		h.syncAt = now + gather
 	}
 }
+
+func (w *Write) wide() bool { return w.Nodes >= protocol.WideNodes && len(w.Batch) < smallPieceBytes }
+
+func (h *Host) waves() [2]*writeWave { return [...]*writeWave{&h.writeWave, &h.wideWave} }
+
+func (h *Host) waveFor(w *Write) *writeWave {
+	if w.wide() {
+		return &h.wideWave
+	}
+	return &h.writeWave
+}
+
+// Linger returns how long a client may hold the pieces of wide writes, and still be in time for the next wave.
+func (h *Host) Linger() time.Duration { return max(h.wideWave.nextAt-h.now, 0) / 2 }
 
 // mayPropose reports whether a seat may start an entry now. If not, it will be woken when it may.
-func (h *Host) mayPropose(s *seat) bool {
-	w := &h.writeWave
-	if h.now >= w.nextAt {
-		w.open(h.now)
+func (h *Host) mayPropose(s *seat, queued []Write) bool {
+	w := &h.wideWave
+	if slices.ContainsFunc(queued, func(write Write) bool { return !write.wide() }) {
+		w = &h.writeWave
 	}
-	if h.now != w.openAt && !s.awaitsWave {
-		s.awaitsWave, w.waiting = true, append(w.waiting, s)
+	if h.now >= w.nextAt {
+		h.openWave(w)
+	}
+	if h.now != w.openAt && s.awaitsWave != w {
+		s.awaitsWave, w.waiting = w, append(w.waiting, s)
 	}
 	return h.now == w.openAt
 }
 
 func (h *Host) releaseWrites() {
-	w := &h.writeWave
-	if !w.joining && (len(w.waiting) == 0 || h.now < w.nextAt) {
-		return
+	for _, w := range h.waves() {
+		if !w.joining && (len(w.waiting) == 0 || h.now < w.nextAt) {
+			continue
+		}
+		h.openWave(w)
+		for _, s := range w.waiting {
+			s.awaitsWave = nil
+			s.touch()
+		}
+		clear(w.waiting)
+		w.waiting = w.waiting[:0]
 	}
-	w.open(h.now)
-	for _, s := range w.waiting {
-		s.awaitsWave = false
-		s.touch()
-	}
-	clear(w.waiting)
-	w.waiting = w.waiting[:0]
 }
 
 // writesWakeAt returns when a sync or a wave falls due, if one is waited for.
 func (h *Host) writesWakeAt() (at time.Duration, wanted bool) {
-	w := &h.writeWave
-	if h.needed > h.synced && h.now < w.syncAt && (len(w.waiting) == 0 || w.syncAt < w.nextAt) {
-		return w.syncAt, true
+	at, wanted = h.syncAt, h.needed > h.synced && h.now < h.syncAt
+	for _, w := range h.waves() {
+		if len(w.waiting) > 0 && (!wanted || w.nextAt < at) {
+			at, wanted = w.nextAt, true
+		}
 	}
-	return w.nextAt, len(w.waiting) > 0
+	return at, wanted
 }

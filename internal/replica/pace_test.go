@@ -7,6 +7,8 @@ import (
 	"meterline/internal/replica/rangestate"
 )
 
+var narrow = []Write{{}}
+
 func pacedHost(writers int) *Host {
 	h := &Host{now: time.Minute}
 	for writer := range writers {
@@ -19,7 +21,7 @@ func TestFewWritersNeverWait(t *testing.T) {
 	h := pacedHost(minPacedWriters - 1)
 	for range 3 {
 		h.now, h.needed = h.now+time.Microsecond, h.needed+1
-		if !h.mayPropose(&seat{host: h}) {
+		if !h.mayPropose(&seat{host: h}, narrow) {
 			t.Fatal("an entry waits")
 		}
 		if _, now := h.NeedsSync(); !now {
@@ -31,9 +33,9 @@ func TestFewWritersNeverWait(t *testing.T) {
 func TestManyWritersWaitNoLongerThanThePace(t *testing.T) {
 	h := pacedHost(1000)
 	began, s := h.now, &seat{host: h}
-	h.mayPropose(s)
+	h.mayPropose(s, narrow)
 	h.now, h.needed = h.now+time.Microsecond, 1
-	if _, now := h.NeedsSync(); now || h.mayPropose(s) {
+	if _, now := h.NeedsSync(); now || h.mayPropose(s, narrow) {
 		t.Fatal("nothing waits")
 	}
 	h.now, _ = h.writesWakeAt()
@@ -41,7 +43,7 @@ func TestManyWritersWaitNoLongerThanThePace(t *testing.T) {
 		t.Fatalf("after %v the sync is due: %v", h.now-began, now)
 	}
 	h.now, _ = h.writesWakeAt()
-	if h.releaseWrites(); h.now != began+maxPace || !s.isDirty || !h.mayPropose(s) {
+	if h.releaseWrites(); h.now != began+maxPace || !s.isDirty || !h.mayPropose(s, narrow) {
 		t.Fatalf("the next wave did not go after %v", h.now-began)
 	}
 	if h.now += 2 * writerMemory; h.writeWave.pace(h.now) != 0 {
@@ -52,10 +54,10 @@ func TestManyWritersWaitNoLongerThanThePace(t *testing.T) {
 func TestAPartnersWaveIsJoinedButNotItsAnswer(t *testing.T) {
 	for after, want := range map[time.Duration]bool{time.Millisecond: false, maxPace - time.Millisecond: true} {
 		h := pacedHost(1000)
-		h.writeWave.open(h.now)
+		h.openWave(&h.writeWave)
 		h.now += after
-		h.writeWave.hearEntries(h.now)
-		if h.releaseWrites(); h.mayPropose(&seat{host: h}) != want {
+		h.hearEntries()
+		if h.releaseWrites(); h.mayPropose(&seat{host: h}, narrow) != want {
 			t.Errorf("entries heard after %v started a wave: %v", after, !want)
 		}
 	}
@@ -65,7 +67,7 @@ func TestFullWavesDoNotStarveTheSync(t *testing.T) {
 	h := pacedHost(1000)
 	began, full := h.now, &Write{Write: rangestate.Write{Batch: make([]byte, fullWaveBytes)}}
 	for h.needed = 1; h.now <= began+maxPace/gatherShare; h.now += 100 * time.Microsecond {
-		if h.writeWave.note(h.now, full); !h.mayPropose(&seat{host: h}) {
+		if h.writeWave.note(h.now, full); !h.mayPropose(&seat{host: h}, narrow) {
 			t.Fatal("a full wave waits")
 		}
 		if _, now := h.NeedsSync(); now {
@@ -73,4 +75,32 @@ func TestFullWavesDoNotStarveTheSync(t *testing.T) {
 		}
 	}
 	t.Fatal("the sync was put off again and again")
+}
+
+func TestWideWritesHaveASlowerWaveThatOthersDoNotWaitFor(t *testing.T) {
+	h, wide := pacedHost(0), []Write{{Nodes: 100}}
+	for writer := range uint64(20) {
+		write := Write{Nodes: 100, Write: rangestate.Write{Writer: writer}}
+		h.waveFor(&write).note(h.now, &write)
+	}
+	began, s := h.now, &seat{host: h}
+	h.mayPropose(s, wide)
+	if h.now, h.needed = h.now+maxGather, 1; h.mayPropose(s, wide) {
+		t.Fatal("a wide write went between waves")
+	}
+	if _, now := h.NeedsSync(); !now {
+		t.Error("the sync still waits, and so do reads")
+	}
+	if linger := h.Linger(); linger <= 0 || h.now+linger > began+maxWidePace*3/4 {
+		t.Errorf("a client that lingers for %v may miss the wave", linger)
+	}
+	large := []Write{{Nodes: 100, Write: rangestate.Write{Batch: make([]byte, smallPieceBytes)}}}
+	if !h.mayPropose(&seat{host: h}, append(wide, narrow...)) || !h.mayPropose(&seat{host: h}, large) {
+		t.Error("a narrow write or a large piece waits")
+	}
+	h.needed = 0
+	h.now, _ = h.writesWakeAt()
+	if h.releaseWrites(); h.now != began+maxWidePace || !s.isDirty || !h.mayPropose(s, wide) {
+		t.Fatalf("the next wave did not go after %v", h.now-began)
+	}
 }

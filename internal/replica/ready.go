@@ -103,7 +103,7 @@ func (s *seat) stepRaft(sender cluster.Seat, data []byte, version cluster.Positi
 		if s.host.backlogged() {
 			return // the leader sends it again
 		}
-		s.host.writeWave.hearEntries(s.host.now)
+		s.host.hearEntries()
 	case pb.MsgHeartbeat:
 		s.lastAck = acknowledgement{} // the leader may have missed it
 	case pb.MsgSnap:

@@ -50,7 +50,10 @@ type seat struct {
 	reads readChecks
 	usage usage
 
-	isDirty, awaitsWave, retired bool
+	// awaitsWave is the wave that will wake the seat, if any.
+	awaitsWave *writeWave
+
+	isDirty, retired bool
 }
 
 func (h *Host) addSeat(meta seatMeta) *seat {

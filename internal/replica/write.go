@@ -20,6 +20,8 @@ type Write struct {
 	Unregistered []uint32
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
+	// Nodes is how many nodes the client's write is waiting on, or zero.
+	Nodes int
 	// Done is called exactly once. The Host does not use Batch after that.
 	Done func(protocol.WriteResult)
 }
@@ -53,7 +55,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 	}
 	q := &s.leader.writeQueue
 	q.queued, q.queuedBytes = append(q.queued, w), q.queuedBytes+len(w.Batch)
-	h.writeWave.note(now, &w)
+	h.waveFor(&w).note(now, &w)
 	s.touch()
 }
 
@@ -122,7 +124,7 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
-	for len(q.queued) > 0 && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s)) {
+	for len(q.queued) > 0 && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
 		s.dropLateWrites()
 		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
 		bytes := 0
@@ -160,7 +162,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	if at < 0 {
 		return
 	}
-	s.host.writeWave.noteCommit(s.host.now - q.proposed[at].at)
+	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
 	for i, w := range q.proposed[at].writes {
 		w.Done(s.result(&w, verdicts[i]))
 	}

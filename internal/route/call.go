@@ -73,6 +73,8 @@ type Call struct {
 	Request []byte
 	// Brief marks a scan that is likely to be small. The network may ask for its first frame alone.
 	Brief bool
+	// Nodes is how many nodes a write is calling. The network may bundle those of wide writes.
+	Nodes int
 
 	stream  Stream
 	started time.Duration

@@ -31,7 +31,9 @@ type env struct {
 	// that a slow reader never makes a range look stuck.
 	waited  time.Duration
 	waiting bool
-	trace   Trace
+	// slowness is added to the waits of a write's searches, which would otherwise swamp a slow cluster.
+	slowness time.Duration
+	trace    Trace
 	// draining means that the blocks in frames are not wanted.
 	draining bool
 	// The latest brief scan of points went to briefTo, at briefAt.

@@ -46,6 +46,8 @@ type node struct {
 	probeAt  time.Duration
 	probeGap time.Duration
 	window   window
+	// wroteAt is when it last said that it had saved a piece.
+	wroteAt time.Duration
 }
 
 func (h *health) node(addr string) *node {

@@ -9,18 +9,6 @@ import (
 	"meterline/internal/protocol"
 )
 
-const (
-	// leaderPatience is how long a leader may be silent before other seats are asked who leads.
-	leaderPatience = 300 * time.Millisecond
-	// seatPatience is the pause between such questions.
-	seatPatience = 150 * time.Millisecond
-	// The question is the piece itself, which also wakes a sleeping range. Big
-	// pieces are given longer, or asking would swamp a cluster that is merely slow.
-	patiencePerByte = 400 * time.Nanosecond
-	// resendAfter is when a silent node is sent the piece again, in case the connection has died unnoticed.
-	resendAfter = 2 * time.Second
-)
-
 // piece is the points of one round that go to one range.
 type piece struct {
 	from, to int
@@ -80,14 +68,14 @@ func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
 		p.nextAt = 0
 	}
 	p.route = route
-	if !e.due(p.nextAt) {
+	if !e.due(p.nextAt) || p.leaderIsBusy(e) {
 		return "", false
 	}
 	var buffer [2][cluster.Voters + 1]string
 	keepers, witnesses := buffer[0][:0], buffer[1][:0]
 	for _, seat := range route.Seats {
 		switch addr := seat.Node.Addr; {
-		case slices.Contains(p.tried, addr) || p.awaits(e.now, addr):
+		case slices.Contains(p.tried, addr) || p.awaits(e, addr):
 		case seat.ID == route.Leader:
 			return addr, true
 		case seat.Keeper:
@@ -111,8 +99,38 @@ func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
 	return "", false
 }
 
-func (p *piece) awaits(now time.Duration, addr string) bool {
-	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.awaited(addr, now, resendAfter) })
+func (p *piece) awaits(e *env, addr string) bool {
+	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.awaited(addr, e.now, e.router.resendAfter()) })
+}
+
+// awaitedLeader returns the address of the route's leader, if that has the piece and has yet to answer.
+func (p *piece) awaitedLeader(e *env, route *cluster.Route) (string, bool) {
+	seat, ok := route.Seat(route.Leader)
+	return seat.Node.Addr, ok && p.awaits(e, seat.Node.Addr)
+}
+
+// leaderIsBusy puts off the next attempt while the leader that has the piece is saving others.
+func (p *piece) leaderIsBusy(e *env) bool {
+	addr, ok := p.awaitedLeader(e, p.route)
+	if !ok {
+		return false
+	}
+	wroteAt := e.router.lastWrote(addr)
+	if wroteAt == 0 {
+		return false
+	}
+	p.nextAt = wroteAt + e.router.leaderPatience()
+	return !e.due(p.nextAt)
+}
+
+// referred notes that a seat has named the leader. If that has the piece already, it is given more time.
+func (p *piece) referred(e *env, named []cluster.Route) {
+	if len(named) == 0 || !sameVersion(&named[0], p.route) {
+		return
+	}
+	if _, ok := p.awaitedLeader(e, &named[0]); ok {
+		p.nextAt = e.now + e.router.leaderPatience() + time.Duration(len(p.batch))*patiencePerByte
+	}
 }
 
 func (p *piece) pause(e *env, base, limit time.Duration) {
@@ -140,12 +158,8 @@ func (p *piece) prepare(at place, repeatable bool) protocol.WritePiece {
 }
 
 func (p *piece) sent(e *env, call *Call) {
-	patience := seatPatience
-	if len(p.open) == 0 {
-		patience = leaderPatience
-	}
-	p.nextAt = e.now + patience + time.Duration(len(p.batch))*patiencePerByte
 	p.open = append(p.open, call)
+	p.nextAt = e.now + e.router.patienceAfter(len(p.open)) + time.Duration(len(p.batch))*patiencePerByte
 	e.due(p.nextAt)
 }
 

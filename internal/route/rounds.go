@@ -16,7 +16,10 @@ const (
 	// firstPieceBytes leaves room for a piece to grow when it is cut and encoded again.
 	firstPieceBytes = protocol.MaxPieceBytes * 3 / 4
 	// maxOpenAttempts bounds the calls of one write.
-	maxOpenAttempts = 256
+	maxOpenAttempts = 4096
+	// reviewEvery is how often a write looks for new routes for the pieces that are out. Each
+	// reply brings a step, so looking at every step would cost the square of the write's width.
+	reviewEvery = 50 * time.Millisecond
 )
 
 // rounds saves sorted points under one writer. A round has one sequence number
@@ -31,6 +34,9 @@ type rounds struct {
 	attempts      []*attempt
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
+	reviewAt   time.Duration
+	// width is the most calls that have been out at once.
+	width int
 	// saved means that some piece was.
 	saved bool
 	// failure is an error that trying again cannot mend.
@@ -48,6 +54,8 @@ type attempt struct {
 	bytes   int
 	pieces  []*piece
 	routes  []*cluster.Route
+	// redirects means that it has a piece whose earlier attempts have all ended.
+	redirects bool
 }
 
 func (r *rounds) init(env *env, points *batch.Builder) {
@@ -90,7 +98,14 @@ func (r *rounds) step(maySend bool) {
 func (r *rounds) send() {
 	var due []*attempt
 	filling := map[string]*attempt{}
+	review := len(r.pieces) < protocol.WideNodes || r.env.now >= r.reviewAt
+	if review {
+		r.reviewAt = r.env.now + reviewEvery
+	}
 	for i := 0; i < len(r.pieces); i++ {
+		if p := r.pieces[i]; !review && len(p.open) > 0 && p.search == nil && !r.env.due(p.nextAt) {
+			continue
+		}
 		at, ok := r.place(i)
 		if !ok {
 			continue
@@ -100,7 +115,7 @@ func (r *rounds) send() {
 		if !ok {
 			continue
 		}
-		a := filling[addr]
+		a, redirected := filling[addr], p.sized && len(p.open) == 0
 		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
 			continue
 		}
@@ -108,11 +123,17 @@ func (r *rounds) send() {
 			a = &attempt{addr: addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence}}
 			filling[addr], due = a, append(due, a)
 		}
+		a.redirects = a.redirects || redirected
 		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable))
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
 	}
+	r.width = max(r.width, len(r.attempts)+len(due))
 	for _, a := range due {
-		a.call = r.env.start(a.addr, protocol.MethodWrite, &a.request)
+		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Nodes: r.width}
+		if a.redirects && r.env.slowness == 0 {
+			call.Nodes = len(due) // a few pieces that have waited for one wave should not wait for another
+		}
+		a.call = r.env.send(call, &a.request)
 		for _, p := range a.pieces {
 			p.sent(r.env, a.call)
 		}
@@ -197,6 +218,9 @@ func (r *rounds) receive(a *attempt) {
 		call.err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
 	}
 	r.env.end(call)
+	if call.err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
+		r.env.router.wrote(call)
+	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
 		if call.err == nil {
@@ -234,7 +258,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	case protocol.OK:
 		r.env.router.heardFromLeader(route, addr, result.Index)
 		for _, call := range p.open {
-			if call.started+leaderPatience <= r.env.now {
+			if call.started+r.env.router.leaderPatience() <= r.env.now {
 				r.env.router.overtaken(r.env.now, call)
 			}
 		}
@@ -261,6 +285,9 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	case protocol.Overloaded:
 		p.complaints.note(addr, FaultText(fault))
 		p.pause(r.env, 20*time.Millisecond, 500*time.Millisecond)
+	case protocol.NotLeader:
+		p.failed(addr, FaultText(fault))
+		p.referred(r.env, fault.Routes)
 	default:
 		p.failed(addr, FaultText(fault))
 	}

@@ -32,6 +32,8 @@ type Router struct {
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
+	// usualWrite is about the 80th percentile of the wait for a write call.
+	usualWrite published
 
 	// routesMu may be taken while mu is held.
 	routesMu sync.Mutex

@@ -90,7 +90,7 @@ func (s *search) follow(addr string, reply *protocol.LocateReply) {
 		if s.owner == nil || s.owner.Generation() <= best.Generation() {
 			s.owner = best
 		}
-		s.nextAt = s.env.now + ownerPause
+		s.nextAt = s.env.now + ownerPause + s.env.slowness
 	} else {
 		s.complaints.note(addr, fmt.Sprintf("points to range %s", best.ID))
 	}
@@ -132,7 +132,7 @@ func (s *search) ask() {
 		s.env.end(s.calls[0])
 		s.calls = s.calls[1:]
 	}
-	s.nextAt = s.env.now + min(s.env.router.hedgeDelay()<<(len(s.calls)+1), maxHedgeDelay)
+	s.nextAt = s.env.now + min(s.env.router.hedgeDelay()<<(len(s.calls)+1), maxHedgeDelay) + s.env.slowness
 	s.env.due(s.nextAt)
 	s.env.trace.Hops++
 	s.asked = append(s.asked, addr)
@@ -173,7 +173,7 @@ func (s *search) choose() (string, bool) {
 
 // queued reports whether to leave the first hop to other searches for now.
 func (s *search) queued() bool {
-	if len(s.asked) > 0 || s.rounds > 0 || s.env.now >= s.began+maxQueueTime {
+	if len(s.asked) > 0 || s.rounds > 0 || s.env.now >= s.began+maxQueueTime+s.env.slowness {
 		return false
 	}
 	r := s.env.router
@@ -184,7 +184,7 @@ func (s *search) queued() bool {
 		return false
 	}
 	if r.searching[at.span.Start] >= maxSearchesInHole {
-		s.env.due(s.env.now + time.Millisecond)
+		s.env.due(s.env.now + time.Millisecond + s.env.slowness/8)
 		return true
 	}
 	r.searching[at.span.Start]++

@@ -25,6 +25,8 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 		return r.copy(request, reply)
 	case protocol.MethodWrite:
 		return r.write(ctx, request, reply)
+	case protocol.MethodBundle:
+		return r.writeBundle(ctx, request, reply)
 	default:
 		answer, err := r.control(ctx, method, request)
 		if err != nil {

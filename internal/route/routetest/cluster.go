@@ -161,6 +161,12 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.locate(addr, Decode[protocol.LocateRequest](request).Key))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
+	case protocol.MethodBundle:
+		var reply protocol.BundleReply
+		for _, write := range Decode[protocol.BundleRequest](request).Writes {
+			reply.Replies = append(reply.Replies, Encode(c.write(addr, Decode[protocol.WriteRequest](write.Request))))
+		}
+		return [][]byte{Encode(&reply)}
 	case protocol.MethodScan:
 		scan := Decode[protocol.ScanRequest](request)
 		if scan.Digest != nil {
