@@ -76,6 +76,7 @@ func (r *run) drive(ctx context.Context) (*report.Report, error) {
 		Driver:  report.Driver{MaxLateness: report.Millis(c.MaxLateness.Seconds() * 1000)},
 	}
 	r.recorder = report.NewRecorder(r.report)
+	defer r.recorder.Finish()
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -84,8 +85,7 @@ func (r *run) drive(ctx context.Context) (*report.Report, error) {
 	if err := r.measure(ctx); err != nil {
 		return nil, err
 	}
-	err := r.conclude(ctx)
-	return r.recorder.Finish(), err
+	return r.report, r.conclude(ctx)
 }
 
 func (r *run) layOut(epoch meters.Slot) (err error) {

@@ -23,7 +23,14 @@ type Outcome struct {
 }
 
 // Recorder fills in a report. It is safe for concurrent use.
+//
+// What every request notes goes through a queue to one goroutine. If they all took the lock, a
+// driver that fell behind would have thousands waiting for it, and would never catch up.
 type Recorder struct {
+	outcomes chan Outcome
+	lateness chan time.Duration
+	workers  sync.WaitGroup
+
 	mu     sync.Mutex
 	report *Report
 	ticks  map[tickKey]*Tick
@@ -39,14 +46,32 @@ type tickKey struct {
 // samplesOfEach keeps a flood of one error from hiding another, or a wrong answer.
 const samplesOfEach = 2
 
-// NewRecorder starts a report. The caller may fill in the fields that the recorder has no method for.
+const queueLength = 1 << 14
+
+// NewRecorder starts a report. The caller may fill in the fields that the recorder has no method for, and must call Finish once.
 func NewRecorder(r *Report) *Recorder {
 	r.Version, r.Driver.Lateness = Version, newWaits(3)
-	return &Recorder{report: r, ticks: map[tickKey]*Tick{}, samples: map[string]int{}}
+	recorder := &Recorder{
+		outcomes: make(chan Outcome, queueLength), lateness: make(chan time.Duration, queueLength),
+		report: r, ticks: map[tickKey]*Tick{}, samples: map[string]int{},
+	}
+	recorder.workers.Go(func() {
+		for o := range recorder.outcomes {
+			recorder.count(o)
+		}
+	})
+	recorder.workers.Go(func() {
+		for late := range recorder.lateness {
+			r.Driver.Lateness.add(late)
+		}
+	})
+	return recorder
 }
 
 // Record counts a request.
-func (r *Recorder) Record(o Outcome) {
+func (r *Recorder) Record(o Outcome) { r.outcomes <- o }
+
+func (r *Recorder) count(o Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	key := tickKey{int(o.Due / time.Second), o.Kind}
@@ -114,11 +139,7 @@ func (r *Recorder) problem(kind string, wrong bool, err error) {
 }
 
 // Began records how late a request began.
-func (r *Recorder) Began(lateness time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.report.Driver.Lateness.add(lateness)
-}
+func (r *Recorder) Began(lateness time.Duration) { r.lateness <- lateness }
 
 // Dropped counts a request that was never sent.
 func (r *Recorder) Dropped() {
@@ -136,6 +157,9 @@ func (r *Recorder) Event(at time.Duration, what string) {
 
 // Finish completes the report, once nothing more is being recorded.
 func (r *Recorder) Finish() *Report {
+	close(r.outcomes)
+	close(r.lateness)
+	r.workers.Wait()
 	r.report.Timeline = mergeTicks(slices.Collect(maps.Values(r.ticks)))
 	return r.report
 }
