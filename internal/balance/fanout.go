@@ -26,10 +26,11 @@ const (
 	restShare = 0.25
 )
 
-// readAcross reports whether most of a range's work is for scans of many meters.
+// readAcross reports whether scans of many meters are over a quarter of a range's work.
+// Excerpts make them cheap, but each piece of one still costs a scan.
 func (r *Range) readAcross() bool {
 	writes := cluster.Voters*r.Writes.Log + cluster.Copies*r.Writes.Keep + r.Writes.Lead
-	return 2*r.WideShare*r.readWork() > r.readWork()+writes
+	return 4*r.WideShare*r.readWork() > r.readWork()+writes
 }
 
 // machineShare returns the part of a usual machine that the reads would take of each of so many keepers.
