@@ -45,12 +45,17 @@ type client struct {
 func (w *world) newClient() *client {
 	seeds := w.seeds()
 	// A client that is given no live address can do nothing.
-	staying := func(m *machine) bool { return m.sound() && !m.leaving }
-	if at := slices.IndexFunc(w.machines, staying); at >= 0 && !slices.Contains(seeds, w.machines[at].self.Addr) {
+	if at := slices.IndexFunc(w.machines, (*machine).answers); at >= 0 && !w.anyAnswers(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
 	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
+}
+
+func (m *machine) answers() bool { return m.process != nil && !m.paused }
+
+func (w *world) anyAnswers(addrs []string) bool {
+	return slices.ContainsFunc(addrs, func(addr string) bool { return w.byAddr[addr].answers() })
 }
 
 func (c *client) noteAddresses(frame []byte) {
@@ -62,12 +67,14 @@ func (c *client) noteAddresses(frame []byte) {
 }
 
 // restartIfStranded gives the client new seeds if every machine that it has ever heard of is away.
-func (c *client) restartIfStranded() {
-	if !slices.ContainsFunc(c.heardOf, func(addr string) bool { m := c.w.byAddr[addr]; return m.process != nil && !m.paused }) {
-		c.w.counts["stranded clients"]++
-		fresh := c.w.newClient()
-		c.router, c.heardOf = fresh.router, fresh.heardOf
+func (c *client) restartIfStranded() (restarted bool) {
+	if c.w.anyAnswers(c.heardOf) {
+		return false
 	}
+	c.w.counts["stranded clients"]++
+	fresh := c.w.newClient()
+	c.router, c.heardOf = fresh.router, fresh.heardOf
+	return true
 }
 
 // Start implements route.Network.
@@ -90,8 +97,7 @@ func (c *client) Start(call *route.Call) route.Stream {
 // run drives an operation. poll is called after each step; done when it has ended.
 func (c *client) run(op route.Operation, limit time.Duration, poll, done func()) {
 	for _, addr := range c.router.Probes() {
-		m := c.w.byAddr[addr]
-		c.router.Reached(c.w.now, addr, m.process != nil && !m.paused)
+		c.router.Reached(c.w.now, addr, c.w.byAddr[addr].answers())
 	}
 	c.op, c.deadline, c.busy = op, c.w.now+limit, true
 	c.poll = func() {

@@ -39,6 +39,9 @@ type machine struct {
 	stores       []store.Status
 	stalledUntil time.Duration
 	full         bool
+	// stoppedAt is when its latest process ended, with seats in stoppedIn.
+	stoppedAt time.Duration
+	stoppedIn []cluster.RangeID
 }
 
 // process is one start of a machine. It is nil while the machine is down.
@@ -139,6 +142,7 @@ func (m *machine) stop(powerLoss bool) {
 	if p := m.process; p != nil {
 		m.lookAtStores()
 		m.w.noteCommits(m)
+		m.stoppedAt, m.stoppedIn = m.w.now, m.node.Seats.Ranges()
 		m.process = nil
 		for _, notify := range p.onStop {
 			notify()

@@ -24,13 +24,24 @@ var everything = route.Request{From: keys.MinTime, To: keys.MaxTime, Spans: []ke
 
 func (w *world) requireService(when string) { w.complain(w.tryService(when)) }
 
+// outage is the failure of a call that was owed service.
+type outage struct {
+	error
+	began time.Duration
+}
+
 // tryService has one client write to all its meters, and a new one read everything both ways.
 func (w *world) tryService(when string) error {
-	try := func(what string, start func(then func(error))) error {
-		if err := w.await(start); err != nil {
-			return fmt.Errorf("no service %s: %s: %w", when, what, err)
+	var began time.Duration
+	call := func(start func(then func(error))) error {
+		began = w.now
+		return w.await(start)
+	}
+	failure := func(what string, err error) error {
+		if err == nil {
+			return nil
 		}
-		return nil
+		return &outage{fmt.Errorf("no service %s: %s: %w", when, what, err), began}
 	}
 	w.logf("require service %s", when)
 	w.counts["service required "+when]++
@@ -42,28 +53,36 @@ func (w *world) tryService(when string) error {
 	}
 	write := func(then func(error)) { writer.write(points, then) }
 	short := w.shortOfKeepers()
-	saved := w.await(write)
+	saved := call(write)
 	// The tiny limits of some runs reach two stated refusals, neither of which may last.
 	// If it is the directory that has evicted the writer, no point was sent, so the write is refused.
 	doubtful := errors.Is(saved, route.ErrUnknown) || says(saved, "listing new meters")
 	if doubtful && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
 		w.counts["evicted writers"]++
-		saved = w.await(write)
+		saved = call(write)
 	}
 	logFull := w.shape.tuning.MaxLogBytes < 1<<20 && slices.ContainsFunc(short, func(id cluster.RangeID) bool { return refusedAsFull(id, saved) })
 	if saved != nil && !logFull {
-		return fmt.Errorf("no service %s: write: %w", when, saved)
+		return failure("write", saved)
 	}
-	if err := try("read by feeder", func(then func(error)) { reader.query(everything, then) }); err != nil {
+	read := func(request route.Request) error {
+		query := func(then func(error)) { reader.query(request, then) }
+		err := call(query)
+		if err != nil && reader.restartIfStranded() {
+			err = call(query)
+		}
 		return err
 	}
-	if err := try("read by meter", func(then func(error)) { reader.query(w.everyMeter(), then) }); err != nil || !logFull {
+	if err := failure("read by feeder", read(everything)); err != nil {
+		return err
+	}
+	if err := failure("read by meter", read(w.everyMeter())); err != nil || !logFull {
 		return err
 	}
 	w.counts["full logs"]++
 	w.heal()
 	w.runFor(failoverLimit)
-	return try("write once three keepers are whole", write)
+	return failure("write once three keepers are whole", call(write))
 }
 
 func (w *world) everyMeter() route.Request {
@@ -232,15 +251,9 @@ func (w *world) requireServiceInLull() {
 	w.runFor(failoverLimit)
 	armed := slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
 	err := w.tryService("in the storm")
-	// A disk error or a trap that was set earlier may strike only now. Its failover then gets the same time as any other.
-	explains := func(m *machine) bool {
-		return m.process == nil && slices.ContainsFunc(w.newestRoutes(), func(route cluster.Route) bool {
-			return m.mayHaveHeld(&route) && says(err, "range "+route.ID.String()+":")
-		})
-	}
-	if slices.ContainsFunc(armed, explains) {
+	if over, struck := w.lateFailover(armed, err); struck {
 		w.counts["faults that struck during a check"]++
-		w.runFor(failoverLimit)
+		w.runFor(over - w.now)
 		err = w.tryService("in the storm")
 	}
 	if err != nil {
@@ -249,6 +262,27 @@ func (w *world) requireServiceInLull() {
 	if w.heals == heals {
 		w.weather = was
 	}
+}
+
+// lateFailover reports whether a disk error or trap that was set earlier stopped a seat of the failing
+// range so late that the call fell in its failover, and when the time allowed for that is over.
+func (w *world) lateFailover(armed []*machine, err error) (over time.Duration, struck bool) {
+	var failed *outage
+	if !errors.As(err, &failed) {
+		return 0, false
+	}
+	for _, m := range armed {
+		named := func(id cluster.RangeID) bool { return says(err, "range "+id.String()+":") }
+		// It may have stopped just before it would have learnt of a seat, or of a split.
+		listed := func(route cluster.Route) bool {
+			_, seated := route.SeatOn(m.self.Name)
+			return seated && named(route.ID)
+		}
+		if m.process == nil && (slices.ContainsFunc(m.stoppedIn, named) || slices.ContainsFunc(w.newestRoutes(), listed)) {
+			over = max(over, m.stoppedAt+failoverLimit)
+		}
+	}
+	return over, failed.began < over
 }
 
 // loseTwo kills or pauses two machines under load, often in the middle of a move or split.
