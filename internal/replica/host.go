@@ -127,7 +127,7 @@ func (h *Host) load(group *wal.Group) error {
 		return err
 	}
 	if h.Log.Damaged() {
-		meta.Intact = keys.Span{}
+		meta.Intact, meta.Earlier = keys.Span{}, nil
 	}
 	if meta.Tombstone {
 		h.tombstones[group.ID()] = meta

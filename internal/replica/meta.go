@@ -1,13 +1,15 @@
 package replica
 
 import (
+	"slices"
+
 	"meterline/internal/cluster"
 	"meterline/internal/format"
 	"meterline/internal/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple seatMeta
+//msgp:tuple seatMeta tenure
 //msgp:limit arrays:65536
 
 const metaVersion = 1
@@ -25,6 +27,8 @@ type seatMeta struct {
 	// cleared. Then it is the range's span: as far as this disk can tell, it has
 	// lost nothing of the range, nor of any that splits off later.
 	Intact keys.Span
+	// Earlier are the intact seats that the node had in the range before this one, latest last.
+	Earlier []tenure
 	// Fenced lists the seats that have been forgotten, and have not since shown that they stopped.
 	Fenced []cluster.SeatID
 	// FedAs is the seat under which the range's store was last fed, and FedIn the range's epoch then.
@@ -32,10 +36,28 @@ type seatMeta struct {
 	FedIn uint64
 }
 
-// vouchesFor reports whether a seat split off from this one, and so cannot have
-// been held and lost by this disk.
+// tenure is a seat, and the span over which the disk has lost nothing of it.
+type tenure struct {
+	ID     cluster.SeatID
+	Intact keys.Span
+}
+
+// maxEarlier bounds seatMeta.Earlier. Beyond it, a disk may be taken for an empty one, which is safe.
+const maxEarlier = 8
+
+// tenures returns the seats that this disk vouches for, the present one last.
+func (m *seatMeta) tenures() []tenure {
+	kept := slices.Clone(m.Earlier[max(0, len(m.Earlier)-maxEarlier):])
+	if m.Intact.Empty() {
+		return kept
+	}
+	return append(kept, tenure{m.ID, m.Intact})
+}
+
+// vouchesFor reports whether a seat split off from one that the node has had in this
+// range, and so cannot have been held and lost by this disk.
 func (m *seatMeta) vouchesFor(id cluster.SeatID, d *cluster.Descriptor) bool {
-	return id == m.ID && d.ID != m.Known.ID && m.Intact.Contains(d.Span.Start)
+	return d.ID != m.Known.ID && slices.ContainsFunc(m.tenures(), func(t tenure) bool { return t.ID == id && t.Intact.Contains(d.Span.Start) })
 }
 
 func (m *seatMeta) encode() []byte {

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -34,11 +34,26 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Intact")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
-	for za0001 := range z.Fenced {
-		o, err = z.Fenced[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0001 := range z.Earlier {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Earlier[za0001].ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0001)
+			err = msgp.WrapError(err, "Earlier", za0001, "ID")
+			return
+		}
+		o, err = z.Earlier[za0001].Intact.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0001, "Intact")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
+	for za0002 := range z.Fenced {
+		o, err = z.Fenced[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0002)
 			return
 		}
 	}
@@ -59,8 +74,8 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.ID.UnmarshalMsg(bts)
@@ -86,22 +101,59 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fenced")
+		err = msgp.WrapError(err, "Earlier")
 		return
 	}
 	if zb0002 > zf922a3e9limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Fenced) >= int(zb0002) {
-		z.Fenced = (z.Fenced)[:zb0002]
+	if cap(z.Earlier) >= int(zb0002) {
+		z.Earlier = (z.Earlier)[:zb0002]
 	} else {
-		z.Fenced = make([]cluster.SeatID, zb0002)
+		z.Earlier = make([]tenure, zb0002)
 	}
-	for za0001 := range z.Fenced {
-		bts, err = z.Fenced[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Earlier {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0001)
+			err = msgp.WrapError(err, "Earlier", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Earlier[za0001].ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0001, "ID")
+			return
+		}
+		bts, err = z.Earlier[za0001].Intact.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0001, "Intact")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fenced")
+		return
+	}
+	if zb0004 > zf922a3e9limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Fenced) >= int(zb0004) {
+		z.Fenced = (z.Fenced)[:zb0004]
+	} else {
+		z.Fenced = make([]cluster.SeatID, zb0004)
+	}
+	for za0002 := range z.Fenced {
+		bts, err = z.Fenced[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0002)
 			return
 		}
 	}
@@ -122,9 +174,63 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *seatMeta) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + msgp.BoolSize + z.Known.Msgsize() + z.Intact.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Fenced {
-		s += z.Fenced[za0001].Msgsize()
+	for za0001 := range z.Earlier {
+		s += 1 + z.Earlier[za0001].ID.Msgsize() + z.Earlier[za0001].Intact.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Fenced {
+		s += z.Fenced[za0002].Msgsize()
 	}
 	s += z.FedAs.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *tenure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o, err = z.Intact.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Intact")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *tenure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	bts, err = z.Intact.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Intact")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *tenure) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + z.Intact.Msgsize()
 	return
 }

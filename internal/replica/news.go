@@ -72,7 +72,10 @@ func (h *Host) learn(route *cluster.Route) {
 	stale := buried && route.Generation() < tombstone.Known.Generation()
 	if seated && !stale && !h.awaitsSplit(&route.Descriptor) {
 		// New seats and wiped ones look alike from here, so both go through recovery.
-		h.addSeat(seatMeta{ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), FedAs: tombstone.FedAs, FedIn: tombstone.FedIn})
+		h.addSeat(seatMeta{
+			ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), Earlier: tombstone.tenures(),
+			FedAs: tombstone.FedAs, FedIn: tombstone.FedIn,
+		})
 	}
 }
 
@@ -107,7 +110,7 @@ func (s *seat) retire(successor cluster.Route) {
 	s.stop()
 	s.retired, s.store = true, nil
 
-	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn}
+	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, Earlier: s.meta.Earlier, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn}
 	s.log.Reset(cluster.Position{}, nil)
 	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
 	s.log.SetMeta(tombstone.encode())

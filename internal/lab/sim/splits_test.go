@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/node"
+	"meterline/internal/replica"
+	"meterline/internal/vfs"
+)
+
+// The node never applies the split, since it loses its seat in the left half first. Two real losses are within the promise.
+func TestANodeThatMissedASplitIsNoEmptyDiskInTheRightHalf(t *testing.T) {
+	t.Parallel()
+	for name, seatedAgain := range map[string]bool{"with a tombstone in the left": false, "with a new seat in the left": true} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				heir := w.spare()
+				r := w.settled(pointsRange)
+				absent := r.witnesses[0]
+				absent.stop(true)
+				w.insist(pointsRange, "a split", (*target).split)
+				right := w.rightOf(r)
+				w.replace(pointsRange, absent, heir, false)
+				w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+					e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return to == absent && m.Range == right })
+					return false
+				}
+				absent.start()
+				w.until("it gives up its seat", func() bool { return !slices.Contains(absent.node.Seats.Ranges(), pointsRange) })
+				if seatedAgain {
+					w.replace(pointsRange, heir, absent, false)
+				}
+				w.runFor(2 * time.Second)
+				w.blackout()
+				for _, m := range r.keepers {
+					m.disk, m.lost = vfs.NewMemory(), true
+				}
+				w.heal()
+				w.requireService("after a blackout and two empty disks")
+			})
+		})
+	}
+}
+
+// Only a witness hears that the split is committed. The keepers learn it from that one once they stand for election.
+func TestASplitCommittedOnHearsayStartsItsRightHalf(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		applied := func() bool {
+			route, _ := r.leader.node.Seats.Route(pointsRange)
+			return route.Span != r.Span
+		}
+		r.leader.trap = &trap{sprung: applied, lastHeardBy: r.witnesses[0], then: func() { r.witnesses[1].stop(true) }}
+		w.insist(pointsRange, "a split", (*target).split)
+		w.until("the leader dies", func() bool { return r.leader.process == nil })
+		w.runFor(failoverLimit)
+		w.requireService("with two machines lost")
+	})
+}
