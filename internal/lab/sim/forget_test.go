@@ -396,3 +396,35 @@ func TestAWipedSeatLearnsFromRunningOnesWhoIsForgotten(t *testing.T) {
 		w.requireService("with two seats that never got the order")
 	})
 }
+
+// The surveyor's own report is one of those that it counts, and is made last.
+func TestAnAnswerFromBeforeASurveyEndedLiftsNoFence(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		forgotten, surveyor := r.witnesses[0], r.witnesses[1]
+		var answer *replica.Message
+		presses := 0
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+				if m.Range == r.ID && m.Kind == replica.KindStopped && to == surveyor && answer == nil {
+					answer = &m
+				}
+				if m.Range == r.ID && m.Kind == replica.KindFenced && from == surveyor {
+					presses++
+				}
+				return m.Kind == replica.KindStopped || m.Kind == replica.KindAdmitted || m.Kind == replica.KindHolding && answer == nil
+			})
+			return false
+		}
+		surveyor.stop(false)
+		surveyor.start()
+		w.forgetOnce(forgotten, false)
+		w.until("the survey ends", func() bool { return surveyor.serves(r.ID) })
+		surveyor.now(func() { surveyor.node.Seats.Step(surveyor.clock(), forgotten.self, answer) })
+		w.runFor(100 * time.Millisecond)
+		presses = 0
+		if w.runFor(time.Second); presses == 0 {
+			w.failf("%s has lifted its fence", surveyor)
+		}
+	})
+}

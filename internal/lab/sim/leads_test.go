@@ -133,3 +133,75 @@ func TestAFullLeaderYieldsEvenToALeavingMachine(t *testing.T) {
 		w.complain(w.write(w.clients[0], w.spread()))
 	})
 }
+
+func TestAFullLeaderYieldsToASeatThatHearsFewer(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		for i := range r.keepers {
+			w.weather.cut.part(r.keepers[i:i+1], r.witnesses[i:i+1])
+		}
+		w.runFor(2 * time.Second)
+		r.leader.runShortOfSpace()
+		w.runFor(failoverLimit)
+		w.requireService("with the best connected machine full")
+	})
+}
+
+// The leader keeps its majority, but gateways on the far side could not reach it.
+func TestTheLeadGoesToASeatThatReachesBothSidesOfAPartition(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		w.weather.cut.part([]*machine{r.leader}, r.keepers)
+		w.runFor(failoverLimit)
+		if next := w.aimAt(pointsRange); next == nil || !slices.Contains(r.witnesses, next.leader) {
+			w.failf("neither seat that hears all the others leads")
+		}
+	})
+}
+
+// stallThree leaves a write on the disks of the leader and one keeper, where it cannot be decided.
+func (w *world) stallThree() *target {
+	w.complain(w.write(w.clients[0], w.spread()))
+	w.holdDice(true)
+	r := w.quietRange()
+	for _, m := range append(r.witnesses, r.keepers[1]) {
+		m.stalledUntil = w.now + time.Minute
+	}
+	w.clients[0].write(w.spread(), func(error) {})
+	w.runFor(time.Second)
+	return r
+}
+
+func TestAnEntryThatNoMajorityCanSyncHoldsUpNoRead(t *testing.T) {
+	script(t, func(w *world) {
+		if r := w.stallThree(); r.leader.readWithin(time.Second, r) == nil {
+			w.failf("the read check waits for an entry that is on two disks")
+		}
+	})
+}
+
+func TestTheLeadStaysPutWhileNoMajorityCanSyncAVote(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.stallThree()
+		r.leader.node.Seats.SetDraining(true)
+		if w.runUntil(failoverLimit, func() bool { return !r.leader.leads(r) }) {
+			w.failf("%s gave up a lead that nobody can win", r.leader)
+		}
+	})
+}
+
+func TestElectionsResumeAsSoonAsTheDisksRecover(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		r.leader.stop(true)
+		const stall = 20 * time.Second
+		for _, m := range w.running() {
+			m.stalledUntil = w.now + stall
+		}
+		w.runFor(stall + failoverLimit)
+		if w.aimAt(pointsRange) == nil {
+			w.failf("no leader has been elected")
+		}
+	})
+}

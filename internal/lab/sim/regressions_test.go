@@ -425,3 +425,26 @@ func TestABlankNodeThatIsCutOffDoesNotTakeSilenceForPermission(t *testing.T) {
 		}
 	})
 }
+
+// A client whose calls all succeed would otherwise know no live seat when the one that it calls fails.
+func TestASuccessfulReplyTellsAClientOfNewSeats(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		heir := w.spare()
+		r, writer, reader := w.settled(pointsRange), w.clients[0], w.newClient()
+		call := func() {
+			w.complain(w.write(writer, w.spread()))
+			w.complain(w.await(func(then func(error)) { reader.query(everything, then) }))
+		}
+		call()
+		w.replace(pointsRange, r.witnesses[0], heir, false)
+		w.runFor(time.Second)
+		writer.heardOf, reader.heardOf = nil, nil
+		call()
+		for what, c := range map[string]*client{"writer": writer, "reader": reader} {
+			if !slices.Contains(c.heardOf, heir.self.Addr) {
+				w.failf("the %s has not been told of the seat on %s", what, heir)
+			}
+		}
+	})
+}

@@ -47,7 +47,7 @@ func calm(w *world) {
 func tellShaped(t *testing.T, reshape, story func(*world)) {
 	t.Helper()
 	t.Parallel()
-	whole := func(w *world) {
+	playSeeds(t, func(w *world) {
 		w.shape.zones, w.shape.tuning.MaxLogBytes = 0, 1<<20
 		w.shape.policy.RepairAfter, w.shape.tuning.RetryWriters = time.Hour, 100
 		w.shape.think = pick(w, 50*time.Millisecond, 200*time.Millisecond)
@@ -56,7 +56,11 @@ func tellShaped(t *testing.T, reshape, story func(*world)) {
 		w.underLoad(func() { w.runFor(2 * time.Second) })
 		w.requireHealth()
 		story(w)
-	}
+	})
+}
+
+func playSeeds(t *testing.T, whole func(*world)) {
+	t.Helper()
 	for seed := uint64(1); seed <= 8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

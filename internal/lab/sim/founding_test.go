@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+)
+
+// beforeFounding runs a story on five machines that have met, and whose clocks keep step.
+func beforeFounding(t *testing.T, story func(*world)) {
+	t.Helper()
+	t.Parallel()
+	playSeeds(t, func(w *world) {
+		calm(w)
+		for range w.shape.machines {
+			w.addMachine()
+		}
+		for _, m := range w.machines {
+			m.start()
+			m.clockRate = 1
+		}
+		w.runFor(2 * time.Second)
+		story(w)
+	})
+}
+
+// insistOnInit runs init again after every refusal, as the command does.
+func (m *machine) insistOnInit(founded func()) {
+	m.after(100*time.Millisecond, func() {
+		m.node.Init(m.clock(), protocol.InitRequest{}, func(outcome protocol.Fault) {
+			if outcome.Code == protocol.OK {
+				m.w.after(0, founded)
+			} else if outcome.Code == protocol.Unavailable {
+				m.insistOnInit(founded)
+			}
+		})
+	})
+}
+
+// Each has claimed itself, and needs the other.
+func TestTwoInitsInStepDoNotBlockEachOtherForEver(t *testing.T) {
+	beforeFounding(t, func(w *world) {
+		founded := false
+		for _, m := range w.machines[:2] {
+			m.insistOnInit(func() { founded = true })
+		}
+		if !w.runUntil(healLimit, func() bool { return founded }) {
+			w.failf("neither init has succeeded")
+		}
+	})
+}
+
+func TestAClusterSurvivesABlackoutAsInitReturns(t *testing.T) {
+	beforeFounding(t, func(w *world) {
+		founded := false
+		for _, m := range w.machines {
+			m.stalledUntil = w.now + time.Second
+		}
+		w.machines[0].insistOnInit(func() {
+			founded = true
+			w.blackout()
+		})
+		w.until("init returns", func() bool { return founded })
+		w.heal()
+	})
+}
+
+// Each of three nodes finds the two that have stayed, which is half of its partners. No range can recover until they find each other.
+func TestNodesThatRestartAtNewAddressesFindEachOther(t *testing.T) {
+	script(t, func(w *world) {
+		w.blackout()
+		for _, m := range w.machines[2:] {
+			w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
+			m.self.Addr = fmt.Sprint(m, ":2")
+			w.byAddr[m.self.Addr] = m
+		}
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			if e.Greeting != nil {
+				e.Greeting.Met = nil // as if asked before the others had started
+			}
+			return slices.Contains(w.machines[2:], from) && slices.Contains(w.machines[2:], to)
+		}
+		for _, m := range w.machines {
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.heal()
+	})
+}
