@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
@@ -249,15 +250,16 @@ func TestASurveyThatNamesAReplacedSeatIsAnswered(t *testing.T) {
 			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange && (to == behind || to == mistaken) })
 			return false
 		}
-		order := protocol.ForgetRequest{Seats: []protocol.ForgottenSeat{{Range: pointsRange, Seat: r.seatOf(mistaken)}}}
 		told := append(r.keepers, r.leader)
 		for _, m := range told {
-			m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
+			m.orderToForget(r, mistaken)
 		}
 		w.insist(pointsRange, "its seat is replaced", func(now *target) bool { return now.seatOf(mistaken) != r.seatOf(mistaken) })
 		w.runFor(time.Second)
 		for _, m := range told {
 			m.stop(false)
+			m.start()
+			m.orderToForget(r, mistaken) // a restart alone would drop an order about a live node
 		}
 		w.heal()
 		w.requireService("after three restarts")
@@ -427,4 +429,65 @@ func TestAnAnswerFromBeforeASurveyEndedLiftsNoFence(t *testing.T) {
 			w.failf("%s has lifted its fence", surveyor)
 		}
 	})
+}
+
+// requireRunning fails if the seat goes into recovery at any moment of a failover's time.
+func (w *world) requireRunning(m *machine, why string) {
+	end := w.now + failoverLimit
+	w.asSoonAs(func() bool { return w.now >= end || !m.serves(pointsRange) }, func() {
+		if w.now < end {
+			w.failf("%s has stopped for %s", m, why)
+		}
+	})
+	w.runFor(failoverLimit)
+}
+
+func TestOldWordOfAForgetStopsNoSeatInGoodStanding(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		good, other, sender := r.witnesses[0], r.witnesses[1], r.keepers[0]
+		deliver := func(to *machine, m replica.Message) {
+			m.Range, m.From, m.To, m.Nonce = r.ID, r.seatOf(sender), r.seatOf(to), 1
+			to.now(func() { to.node.Seats.Step(to.clock(), sender.self, &m) })
+		}
+		deliver(good, replica.Message{Kind: replica.KindFenced})
+		w.requireRunning(good, "a fence that no longer stands")
+		route, _ := sender.node.Seats.Route(r.ID)
+		deliver(other, replica.Message{Kind: replica.KindSurvey, Route: &route, Forgotten: []cluster.SeatID{r.seatOf(good)}})
+		w.requireRunning(good, "an old survey that names it")
+	})
+}
+
+func TestASeatStopsOnceForAFenceThatStands(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		mistaken, unaware := r.witnesses[0], r.witnesses[1]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == unaware && carries(e, replica.KindStopped) }
+		w.forgetOnce(mistaken, false)
+		w.runFor(failoverLimit)
+		w.requireRunning(mistaken, "a fence that it has obeyed")
+	})
+}
+
+// Its followers' next reports would also tell them, but those are two seconds apart.
+func TestAFencedLeaderLosesItsFollowersAtOnce(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		fencer, follower := r.witnesses[0], r.witnesses[1]
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return from == follower && carries(e, replica.KindReport) || to == follower && carries(e, replica.KindRaft)
+		}
+		fencer.orderToForget(r, r.leader)
+		w.until("the leader stops", func() bool { return !r.leader.leads(r) })
+		w.runFor(200 * time.Millisecond)
+		if route, _ := follower.node.Seats.Route(r.ID); route.Leader == r.seatOf(r.leader) {
+			w.failf("%s still follows %s", follower, r.leader)
+		}
+	})
+}
+
+// orderToForget gives the order to this machine alone.
+func (m *machine) orderToForget(r *target, gone *machine) {
+	order := protocol.ForgetRequest{Seats: []protocol.ForgottenSeat{{Range: r.ID, Seat: r.seatOf(gone)}}}
+	m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
 }

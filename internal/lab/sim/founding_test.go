@@ -28,9 +28,9 @@ func beforeFounding(t *testing.T, story func(*world)) {
 	})
 }
 
-// insistOnInit runs init again after every refusal, as the command does.
+// insistOnInit runs init again at once after every refusal.
 func (m *machine) insistOnInit(founded func()) {
-	m.after(100*time.Millisecond, func() {
+	m.after(time.Millisecond, func() {
 		m.node.Init(m.clock(), protocol.InitRequest{}, func(outcome protocol.Fault) {
 			if outcome.Code == protocol.OK {
 				m.w.after(0, founded)

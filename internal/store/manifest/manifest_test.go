@@ -83,6 +83,29 @@ func TestCrashLeavesTheOldStateOrTheNew(t *testing.T) {
 	}
 }
 
+// After a failed sync the edit is readable, though it is on no disk. A start that acts on it may delete files.
+func TestWhatOpenReadsAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
+	disk := vfs.NewMemory()
+	m := open(t, disk)
+	must(t, m.Commit(edit(0)))
+	disk.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return errors.New("injected")
+		}
+		return nil
+	})
+	if m.Commit(edit(1)) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	disk.SetHook(nil)
+	disk.Kill()
+	read := open(t, disk).Stores()
+	disk.Crash(rand.New(rand.NewPCG(1, 1)))
+	if kept := open(t, disk).Stores(); len(read) != 2 || !reflect.DeepEqual(kept, read) {
+		t.Errorf("read %v, and after a power cut %v", read, kept)
+	}
+}
+
 func TestOneBadByteCostsNothing(t *testing.T) {
 	file, want := sample(t)
 	for offset := range int64(len(file)) {
