@@ -123,10 +123,18 @@ func (n *Node) assemble(config Config) (err error) {
 		Self: n.Self, Rand: n.rand, Log: n.Log, Stores: n.Stores, Peers: n.peers,
 		Index: &n.index, Tuning: config.Tuning, Logger: n.logger,
 	}, n.now)
-	if err == nil && len(n.Seats.Ranges()) > 0 {
-		n.balancer.NoteRestart(n.now)
+	if err != nil {
+		return err
 	}
-	return err
+	if len(n.Seats.Ranges()) > 0 {
+		n.balancer.NoteRestart(n.now)
+	} else {
+		// Hints are saved only now and then, and the seeds may be down.
+		for _, addr := range n.Seats.Successors() {
+			n.index.AddContact(addr)
+		}
+	}
+	return nil
 }
 
 // Close releases the files. The background steps must have stopped.

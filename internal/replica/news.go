@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -198,4 +199,19 @@ func (h *Host) Route(id cluster.RangeID) (cluster.Route, bool) {
 	}
 	tombstone, buried := h.tombstones[id]
 	return tombstone.Known, buried
+}
+
+// maxSuccessors bounds the addresses that Successors returns.
+const maxSuccessors = 4 * cluster.Voters
+
+// Successors returns addresses of the nodes that stayed in the ranges which this one has left.
+func (h *Host) Successors() (addrs []string) {
+	for _, id := range slices.Sorted(maps.Keys(h.tombstones)) {
+		for _, other := range h.tombstones[id].Known.Seats {
+			if len(addrs) < maxSuccessors && !slices.Contains(addrs, other.Node.Addr) {
+				addrs = append(addrs, other.Node.Addr)
+			}
+		}
+	}
+	return addrs
 }

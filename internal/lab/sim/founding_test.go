@@ -91,3 +91,24 @@ func TestNodesThatRestartAtNewAddressesFindEachOther(t *testing.T) {
 		w.heal()
 	})
 }
+
+// Its hints are lost and the other seeds are down, but its tombstones name the nodes that took over.
+func TestASeedThatHasGivenUpItsSeatsStillLeadsClientsToTheRanges(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		seed, heir := w.machines[0], w.spare()
+		seed.node.Seats.SetDraining(true)
+		for _, id := range seed.node.Seats.Ranges() {
+			w.keepEverywhere(id, "the seed's seat begins to move", func(r *target) bool { return r.move(seed, heir, true) })
+			w.until("the seed gives it up", func() bool { return !slices.Contains(seed.node.Seats.Ranges(), id) })
+		}
+		w.runFor(2 * time.Second)
+		for _, m := range w.machines[:3] {
+			m.stop(false)
+		}
+		_ = seed.disk.Remove("hints") // it may have saved none
+		seed.start()
+		w.runFor(failoverLimit)
+		w.complain(w.read())
+	})
+}

@@ -20,8 +20,8 @@ func (t *target) asLed() (view replica.LedRange) {
 }
 
 // keepEverywhere makes every seat a keeper, again and again since the balancer wants three, until done.
-func (w *world) keepEverywhere(what string, done func(*target) bool) {
-	w.insist(pointsRange, what, func(r *target) bool {
+func (w *world) keepEverywhere(id cluster.RangeID, what string, done func(*target) bool) {
+	w.insist(id, what, func(r *target) bool {
 		if len(r.witnesses) == 0 {
 			return done(r)
 		}
@@ -54,7 +54,7 @@ func TestAKeeperOnItsWayOutIsNoCopyButStillHasTheHistory(t *testing.T) {
 		heir := w.spare()
 		w.runFor(2 * time.Second)
 		var r *target
-		w.keepEverywhere("a move begins", func(now *target) bool {
+		w.keepEverywhere(pointsRange, "a move begins", func(now *target) bool {
 			r = now
 			return !slices.ContainsFunc(r.asLed().Members, func(m replica.Member) bool { return !m.Whole }) && r.move(r.keepers[0], heir, false)
 		})
@@ -87,7 +87,7 @@ func TestAKeeperBehindTheTrimmedLogIsNotWhole(t *testing.T) {
 		w.weather.jammed.part([]*machine{behind}, w.machines)
 		ledSince := w.now
 		w.underLoad(func() {
-			w.keepEverywhere("the log is trimmed", func(now *target) bool {
+			w.keepEverywhere(pointsRange, "the log is trimmed", func(now *target) bool {
 				if now.leader != r.leader {
 					r, ledSince = now, w.now
 				}
