@@ -6,19 +6,21 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 )
 
-// beforeFounding runs a story on five machines that have met, and whose clocks keep step.
-func beforeFounding(t *testing.T, story func(*world)) {
+// beforeFounding runs a story on machines that have met, and whose clocks keep step. The seeds have the last names.
+func beforeFounding(t *testing.T, machines int, story func(*world)) {
 	t.Helper()
 	t.Parallel()
 	playSeeds(t, func(w *world) {
 		calm(w)
-		for range w.shape.machines {
+		for range machines {
 			w.addMachine()
 		}
+		slices.Reverse(w.machines)
 		for _, m := range w.machines {
 			m.start()
 			m.clockRate = 1
@@ -32,9 +34,10 @@ func beforeFounding(t *testing.T, story func(*world)) {
 func (m *machine) insistOnInit(founded func()) {
 	m.after(time.Millisecond, func() {
 		m.node.Init(m.clock(), protocol.InitRequest{}, func(outcome protocol.Fault) {
-			if outcome.Code == protocol.OK {
+			switch outcome.Code {
+			case protocol.OK:
 				m.w.after(0, founded)
-			} else if outcome.Code == protocol.Unavailable {
+			case protocol.Unavailable:
 				m.insistOnInit(founded)
 			}
 		})
@@ -43,7 +46,7 @@ func (m *machine) insistOnInit(founded func()) {
 
 // Each has claimed itself, and needs the other.
 func TestTwoInitsInStepDoNotBlockEachOtherForEver(t *testing.T) {
-	beforeFounding(t, func(w *world) {
+	beforeFounding(t, cluster.Voters, func(w *world) {
 		founded := false
 		for _, m := range w.machines[:2] {
 			m.insistOnInit(func() { founded = true })
@@ -55,7 +58,7 @@ func TestTwoInitsInStepDoNotBlockEachOtherForEver(t *testing.T) {
 }
 
 func TestAClusterSurvivesABlackoutAsInitReturns(t *testing.T) {
-	beforeFounding(t, func(w *world) {
+	beforeFounding(t, cluster.Voters, func(w *world) {
 		founded := false
 		for _, m := range w.machines {
 			m.stalledUntil = w.now + time.Second
@@ -66,6 +69,25 @@ func TestAClusterSurvivesABlackoutAsInitReturns(t *testing.T) {
 		})
 		w.until("init returns", func() bool { return founded })
 		w.heal()
+	})
+}
+
+// The seeds know only each other, and no message of the tree reaches them unasked.
+func TestSeedsThatAreNotFoundersAskWhoeverToldThemOfTheCluster(t *testing.T) {
+	beforeFounding(t, 8, func(w *world) {
+		seeds, asked, partedAt := w.machines[:3], false, w.now+failoverLimit
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			// Until partedAt they may still count the founders as partners, from before there was a cluster.
+			across := slices.Contains(seeds, from) != slices.Contains(seeds, to)
+			if asked = asked || across && slices.Contains(seeds, from) && len(e.Tree) > 0 && w.now > partedAt; across && !asked {
+				e.Tree, e.Seats = nil, nil
+			}
+			return false
+		}
+		w.machines[7].insistOnInit(func() {})
+		if !w.runUntil(30*time.Second, func() bool { return seeds[0].node.Ready() }) {
+			w.failf("%s has not found the tree", seeds[0])
+		}
 	})
 }
 

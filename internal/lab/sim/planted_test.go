@@ -114,6 +114,10 @@ var plantedBugs = []plantedBug{
 		new: "fresh := !BUG && s.recovery == nil", sign: "no service in the storm",
 	},
 	{
+		name: "skip a seat on a backup's word", file: "replica/forget.go", old: "fences > maxLostDisks",
+		new: "fences > maxLostDisks || BUG && fences > 0", story: "TestABackupBringsBackNoOrderToForget",
+	},
+	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",
