@@ -35,6 +35,8 @@ type peer struct {
 	adoptedAt time.Duration
 	retired   []Incarnation
 
+	twin twin
+
 	// The latest Sent heard, and from which incarnation.
 	echo   time.Duration
 	echoOf Incarnation
@@ -130,7 +132,7 @@ func (t *Table) Receive(now time.Duration, h *Header) bool {
 		return false
 	}
 	p := t.get(h.From)
-	if slices.Contains(p.retired, h.Incarnation) {
+	if p.noteTwin(now, h); slices.Contains(p.retired, h.Incarnation) {
 		return false
 	}
 	if h.Incarnation != p.echoOf || h.Sent > p.echo {

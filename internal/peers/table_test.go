@@ -79,3 +79,20 @@ func TestOwnPauseIsNotCountedAsAPeersSilence(t *testing.T) {
 		t.Errorf("silence is %v", p.a.Silence("b"))
 	}
 }
+
+func TestASecondProcessOfOneNameIsToldFromARestart(t *testing.T) {
+	elsewhere := cluster.Node{Name: nodeB.Name, Addr: "b:2"}
+	for name, bothRun := range map[string]bool{"second process": true, "restart": false} {
+		p := newPair()
+		p.run(true, true)
+		second := New(elsewhere, 3, beat, p.now)
+		for range 4 {
+			header, _ := second.Stamp(p.now, nodeA)
+			p.a.Receive(p.now, &header)
+			p.run(true, bothRun)
+		}
+		if twins := p.a.Twins(); bothRun != (len(twins) == 1 && twins[0] == Twin{nodeB, elsewhere.Addr}) {
+			t.Errorf("%s: %v", name, twins)
+		}
+	}
+}
