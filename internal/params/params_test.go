@@ -44,7 +44,7 @@ func TestSelection(t *testing.T) {
 }
 
 func TestBytes(t *testing.T) {
-	for text, want := range map[string]int64{"4096": 4096, "64MiB": 64 << 20, "2 GB": 2e9, "0": 0, "-1": 0, "1M": 0, "": 0, "99999999TiB": 0} {
+	for text, want := range map[string]int64{"4096": 4096, "64MiB": 64 << 20, "2 GB": 2e9, "0": 0, "-1": 0, "1.5GiB": 3 << 29, "1,5GB": 0, "": 0, "99999999TiB": 0} {
 		if got, err := Bytes(text); got != want || (err != nil) != (want == 0) {
 			t.Errorf("%q: got %d, %v", text, got, err)
 		}

@@ -2,7 +2,6 @@ package params
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -75,17 +74,4 @@ func Zone(text string) (*time.Location, error) {
 		return nil, fmt.Errorf("%.64q is not a time zone such as Europe/Berlin, UTC or +01:00", text)
 	}
 	return zone, nil
-}
-
-// Bytes reads a positive size: a plain count, or one with a unit such as 64MiB or 2GB.
-func Bytes(text string) (int64, error) {
-	digits := strings.TrimRight(text, "kKMGTiB ")
-	unit := map[string]int64{
-		"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12, "KIB": 1 << 10, "MIB": 1 << 20, "GIB": 1 << 30, "TIB": 1 << 40,
-	}[strings.ToUpper(strings.TrimSpace(text[len(digits):]))]
-	count, err := strconv.ParseInt(digits, 10, 64)
-	if err != nil || unit == 0 || count <= 0 || count > math.MaxInt64/unit {
-		return 0, fmt.Errorf("%.64q is not a size such as 1048576, 64MiB or 2GB", text)
-	}
-	return count * unit, nil
 }
