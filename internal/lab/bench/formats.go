@@ -21,6 +21,7 @@ import (
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/meters"
 )
 
@@ -102,7 +103,7 @@ func (c *comparison) run(ctx context.Context, out io.Writer) error {
 	}
 	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !only.MatchString(t.name) })
 	slices.SortStableFunc(c.trials, func(a, b *trial) int { return strings.Compare(a.name, b.name) })
-	if err := sleep(ctx, c.config.Settle); err != nil {
+	if err := ctxtime.Sleep(ctx, c.config.Settle); err != nil {
 		return err
 	}
 	for round := range c.rounds {

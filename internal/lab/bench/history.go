@@ -14,6 +14,7 @@ import (
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/meters"
 )
 
@@ -148,7 +149,7 @@ func persist(ctx context.Context, request func(context.Context) error) (failures
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for ; ; failures++ {
-		if err = request(ctx); err == nil || errors.Is(err, client.ErrDenied) || sleep(ctx, 200*time.Millisecond) != nil {
+		if err = request(ctx); err == nil || errors.Is(err, client.ErrDenied) || ctxtime.Sleep(ctx, 200*time.Millisecond) != nil {
 			return failures, err
 		}
 	}

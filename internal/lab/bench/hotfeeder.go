@@ -14,6 +14,7 @@ import (
 	"meterline/client"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 )
 
 // A run with --hot-feeder aims the whole burst at one feeder. Closed loops first
@@ -89,7 +90,7 @@ func (s *schedule) sendHotFeeder(ctx context.Context) error {
 	if err := s.sendQueries(ctx, s.mix.Burst, c.Rate, 0, c.Warmup); err != nil {
 		return err
 	}
-	if err := sleep(ctx, c.Warmup-s.elapsed()); err != nil {
+	if err := ctxtime.Sleep(ctx, c.Warmup-s.elapsed()); err != nil {
 		return err
 	}
 	s.report.RateAlone = s.rateAlone(ctx)
@@ -120,7 +121,7 @@ func (s *schedule) rateAlone(ctx context.Context) (best float64) {
 
 func (s *schedule) watchHotFeeder(ctx context.Context) {
 	for _, bound := range s.bounds[1:] {
-		if sleep(ctx, bound-s.elapsed()) != nil {
+		if ctxtime.Sleep(ctx, bound-s.elapsed()) != nil {
 			return
 		}
 		// An overloaded feeder may refuse this query too.

@@ -14,6 +14,7 @@ import (
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/meters"
 )
 
@@ -114,7 +115,7 @@ func (s *schedule) periodAt(due time.Duration) *report.Period {
 func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) error {
 	var ownBefore time.Duration
 	for i, bound := range s.bounds {
-		if err := sleep(ctx, bound-s.elapsed()); err != nil {
+		if err := ctxtime.Sleep(ctx, bound-s.elapsed()); err != nil {
 			return err
 		}
 		own, used := usage.OwnCPU(), s.monitor.Cut(ctx)
@@ -177,7 +178,7 @@ func (s *schedule) dispatch(ctx context.Context, requests *crew, due time.Durati
 	if runtime.GOMAXPROCS(0) == 1 {
 		coarse = 0 // A nap would hold the only thread that can take in answers.
 	}
-	if wait := due - s.elapsed(); wait > coarse && sleep(ctx, wait-coarse) != nil {
+	if wait := due - s.elapsed(); wait > coarse && ctxtime.Sleep(ctx, wait-coarse) != nil {
 		return
 	}
 	for wait := due - s.elapsed(); wait > 0; wait = due - s.elapsed() {

@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/localcluster"
 )
 
@@ -106,7 +107,7 @@ func awaitPeer(ctx context.Context, program *localcluster.Program, h *target.HTT
 		if err := program.Failure(); err != nil {
 			return fmt.Errorf("the peer %w", err)
 		}
-		if err := sleep(ctx, 50*time.Millisecond); err != nil {
+		if err := ctxtime.Sleep(ctx, 50*time.Millisecond); err != nil {
 			return fmt.Errorf("waiting for the peer: %w", err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/verify"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/meters"
 )
 
@@ -102,7 +103,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.provideHistory(ctx); err != nil {
 		return err
 	}
-	if err := sleep(ctx, c.Settle); err != nil {
+	if err := ctxtime.Sleep(ctx, c.Settle); err != nil {
 		return err
 	}
 	if c.HotFeeder != 0 {
@@ -231,12 +232,4 @@ func (r *run) describe() []string {
 	note(c.Drain, "unchecked answers were not decoded, and their points are not counted")
 	note(c.Peer != "", "answers may be unsorted, repeat live points or show them %v late; values count to three decimals", verify.VisibleWithin)
 	return lines
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err()
 }

@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/meters"
 )
 
@@ -25,7 +26,7 @@ func saturatedRounds(owned, batchMeters int) int {
 // saturate runs each kind of query alone and then live writes alone, each as a
 // period of its own, so that all the servers' CPU can be put down to it.
 func (r *run) saturate(ctx context.Context) error {
-	if err := sleep(ctx, -r.elapsed()); err != nil {
+	if err := ctxtime.Sleep(ctx, -r.elapsed()); err != nil {
 		return err
 	}
 	for _, kind := range r.mix.Kinds() {

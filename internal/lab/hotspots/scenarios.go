@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/ctxtime"
 	"meterline/internal/localcluster"
 	"meterline/internal/meters"
 )
@@ -141,7 +142,7 @@ func queryOneFeeder(ctx context.Context, r *run) error {
 func absence(leave, come func(*localcluster.Cluster, int) error) func(context.Context, *run) error {
 	return func(ctx context.Context, r *run) error {
 		r.work.Go(func() {
-			_ = sleep(ctx, 30*time.Second) // it comes back even if the run is over, to be stopped
+			_ = ctxtime.Sleep(ctx, 30*time.Second) // it comes back even if the run is over, to be stopped
 			r.note(ctx, come(r.cluster, victim))
 		})
 		return leave(r.cluster, victim)

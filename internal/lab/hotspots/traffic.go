@@ -27,15 +27,6 @@ var epoch = time.Date(2026, time.March, 1, 0, 0, 0, 0, time.UTC)
 
 var batches = sync.Pool{New: func() any { return new(client.Batch) }}
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // flow repeats a request at a rate, or as near it as the cluster allows, until the context ends.
 func (r *run) flow(ctx context.Context, perSecond float64, request func(ctx context.Context, n int64) error) {
 	pace := rate.NewLimiter(rate.Limit(perSecond), flowWorkers)

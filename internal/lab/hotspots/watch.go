@@ -12,6 +12,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/lab/bench/usage"
+	"meterline/internal/lab/ctxtime"
 )
 
 // Window is what happened between two samples, on the nodes that answered both.
@@ -102,7 +103,7 @@ func (r *run) watch(ctx context.Context, from, to time.Duration) ([]Window, erro
 	var windows []Window
 	began, before := time.Now(), r.sample(ctx)
 	for end := from + r.Window; end <= to; end += r.Window {
-		if err := sleep(ctx, time.Until(began.Add(end-from))); err != nil {
+		if err := ctxtime.Sleep(ctx, time.Until(began.Add(end-from))); err != nil {
 			return windows, err
 		}
 		after := r.sample(ctx)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/ctxtime"
 )
 
 const (
@@ -184,17 +185,8 @@ func (c *Cluster) await(ctx context.Context, lasting time.Duration, condition fu
 		case err != nil:
 			failed = time.Now()
 		}
-		if err := errors.Join(c.crashed(), sleep(ctx, pollPeriod)); err != nil {
+		if err := errors.Join(c.crashed(), ctxtime.Sleep(ctx, pollPeriod)); err != nil {
 			return err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

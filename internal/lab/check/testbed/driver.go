@@ -12,6 +12,7 @@ import (
 	"meterline/client"
 	"meterline/internal/lab/check/history"
 	"meterline/internal/lab/check/verify"
+	"meterline/internal/lab/ctxtime"
 )
 
 const (
@@ -99,7 +100,7 @@ func (d *Driver) inflict(ctx context.Context, h harm) error {
 	time.Sleep(signalDelay)
 	f.From = d.Record.Now()
 	if err == nil {
-		err = sleep(ctx, h.lasts)
+		err = ctxtime.Sleep(ctx, h.lasts)
 	}
 	f.Until = d.Record.Now()
 	if h.undo != nil {
@@ -108,7 +109,7 @@ func (d *Driver) inflict(ctx context.Context, h harm) error {
 	f.End = d.Record.Now()
 	d.Record.Faults.Add(&f)
 	if err == nil && len(h.down) > 2 {
-		err = sleep(ctx, rest)
+		err = ctxtime.Sleep(ctx, rest)
 	}
 	return err
 }

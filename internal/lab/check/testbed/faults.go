@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"meterline/internal/lab/ctxtime"
 )
 
 type scenario struct {
@@ -70,7 +72,7 @@ func (d *Driver) crash(ctx context.Context, nodes []*node, lasts time.Duration, 
 }
 
 func (d *Driver) destroyTwoDisks(ctx context.Context) error {
-	return errors.Join(d.crash(ctx, d.leaderFirst()[:2], time.Second, (*node).wipe), sleep(ctx, hold))
+	return errors.Join(d.crash(ctx, d.leaderFirst()[:2], time.Second, (*node).wipe), ctxtime.Sleep(ctx, hold))
 }
 
 func (d *Driver) killAllDestroyTwo(ctx context.Context) error {
@@ -85,7 +87,7 @@ func (d *Driver) killAllForgetOne(ctx context.Context) error {
 		do:   func() error { return kill(nodes) },
 		undo: func() error {
 			d.dismiss(lost)
-			if err := errors.Join(d.Cluster.start(d.Cluster.nodes), sleep(ctx, hold/2)); err != nil {
+			if err := errors.Join(d.Cluster.start(d.Cluster.nodes), ctxtime.Sleep(ctx, hold/2)); err != nil {
 				return err
 			}
 			return d.Cluster.admin.Forget(ctx, lost.addr, false)
@@ -160,7 +162,7 @@ func (d *Driver) restoreTwoDisks(ctx context.Context) error {
 	if err := d.backUp(ctx, nodes); err != nil {
 		return err
 	}
-	return errors.Join(d.crash(ctx, nodes, time.Second, (*node).restore), sleep(ctx, hold))
+	return errors.Join(d.crash(ctx, nodes, time.Second, (*node).restore), ctxtime.Sleep(ctx, hold))
 }
 
 // restoreAmongLaggards tempts a range to lose writes. Its three keepers
@@ -204,7 +206,7 @@ func (d *Driver) fillDisks(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(sleep(ctx, hold/2), d.Cluster.awaitHealth(ctx), d.crash(ctx, nodes[:1], time.Second))
+	return errors.Join(ctxtime.Sleep(ctx, hold/2), d.Cluster.awaitHealth(ctx), d.crash(ctx, nodes[:1], time.Second))
 }
 
 func (d *Driver) rollingRestart(ctx context.Context) error {
@@ -213,11 +215,11 @@ func (d *Driver) rollingRestart(ctx context.Context) error {
 		if err := d.inflict(ctx, harm{down: one, do: n.terminate, undo: func() error { return d.Cluster.start(one) }}); err != nil {
 			return err
 		}
-		if err := errors.Join(d.awaitReady(ctx, n), sleep(ctx, 2*time.Second)); err != nil {
+		if err := errors.Join(d.awaitReady(ctx, n), ctxtime.Sleep(ctx, 2*time.Second)); err != nil {
 			return err
 		}
 	}
-	return sleep(ctx, rest)
+	return ctxtime.Sleep(ctx, rest)
 }
 
 func (d *Driver) join(ctx context.Context) error {
@@ -245,7 +247,7 @@ func (d *Driver) joinAndLeave(ctx context.Context) error {
 			leaving, cancel := context.WithTimeout(ctx, healLimit)
 			defer cancel()
 			// The sleep lets HTTP requests that it had already taken finish.
-			return errors.Join(d.Cluster.admin.Leave(leaving, leaver.addr, nil), sleep(ctx, hold/2), kill([]*node{leaver}))
+			return errors.Join(d.Cluster.admin.Leave(leaving, leaver.addr, nil), ctxtime.Sleep(ctx, hold/2), kill([]*node{leaver}))
 		},
 	})
 }
