@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 const (

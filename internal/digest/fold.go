@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meterline/internal/block"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // Row describes one bucket, which is never empty.

@@ -8,7 +8,7 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // sampleBody is a total of two meters, the second of which goes on in the next frame.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // Digester reduces a scan's runs to something smaller, a piece at a time.

@@ -9,7 +9,7 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // eachPiece reads a digest, and returns how many points were looked at.

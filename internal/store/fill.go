@@ -7,8 +7,8 @@ import (
 
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/head"
-	"meterline/internal/store/run"
 )
 
 // ErrHoleGone reports that a Filler's hole was filled by another, or left the store.

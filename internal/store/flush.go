@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/head"
-	"meterline/internal/store/run"
 )
 
 // Flush writes the oldest frozen head to files, saves what has changed, and

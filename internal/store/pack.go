@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meterline/internal/block"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 	"meterline/internal/store/segment"
 	"meterline/internal/vfs"
 )

@@ -5,7 +5,7 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/chunk"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // minPartBytes is the size below which copying is cheaper than one more part in a socket write.

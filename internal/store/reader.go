@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/head"
-	"meterline/internal/store/run"
 	"meterline/internal/store/segment"
 )
 

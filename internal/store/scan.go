@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // Piece is one step of a scan.

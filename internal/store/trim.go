@@ -7,7 +7,7 @@ import (
 	"meterline/internal/block"
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // digestFrames turns frames of blocks into frames of a digest that are cut at the same keys.

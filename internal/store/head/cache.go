@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 const (

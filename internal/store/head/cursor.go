@@ -5,8 +5,8 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/prefetch"
-	"meterline/internal/store/run"
 )
 
 // Cursor is a run.Cursor over a head's points that meet a selection. It sees

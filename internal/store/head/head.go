@@ -16,8 +16,8 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/block"
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/prefetch"
-	"meterline/internal/store/run"
 )
 
 const (

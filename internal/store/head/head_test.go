@@ -13,7 +13,7 @@ import (
 
 	"meterline/internal/batch"
 	"meterline/internal/keys"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 type model map[keys.Key]uint64

@@ -5,8 +5,8 @@ import (
 
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
+	"meterline/internal/run"
 	"meterline/internal/store/prefetch"
-	"meterline/internal/store/run"
 )
 
 // Mapping is a whole file in memory.

@@ -10,7 +10,7 @@ import (
 	"meterline/client"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/meters"
-	"meterline/internal/store/run"
+	"meterline/internal/run"
 )
 
 // Client reads and writes through the Go client.
