@@ -138,20 +138,13 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 			repairs++
 			continue
 		}
-		if !b.fanOut(r) && !b.trimKeepers(r) {
-			b.splitOrSpread(r)
+		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
+			continue
+		}
+		if !b.relieveHot(r) {
+			b.spread(r)
 		}
 	}
-}
-
-func (b *Balancer) splitOrSpread(r *Range) bool {
-	switch {
-	case !r.healthy():
-		return b.splitLarge(r)
-	case b.swamped(r) && r.Stats.Bytes <= b.policy.SplitBytes:
-		return b.spread(r) || b.splitLarge(r) || b.relieveHot(r)
-	}
-	return b.splitLarge(r) || b.relieveHot(r) || b.spread(r)
 }
 
 // maxRepairsAtOnce spreads out the moves that follow a loss, worst-off ranges first,

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/replica"
 )
 
 // Many leaders act on the same reports, which are seconds old. If each took the
@@ -64,12 +63,6 @@ func (b *Balancer) spread(r *Range) bool {
 // haste returns how many times more often than usual a machine's seats look for another.
 func (b *Balancer) haste(m *cluster.Machine) float64 {
 	return min(max(max(b.level(m, bytesHeld), b.level(m, seatsHeld))/graveLevel, 1), maxHaste)
-}
-
-// swamped reports whether a range has a seat on a machine that holds far too much, as a founder does.
-// Under a first load such a range is always due to split, and would never get to move.
-func (b *Balancer) swamped(r *Range) bool {
-	return r.count(func(m *replica.Member) bool { return b.haste(&m.Machine) > 1 }) > 0
 }
 
 // grounds returns what the log says of a move for balance: its rule, and the levels of the two machines.
