@@ -82,11 +82,13 @@ type Call struct {
 	latency  time.Duration
 	answered bool
 	// silent means that the call counts in its node's window.
-	silent  bool
-	closed  bool
-	frames  [][]byte
-	err     error
-	failure Failure
+	silent bool
+	// backlogged means that it counts in the client's backlog.
+	backlogged bool
+	closed     bool
+	frames     [][]byte
+	err        error
+	failure    Failure
 }
 
 // Deliver hands over the next reply frame, which must stay intact until released.

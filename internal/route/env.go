@@ -31,7 +31,7 @@ type env struct {
 	// that a slow reader never makes a range look stuck.
 	waited  time.Duration
 	waiting bool
-	// slowness is added to the waits of a write's searches, which would otherwise swamp a slow cluster.
+	// slowness is added to the waits before another node is asked, which would otherwise swamp a slow cluster or client.
 	slowness time.Duration
 	trace    Trace
 	// draining means that the blocks in frames are not wanted.

@@ -164,9 +164,9 @@ func (r *Router) Reached(now time.Duration, addr string, answered bool) {
 }
 
 func (r *Router) callStarted(call *Call) {
-	if call.Method == protocol.MethodScan {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.backlog.add(call); call.Method == protocol.MethodScan {
 		n := r.health.node(call.Addr)
 		n.scans, n.window.silent, call.silent = n.scans+1, n.window.silent+1, true
 		r.hedging.earn()
@@ -176,6 +176,7 @@ func (r *Router) callStarted(call *Call) {
 func (r *Router) callEnded(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.backlog.settle(now, call)
 	n := r.health.node(call.Addr)
 	if call.Method == protocol.MethodScan {
 		n.scans = max(0, n.scans-1)
@@ -195,6 +196,7 @@ func (r *Router) served(now time.Duration, call *Call) {
 	n := r.health.node(call.Addr)
 	n.strikes, n.probeGap = 0, 0
 	r.health.answered(now, &n.window, call)
+	r.backlog.settle(now, call)
 	n.measure(now, call.latency)
 	r.hedging.observe(call.latency)
 }

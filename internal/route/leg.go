@@ -147,7 +147,7 @@ func (l *leg) call(at place) {
 	keepers := l.untried(at, buffer[:0])
 	if len(keepers) == 0 {
 		// The route may be stale, so look for a better one while waiting.
-		if len(l.calls) == 0 || l.env.due(l.quiet+maxHedgeDelay/2) {
+		if len(l.calls) == 0 || l.env.due(l.quiet+maxHedgeDelay/2+l.env.slowness) {
 			l.locate()
 		}
 		if l.retryAt == 0 {
@@ -196,7 +196,7 @@ func (l *leg) choose(keepers []string) string {
 func (l *leg) untried(at place, keepers []string) []string {
 	for _, seat := range at.route.Seats {
 		addr := seat.Node.Addr
-		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reaskAfter) })
+		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reaskAfter+l.env.slowness) })
 		if (seat.Keeper || l.rounds%witnessEvery == witnessEvery/2) && !open && !slices.Contains(l.tried, addr) {
 			keepers = append(keepers, addr)
 		}
@@ -217,7 +217,7 @@ func (l *leg) hedgeDue(keepers []string) bool {
 		return false
 	}
 	// Racing every scan that is only queued would multiply the queues.
-	if l.env.due(l.quiet+maxHedgeDelay) && !r.queueing(l.env.now, l.calls[len(l.calls)-1].Addr) {
+	if l.env.due(l.quiet+maxHedgeDelay+l.env.slowness) && !r.queueing(l.env.now, l.calls[len(l.calls)-1].Addr) {
 		return true
 	}
 	return !r.crowded(l.env.now, keepers, 1) && r.affordHedge()

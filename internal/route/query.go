@@ -116,6 +116,7 @@ func (q *Query) Step(now time.Duration) {
 	if q.done {
 		return
 	}
+	q.slowness = q.router.backlog.slowness.get()
 	if q.begin(now); !q.admitted {
 		q.admitted = true
 		if q.admit(); q.err != nil {

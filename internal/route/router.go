@@ -45,6 +45,7 @@ type Router struct {
 	rand    *rand.Rand
 	health  health
 	hedging hedging
+	backlog backlog
 	// writers is a stack, so that the next write fences one just abandoned.
 	writers []*writer
 }
