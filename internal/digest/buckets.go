@@ -36,6 +36,16 @@ func (b *Buckets) Count(from, to int64) int64 {
 	return (to/1e9 - from/1e9 + length - 1) / length
 }
 
+// areUTCHours reports whether every bucket is an hour of UTC, as it is in most zones.
+func (b *Buckets) areUTCHours() bool {
+	for i, shift := range b.Zone {
+		if shift.Offset%3600 != 0 || i > 0 && shift.At%3600 != 0 {
+			return false
+		}
+	}
+	return b.Seconds == 3600
+}
+
 // appendEdges appends the start of each bucket from first's to last's, and the end of that one.
 func (b *Buckets) appendEdges(edges []int64, first, last int64) []int64 {
 	start, end := b.Around(first)

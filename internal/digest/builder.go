@@ -21,6 +21,8 @@ type Builder struct {
 	kind      Kind
 	selection keys.Selection
 	folder    Folder
+	// passHours says that a block's stored hours are the very rows that are asked for.
+	passHours bool
 
 	body []byte
 	work int
@@ -41,6 +43,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
 	b.folder.sumsOnly, b.folder.edges = spec.Kind == Totals, b.folder.edges[:0]
+	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
 }
 
@@ -69,6 +72,13 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.from, b.to = b.selection.Window(r.Series)
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
+	if b.passHours && r.Hours != nil && b.from <= r.First && r.Last < b.to {
+		if count, _, _ := r.Hours.Extent(); count > 0 {
+			b.sendRows()
+			b.body = appendHoursRecord(b.body, b.series, r.Hours)
+			return nil, nil
+		}
+	}
 	b.rows, err = b.folder.run(b.rows, r, b.from, b.to)
 	return nil, err
 }
@@ -95,14 +105,17 @@ func (b *Builder) endSeries(ended bool) {
 	if whole && len(b.rows) == 0 && f.sums.Plain && b.total.addSums(channel, f.edges, &f.sums) {
 		f.sums.Reset()
 	}
-	switch b.rows = f.flush(b.rows); {
-	case len(b.rows) == 0:
-	case whole:
+	if b.rows = f.flush(b.rows); whole && len(b.rows) > 0 {
 		b.total.AddMeans(channel, b.rows)
-	default:
-		b.body = appendRecord(b.body, b.series, b.rows)
+		b.rows = b.rows[:0]
 	}
-	b.rows = b.rows[:0]
+	b.sendRows()
+}
+
+func (b *Builder) sendRows() {
+	if len(b.rows) > 0 {
+		b.body, b.rows = appendRecord(b.body, b.series, b.rows), b.rows[:0]
+	}
 }
 
 // Size is the frame's bytes so far, or their like in work if that is more.

@@ -13,8 +13,8 @@ import (
 	"meterline/internal/keys"
 )
 
-// A frame's body is a version byte, records, and a checksum. A record is a key
-// and some rows. docs/summaries.md gives every byte.
+// A frame's body is a version byte, records, and a checksum. A record is a key and either
+// some rows or a block's stored hours. docs/summaries.md gives every byte.
 const (
 	version      = 1
 	rowBytes     = 7 * 8
@@ -28,9 +28,16 @@ var (
 	errMalformed = errors.New("malformed digest")
 )
 
+func appendCounted(dst, b []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+func appendHoursRecord(dst, key []byte, hours block.Hours) []byte {
+	return appendCounted(append(appendCounted(dst, key), 0), hours)
+}
+
 func appendRecord(dst, key []byte, rows []Row) []byte {
-	dst = append(binary.AppendUvarint(dst, uint64(len(key))), key...)
-	dst = binary.AppendUvarint(dst, uint64(len(rows)))
+	dst = binary.AppendUvarint(appendCounted(dst, key), uint64(len(rows)))
 	at := len(dst)
 	dst = slices.Grow(dst, len(rows)*rowBytes)[:at+len(rows)*rowBytes]
 	for i := range rows {
@@ -41,7 +48,7 @@ func appendRecord(dst, key []byte, rows []Row) []byte {
 			binary.LittleEndian.PutUint64(out[16+8*j:], math.Float64bits(value))
 		}
 	}
-	return dst
+	return appendCounted(dst, nil)
 }
 
 func seal(body []byte) []byte {
@@ -51,6 +58,7 @@ func seal(body []byte) []byte {
 // Reader steps through the records of a body that has passed Check.
 type Reader struct {
 	rest, key, rows []byte
+	hours           block.Hours
 }
 
 // NewReader returns a Reader placed before the first record.
@@ -61,6 +69,9 @@ func (r *Reader) Next() bool {
 	key, rest, ok := cutCounted(r.rest, 1)
 	if ok {
 		r.rows, rest, ok = cutCounted(rest, rowBytes)
+	}
+	if ok {
+		r.hours, rest, ok = cutCounted(rest, 1)
 	}
 	if ok {
 		r.key, r.rest = key, rest
@@ -83,8 +94,20 @@ func (r *Reader) Series() []byte { return r.key }
 // Total returns the channel if the current record holds totals, and not a series.
 func (r *Reader) Total() (channel []byte, ok bool) { return bytes.CutPrefix(r.key, []byte{totalTag}) }
 
-// AppendRows appends the current record's rows.
+// usualHours is room for the hours of a block of readings 10 s apart.
+const usualHours = 16
+
+// AppendRows appends the current record's rows. Their last bucket may go on in the next record.
 func (r *Reader) AppendRows(dst []Row) []Row {
+	if len(r.hours) > 0 {
+		hours, start := r.hours.Append(make([]block.Summary, 0, usualHours))
+		for i, hour := range hours {
+			if hour.Count > 0 {
+				dst = append(dst, Row{start + int64(i)*block.Hour, hour})
+			}
+		}
+		return dst
+	}
 	dst = slices.Grow(dst, len(r.rows)/rowBytes)
 	for rest := r.rows; len(rest) > 0; rest = rest[rowBytes:] {
 		in := (*[rowBytes]byte)(rest)
@@ -107,6 +130,7 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		return fmt.Errorf("digest version %d is unknown: the node may be newer than this client", body[0])
 	}
 	var previous []byte
+	var reached int64
 	r := NewReader(body)
 	for r.Next() {
 		_, _, _, sound := keys.Cut(r.key)
@@ -114,10 +138,16 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		if _, total := r.Total(); total {
 			sound = kind == Totals
 		}
-		if !sound || bytes.Compare(previous, r.key) >= 0 || kind.Lists() != (len(r.rows) == 0) || !ascending(r.rows) {
+		first, last, ascends := r.starts()
+		if kind.Lists() {
+			ascends = len(r.rows)+len(r.hours) == 0
+		}
+		order := bytes.Compare(previous, r.key)
+		follows := order < 0 || order == 0 && kind == Summaries && reached <= first
+		if !sound || !ascends || !follows || len(r.hours) > 0 && kind != Summaries {
 			return fmt.Errorf("%w: a bad record for %q", errMalformed, r.key)
 		}
-		previous = r.key
+		previous, reached = r.key, last
 	}
 	if len(r.rest) > 0 {
 		return errMalformed
@@ -125,13 +155,19 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 	return nil
 }
 
-// ascending reports whether encoded rows are in time order, with none empty.
-func ascending(rows []byte) bool {
-	number := func(at int) int64 { return int64(binary.LittleEndian.Uint64(rows[at:])) }
-	for at := 0; at < len(rows); at += rowBytes {
+// starts returns when the current record's first and last bucket begin, if it has some, in time order and with none empty.
+func (r *Reader) starts() (first, last int64, ok bool) {
+	if len(r.rows) == 0 {
+		if rows := r.AppendRows(make([]Row, 0, usualHours)); len(rows) > 0 {
+			return rows[0].Start, rows[len(rows)-1].Start, true
+		}
+		return 0, 0, false
+	}
+	number := func(at int) int64 { return int64(binary.LittleEndian.Uint64(r.rows[at:])) }
+	for at := 0; at < len(r.rows); at += rowBytes {
 		if number(at+8) <= 0 || at > 0 && number(at) <= number(at-rowBytes) {
-			return false
+			return 0, 0, false
 		}
 	}
-	return true
+	return number(0), number(len(r.rows) - rowBytes), len(r.hours) == 0
 }

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"encoding/hex"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func sampleBody(t testing.TB) []byte {
 }
 
 func TestVersion1(t *testing.T) {
-	const want = "010620020e01027701005847f80d0000000200000000000000000000000000f03f00000000000000400000000000000840000000000000f03f000000000000004002ff7701005847f80d0000000100000000000000000000000000f83f000000000000f83f000000000000f83f000000000000000000000000000000009c1aa77e"
+	const want = "010620020e01027701005847f80d0000000200000000000000000000000000f03f00000000000000400000000000000840000000000000f03f00000000000000400002ff7701005847f80d0000000100000000000000000000000000f83f000000000000f83f000000000000f83f0000000000000000000000000000000000ceb69a39"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
@@ -49,12 +50,96 @@ func TestVersion1(t *testing.T) {
 	}
 }
 
+var sampleSeries = keys.AppendSeries(nil, "14", "1", "w")
+
+// denseRun is a block of whole values about 10 s apart, with a gap of three hours, and with its hours if it is long enough.
+func denseRun(rng *rand.Rand, start int64, n int) (r run.Run, times []int64, values []float64) {
+	for i := range int64(n) {
+		times, values = append(times, start+i*10e9+i/2500*3*block.Hour), append(values, float64(rng.IntN(900)))
+	}
+	r = run.OfBlock(sampleSeries, block.Append(nil, times, values))
+	r.Hours = r.Block.AppendHours(nil)
+	return r, times, values
+}
+
+func TestStoredHoursArePassedOnOnlyWhereTheyAreTheAnswer(t *testing.T) {
+	// Lord Howe's clocks go from half an hour off UTC's hours to none, within these days.
+	for name, passed := range map[string]bool{"UTC": true, "Australia/Sydney": true, "Asia/Kolkata": false, "Australia/Lord_Howe": false} {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		rng, hoursRecords := rand.New(rand.NewPCG(1, 2)), 0
+		for range 20 {
+			at, selection := time.Date(2026, 10, 2, 0, 0, 0, 0, time.UTC).UnixNano(), keys.All(keys.Everything)
+			selection.From, selection.To = at+rng.Int64N(24)*block.Hour/2, at+(48+rng.Int64N(96))*block.Hour/2
+			spec := Spec{Summaries, *mustBuckets(t, time.Hour, 0, zone, selection.From, selection.To)}
+			b, plain := NewBuilder(&spec, selection), Folder{Buckets: &spec.Buckets}
+			b.Begin(keys.Everything.Start)
+			var got, want []Row
+			for range 9 {
+				r, times, values := denseRun(rng, at, []int{1, 100, 2000, 4096}[rng.IntN(4)])
+				if _, err := b.Add(&r); err != nil {
+					t.Fatal(err)
+				}
+				inside := (&run.Points{Times: times, Values: values}).Between(selection.From, selection.To)
+				want, at = plain.Points(want, inside.Times, inside.Values), r.Last+10e9
+			}
+			body := b.End(keys.Everything.End)
+			for r := NewReader(body); r.Next(); hoursRecords += min(len(r.hours), 1) {
+				for _, row := range r.AppendRows(nil) {
+					got = extend(got, row.Start, &row.Summary)
+				}
+			}
+			if err := Check(body, Summaries, keys.Everything); err != nil || !slices.Equal(got, want) {
+				t.Fatalf("%s: got %v and %v, want %v", name, err, got, want)
+			}
+			b.Close()
+		}
+		if (hoursRecords > 0) != passed {
+			t.Errorf("%s: %d records held stored hours", name, hoursRecords)
+		}
+	}
+}
+
+func sampleHours() block.Hours {
+	r, _, _ := denseRun(rand.New(rand.NewPCG(1, 1)), 10*block.Hour, 2000)
+	return r.Hours
+}
+
+func TestCheckOfStoredHours(t *testing.T) {
+	hours := appendHoursRecord(nil, sampleSeries, sampleHours())
+	row := func(hour int64) []byte {
+		return appendRecord(nil, sampleSeries, []Row{{hour * block.Hour, block.Summary{Count: 1}}})
+	}
+	for name, c := range map[string]struct {
+		kind    Kind
+		records []byte
+		sound   bool
+	}{
+		"sharing both ends":   {Summaries, slices.Concat(row(10), hours, row(15)), true},
+		"after a later row":   {Summaries, slices.Concat(row(11), hours), false},
+		"before an early row": {Summaries, slices.Concat(hours, row(14)), false},
+		"twice":               {Summaries, slices.Concat(hours, hours), false},
+		"cut short":           {Summaries, appendHoursRecord(nil, sampleSeries, sampleHours()[:20]), false},
+		"neither":             {Summaries, appendRecord(nil, sampleSeries, nil), false},
+		"both":                {Summaries, appendCounted(row(9)[:len(row(9))-1], sampleHours()), false},
+		"in a total":          {Totals, hours, false},
+		"in a listing":        {Channels, hours, false},
+	} {
+		if err := Check(seal(append([]byte{version}, c.records...)), c.kind, keys.Everything); (err == nil) != c.sound {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func FuzzCheck(f *testing.F) {
 	body := sampleBody(f)
 	f.Add(body[:len(body)-checksumSize])
+	f.Add(appendHoursRecord([]byte{version}, sampleSeries, sampleHours()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body := seal(slices.Clone(data))
-		if Check(body, Totals, keys.Everything) != nil {
+		if Check(body, Totals, keys.Everything) != nil && Check(body, Summaries, keys.Everything) != nil {
 			return
 		}
 		for r := NewReader(body); r.Next(); {
