@@ -13,8 +13,8 @@ import (
 	"meterline/internal/keys"
 )
 
-// arrowBatchRows keeps a record batch within a core's cache.
-const arrowBatchRows = 32 << 10
+// arrowBatchRows keeps a record batch within a core's cache, and lets its columns of numbers leave without a copy.
+const arrowBatchRows = largeBytes / 8
 
 // Names are dictionaries with 32-bit indexes: readers cannot join batches
 // whose dictionaries together outgrow the index type.

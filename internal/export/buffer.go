@@ -9,6 +9,8 @@ const (
 	// bufferBytes is how much output is gathered for one write. With its last row and
 	// HTTP's framing, it fills eight of the kernel's 64 KB packets and begins no ninth.
 	bufferBytes = 508 << 10
+	// largeBytes is worth a write of its own.
+	largeBytes = bufferBytes / 2
 	// rowRoom is more than any one row takes, so that a buffer never grows.
 	rowRoom = 8 << 10
 )
@@ -46,10 +48,11 @@ func (b *buffer) send(p []byte) {
 
 // Write passes large slices on without copying them.
 func (b *buffer) Write(p []byte) (int, error) {
-	if len(b.data)+len(p) > bufferBytes {
+	large := len(p) >= largeBytes
+	if large || len(b.data)+len(p) > bufferBytes {
 		_ = b.flush() // the error is kept
 	}
-	if len(p) >= bufferBytes {
+	if large {
 		b.send(p)
 	} else {
 		b.data = append(b.data, p...)
