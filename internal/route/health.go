@@ -31,6 +31,7 @@ type health struct {
 	probes []string
 	// probesDue says, without the lock, that probes is not empty.
 	probesDue atomic.Bool
+	own       ownWindow
 	// windowsUntil is when the last window ends.
 	windowsUntil published
 }
@@ -169,6 +170,7 @@ func (r *Router) callStarted(call *Call) {
 	if r.backlog.add(call); call.Method == protocol.MethodScan {
 		n := r.health.node(call.Addr)
 		n.scans, n.window.silent, call.silent = n.scans+1, n.window.silent+1, true
+		r.health.own.silent++
 		r.hedging.earn()
 	}
 }
@@ -180,7 +182,7 @@ func (r *Router) callEnded(now time.Duration, call *Call) {
 	n := r.health.node(call.Addr)
 	if call.Method == protocol.MethodScan {
 		n.scans = max(0, n.scans-1)
-		n.window.settle(call)
+		r.health.settle(&n.window, call)
 	}
 	if call.blamesNode() {
 		n.strike(now, suspectStrikes)
