@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -28,19 +27,6 @@ const (
 	longQueue                           = 64
 )
 
-// When it is the client whose core or link is full, every node looks slow and none
-// has a long queue. So the client has one more window, for all of its scans. Only
-// a run of late answers with no prompt one among them narrows it, which a slow node
-// alone cannot bring about while others are being asked.
-type ownWindow struct {
-	window
-	// quickest is the best wait ever seen, so that mere distance is not taken for a queue.
-	quickest time.Duration
-}
-
-// queuedSilence is how long a client that is behind takes a silent node to be answering still.
-const queuedSilence = time.Second
-
 type window struct {
 	// silent counts the scans that have had no frame yet.
 	silent  int
@@ -57,28 +43,17 @@ func (w *window) full(now time.Duration, slack int) bool {
 }
 
 // settle notes that a scan is no longer silent.
-func (h *health) settle(w *window, call *Call) {
+func (w *window) settle(call *Call) {
 	if call.silent {
-		call.silent, w.silent, h.own.silent = false, max(w.silent-1, 0), max(h.own.silent-1, 0)
+		call.silent, w.silent = false, max(w.silent-1, 0)
 	}
 }
 
 // answered notes the first good frame of a scan.
 func (h *health) answered(now time.Duration, w *window, call *Call) {
-	h.settle(w, call)
-	wait, own := now-call.started, &h.own
-	h.adjust(now, w, wait)
-	own.quickest = min(cmp.Or(own.quickest, wait), wait)
-	if wait -= own.quickest; wait <= lateAfter {
-		own.lateAt = 0
-	}
-	h.adjust(now, &own.window, wait)
-	own.width = max(own.width, longQueue)
-}
-
-func (h *health) adjust(now time.Duration, w *window, wait time.Duration) {
-	if w.answeredAt = now; wait > lateAfter && w.silent > longQueue {
-		if w.lateAt == 0 || now-w.lateAt > lateMemory {
+	w.answeredAt = now
+	if w.settle(call); now-call.started > lateAfter && w.silent > longQueue {
+		if now-w.lateAt > lateMemory {
 			w.lateFrom = now
 		}
 		if w.lateAt = now; now-w.lateFrom > latePatience {
@@ -105,8 +80,8 @@ func (h *health) narrow(now time.Duration, w *window) {
 	if now >= w.until {
 		w.width = w.silent
 	}
-	w.width = max(min(w.width, w.silent)-1, minWindow)
-	h.prolong(now, w)
+	w.width, w.until = max(min(w.width, w.silent)-1, minWindow), now+windowLife
+	h.windowsUntil.set(w.until)
 }
 
 // crowded reports whether some of the keepers have full windows, and the rest are suspects.
@@ -127,24 +102,12 @@ func (r *Router) crowded(now time.Duration, keepers []string, slack int) bool {
 	return full
 }
 
-// queueing reports whether a node's answers are coming, but behind a long queue of this client's scans.
+// queueing reports whether a node is working through a long queue of this client's scans.
 func (r *Router) queueing(now time.Duration, addr string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w, own := &r.health.node(addr).window, &r.health.own
-	behind := now < own.until || own.lateAt > 0 && own.lateAt-own.lateFrom > lateAfter && now-own.lateAt < lateMemory
-	return w.silent > longQueue && now-w.answeredAt < lateAfter || behind && now-w.answeredAt < queuedSilence
-}
-
-// swamped reports whether the client's own window turns a new query away.
-func (r *Router) swamped(now time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	full := r.health.own.full(now, 1)
-	if full {
-		r.health.prolong(now, &r.health.own.window)
-	}
-	return full
+	w := &r.health.node(addr).window
+	return w.silent > longQueue && now-w.answeredAt < lateAfter
 }
 
 // prolong keeps the windows that have just turned a new query away.
@@ -153,14 +116,10 @@ func (r *Router) prolong(now time.Duration, keepers []string) {
 	defer r.mu.Unlock()
 	for _, addr := range keepers {
 		if w := &r.health.node(addr).window; now < w.until {
-			r.health.prolong(now, w)
+			w.until = now + windowLife
+			r.health.windowsUntil.set(w.until)
 		}
 	}
-}
-
-func (h *health) prolong(now time.Duration, w *window) {
-	w.until = now + windowLife
-	h.windowsUntil.set(w.until)
 }
 
 func (r *Router) hasWindows(now time.Duration) bool {
@@ -175,10 +134,6 @@ func (q *Query) admit() {
 		return
 	}
 	if q.partial || !q.router.hasWindows(q.now) {
-		return
-	}
-	if q.router.swamped(q.now) {
-		q.fail(fmt.Errorf("%w: %s", ErrUnavailable, swampedText))
 		return
 	}
 	spans := q.spans[:min(len(q.spans), 1)]
@@ -205,10 +160,7 @@ func (q *Query) admit() {
 	}
 }
 
-const (
-	crowdedText = "overloaded, so no more is asked of it until it has answered earlier queries"
-	swampedText = "overloaded: every answer is coming late, so this client asks no more until it has caught up; check its CPU and its network"
-)
+const crowdedText = "overloaded, so no more is asked of it until it has answered earlier queries"
 
 // keepers leaves out one that is shunned.
 func (at *place) keepers(now time.Duration) []string {

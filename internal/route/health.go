@@ -31,7 +31,6 @@ type health struct {
 	probes []string
 	// probesDue says, without the lock, that probes is not empty.
 	probesDue atomic.Bool
-	own       ownWindow
 	// windowsUntil is when the last window ends.
 	windowsUntil published
 }
@@ -170,7 +169,6 @@ func (r *Router) callStarted(call *Call) {
 	if r.backlog.add(call); call.Method == protocol.MethodScan {
 		n := r.health.node(call.Addr)
 		n.scans, n.window.silent, call.silent = n.scans+1, n.window.silent+1, true
-		r.health.own.silent++
 		r.hedging.earn()
 	}
 }
@@ -182,7 +180,7 @@ func (r *Router) callEnded(now time.Duration, call *Call) {
 	n := r.health.node(call.Addr)
 	if call.Method == protocol.MethodScan {
 		n.scans = max(0, n.scans-1)
-		r.health.settle(&n.window, call)
+		n.window.settle(call)
 	}
 	if call.blamesNode() {
 		n.strike(now, suspectStrikes)
