@@ -36,7 +36,7 @@ const (
 	// Older ones are mostly whole blocks in files, which are sent with no copy.
 	recentFor = time.Minute
 	// Sending keptRunsPerRead runs of an excerpt costs about as much as reading one.
-	keptRunsPerRead = 4
+	keptRunsPerRead = 8
 )
 
 // excerpts are a store's, including those that have not yet been asked for often enough to be made.
