@@ -63,7 +63,7 @@ type stream struct {
 // Start implements route.Network.
 func (d *driver) Start(call *route.Call) route.Stream {
 	s := &stream{driver: d, call: call}
-	if call.Nodes >= protocol.WideNodes && len(call.Request) <= maxBundledBytes {
+	if call.Wide() && len(call.Request) <= maxBundledBytes {
 		d.bundle(s)
 		return s
 	}

@@ -91,6 +91,9 @@ type Call struct {
 	failure    Failure
 }
 
+// Wide reports whether the call is one of many that a write makes.
+func (c *Call) Wide() bool { return c.Nodes >= protocol.WideNodes }
+
 // Deliver hands over the next reply frame, which must stay intact until released.
 func (c *Call) Deliver(now time.Duration, frame []byte) {
 	if c.closed {

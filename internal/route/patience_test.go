@@ -65,6 +65,26 @@ func TestWritesKeepTheirRatePastCapacity(t *testing.T) {
 	}
 }
 
+func TestWritesOfferedPastCapacityAreSavedOrRefusedWhole(t *testing.T) {
+	const cost, duration = 50 * ms, 40 * time.Second
+	w := wideWorld(t, cost)
+	var tasks []*task
+	for end := w.now + duration; w.now < end; w.sleep(cost / 2) {
+		tasks = append(tasks, w.startWrite(w.scattered(), 8*time.Second))
+	}
+	saved := 0
+	for _, k := range tasks {
+		if k.ended && k.op.Err() == nil {
+			saved++
+		} else if k.ended {
+			wantError(t, k.op.Err(), route.ErrRefused, "earlier writes")
+		}
+	}
+	if w.run(); saved < int(duration/cost)*9/10 {
+		t.Errorf("%d batches were saved, where the nodes have time for %d", saved, duration/cost)
+	}
+}
+
 // Every node owes its only call for a long time, so none shows that it is alive.
 func TestASlowLeaderIsAskedAboutSparingly(t *testing.T) {
 	w := warmWorld(t)

@@ -134,6 +134,7 @@ func (r *rounds) send() {
 			call.Nodes = len(due) // a few pieces that have waited for one wave should not wait for another
 		}
 		a.call = r.env.send(call, &a.request)
+		r.env.router.writeCallStarted(call)
 		for _, p := range a.pieces {
 			p.sent(r.env, a.call)
 		}
@@ -217,7 +218,7 @@ func (r *rounds) receive(a *attempt) {
 	if call.decode(&reply) && len(reply.Results) != len(a.pieces) {
 		call.err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
 	}
-	r.env.end(call)
+	r.end(call)
 	if call.err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
 		r.env.router.wrote(call)
 	}
@@ -238,6 +239,11 @@ func (r *rounds) receive(a *attempt) {
 			p.failed(a.addr, call.err.Error())
 		}
 	}
+}
+
+func (r *rounds) end(call *Call) {
+	r.env.router.writeCallEnded(r.env.now, call)
+	r.env.end(call)
 }
 
 // savedNothing reports whether a code shows that the attempt it answers had no effect.
@@ -324,7 +330,7 @@ func (r *rounds) explain(cause error) error {
 // hangUp ends all that was under way for this round.
 func (r *rounds) hangUp() {
 	for _, a := range r.attempts {
-		r.env.end(a.call)
+		r.end(a.call)
 	}
 	for _, p := range r.pieces {
 		p.search.close()

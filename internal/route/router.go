@@ -41,11 +41,12 @@ type Router struct {
 	// searching counts the searches under way in each hole of the cache, by the hole's start.
 	searching map[keys.Key]int
 
-	mu      sync.Mutex
-	rand    *rand.Rand
-	health  health
-	hedging hedging
-	backlog backlog
+	mu           sync.Mutex
+	rand         *rand.Rand
+	health       health
+	hedging      hedging
+	backlog      backlog
+	writeBacklog writeBacklog
 	// writers is a stack, so that the next write fences one just abandoned.
 	writers []*writer
 }

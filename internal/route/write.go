@@ -23,6 +23,8 @@ type Write struct {
 	rounds  rounds
 	timeout time.Duration
 	begun   bool
+	// admitted means that the client's backlog has left room for it.
+	admitted bool
 	// Nothing is sent after lastCall, and the write ends at end.
 	lastCall, end time.Duration
 	// stopped says why nothing more is sent.
@@ -56,7 +58,10 @@ func (w *Write) Step(now time.Duration) {
 		w.end = min(w.end, now+verdictTime)
 	}
 	late := w.due(w.lastCall)
-	w.rounds.step(!late && w.stopped == nil)
+	if w.admitted = w.admitted || w.router.hasRoomForWrite(now, w.lastCall-now); !w.admitted {
+		w.due(now + reviewEvery)
+	}
+	w.rounds.step(w.admitted && !late && w.stopped == nil)
 	if w.rounds.failure != nil && w.stopped == nil {
 		w.Stop(w.rounds.failure)
 	}
@@ -93,7 +98,11 @@ func (w *Write) Close(cause error) {
 		if cause == nil {
 			cause = errors.New("abandoned")
 		}
-		w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
+		if w.begun && !w.admitted {
+			w.err = fmt.Errorf("%w: %w: the cluster is behind with this client's earlier writes", outcome, cause)
+		} else {
+			w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
+		}
 	}
 	w.rounds.close()
 }
