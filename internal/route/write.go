@@ -48,7 +48,7 @@ func (w *Write) Step(now time.Duration) {
 		return
 	}
 	w.begin(now)
-	w.slowness = w.router.slowness()
+	w.slowness = max(w.router.slowness(), w.router.backlog.slowness.get())
 	if !w.begun {
 		// An attempt made at the last moment could only turn "refused" into "unknown".
 		w.lastCall = now + w.timeout - min(w.timeout/10, verdictTime)
