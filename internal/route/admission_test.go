@@ -116,3 +116,68 @@ func TestAQueueThatNoNodeOwnsUpToIsCutShort(t *testing.T) {
 		t.Errorf("%d queries of the last second were served promptly", served)
 	}
 }
+
+// spreadWorld has a range for each of its feeders, on different nodes.
+func spreadWorld(t *testing.T) (w *world, byFeeder func(int) route.Request) {
+	const nodes = 80
+	w = newWorld(t, 1, nodes)
+	for feeder := range nodes {
+		w.write(row(feeder, 1, 10, 1))
+		w.cluster.Split(feederKey(feeder + 1))
+	}
+	for feeder := range nodes {
+		w.cluster.Move(feederKey(feeder), feeder, (feeder+1)%nodes, (feeder+2)%nodes, (feeder+3)%nodes, (feeder+4)%nodes)
+	}
+	w.restartClient(route.Config{})
+	byFeeder = func(i int) route.Request { return feeders(i%nodes, i%nodes) }
+	w.offer(200, time.Second, byFeeder)
+	return w, byFeeder
+}
+
+func TestAClientWithAFullLinkStillUsesIt(t *testing.T) {
+	w, byFeeder := spreadWorld(t)
+	// Every answer takes 1 ms of the link, wanted or not.
+	var freeAt, queued time.Duration
+	w.delay = func(string) (delay time.Duration) {
+		delay, queued = 100*time.Microsecond+queued, 0
+		return delay
+	}
+	w.serve = func(call *route.Call) reply {
+		if call.Method == protocol.MethodScan {
+			freeAt = max(freeAt, w.now) + ms
+			queued = freeAt - w.now
+		}
+		return w.honest(call)
+	}
+	tasks, served := w.offer(2000, 6*time.Second, byFeeder), 0
+	for _, k := range tasks[len(tasks)-4000:] {
+		if k.op.Err() == nil && k.took < 250*ms {
+			served++
+		}
+	}
+	if served < 0.9*2000 {
+		t.Errorf("%d queries of the last two seconds were served promptly", served)
+	}
+}
+
+func TestNeitherDistanceNorSlowNodesPassForAFullLink(t *testing.T) {
+	for name, delay := range map[string]func(addr string) time.Duration{
+		"distance": func(string) time.Duration { return 150 * ms },
+		"slow nodes": func(addr string) time.Duration {
+			if addr < "host7" {
+				return 80 * ms
+			}
+			return ms
+		},
+	} {
+		w, byFeeder := spreadWorld(t)
+		w.delay = delay
+		w.restartClient(route.Config{})
+		w.offer(50, 4*time.Second, byFeeder)
+		for _, k := range w.offer(1000, 2*time.Second, byFeeder) {
+			if err := k.op.Err(); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+	}
+}

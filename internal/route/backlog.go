@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"meterline/internal/protocol"
@@ -9,7 +10,7 @@ import (
 // A client that is short of CPU or bandwidth finds every node slow. In a large
 // cluster no one node has enough of its calls for that to show, and racing them
 // all would keep it behind for good. So it also watches its reads as a whole, by
-// the calls that cost a node little: searches and brief scans.
+// the calls that cost a node little: searches and brief scans. One that makes none goes by its other scans.
 const (
 	// promptWait and less is no sign of anything.
 	promptWait = 50 * time.Millisecond
@@ -18,6 +19,8 @@ const (
 	maxReadSlowness = 1500 * time.Millisecond
 	// New queries are limited once the usual wait has been over behindAfter for as long again.
 	behindAfter = 200 * time.Millisecond
+	// farthest is the most of a wait that is put down to distance.
+	farthest = 400 * time.Millisecond
 	// Far enough behind, every call is given up before its answer and no wait is ever seen.
 	// So they are also limited when more than swamped calls are open and no answer comes.
 	swamped = 1024
@@ -36,7 +39,10 @@ type backlog struct {
 	// usual is about the 30th percentile of the wait, so a few slow nodes do not move it.
 	usual      time.Duration
 	answeredAt time.Duration
+	cheapAt    time.Duration
 	lateFrom   time.Duration
+	// quickest is the best wait ever seen. It is left out of all, so that distance does not pass for a queue.
+	quickest time.Duration
 	// While the limit lasts, a query may begin only if fewer than width calls are open.
 	width        int
 	refusedAt    time.Duration
@@ -64,9 +70,14 @@ func (b *backlog) settle(now time.Duration, call *Call) {
 	}
 	if call.answered {
 		b.answeredAt, b.unheard = now, false
-		b.resize(now, call.latency)
-		if call.Brief || call.Method == protocol.MethodLocate {
-			b.observe(now, call.latency)
+		b.quickest = min(cmp.Or(b.quickest, farthest), call.latency)
+		b.resize(now, call.latency-b.quickest)
+		cheap := call.Brief || call.Method == protocol.MethodLocate
+		if cheap {
+			b.cheapAt = now
+		}
+		if cheap || now-b.cheapAt > lateMemory {
+			b.observe(now, call.latency-b.quickest)
 		}
 	}
 	var slowness time.Duration
