@@ -62,16 +62,21 @@ func tellShaped(t *testing.T, reshape, story func(*world)) {
 func playSeeds(t *testing.T, whole func(*world)) {
 	t.Helper()
 	for seed := uint64(1); seed <= 8; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if _, err := play(seed, nil, whole); err != nil {
-				var trace strings.Builder
-				_, _ = play(seed, &trace, whole)
-				lines := strings.Split(trace.String(), "\n")
-				t.Fatalf("%v\n%s", err, strings.Join(lines[max(0, len(lines)-*traceLines):], "\n"))
-			}
-		})
+		playSeed(t, seed, whole)
 	}
+}
+
+func playSeed(t *testing.T, seed uint64, whole func(*world)) {
+	t.Helper()
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		if _, err := play(seed, nil, whole); err != nil {
+			var trace strings.Builder
+			_, _ = play(seed, &trace, whole)
+			lines := strings.Split(trace.String(), "\n")
+			t.Fatalf("%v\n%s", err, strings.Join(lines[max(0, len(lines)-*traceLines):], "\n"))
+		}
+	})
 }
 
 // until is a step of a story that must come to pass.
