@@ -31,8 +31,8 @@ These were decided by argument and then put through the simulator. Only the read
 
 ## What was wrong
 
-No random fault test found a lost write or a stale read within the promise of two lost disks; independent review found several ways to one. The tests found plenty else. Most rows have a
-story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds found have only that seed, at its commit.
+No random fault test found a lost write or a stale read within the promise of two lost disks; independent review found several ways to one. The tests found plenty else. Every row has a test
+that [fails without its fix](#do-the-regression-tests-fail), most of them stories in `internal/lab/sim`.
 
 | found by | what happened | now |
 |---|---|---|
@@ -67,13 +67,20 @@ story in `internal/lab/sim` or a test in `tests/`; the rarer ones that seeds fou
 | simulator | A late copy of a fence that had been lifted stopped a healthy seat, as the third one down. | A running seat first asks whether the fence stands. |
 | 100,000 seeds | A leader with a full disk stepped down for an election that one follower missed, and that one stayed loyal for 6 s. | A seat that is sent a leader's report says that it does not lead. |
 | 100,000 seeds | A write's search made one hop for each round of dead seats, and ran out of time with live nodes known. | Its first pass goes on by itself. |
-| 100,000 seeds | A forgotten keeper on its way out counted as one of three copies, in `status` and in the simulator's own test of health. | It does not. This one has only its seed, 4007476 at 1d42381. |
+| 100,000 seeds | A forgotten keeper on its way out counted as one of three copies, in `status` and in the simulator's own test of health. | It does not. |
 | more seeds, at 08048ab | 5016774: the lead kept going back to a jammed machine, since the others were leaving or had been stalled. 5022653: a late heartbeat renewed loyalty to a leader that had resigned. 5041528: a wiped node, cut off and told to leave, took silence for permission. | A jammed machine ranks last. Resignation outweighs that term's messages for 1.2 s. A node that has had no seat waits 20 s. |
-| more seeds, at aeb37e9 | A leader with a full disk kept the lead, and refused writes, because the seats that it could reach were leaving and ranked no higher. | A full machine ranks below a leaving one. That mends seed 6082597, but the cause is inferred: two stories written for it passed without the fix, and were dropped. |
+| more seeds, at aeb37e9 | A leader with a full disk kept the lead, and refused writes, because the seats that it could reach were leaving and ranked no higher. | A full machine ranks below a leaving one. Two stories for it passed without the fix. The third holds the disk just under its reserve, where syncs still succeed, and fails. |
 | process test | Seeds that were not among the founders had only each other to ask, and never found the tree. | A node also asks whoever told it of the cluster. |
 | separate machines | Reads that waited on ranges with no majority counted as load, and healthy ranges were refused. | Once a read has timed out, one waits at a time. See [fault checks](fault-checks.md). |
 | review | A link whose write failed at the wrong moment never woke again. | It signals itself. |
 | review | `init` succeeded before the founders had synced their seats. | It waits. |
+| review | A surveyor drew no new fence for its own report. No loss could be made of this, since any fence of its present start is later than what it has lost. | It draws one, so that the rule has no exception. |
+| review | **A lost write.** A node is forgotten, returns and counts again. Two backups from the time between are restored while it is paused. They skipped it in their surveys, and it alone had the latest write. | [A disk holds the fence, and not the order.](#where-an-order-to-forget-lives) |
+| review | `status` called a range whole while one seat, cut off from a returned node, would still have skipped it. | Seats report their fences. |
+| review | Once every seat had been jammed, a full or stalled leader had no successor for a minute. | What is wrong now ranks below what was wrong lately. Our first try sent the lead to a jammed machine when all disks recovered from one stall, so a last resort waits 200 ms. |
+| seed 8032853 | A node missed a split, lost its seat in the left half, and got a new one there. That replaced the tombstone which vouched for the right half, where it then counted as a third empty disk. | A seat's record keeps the node's earlier seats in the range. |
+| a tighter excuse | New clients had always been given a sound node that was staying. Without that, a seed that had given up its seats and restarted without hints knew no range while the other seeds were down. | It asks the nodes that its tombstones name. |
+| use by hand | A second process under a live node's name was ignored in silence. | Peers log an error. |
 
 Smaller runs of seeds before those in [the promises](../docs/promises.md#simulator): 41,096 at 5df1681 with 5 failures, 15,062 at 70cb231 with 1, and
 about 70,000 on commits and drafts between 6182583 and 3319347 with about 25. All were of service, but for one false alarm about the floor.
@@ -81,3 +88,52 @@ about 70,000 on commits and drafts between 6182583 and 3319347 with about 25. Al
 The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
 modelled, and held. Nearly every bug was in liveness, in the census, or in forgetting a node, which we had written last and thought of as an
 operator's rare tool. The bugs of safety have one shape: something counted a seat, and was not told when that seat lost its disk.
+
+## Where an order to forget lives
+
+Recovery rests on one rule: nothing on a disk can show that it is current. We had applied it to logs and votes, and stored the operator's order
+beside them as if it were a fact. It is a claim about the present, and a backup brings it back. The simulator had both faults, but in several hundred
+thousand seeds never drew the order of events that this needs.
+
+| option | verdict |
+|---|---|
+| Record the node's return in the log | The restored disks lack that entry too. |
+| Have seats remember the orders that they lifted | A seat that never got the order has nothing to say. |
+| Let an order expire | A promise would depend on a clock. |
+| Keep the order only in memory | Safe against backups, but a cluster of five with one node forgotten would need its operator after every blackout. |
+| Memory, or the fence on three disks | Chosen. At most two disks are old, so one of three has held the fence all along, and `status` has never shown the range whole. |
+
+None but the last was built. A survey passes on the fence and a report passes on the order, since only a report is known to be fresh. That also
+lets a wiped seat learn the order from running ones, which it could not before.
+
+One case remains, and [the promises](../docs/promises.md#their-limits) count it as an old disk. A node that is away from before the return until after its
+own seat is replaced still holds the order. With two backups of that time it cannot be told from a cluster in which the order has just been given.
+
+## Do the regression tests fail?
+
+We undid the fixes in 60 ways, one at a time, and ran the test meant to guard each. That was done once, with a throwaway script.
+
+| finding | fixes |
+|---|---|
+| They had no test of their own, or only a seed or a chance in a process test. Each now has one. | A missed split counted as an empty disk; routes in successful replies; the manifest's second write; a split committed on hearsay; the bridged partition; elections after a long stall; two inits; `init` before its sync; reads and leads with most disks stuck; a full leader that hears most, or among leaving seats; the three ways in which `status` counted a copy that was not there; new addresses; seeds that are not founders; the surveyor's own fence |
+| Their story passed without them, or only got stuck. Each now has a direct one. | A late fence; an old survey; obeying a fence once; a survey that names a replaced seat; a fenced leader's followers |
+| Their story fails under only one or two of its eight seeds. | A late rejoin; a blank node's wait; a split committed on hearsay |
+
+Most in the second row had been masked by a later fix that mends the same symptom more slowly. A story that asks only for service in the end
+cannot tell two such fixes apart, so the new ones check the first effect.
+
+## Sieges
+
+No storm has found a lost write, and review has found several, so the storms were the wrong shape: they spread faults over a cluster. Our first attempt to aim
+them drew 75 random faults at one range, with single kinds of message delayed. It caught none of five bugs that we put back, in 300 seeds each.
+The second always builds the core of the danger, an entry that a forgotten leader has counted on a disk which then loses it, and draws only what happens around that.
+
+| bug put back | seeds of 150 that catch it |
+|---|---|
+| Fences shut out nothing | 69 |
+| A report does not wait for its fence to be synced | 8 |
+| A request to rejoin lifts a fence | 2 |
+| An answer to an earlier fence lifts a later one | 0 |
+| A backup brings back an order | 0 |
+
+So a clean siege says little about bugs as narrow as the last two. Only their stories catch them.

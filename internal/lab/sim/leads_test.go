@@ -205,3 +205,23 @@ func TestElectionsResumeAsSoonAsTheDisksRecover(t *testing.T) {
 		}
 	})
 }
+
+// It hears nothing of the election, and would stay loyal for 6 s.
+func TestAFormerLeaderAnswersAReportByResigning(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		unaware := r.witnesses[0]
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			return to == unaware && from != r.leader && len(e.Seats) > 0
+		}
+		w.insist(pointsRange, "another keeper leads", func(now *target) bool {
+			now.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(r.keepers[0])) })
+			return now.leader == r.keepers[0]
+		})
+		w.runFor(failoverLimit)
+		if route, _ := unaware.node.Seats.Route(r.ID); route.Leader == r.seatOf(r.leader) {
+			w.failf("%s still follows %s", unaware, r.leader)
+		}
+	})
+}
