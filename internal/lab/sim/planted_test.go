@@ -53,6 +53,10 @@ var plantedBugs = []plantedBug{
 		new: "func (sc *Scan) Current(s *Store) bool {\nif BUG {\nreturn sc.store == s\n}",
 	},
 	{
+		name: "keep an excerpt although a write has landed in it", file: "store/excerpt.go", old: "if !xs.inUse.Load() {",
+		new: "if BUG || !xs.inUse.Load() {",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},
