@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,8 +10,7 @@ import (
 func TestFolderDeletedUnderARunningNodeTakesItOut(t *testing.T) {
 	c := startCluster(t, setup{})
 	removed, emptied := c.nodes[3], c.nodes[4]
-	const line = "power,feeder=1,meter=1 kw=1 1767225600"
-	check(t, c.nodes[0].post(line).is(http.StatusNoContent))
+	f := c.fill(1).live(1)
 
 	// It is moved first, so that the node adds no file to a folder that is half deleted.
 	check(t, os.Rename(removed.dir, removed.dir+".old"))
@@ -20,6 +18,7 @@ func TestFolderDeletedUnderARunningNodeTakesItOut(t *testing.T) {
 	removed.awaitMetric("meterline_disk_failures_total", positive)
 	c.awaitProblem("DEGRADED", removed.name)
 	eventually(t, "advice", func() error { return outcome{0, removed.logged()}.is(0, "restart the node") })
+	f.progress()
 	kill(removed)
 	removed.start()
 	c.awaitHealthy()
@@ -35,5 +34,5 @@ func TestFolderDeletedUnderARunningNodeTakesItOut(t *testing.T) {
 		return err
 	})
 	c.awaitHealthy()
-	check(t, emptied.get("/v1/points?meter=1").is(http.StatusOK, "2026-01-01T00:00:00Z,1"))
+	f.finish()
 }
