@@ -32,3 +32,14 @@ func TestCountBetweenSpansAllOfTime(t *testing.T) {
 		t.Errorf("got %d, want 1", got)
 	}
 }
+
+func BenchmarkCountBetween(b *testing.B) {
+	times := make([]int64, 360)
+	for i := range times {
+		times[i] = int64(i) * 1e10
+	}
+	r := blockOf("a", 1, times...)
+	for b.Loop() {
+		r.CountBetween(1e12, 2e12)
+	}
+}

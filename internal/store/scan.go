@@ -194,14 +194,16 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if sc.next == nil {
 		sc.next = r.runs.Next()
 	}
-	i, returned := 0, 0
+	var returned tally
+	i := 0
 	for size := 0; sc.next != nil && size < sc.pieceBytes; i++ {
 		if i == sampleAt {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
 		if d == nil {
+			before := b.points
 			b.add(sc.next)
-			returned += sc.next.CountBetween(r.sel.From, r.sel.To)
+			returned.add(sc.next, b.points-before, &r.sel)
 			size, sc.next = b.bytes, r.runs.Next()
 			continue
 		}
@@ -223,7 +225,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if d != nil {
 		b.parts = append(b.parts, d.End(end))
 	}
-	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned, Runs: i, Last: sc.next == nil}
+	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned.points, Runs: i, Last: sc.next == nil}
 	sc.covered = end
 	return nil
 }
