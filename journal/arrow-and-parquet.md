@@ -54,6 +54,10 @@ in the client moves the target further off.
 
 - Sending one batch while filling the next (experiments/columnar-libraries/overlapped-sending.patch) failed a second time: 100 to 139 queries a second, one at
   a time, against 116 to 164.
+- [Sending each piece in one system call](text-in-and-out.md#packets) gave Arrow 19% over TLS, and nothing measurable on two busy cores without. On eight quiet cores a meter went from
+  490 to 550 queries a second to 600 to 680, on two seeds; the host disturbed the third. Against the Go client, six rounds of both queries gave 0.11 to 0.17 before and 0.12 to 0.18 after.
+- That arrangement cannot reach a third. The Go client decodes on the driver's 24 cores and costs the nodes 1.1 to 1.5 ms a query, so Arrow would have about 4 ms for what takes 10 to 17. Fetching and decoding
+  alone are a quarter of that.
 - Compressing only the index buffers would leave 16 bytes. It was not built: by proportion the bare server would still need over 5 ns, and
   every reader would need a codec that Arrow makes optional.
 - Prefetching the next block in the client, where 4 to 7% of the time is misses on tier headers, moved that time and saved none:

@@ -73,6 +73,19 @@ The page checksums were then the largest part, so the hours also repeat their bl
 Its block is fetched and checked only if an edge, the window or a later write falls inside it. Corrections need no case of their own: the merge
 decodes whatever overlaps, and what comes out has no hours. Zones on the half hour, and buckets under an hour, still unpack.
 
+### Hours as they are stored
+
+The keeper still unpacked each stored hour of about 10 bytes into a row of 56, and sent 120 KB. We had planned narrower rows, but the profile gave sending only 6% of the nodes' time,
+and making the rows 12%. So where every bucket is an hour of UTC, it now sends the stored bytes and the client unpacks them, as with blocks. A series then takes many records,
+and an hour that two blocks share is joined by the merge that already served frames and splits.
+
+A stub that only left the work out saved 26% (median of 15 paired turns), which justified building it. The real thing saved 13% in the same busy setting, where the driver's one core was the limit,
+and a quarter on a quiet machine (below). The client pays: it unpacks the hours twice, once to check a frame while another keeper can still be asked, and that is a quarter of its time.
+A gateway is such a client, so over HTTP the nodes gain nothing. 190,000 rows, over three zones and three windows, were byte for byte as before.
+
+We also counted what is still unpacked. It is mostly the last three days, in blocks of one or three hours, and any history that has not yet left the head. Hours for blocks of three hours
+would spare two fifths of those days' points, a few percent of the time, and were not tried.
+
 ### Totals
 
 A minute's sum is a difference of running totals over the integers. A series that is one block in the window never becomes rows, and its means are
@@ -94,11 +107,11 @@ The last gain for totals is within the noise, although adding the means fell fro
 | 6182583, eight quiet cores | 6.8, 4.8, 6.4 | 8.6, 6.6, 5.6 |
 | hours stored, pages still checked, in turn with those | 16.5, 15.8, 14.7 | 9.4, 9.7, 8.8 |
 | all of the above and the cheaper scans made meanwhile, four shared cores, seeds 2 to 4 | 17.2, 16.3, 15.9 | 14.0, 14.4, 12.6 |
+| 52afcc0, eight quiet cores, seeds 11 to 13, means of two rounds | 17.9, 18.3, 17.4 | |
+| hours sent as stored (205de16, with other work in it too), in turn with those | 20.7, 23.8, 21.9 | |
 
-The total meets its aim. **The hourly summary misses it** by about a fifth. Its profile is now flat: reading hours is 10% of the nodes' time,
-unpacking the newest days and the window's ends 8%, opening the meter's files 15%, and sending 120 KB of rows 11%. Most of the rest is the two read checks,
-sockets and scheduling that any query by meter pays, and a raw answer of 90 days now costs the nodes more than its summary does. The next step would
-be rows of 10 bytes on the wire in place of 56, which needs a new digest version.
+Both meet their aims, the hourly summary narrowly: one of its six rounds gave 18.9. It takes 0.75 to 0.98 ms, down from 0.92 to 1.20. What is left is opening the meter's
+files and reading their tables, about a quarter, and the two read checks, sockets and scheduling that any query by meter pays.
 
 Over HTTP the gateway also writes 2,160 rows of seven numbers, and the ratio is 5 to 6. The peer writes one number a row.
 

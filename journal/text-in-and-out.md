@@ -26,6 +26,36 @@ also what is left of `kw=1.25 1767225600` when a connection breaks, and a 413 co
 Telegraf 1.37.2 wrote through both of its InfluxDB outputs while two of five nodes were killed and a third was paused for over ten
 seconds. It met refused connections and 503s, and each output's 30,000 points arrived, with the right sum.
 
+### Small batches
+
+Twice the peer's points a CPU-second is missed for batches of 1,000, and the gateway cannot mend that. With 16 writers, `perf` on all five nodes
+gave the parser 6% of the time, sorting, encoding and calling the leaders 11%, and net/http with the body 8%. The other three quarters
+are [the replicated write](write-costs.md#what-stands-in-the-way). The Go client, which leaves the nodes none of the gateway's work, shows the limit:
+
+| million points a CPU-second; two busy cores, seeds 11 to 13, in turn | |
+|---|---|
+| line protocol at 205de16 | 0.57, 0.55, 0.61 |
+| the Go client, with the same 16 writers | 0.88, 0.69, 0.58 |
+| the peer | 0.65, 0.72, 0.69 |
+| the target | 1.30, 1.45, 1.38 |
+
+So the parser was left alone for such lines. Merging a gateway's requests was not built: each has about three in flight, mostly for different leaders.
+
+### What the clients really do
+
+We read Telegraf's two outputs and InfluxData's Go and Python libraries, and found four things that we had assumed wrongly.
+
+- **They write values that our plain reader did not know**: `true`, `5u`, and from Python `1e-05`. One such field sent the whole line to the
+  decoder. With a boolean, a line of two fields took 800 ns, and now takes 66.
+- **The Go library hides any error that says "partial write"**, both from its error channel and from its default log. A collector with no meter
+  tag lost everything without a word. A body of which nothing was saved no longer uses the phrase, and version 2.14 reports it.
+- Telegraf's version 1 output also drops a batch on "retention policy not found", whatever the status. That is now defused in a 503.
+- **`Retry-After` replaces the libraries' own backoff**, and they give up after five retries, so our 1 s uses those up in under half a minute.
+
+The obvious cure for the last was a wait that grows with the outage, up to 30 s (ea85571). We ran the Go library at its defaults, ten readings a second,
+while three of five nodes were paused for 60 s. It lost **396 of 1,150 readings with the growing wait, and 23 with 1 s** (one run each). While it waits it
+queues only ten batches, whereas a request that is held for 3.5 s holds up the program that feeds it. The header is 1 s again, and the manual says what each collector gives up.
+
 ## CSV and JSON
 
 | writer | ns a point |
@@ -52,9 +82,33 @@ We guessed that each row's stores were waiting for its division, and that conver
 count of instructions seems to be the limit. The table of values removes them, and also spares float noise its trip through strconv. Registers never repeat, so they lose
 what the fixed stores had gained.
 
+Two more tries at the rows gained nothing. In ns a point, best of nine: short decimals inline, ahead of the table, gave 10.3 against 11.8 for power, but 10.3 against 8.6
+for voltage. A leaf loop that spills no registers (experiments/text-in-two-passes/leaf-loop.patch, fit only for timing) gave 12.8 against 12.7. Quoting plain names
+without encoding/json did pay: 11.0 against 12.4 for a feeder's hour, and 13.7 against 22.8 for its last five minutes.
+
+### Packets
+
+With the kernel in the profile, half of a node's time for JSON was in `write`, and under a fifth of that was copying or clearing memory. Most of the rest is paid by the packet: waking the
+reader, and the pacing timer. net/http sent the first 4 KB of each 256 KiB piece apart, and TLS made a system call for each 16 KB. One cluster switched
+between these ways five times a second. Each figure is the median of 21 turns on two busy cores, so compare only within a column.
+
+| queries a second, for a feeder's hour of 90 MB | first sitting | second | third | TLS |
+|---|---|---|---|---|
+| pieces of 256 KiB, as they were | 58.5 | 36.7 | 35.5 | 16.0 |
+| of 1 MiB | 66.5 | 45.8 | 45.1 | |
+| of 2 MiB, which outgrows a core's cache | 54.6 | | | |
+| 255 KiB, copied into one write | 60.2 | | | |
+| 256 KiB in one vectored write, which ends in a tiny fifth packet | | 36.7 | | |
+| 254 or 255 KiB in one write | | 40.5 | 43.4 | 18.7 |
+| **508 or 510 KiB in one write** | | 46.8 | 47.9 | 19.2 |
+
+Pieces of 1 MiB need no code, but do not spare TLS its calls, and quadruple what a slow reader must take within its time limit. Ours double it. `TCP_CORK` and
+`TCP_NOTSENT_LOWAT` were within the noise. Cubic in place of this machine's BBR gained 20% with small pieces and 1% with large, and is the operator's choice anyway.
+Holding back TLS's records made closing wait 5 s for each stalled reader, until the server learnt to close the socket first.
+
 ### Beside the peer
 
-CSV meets the target of three times the peer's speed, and JSON does not. These are ratios of queries a second, from `meterlab formats` but for the last row.
+CSV meets the target of three times the peer's speed. JSON meets it for a meter, and **misses it for a feeder**. These are ratios of queries a second, from `meterlab formats` unless a row says otherwise.
 
 | JSON | meter, 90 days | feeder, an hour |
 |---|---|---|
@@ -63,11 +117,14 @@ CSV meets the target of three times the peer's speed, and JSON does not. These a
 | with the table of values, four shared cores, seeds 2 to 4 | 2.4, 2.3, 2.5 | 2.2, 2.0, 2.2 |
 | the same, in server CPU | 3.1, 3.0, 3.3 | 2.6, 2.6, 2.6 |
 | the same, parsed and checked on those cores (`meterlab bench`) | 1.6, 1.9, 1.5 | 1.6, 2.2, 1.7 |
+| 52afcc0, eight quiet cores, seeds 11 to 13, means of two rounds | 3.5, 4.0, 4.2 | 2.9, 2.9, 2.4 |
+| a piece in one write (205de16), in turn with those | 4.1, 4.2, 4.1 | 2.9, 3.1, 2.8 |
 
-The peer itself varied by 40% on the quiet machine, and was at its best in the later runs.
+The peer itself varied by 40% on the quiet machine, and was at its best in the later runs. Between the last two rows our own rate rose by 20 to 25% on seeds 11 and 12;
+the host disturbed seed 13, where both stores fell.
 
-What stands in the way is size. Our JSON has an object a point, about 100 bytes, and the peer's two arrays a series, about 20. Before the table of values, system calls
-were 42 to 49% of the nodes' time and formatting 34%, and a reader on the same cores pays for the bytes again. Arrays would close the gap, but would break
+What stands in the way is size. Our JSON has an object a point, about 100 bytes, and the peer's two arrays a series, about 20. Before the larger pieces, writing to the socket
+was half of the nodes' time and formatting a third, and a reader on the same cores pays for the bytes again. Arrays would close the gap, but would break
 every reader of the documented form, and Arrow already serves those who want speed. In CSV both stores send the same bytes, and we are 9 to 24 times as fast.
 
 The benchmark's own parser hid all this at first: it took three of four cores, and the ratio read 0.9 to 1.2. It now reads a date once an hour.
