@@ -77,6 +77,7 @@ that [fails without its fix](#do-the-regression-tests-fail), most of them storie
 | review | A surveyor drew no new fence for its own report. No loss could be made of this, since any fence of its present start is later than what it has lost. | It draws one, so that the rule has no exception. |
 | review | **A lost write.** A node is forgotten, returns and counts again. Two backups from the time between are restored while it is paused. They skipped it in their surveys, and it alone had the latest write. | [A disk holds the fence, and not the order.](#where-an-order-to-forget-lives) |
 | review | `status` called a range whole while one seat, cut off from a returned node, would still have skipped it. | Seats report their fences. |
+| review | During a move, `status` let the new seat make up for a voter that was still recovering, perhaps from an old disk. | Every voter must run. |
 | review | Once every seat had been jammed, a full or stalled leader had no successor for a minute. | What is wrong now ranks below what was wrong lately. Our first try sent the lead to a jammed machine when all disks recovered from one stall, so a last resort waits 200 ms. |
 | seed 8032853 | A node missed a split, lost its seat in the left half, and got a new one there. That replaced the tombstone which vouched for the right half, where it then counted as a third empty disk. | A seat's record keeps the node's earlier seats in the range. |
 | a tighter excuse | New clients had always been given a sound node that was staying. Without that, a seed that had given up its seats and restarted without hints knew no range while the other seeds were down. | It asks the nodes that its tombstones name. |

@@ -78,7 +78,7 @@ func (s *seat) stats() cluster.RangeStats {
 
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
-	running := 0
+	running, voterMissing := 0, false
 	var full, stalled, fencing []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
@@ -88,6 +88,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			if running++; report.Fencing {
 				fencing = append(fencing, other)
 			}
+		} else if other.Standing != cluster.Learner {
+			voterMissing = true // no new seat makes up for it before the move has ended
 		}
 		if !s.hasRoom(other) {
 			full = append(full, other)
@@ -102,7 +104,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
-	stats.UnderReplicated = running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
+	stats.UnderReplicated = voterMissing || running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
 	switch {
 	case s.wholeKeepers(0) == 0:
 		stats.Unavailable = true

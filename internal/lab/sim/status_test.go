@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
 	"meterline/internal/replica"
 )
 
@@ -115,6 +116,29 @@ func TestANewLeaderThatHasHeardFromAllHidesNoShortage(t *testing.T) {
 		next := w.aimAt(pointsRange)
 		if next.hearOfHole(r.keepers[1]); !next.asLed().Stats.UnderReplicated {
 			w.failf("the range counts as whole, with two whole keepers")
+		}
+	})
+}
+
+// The voter may have come back with an old disk, and counts as one until it is cleared.
+func TestALearnerDoesNotMakeUpForAVoterInRecovery(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		learner := w.spare()
+		w.runFor(2 * time.Second)
+		r := w.settled(pointsRange)
+		restarted := r.witnesses[0]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			return to == learner && carries(e, replica.KindAppend) ||
+				to == restarted && (carries(e, replica.KindAdmitted) || carries(e, replica.KindHolding))
+		}
+		restarted.stop(true)
+		restarted.start()
+		w.runFor(time.Second)
+		w.insist(pointsRange, "a move begins", func(now *target) bool { return now.move(r.witnesses[1], learner, false) })
+		w.until("the learner runs", func() bool { return r.member(learner).Running })
+		if !r.asLed().Stats.UnderReplicated {
+			w.failf("the range counts as whole while %s recovers", restarted)
 		}
 	})
 }
