@@ -174,12 +174,16 @@ func TestCorruptLogMakesAnOldDisk(t *testing.T) {
 	f.live(1).verifyCopy(rotten)
 }
 
-func TestFailedSyncTakesTheNodeOut(t *testing.T) {
+func TestFailedSyncTakesTheNodeOut(t *testing.T) { failSyncs(t, syncFails) }
+
+func TestFailedSyncOfTheLogAloneTakesTheNodeOut(t *testing.T) { failSyncs(t, logSyncFails) }
+
+func failSyncs(t *testing.T, fault diskState) {
 	c := startCluster(t, setup{faultyDisks: true})
 	f := c.fill(2)
 	failing := c.settle()[0].leader
 	f.live(1)
-	failing.setDisk(syncFails)
+	failing.setDisk(fault)
 	failing.awaitMetric("meterline_disk_failures_total", positive)
 	f.progress()
 	c.awaitProblem("DEGRADED", failing.name)

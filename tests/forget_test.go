@@ -10,7 +10,7 @@ import (
 func TestForgetReplacesALostNodeAtOnce(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6, splitBytes: smallRanges})
 	f := c.fill(2).live(1)
-	lost := c.nodes[0]
+	lost := c.busiest(c.ranges()) // with few ranges, some node may have no seat
 	check(t, c.command("node", "forget", lost.name).is(1, "is running", "node leave"))
 	check(t, c.command("node", "forget", "nobody").is(1, "nobody"))
 	kill(lost)

@@ -21,15 +21,17 @@ import (
 type diskState string
 
 const (
-	diskSound   diskState = ""
-	syncFails   diskState = ".sync-fails"
-	syncStalls  diskState = ".sync-stalls"
-	diskHasNone diskState = ".no-space"
+	diskSound diskState = ""
+	syncFails diskState = ".sync-fails"
+	// Other files are synced so often that they would hide a log that ignored its own failure.
+	logSyncFails diskState = ".log-sync-fails"
+	syncStalls   diskState = ".sync-stalls"
+	diskHasNone  diskState = ".no-space"
 )
 
 // setDisk needs a cluster with faultyDisks.
 func (n *node) setDisk(state diskState) {
-	for _, old := range []diskState{syncFails, syncStalls, diskHasNone} {
+	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone} {
 		check(n.t, os.RemoveAll(n.dir+string(old)))
 	}
 	if state != diskSound {
@@ -72,14 +74,15 @@ func (d faultyDisk) is(state diskState) bool {
 	return err == nil
 }
 
-func (d faultyDisk) Create(name string) (vfs.File, error) { return d.wrap(d.FS.Create(name)) }
-func (d faultyDisk) Open(name string) (vfs.File, error)   { return d.wrap(d.FS.Open(name)) }
+func (d faultyDisk) Create(name string) (vfs.File, error) { return d.wrap(name, d.FS.Create) }
+func (d faultyDisk) Open(name string) (vfs.File, error)   { return d.wrap(name, d.FS.Open) }
 
-func (d faultyDisk) wrap(file vfs.File, err error) (vfs.File, error) {
+func (d faultyDisk) wrap(name string, open func(string) (vfs.File, error)) (vfs.File, error) {
+	file, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return faultyFile{file, d}, nil
+	return faultyFile{file, d, strings.HasSuffix(name, ".wal")}, nil
 }
 
 func (d faultyDisk) Space() (free, total int64, err error) {
@@ -96,7 +99,8 @@ func (d faultyDisk) Space() (free, total int64, err error) {
 
 type faultyFile struct {
 	vfs.File
-	disk faultyDisk
+	disk  faultyDisk
+	isLog bool
 }
 
 func (f faultyFile) WriteAt(data []byte, at int64) (int, error) {
@@ -110,7 +114,7 @@ func (f faultyFile) Sync() error {
 	for f.disk.is(syncStalls) {
 		time.Sleep(pollEvery)
 	}
-	if f.disk.is(syncFails) {
+	if f.disk.is(syncFails) || f.isLog && f.disk.is(logSyncFails) {
 		return syscall.EIO
 	}
 	return f.File.Sync()

@@ -203,7 +203,15 @@ func TestRepairIsThrottledAndResumes(t *testing.T) {
 }
 
 func TestRepairOutlivesItsSource(t *testing.T) {
-	c := startCluster(t, setup{splitBytes: smallRanges})
+	outliveSource(startCluster(t, setup{splitBytes: smallRanges}))
+}
+
+// With rare heartbeats the paused source passes for alive, so that many more copies are asked of it.
+func TestRepairOutlivesASourceThatSeemsAlive(t *testing.T) {
+	outliveSource(startCluster(t, setup{splitBytes: smallRanges, flags: []string{"--heartbeat", "2s"}}))
+}
+
+func outliveSource(c *cluster) {
 	f := c.fill(4)
 	spans := c.settle()
 	emptied := c.busiest(spans)
@@ -215,6 +223,7 @@ func TestRepairOutlivesItsSource(t *testing.T) {
 	source := without(keptBy(spans, emptied)[0].keepers, emptied)[0]
 	source.pause()
 	emptied.awaitMetric("meterline_repair_bytes_total", func(copied float64) bool { return copied > 0.9*held })
+	emptied.awaitMetric("meterline_copying_seats", zero)
 	source.resume()
 	f.verifyCopy(emptied)
 }

@@ -66,7 +66,7 @@ func (s *seat) stats() cluster.RangeStats {
 	case !s.hasLiveLeader() && !s.known().Majority(s.hasRoom):
 		stats.Unavailable, problem = true, "no leader can be elected while its disks are full; free some space"
 	case !s.hasLiveLeader() && s.host.now-s.ledAt > reportGrace:
-		stats.Unavailable, problem = true, cmp.Or(s.hindrance, "electing a leader")
+		stats.Unavailable, problem = true, cmp.Or(s.hindrance, "electing a leader; if this lasts, check its nodes' CPU and the network between them")
 	case s.leader != nil:
 		problem = s.addReports(&stats, silent)
 	}
