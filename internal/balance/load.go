@@ -10,23 +10,29 @@ const errorHalfLife = 8 * time.Second
 
 // LoadFilter estimates the cores that a machine keeps busy. Measured CPU is true
 // but noisy; the work that the seats count is steady and follows a move at once,
-// but is only roughly priced. So the estimate is the counted work, plus a slow
-// average of how far the measurement is from it. The zero value is ready to use.
+// but is only roughly priced. So the estimate is the counted work, corrected by slow
+// averages of how far the measurement is from it. The zero value is ready to use.
 type LoadFilter struct {
 	at, cpu time.Duration
-	// sum over weight is the average, which is thus right from the first sample.
-	sum, weight float64
+	// These are decaying sums. Over weight they are averages, which are thus right from the first sample.
+	weight, counted float64
+	// unspent is counted work that took no CPU, and uncounted the CPU that no work explains.
+	unspent, uncounted float64
 }
 
 // Update takes the CPU time used so far and the present work, and returns the estimate.
 func (f *LoadFilter) Update(now, cpu time.Duration, work float64) float64 {
 	if elapsed := (now - f.at).Seconds(); f.cpu > 0 && elapsed > 0 {
-		kept := math.Exp2(-elapsed / errorHalfLife.Seconds())
-		f.sum = f.sum*kept + ((cpu-f.cpu).Seconds()/elapsed-work)*(1-kept)
-		f.weight = f.weight*kept + 1 - kept
+		kept, used := math.Exp2(-elapsed/errorHalfLife.Seconds()), (cpu-f.cpu).Seconds()/elapsed
+		blend := func(sum *float64, sample float64) { *sum = *sum*kept + sample*(1-kept) }
+		blend(&f.weight, 1)
+		blend(&f.counted, work)
+		blend(&f.unspent, max(work-used, 0))
+		blend(&f.uncounted, max(used-work, 0))
 	}
 	if f.at, f.cpu = now, cpu; f.weight == 0 {
 		return work
 	}
-	return max(work+f.sum/f.weight, 0)
+	// Overpriced work is scaled down. Subtracting would leave a busy machine looking idle after an import.
+	return work*(1-f.unspent/max(f.counted, 1e-9)) + f.uncounted/f.weight
 }

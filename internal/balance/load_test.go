@@ -25,6 +25,8 @@ func TestLoadFollowsWorkAtOnceAndBurstsSlowly(t *testing.T) {
 		{"new work", 1, 0.8, 0.6, 0.8},
 		{"a burst that no seat counts", 1, 1.8, 0.6, 0.88},
 		{"such load when it lasts", 90, 1.8, 0.6, 1.8},
+		{"an import that is priced too high", 90, 1, 3, 1},
+		{"the load that follows it", 16, 0.4, 0.1, 0.26},
 	} {
 		if got := run(step.seconds, step.used, step.counted); math.Abs(got-step.want) > 0.01 {
 			t.Errorf("%s: load %.3f, want %.2f", step.what, got, step.want)
