@@ -145,7 +145,7 @@ func (r *Range) workPrice() float64 {
 		m := &r.Members[i].Machine
 		used, counted = used+m.Load*float64(m.Cores), counted+m.Work
 	}
-	return min(max(used/counted, 0.5), 2)
+	return min(max(used/counted, 0.125), 2)
 }
 
 func (r *Range) readWork() float64 {

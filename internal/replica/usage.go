@@ -18,8 +18,9 @@ const (
 	scanCost                   = 70e-6
 	readRunCost, readPointCost = 200e-9, 0.4e-9
 	// Every seat pays for logging, a keeper for keeping too, and the leader for all three.
-	logEntryCost, logPointCost   = 100e-6, 15e-9
-	keepPointCost                = 120e-9
+	logEntryCost, logPointCost = 100e-6, 15e-9
+	// This is the price of a backlog's late points in short runs. Those of an import cost far less.
+	keepPointCost                = 480e-9
 	leadEntryCost, leadPointCost = 200e-6, 80e-9
 
 	// usageHalfLife is how fast the rates forget.
