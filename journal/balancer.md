@@ -36,6 +36,9 @@ Counted work (entries, points, scans) follows a move at once but is mispriced: h
 moves could cause moves. A node reports counted work plus a slow average of the difference. We expected this to matter, and the model does not show it: plain CPU with a half-life of 2 s
 did as well (49 copies against 36 for a hot district, and equally still at rest). It is kept for compactions and copies, which the model makes cheap. It has not been compared on processes.
 
+The difference was first kept as one signed number. An import is counted at several times its cost, and the debt outlived it: some ten seconds later the busiest of 24 nodes used 0.42 cores and reported
+a load of zero. Work that took less than its price is now scaled down, and only uncounted CPU is added.
+
 ## Splits
 
 - **A moving tail** (*model*, five minutes): splitting whenever a range was hot made 107 ranges, and waiting while the middle of the load only moves right made 9. Neither spreads it.
@@ -56,16 +59,49 @@ already relieved, and they were still counted when it chose which of the four to
 worth making again. It takes ranges that are a large part of a machine, which the model's stories lacked. With such ranges 2 of 40 *model* runs kept copying, and none once a
 move's own promises were set aside for that choice.
 
-## The backlog, which now misses
+## The backlog
 
-It met the target (1.31 to 1.42 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Now it is 1.48 and 1.98, and a third run was at 2.17 after 30 s.
+It met the target (1.31 to 1.42 at 60 s) until the nodes' idle costs fell and feeders stopped being cut for size. Then it was 1.48 and 1.98, and a third run was at 2.17 after 30 s.
 In that run eight nodes used 0.19 to 0.27 cores against about 0.14 for the rest, while counted work explained only a fifth to two fifths of the difference. Several of the eight led next to nothing.
 We inferred that the rest was the sync that each seat pays for each of 100 entries a second. A collector's batch spans its feeder, so a cut would put that cost on five more
 machines and take it from none. That lowers the ratio by raising the median, and we did not do it. Fewer, larger entries would be the real cure.
 
 Two later runs (aeb37e9) ended at 1.56 and 1.39, and a profile of the first corrects that guess in part. The busiest node used 0.28 cores and the median 0.16.
 Of the difference, applying points was about a third (15% of its samples against 2%), the rest of the loop a little under a tenth, syncs a fifth (19% against 18%), and scans an eighth.
-Applying is work that a cut would share, so the balancer probably underprices a backlog's points, which arrive ten to a series and out of order. That is the next thing to try.
+Applying is work that a cut would share, and a backlog's points arrive ten to a series and out of order.
+
+Figures for each node then showed the busiest 0.22 cores above the median, with only 0.075 more of counted work. So the part of the range's work that a cut would share fell short of what makes
+a range hot, and it was left whole. Meanwhile that node stayed near the mean in bytes and seats. Each of those facts suggested a design.
+
+| busiest CPU over the median, 50 to 60 s; shared and overloaded machine | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| before, on eight cores | 2.40 | 1.93 | 1.55 |
+| only the mended load filter; this and all below on five cores | 1.73 | | |
+| strip the hot machine: load weighs 3 for 1.5, and is softened from level 3 for 1.5 | 1.32 | 1.76 | |
+| price a kept point at 480 ns for 120 | 1.36 | 1.27 | |
+| both | 1.56 | | |
+| **the price, the filter, and a lower floor on the correction of prices; fresh runs** | **1.55** | **1.50** | **1.30** |
+
+One run's windows differ by 0.2 or more, so the trials alone do not rank the designs. We took the price since it mends the cause: the hot ranges split six or seven times in the first 10 s, against three.
+Stripping also made the model copy during a short absence, in one seed of four. The higher price overcounts imports, and in the two trials the cluster evened out more slowly after its history
+(1.55 and 2.10 after 40 s, against 1.11 and 1.41). The correction may therefore now cut prices to an eighth, where it stopped at a half; the last runs were at 1.24 to 1.27 after 50 s.
+The target is met only about half of the time at any given moment. What is left is the cost of an entry on five machines, which no placement shares.
+
+## The first spreading
+
+| 5 zones | *model*, until bytes are within 1.35 of the mean: 100 machines | 800 | 100 processes: most bytes over the mean at about 75 s | their copies |
+|---|---|---|---|---|
+| a look every 4 s | 36 to 40 s | 80 to 93 s | 1.33, 2.25, 2.44 | 846 to 938 |
+| **up to four times as often, above twice the mean** | 26 to 30 s | 66 to 70 s | not run | |
+| and moving before splitting (52afcc0) | 25 to 29 s | 72 to 89 s | 1.81, 1.83, 1.62 | 1,117 to 1,250 |
+
+The processes had one thread each on a quiet 32-core machine, and 16 loaders sent 570 MB in 45 to 53 s. Our guess was that ranges which are always due to split never get to move.
+Moving first only copied ranges before they were small, and in five runs of six some machine still had over 14 times the mean when the load ended. On 30 processes whose founders had CPU to spare,
+the quicker looks alone gave 1.60 after 33 s where the old pace gave 2.02 after 32 s (one run each), so they stay.
+
+With five founders squeezed onto one core, we sampled why their ranges stood still. In 51 of 68 samples a range was waiting for the floor to pass its last split, and in 3 it was free to move.
+Loops were held up for as long as 1.8 s, partners took each other for silent, and leaders changed. No pace of looking helps with that. Two things are untried: a bound on the writes that a loop takes at once,
+and passing leads by their count, since founders that all report a full core show no gain in passing any.
 
 ## Not done
 

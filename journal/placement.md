@@ -47,7 +47,7 @@ four voters. The price is that one more loss leaves no slack, and that such rang
 ## Disks
 
 Bytes are compared as a share of the node's data plus its free space, not of the disk's size. Otherwise a disk that something else has filled looks empty once it has shed its ranges, and is sent them again.
-With disks of 1, 2 and 4 units, the fullest was at 1.17 times the mean share (*model*). The mean is of bytes, not of shares, which one tiny disk would swamp. Disks of different sizes have not been tried on processes.
+With disks of 1, 2 and 4 units, the fullest was at 1.17 times the mean share (*model*). The mean is of bytes, not of shares, which one tiny disk would swamp. On processes, disks of twice the size come to keep over 1.5 times as much (`TestLargerDisksKeepMore`).
 
 ## Joiners
 

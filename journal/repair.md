@@ -74,4 +74,24 @@ and then, as the cheapest spare, dropped that same one again.
 - That version failed at once, by one range. Leaders held back only after 1.5 s of silence, though leads move and distort the loads
   from the start. They now hold back from the first moment. A node that had itself been away did not hold back at all; we found that by reading.
 - It failed once more after ranges became coarser. A gap in bytes of 40% of the mean overrode the hold, and with ranges of a third of a machine
-  such gaps are ordinary. We infer that from the sizes, as the log does not say which exception applied. Only a nearly empty target or a doubly full source overrides it now.
+  such gaps are ordinary. We infer that from the sizes, as the log does not say which exception applied. We narrowed that rule.
+- Then the log was made to name the rule, and the test was run 12 times for each absence, three at once on four cores beside four busy loops. One pause failed, by the rule that we had not touched:
+  `rule=source-hot bytes=1.42,0.92 load=2.19,0.89`, one second after the node came back. While it was away its ranges could not move. They became free just when the loads
+  were most distorted, and twice the mean load overrode the hold. An exception must not rest on the very thing that the hold distrusts. Now a source must also use 60% of its cores.
+  The rules on bytes compare with the target too, or count keepers, since a mean or a restarted node's bytes may be off for a moment. That would let a flapping link stop balancing for good, so a hold ends after 150 s.
+
+The model's story of that failure fails on 20 seeds of 20 with the old rule. Afterwards (2ef2b3f) we fixed the number of repeats in advance, at 36 for each absence, on three cores beside three busy loops and other tests.
+All 72 passed. That puts the rate under about 4% at 95% confidence; the earlier rate was about that too, so the story is the stronger evidence.
+
+## Can the tests fail?
+
+[A script](../experiments/planted-on-processes/plant.py) plants 29 bugs, one at a time, and runs the test on real processes that should notice each. At first four went unnoticed.
+
+| bug | why it was missed | now |
+|---|---|---|
+| No watchdog on a copy | The test waited for 90% of the bytes, and a few hung copies were less than the rest. | It waits for every copy, also with a source that passes for alive. |
+| The log ignores a failed sync | We infer that another file's failed sync took the node out. | A test fails only the log's syncs. |
+| No read check, against the old owner's test | Probably the old owner reads of its removal in its sockets' buffers as it wakes. | The test that kills every pair catches it. |
+| A disk never counts as full, against the test of shedding | A disk with no room is also far above the mean, and sheds for balance. | The test of refused writes catches it. |
+
+`TestForgetReplacesALostNodeAtOnce` also failed once by itself: its node had no seat to be forgotten in. It now takes the node that keeps the most.
