@@ -82,7 +82,7 @@ a range hot, and it was left whole. Meanwhile that node stayed near the mean in 
 | both | 1.56 | | |
 | **the price, the filter, and a lower floor on the correction of prices; fresh runs** | **1.55** | **1.50** | **1.30** |
 
-One run's windows differ by 0.2 or more, so the trials alone do not rank the designs. We took the price since it mends the cause: the hot ranges split six or seven times in the first 10 s, against three.
+One run's windows differ by 0.2 or more, so the trials alone do not rank the designs. We took the price since it mends the cause: there were six or seven splits in the first 10 s, against three.
 Stripping also made the model copy during a short absence, in one seed of four. The higher price overcounts imports, and in the two trials the cluster evened out more slowly after its history
 (1.55 and 2.10 after 40 s, against 1.11 and 1.41). The correction may therefore now cut prices to an eighth, where it stopped at a half; the last runs were at 1.24 to 1.27 after 50 s.
 The target is met only about half of the time at any given moment. What is left is the cost of an entry on five machines, which no placement shares.
