@@ -17,6 +17,7 @@ import (
 // bundle fills while that is out. The slower the node, the larger the bundles.
 // Each request keeps its own writer, deadline and reply, so retries are as ever.
 const (
+	// maxLinger bounds how long a node can ask the next bundle to wait.
 	maxLinger = 200 * time.Millisecond
 	// A request of over maxBundledBytes is worth a call of its own.
 	maxBundledBytes = 64 << 10
@@ -49,8 +50,8 @@ type bundle struct {
 	cancel context.CancelFunc
 }
 
-// seatInBundle is a stream's part in all this. Its depot's lock guards the last two fields.
-type seatInBundle struct {
+// bundling is where a stream's request is. Its depot's lock guards the last two fields.
+type bundling struct {
 	depot     *depot
 	bundle    *bundle
 	withdrawn bool

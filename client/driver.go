@@ -57,7 +57,7 @@ type stream struct {
 	cancel context.CancelFunc
 	// lent has an element for each frame that is not yet released. It is nil for a call with one reply frame.
 	lent chan struct{}
-	seatInBundle
+	bundling
 }
 
 // Start implements route.Network.
