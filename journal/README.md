@@ -24,6 +24,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | **Speed** | [The fixed cost of a query](per-message-costs.md), [the cost of a point](per-point-costs.md) | Each bottleneck in turn |
 | | [Shared scans](shared-scans.md), [idle waits](idle-waits.md) | What makes a small query cheap, and a lone one quick? |
 | | [What a write costs](write-costs.md) | Syncs, messages, parsing and memory on a running cluster |
+| | [Scattered writes](scattered-writes.md) | Ending their collapse; bundles and a slower wave, against merged batches and relays |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
