@@ -83,7 +83,7 @@ One core each, 5,000 scattered points and 25 queries a second for each server, s
 |---|---|---|---|---|
 | 20 | 99,000 → 99,000, of 100,000 | 134 → **175** | 320 → **303** | 87% → 73% |
 | 80 | 740 → 387,000, of 400,000 | none → 702 | over 1% failed | collapsed → 85% |
-| 160, second run only | **257,000**, of 800,000 | | most failed | |
+| 160, second run only | **257,000**, of 800,000 | | most failed | 84%, and the drivers at 99% |
 
 With district collectors those servers were at 34 to 37%. Queries suffer too: their p50 was twice that beside district collectors at 20 servers, and ten times at 80, and most failed at 160. At 80 and 160 the drivers fell behind, which voids the waits.
 
