@@ -81,7 +81,7 @@ and then, as the cheapest spare, dropped that same one again.
   The rules on bytes compare with the target too, or count keepers, since a mean or a restarted node's bytes may be off for a moment. That would let a flapping link stop balancing for good, so a hold ends after 150 s.
 
 The model's story of that failure fails on 20 seeds of 20 with the old rule. Afterwards (2ef2b3f) we fixed the number of repeats in advance, at 36 for each absence, on three cores beside three busy loops and other tests.
-All 72 passed. That puts the rate under about 4% at 95% confidence; the earlier rate was about that too, so the story is the stronger evidence.
+All 72 passed, and so did 18 more of each at 75184c4, on eight cores beside eight busy loops. The earlier rate was 1 in 24, so chance could still explain that, though barely; the story is the stronger evidence.
 
 ## Can the tests fail?
 
