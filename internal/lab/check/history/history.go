@@ -74,6 +74,15 @@ type Query struct {
 	Channel      string
 	From, To     int64
 	AllowPartial bool
+	// Every, if set, asks for summaries in place of points. It divides a day, and buckets follow UTC.
+	Every time.Duration
+}
+
+// Summary describes one series in the bucket that begins at Time.
+type Summary struct {
+	Series
+	Time, Count                int64
+	Min, Max, Sum, First, Last float64
 }
 
 // Interval is the keys From <= key < To, in the words that the store uses.
@@ -84,9 +93,12 @@ type Interval struct {
 // Read is one query and all that came back, also if it then failed.
 type Read struct {
 	Call
-	Query Query
-	Runs  []Run
-	Gaps  []Interval
+	Query     Query
+	Runs      []Run
+	Summaries []Summary
+	Gaps      []Interval
+	// Garbled marks an HTTP answer that ended as a whole one does, and could not be read.
+	Garbled bool
 }
 
 // Range is one range and the addresses of its seats.

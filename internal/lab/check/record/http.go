@@ -85,18 +85,21 @@ func (h *web) write(ctx context.Context, w *history.Write) error {
 	return err
 }
 
-// read asks for JSON where the answer may be partial, since that names the gaps, and otherwise for CSV.
+// read asks for summaries in JSON, and for points too where the answer may be partial, since that names the gaps. Other points come in CSV.
 func (h *web) read(ctx context.Context, r *history.Read) error {
-	status, body, err := h.do(ctx, http.MethodGet, r.Gateway, "/v1/points?"+parameters(r.Query).Encode(), nil)
+	path, parse := "/v1/points?", parseCSV
+	if r.Query.Every > 0 {
+		path, parse = "/v1/summary?", parseSummaries
+	} else if r.Query.AllowPartial {
+		parse = parseJSON
+	}
+	status, body, err := h.do(ctx, http.MethodGet, r.Gateway, path+parameters(r.Query).Encode(), nil)
 	if err != nil {
 		return err
 	}
-	parse := parseCSV
-	if r.Query.AllowPartial {
-		parse = parseJSON
-	}
 	gaps, err := parse(body, r)
 	if err != nil {
+		r.Garbled = true
 		return fmt.Errorf("unreadable answer: %w", err)
 	}
 	// The status alone decides, so a 200 must be whole whatever its body admits.
@@ -123,7 +126,8 @@ func parameters(q history.Query) url.Values {
 	set("from", bounds.From.UTC().Format(time.RFC3339Nano), !bounds.From.IsZero())
 	set("to", bounds.To.UTC().Format(time.RFC3339Nano), !bounds.To.IsZero())
 	set("partial", "true", q.AllowPartial)
-	set("format", "json", q.AllowPartial)
+	set("format", "json", q.AllowPartial || q.Every > 0)
+	set("every", fmt.Sprintf("%ds", q.Every/time.Second), q.Every > 0)
 	return values
 }
 
@@ -167,6 +171,23 @@ func parseJSON(body []byte, r *history.Read) ([]client.Gap, error) {
 		addPoint(r, p.Series, p.Time, p.Value)
 	}
 	return answer.Missing, nil
+}
+
+func parseSummaries(body []byte, r *history.Read) ([]client.Gap, error) {
+	var answer struct {
+		Summaries []struct {
+			history.Summary
+			Time time.Time
+		}
+	}
+	if err := json.Unmarshal(body, &answer); err != nil {
+		return nil, err
+	}
+	for _, row := range answer.Summaries {
+		row.Summary.Time = row.Time.UnixNano()
+		r.Summaries = append(r.Summaries, row.Summary)
+	}
+	return nil, nil
 }
 
 func addPoint(r *history.Read, s history.Series, t time.Time, value float64) {

@@ -44,6 +44,9 @@ func (n native) write(ctx context.Context, w *history.Write) error {
 }
 
 func (n native) read(ctx context.Context, r *history.Read) error {
+	if r.Query.Every > 0 {
+		return n.summarize(ctx, r)
+	}
 	rows := n.client.Query(ctx, clientQuery(r.Query))
 	defer rows.Close()
 	for rows.Next() {
@@ -61,6 +64,25 @@ func (n native) read(ctx context.Context, r *history.Read) error {
 		r.Outcome = history.Complete
 	}
 	return err
+}
+
+func (n native) summarize(ctx context.Context, r *history.Read) error {
+	rows := n.client.Summarize(ctx, client.SummaryQuery{Query: clientQuery(r.Query), Every: r.Query.Every})
+	defer rows.Close()
+	for first := true; rows.Next(); first = false {
+		run := rows.Run()
+		series := history.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}
+		for _, s := range run.Summaries {
+			r.Summaries = append(r.Summaries, history.Summary{Series: series, Time: s.Time, Count: s.Count, Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last})
+		}
+		if first {
+			time.Sleep(n.stall)
+		}
+	}
+	if rows.Err() == nil {
+		r.Outcome = history.Complete
+	}
+	return rows.Err()
 }
 
 func markPartial(r *history.Read, gaps []client.Gap) {

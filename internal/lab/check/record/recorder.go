@@ -104,10 +104,16 @@ func (r *Recorder) newClient() (*client.Client, error) {
 // Load makes calls until the context ends, and then waits for those in flight.
 func (r *Recorder) Load(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { pace(ctx, r.config.WritesPerSecond, r.write) })
-	loops.Go(func() {
-		pace(ctx, r.config.ReadsPerSecond, func() { r.read(r.workload.nextQuery(r.out.Elapsed()), 0) })
-	})
+	writes, reads := r.config.WritesPerSecond, r.config.ReadsPerSecond
+	each := func(perSecond int, call func(now time.Duration)) {
+		loops.Go(func() { pace(ctx, max(perSecond, 1), func() { call(r.out.Elapsed()) }) })
+	}
+	each(writes, func(now time.Duration) { r.write(r.workload.nextWrite(now), nil) })
+	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0) })
+	each(max(reads/8, leastCrowd), func(now time.Duration) { r.read(r.workload.crowdQuery(now), 0) })
+	each(writes/100, r.volley)
+	each(writes/100, func(time.Duration) { r.write(r.workload.archiveWrite(), nil) })
+	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0) })
 	loops.Go(func() { r.watchLayout(ctx) })
 	loops.Wait()
 }
@@ -153,22 +159,32 @@ func pace(ctx context.Context, perSecond int, call func()) {
 	}
 }
 
-func (r *Recorder) write() {
-	w := &history.Write{Runs: r.workload.nextWrite(r.out.Elapsed())}
+// volley sends several wide writes at once through one client, which may then bundle them.
+func (r *Recorder) volley(now time.Duration) {
+	var writes sync.WaitGroup
+	via := native{client: r.clients[rand.IntN(len(r.clients))]}
+	for _, runs := range r.workload.volley(now) {
+		writes.Go(func() { r.write(runs, via) })
+	}
+	writes.Wait()
+}
+
+func (r *Recorder) write(runs []history.Run, via caller) {
+	w := &history.Write{Runs: runs}
 	w.Outcome = history.Refused
-	r.call(&w.Call, 0, func(ctx context.Context, via caller) error { return via.write(ctx, w) })
+	r.call(&w.Call, 0, via, func(ctx context.Context, via caller) error { return via.write(ctx, w) })
 	r.out.Writes.Add(w)
 }
 
 func (r *Recorder) read(q history.Query, timeout time.Duration) {
 	read := &history.Read{Query: q}
 	read.Outcome = history.Failed
-	r.call(&read.Call, timeout, func(ctx context.Context, via caller) error { return via.read(ctx, read) })
+	r.call(&read.Call, timeout, nil, func(ctx context.Context, via caller) error { return via.read(ctx, read) })
 	r.out.Reads.Add(read)
 }
 
-// call picks a way in and, if none is given, a deadline, and times the call.
-func (r *Recorder) call(c *history.Call, timeout time.Duration, do func(context.Context, caller) error) {
+// call picks a deadline and a way in, where none is given, and times the call.
+func (r *Recorder) call(c *history.Call, timeout time.Duration, via caller, do func(context.Context, caller) error) {
 	if timeout == 0 {
 		timeout = callTimeout
 		// A caller that gives up in mid-flight makes refusals and unknown outcomes race with commits.
@@ -176,8 +192,12 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, do func(context.
 			timeout = rand.N(time.Duration(1+rand.IntN(20)) * time.Millisecond)
 		}
 	}
-	var via caller = native{client: r.clients[rand.IntN(len(r.clients))]}
+	given := via != nil
+	if !given {
+		via = native{client: r.clients[rand.IntN(len(r.clients))]}
+	}
 	switch n := rand.IntN(100); {
+	case given:
 	case n < 40:
 		nodes := *r.nodes.Load()
 		via, c.Gateway = r.web, nodes[rand.IntN(len(nodes))]

@@ -21,7 +21,7 @@ const (
 	hotMeters = 8
 	hotPeriod = 10 * time.Second
 
-	power, energy, corrected = "m.kw", "m.kwh", "m.fix"
+	power, energy, corrected, archive = "m.kw", "m.kwh", "m.fix", "m.old"
 	// origin is the time of the first live reading: 2026-01-01.
 	origin = int64(1767225600 * time.Second)
 )
@@ -36,6 +36,8 @@ type workload struct {
 	recent  [64][]history.Run
 	ancient [1024]history.Run
 	sent    int
+	// archived counts the stretches of old readings that have been sent.
+	archived int
 }
 
 func newWorkload(seed uint64, prefix string) *workload {
@@ -67,9 +69,9 @@ func (w *workload) seriesOf(meter int, channel string, now time.Duration) histor
 
 func clockAt(now time.Duration) int64 { return origin + int64(now) }
 
-// value is all but unique. Power is a decimal, as meters send, and the rest use every bit.
+// value is all but unique. Power and the archive are decimals, as meters send, and the rest use every bit.
 func (w *workload) value(channel string) float64 {
-	if channel == power {
+	if channel == power || channel == archive {
 		return float64(w.rng.IntN(1e9)) / 1000
 	}
 	return w.rng.NormFloat64()

@@ -12,6 +12,10 @@ import (
 func (c *checker) checkContents(r *history.Read) {
 	c.report.Reads.count(r.Call, r.Runs)
 	c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, func() []interval { return c.readNeeds(r.Query) })
+	c.report.countAnswer(r)
+	if r.Garbled {
+		c.report.violate(Garbled, r.ID, "read %s: %s", r.Call, r.Error)
+	}
 	c.checkOrder(r)
 	for _, run := range r.Runs {
 		s, selected := c.model.series[run.Series], selects(r.Query, run.Series)
@@ -78,6 +82,10 @@ func (c *checker) checkOrder(r *history.Read) {
 func (c *checker) checkCompleteness(r *history.Read) {
 	gaps, ok := c.parseGaps(r)
 	if r.Outcome == history.Failed || !ok {
+		return
+	}
+	if r.Query.Every > 0 {
+		c.checkSummaries(r)
 		return
 	}
 	returned := map[history.Series][]int64{}

@@ -14,6 +14,9 @@ import (
 // maxExamples is how many violations of each rule are kept in words.
 const maxExamples = 12
 
+// largeAnswerPoints make over 32 KiB of text.
+const largeAnswerPoints = 1000
+
 // Report is the verdict, and how much it rests on.
 type Report struct {
 	Violations    map[Rule]*Violations
@@ -24,6 +27,10 @@ type Report struct {
 	// MinorityWrites were sent where they could reach no majority.
 	MinorityWrites                     int
 	CorrectedKeys, CorrectedOperations int
+	// Buckets were checked against the points. For ExactBuckets, only one summary could be right.
+	Summaries, Buckets, ExactBuckets int
+	// LargeAnswers came whole by HTTP.
+	LargeAnswers int
 
 	listing io.Writer
 }
@@ -84,8 +91,19 @@ func (t *Tally) count(call history.Call, runs []history.Run) {
 	if call.Gateway != "" {
 		t.ByHTTP++
 	}
+	t.Points += countPoints(runs)
+}
+
+func countPoints(runs []history.Run) (n int) {
 	for _, run := range runs {
-		t.Points += len(run.Times)
+		n += len(run.Times)
+	}
+	return n
+}
+
+func (r *Report) countAnswer(read *history.Read) {
+	if read.Gateway != "" && read.Outcome == history.Complete && countPoints(read.Runs) >= largeAnswerPoints {
+		r.LargeAnswers++
 	}
 }
 
@@ -122,7 +140,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "length    %v, with %d splits and %d seat moves seen\n", max(r.Writes.end, r.Reads.end).Round(time.Second), r.Splits, r.Moves)
 	fmt.Fprintf(&b, "faults    %d: %s\n", faults, counts(r.Faults))
 	fmt.Fprintf(&b, "writes    %s\n          %d could reach no majority\n", &r.Writes, r.MinorityWrites)
-	fmt.Fprintf(&b, "reads     %s\n", &r.Reads)
+	fmt.Fprintf(&b, "reads     %s\n          %d whole answers by HTTP had %d points or more\n", &r.Reads, r.LargeAnswers, largeAnswerPoints)
+	fmt.Fprintf(&b, "summaries %d, of %d buckets; %d of those had one right answer\n", r.Summaries, r.Buckets, r.ExactBuckets)
 	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
 	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
 		fmt.Fprintf(&b, "VIOLATED  %s, %d times\n", rule, r.Violations[rule].Count)

@@ -19,19 +19,21 @@ type Rule string
 
 // The rules, each named for what breaks it.
 const (
-	Missing      Rule = "missing"      // a complete answer lacks a point acknowledged before it began
-	Unseen       Rule = "unseen"       // a complete answer lacks a point that an earlier answer had
-	OutsideGap   Rule = "outside-gap"  // a partial answer lacks such a point outside its gaps
-	BadMark      Rule = "bad-mark"     // a partial answer was not asked for, or does not name its gaps
-	Invented     Rule = "invented"     // a point was never written, or not selected
-	RefusedSeen  Rule = "refused-seen" // a point comes only from refused writes
-	Disorder     Rule = "disorder"     // an answer is not sorted
-	Duplicate    Rule = "duplicate"    // an answer has a point twice
-	Stale        Rule = "stale"        // a corrected key is not linearizable
-	MinorityAck  Rule = "minority-ack" // a write was acknowledged where no majority could be reached
-	NoService    Rule = "no-service"   // a call failed though its ranges had at most two seats down
-	Unhealthy    Rule = "unhealthy"    // a node died by itself, or the cluster did not heal
-	Inconclusive Rule = "inconclusive" // the record proves too little to pass
+	Missing      Rule = "missing"       // a complete answer lacks a point acknowledged before it began
+	Unseen       Rule = "unseen"        // a complete answer lacks a point that an earlier answer had
+	OutsideGap   Rule = "outside-gap"   // a partial answer lacks such a point outside its gaps
+	BadMark      Rule = "bad-mark"      // a partial answer was not asked for, or does not name its gaps
+	Invented     Rule = "invented"      // a point was never written, or not selected
+	RefusedSeen  Rule = "refused-seen"  // a point comes only from refused writes
+	Disorder     Rule = "disorder"      // an answer is not sorted
+	Duplicate    Rule = "duplicate"     // an answer has a point twice
+	Stale        Rule = "stale"         // a corrected key is not linearizable
+	WrongSummary Rule = "wrong-summary" // no set of points that the answer could have seen has that summary
+	Garbled      Rule = "garbled"       // an HTTP answer ended as a whole one does, and could not be read
+	MinorityAck  Rule = "minority-ack"  // a write was acknowledged where no majority could be reached
+	NoService    Rule = "no-service"    // a call failed though its ranges had at most two seats down
+	Unhealthy    Rule = "unhealthy"     // a node died by itself, or the cluster did not heal
+	Inconclusive Rule = "inconclusive"  // the record proves too little to pass
 )
 
 // The allowances of the service rule.

@@ -119,6 +119,19 @@ func failedRead(s *story, at float64, feeder string) *history.Read {
 	return r
 }
 
+// summary adds a read of one meter whose one bucket describes some points.
+func summary(s *story, at float64, runs ...history.Run) *history.Summary {
+	r := s.read(at, at+1, byMeter(runs[0].Meter))
+	r.Query.Every = time.Hour
+	row := history.Summary{Series: runs[0].Series, Min: math.Inf(1), Max: math.Inf(-1), First: runs[0].Values[0]}
+	for _, run := range runs {
+		v := run.Values[0]
+		row.Count, row.Min, row.Max, row.Sum, row.Last = row.Count+1, min(row.Min, v), max(row.Max, v), row.Sum+v, v
+	}
+	r.Summaries = []history.Summary{row}
+	return &r.Summaries[0]
+}
+
 func TestDoctoredHistories(t *testing.T) {
 	two, three := []string{"a", "b"}, []string{"a", "b", "c"}
 	cutTwo := func(s *story) { s.fault(100, 200, two, two, []string{"c", "d", "e", "f", "g", "h"}) }
@@ -172,6 +185,26 @@ func TestDoctoredHistories(t *testing.T) {
 			s.write(5, 6, history.Unknown, point("13", "6", 10, 9))
 			s.read(902, 903, byMeter("6"), point("13", "6", 10, 9))
 		}},
+
+		{"right summary", "", func(s *story) { summary(s, 30, early, late) }},
+		{"summary during the write", "", func(s *story) { summary(s, 1.5, late) }},
+		{"summary during a correction", "", func(s *story) { summary(s, 11, wrong); summary(s, 11, right) }},
+		{"summary short of a point", WrongSummary, func(s *story) { summary(s, 30, early) }},
+		{"summary counts one more", WrongSummary, func(s *story) { summary(s, 30, early, late).Count++ }},
+		{"summary's sum is off", WrongSummary, func(s *story) { summary(s, 30, early, late).Sum += 1e-12 }},
+		{"summary's least is off", WrongSummary, func(s *story) { summary(s, 30, early, late).Min = 2 }},
+		{"summary's greatest is off", WrongSummary, func(s *story) { summary(s, 30, early, late).Max = 1 }},
+		{"summary's first is off", WrongSummary, func(s *story) { summary(s, 30, early, late).First = 2 }},
+		{"summary's last is off", WrongSummary, func(s *story) { summary(s, 30, early, late).Last = 1 }},
+		{"summary in the wrong hour", WrongSummary, func(s *story) { summary(s, 30, early, late).Time = int64(time.Hour) }},
+		{"summary from before a correction", WrongSummary, func(s *story) { summary(s, 30, wrong) }},
+		{"summary of a refused write", WrongSummary, func(s *story) { summary(s, 30, rejected) }},
+		{"summary lacks a bucket that was seen", WrongSummary, func(s *story) { s.read(30, 31, byMeter("3")).Query.Every = time.Hour }},
+		{"summary has a bucket twice", WrongSummary, func(s *story) {
+			row := summary(s, 30, early, late)
+			s.reads[6].Summaries = append(s.reads[6].Summaries, *row)
+		}},
+		{"garbled in a fault", Garbled, func(s *story) { cutThree(s); failedRead(s, 120, "9").Garbled = true }},
 
 		{"gap covers the loss", "", func(s *story) {
 			markPartial(s.read(30, 31, byFeeder("9", "10"), early, doubtful), `feeder "9" meter "1" channel "kw" at 11`, `end of feeder "10" meter "2"`)
