@@ -104,9 +104,9 @@ func (r *Recorder) newClient() (*client.Client, error) {
 // Load makes calls until the context ends, and then waits for those in flight.
 func (r *Recorder) Load(ctx context.Context) {
 	var loops sync.WaitGroup
-	writes, reads := r.config.WritesPerSecond, r.config.ReadsPerSecond
-	each := func(perSecond int, call func(now time.Duration)) {
-		loops.Go(func() { pace(ctx, max(perSecond, 1), func() { call(r.out.Elapsed()) }) })
+	writes, reads := float64(r.config.WritesPerSecond), float64(r.config.ReadsPerSecond)
+	each := func(perSecond float64, call func(now time.Duration)) {
+		loops.Go(func() { pace(ctx, perSecond, func() { call(r.out.Elapsed()) }) })
 	}
 	each(writes, func(now time.Duration) { r.write(r.workload.nextWrite(now), nil) })
 	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0) })
@@ -136,11 +136,11 @@ func (r *Recorder) Audit() {
 	readers.Wait()
 }
 
-func pace(ctx context.Context, perSecond int, call func()) {
+func pace(ctx context.Context, perSecond float64, call func()) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	slots := make(chan struct{}, maxInFlight)
-	ticker := time.NewTicker(time.Second / time.Duration(perSecond))
+	ticker := time.NewTicker(time.Duration(float64(time.Second) / perSecond))
 	defer ticker.Stop()
 	for {
 		select {
