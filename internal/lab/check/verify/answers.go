@@ -8,42 +8,54 @@ import (
 	"meterline/internal/lab/check/history"
 )
 
-// checkContents checks the points that an answer has, even one that then failed.
-func (c *checker) checkContents(r *history.Read) {
+// checkCall checks how a read ended.
+func (c *checker) checkCall(r *history.Read) {
 	c.report.Reads.count(r.Call, r.Runs)
 	c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, func() []interval { return c.readNeeds(r.Query) })
 	c.report.countAnswer(r)
 	if r.Garbled {
 		c.report.violate(Garbled, r.ID, "read %s: %s", r.Call, r.Error)
 	}
+}
+
+// checkContents checks the points that an answer has, even one that then failed.
+func (c *checker) checkContents(r *history.Read) {
 	c.checkOrder(r)
 	for _, run := range r.Runs {
-		s, selected := c.model.series[run.Series], selects(r.Query, run.Series)
-		var keys []key
-		for i, t := range run.Times {
-			if !selected || t < r.Query.From || t >= r.Query.To {
-				c.report.violate(Invented, r.ID, "read %s returned %s, which it did not ask for", r.Call, describe(run.Series, t))
-				continue
-			}
-			bits := math.Float64bits(run.Values[i])
-			var source *history.Call
-			if len(keys) > 1 && keys[1].time == t { // Usually the next key, which saves a search.
-				keys = keys[1:]
-			} else {
-				keys = s.from(t)
-			}
-			if len(keys) > 0 && keys[0].time == t {
-				source = keys[0].source(bits, r.End)
-			}
-			switch {
-			case source == nil:
-				c.report.violate(Invented, r.ID, "read %s returned %s = %v, which nobody had written", r.Call, describe(run.Series, t), run.Values[i])
-			case source.Outcome == history.Refused:
-				c.report.violate(RefusedSeen, r.ID, "read %s returned %s from write %s: %s", r.Call, describe(run.Series, t), source, source.Error)
-			default:
-				keys[0].oweAfter(&r.Call)
-				keys[0].sight(r, register{true, bits})
-			}
+		c.checkRun(r, run)
+	}
+}
+
+func (c *checker) checkRun(r *history.Read, run history.Run) {
+	s, selected := c.model.series[run.Series], selects(r.Query, run.Series)
+	if s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+	}
+	var keys []key
+	for i, t := range run.Times {
+		if !selected || t < r.Query.From || t >= r.Query.To {
+			c.report.violate(Invented, r.ID, "read %s returned %s, which it did not ask for", r.Call, describe(run.Series, t))
+			continue
+		}
+		bits := math.Float64bits(run.Values[i])
+		var source *history.Call
+		if len(keys) > 1 && keys[1].time == t { // Usually the next key, which saves a search.
+			keys = keys[1:]
+		} else {
+			keys = s.from(t)
+		}
+		if len(keys) > 0 && keys[0].time == t {
+			source = keys[0].source(bits, r.End)
+		}
+		switch {
+		case source == nil:
+			c.report.violate(Invented, r.ID, "read %s returned %s = %v, which nobody had written", r.Call, describe(run.Series, t), run.Values[i])
+		case source.Outcome == history.Refused:
+			c.report.violate(RefusedSeen, r.ID, "read %s returned %s from write %s: %s", r.Call, describe(run.Series, t), source, source.Error)
+		default:
+			keys[0].oweAfter(&r.Call)
+			keys[0].sight(r, register{true, bits})
 		}
 	}
 }
@@ -99,6 +111,7 @@ func (c *checker) checkCompleteness(r *history.Read) {
 		times := returned[s.Series]
 		slices.Sort(times)
 		keys := s.from(r.Query.From)
+		s.mu.Lock()
 		for i := 0; i < len(keys) && keys[i].time < r.Query.To; i++ {
 			k := &keys[i]
 			if len(gaps) > 0 && anyHolds(gaps, pointPlace(s.Series, k.time)) {
@@ -112,6 +125,7 @@ func (c *checker) checkCompleteness(r *history.Read) {
 				c.checkAbsence(r, s, k)
 			}
 		}
+		s.mu.Unlock()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"meterline/internal/lab/check/history"
@@ -24,6 +25,8 @@ type series struct {
 	history.Series
 	versions []version
 	keys     []key // by time
+	// mu guards what reads note in the keys. Their due times change only in the first pass.
+	mu sync.Mutex
 }
 
 // version is one write's value for one key.

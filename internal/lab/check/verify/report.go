@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meterline/internal/lab/check/history"
@@ -32,6 +33,8 @@ type Report struct {
 	// LargeAnswers came whole by HTTP.
 	LargeAnswers int
 
+	// mu guards the violations and the counts of summaries, which several cores add to.
+	mu      sync.Mutex
 	listing io.Writer
 }
 
@@ -39,7 +42,7 @@ type Report struct {
 type Violations struct {
 	Count    int
 	Examples []string
-	lastCall int64
+	calls    map[int64]bool
 }
 
 // Tally counts writes or reads.
@@ -66,15 +69,17 @@ func (r *Report) Passed() bool { return len(r.Violations) == 0 }
 
 // violate notes a breach by a call, or by none if that is zero.
 func (r *Report) violate(rule Rule, call int64, format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	v := r.Violations[rule]
 	if v == nil {
-		v = &Violations{}
+		v = &Violations{calls: map[int64]bool{}}
 		r.Violations[rule] = v
 	}
-	if call != 0 && call == v.lastCall {
+	if call != 0 && v.calls[call] {
 		return
 	}
-	v.lastCall = call
+	v.calls[call] = true
 	v.Count++
 	words := fmt.Sprintf(format, args...)
 	fmt.Fprintf(r.listing, "%s: %s\n", rule, words)
@@ -105,6 +110,12 @@ func (r *Report) countAnswer(read *history.Read) {
 	if read.Gateway != "" && read.Outcome == history.Complete && countPoints(read.Runs) >= largeAnswerPoints {
 		r.LargeAnswers++
 	}
+}
+
+func (r *Report) countSummary(buckets, exact int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Summaries, r.Buckets, r.ExactBuckets = r.Summaries+1, r.Buckets+buckets, r.ExactBuckets+exact
 }
 
 func (r *Report) describeFaults(h *history.History) {

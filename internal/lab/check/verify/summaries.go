@@ -1,9 +1,9 @@
 package verify
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"meterline/internal/lab/check/history"
@@ -25,13 +25,12 @@ type bucket struct {
 
 // checkSummaries compares a whole answer with the keys that it selects, bucket by bucket.
 func (c *checker) checkSummaries(r *history.Read) {
-	c.report.Summaries++
 	selected, order := c.model.selected(r.Query), compareByFeeder
 	if len(r.Query.Meters) > 0 {
 		order = compareByMeter
 		slices.SortFunc(selected, func(a, b *series) int { return order(a.Series, b.Series) })
 	}
-	rows, every := r.Summaries, int64(r.Query.Every)
+	rows, every, exact := r.Summaries, int64(r.Query.Every), 0
 	for i, s := range selected {
 		if i > 0 && order(selected[i-1].Series, s.Series) == 0 {
 			c.report.violate(Inconclusive, r.ID, "read %s summarizes a meter on several feeders, which this checker cannot judge", r.Call)
@@ -41,16 +40,15 @@ func (c *checker) checkSummaries(r *history.Read) {
 		keys = keys[:len(keys)-len(s.from(r.Query.To))]
 		for len(keys) > 0 {
 			start := keys[0].time - (keys[0].time%every+every)%every
-			end, _ := slices.BinarySearchFunc(keys, start+every, func(k key, t int64) int { return cmp.Compare(k.time, t) })
+			end := sort.Search(len(keys), func(i int) bool { return keys[i].time >= start+every })
 			b := describeBucket(keys[:end], r.Call)
 			keys = keys[end:]
 			var row history.Summary
 			given := len(rows) > 0 && rows[0].Series == s.Series && rows[0].Time == start
 			if given {
 				row, rows = rows[0], rows[1:]
-				c.report.Buckets++
 				if b.due == b.possible && b.sum.low == b.sum.high {
-					c.report.ExactBuckets++
+					exact++
 				}
 			}
 			if given && !b.allows(row) || !given && b.due > 0 {
@@ -59,6 +57,7 @@ func (c *checker) checkSummaries(r *history.Read) {
 			}
 		}
 	}
+	c.report.countSummary(len(r.Summaries), exact)
 	if len(rows) > 0 {
 		c.report.violate(WrongSummary, r.ID, "read %s gave %+v out of order, or where nothing was written", r.Call, rows[0])
 	}

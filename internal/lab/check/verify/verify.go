@@ -9,6 +9,8 @@ package verify
 import (
 	"fmt"
 	"io"
+	"runtime"
+	"sync"
 	"time"
 
 	"meterline/internal/lab/check/history"
@@ -64,15 +66,43 @@ func Check(h *history.History, listing io.Writer) (*Report, error) {
 		return nil, err
 	}
 	c.model.index()
-	if err := h.Reads(c.checkContents); err != nil {
+	if err := eachRead(h, c.checkCall, c.checkContents); err != nil {
 		return nil, err
 	}
-	if err := h.Reads(c.checkCompleteness); err != nil {
+	if err := eachRead(h, func(*history.Read) {}, c.checkCompleteness); err != nil {
 		return nil, err
 	}
 	c.checkCorrections()
 	c.checkEvidence()
 	return c.report, nil
+}
+
+// eachRead gives every read to inTurn, one at a time, and then to atOnce on any core.
+func eachRead(h *history.History, inTurn, atOnce func(*history.Read)) error {
+	const batchReads = 64
+	var workers sync.WaitGroup
+	batches := make(chan []*history.Read, runtime.GOMAXPROCS(0))
+	for range cap(batches) {
+		workers.Go(func() {
+			for batch := range batches {
+				for _, r := range batch {
+					atOnce(r)
+				}
+			}
+		})
+	}
+	var batch []*history.Read
+	err := h.Reads(func(r *history.Read) {
+		inTurn(r)
+		if batch = append(batch, r); len(batch) == batchReads {
+			batches <- batch
+			batch = nil
+		}
+	})
+	batches <- batch
+	close(batches)
+	workers.Wait()
+	return err
 }
 
 func (c *checker) checkWrite(w *history.Write) {
