@@ -1,0 +1,20 @@
+#!/bin/bash
+# Shows that the fault run reaches each shortcut and can fail on it. Run it from the module's root, with names to pick bugs.
+set -eu
+declare -A bugs=(
+  [stale-excerpt]='store/excerpt.go s/if !xs.inUse.Load() {/if true {/'
+  [lost-hour]='digest/wire.go s/if hour.Count > 0 {/if hour.Count > 0 \&\& i != 1 {/'
+  [torn-piece]='transport/gather.go s/n, err := g.ResponseWriter.Write(p)/p[len(p)-1] = 0\n&/'
+  [mixed-bundle]='server/write.go s/r.prepareWrite(ctx, write); err/r.prepareWrite(ctx, []protocol.BundledWrite{write, request.Writes[0]}[i%2]); err/'
+)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+for name in ${@:-${!bugs[@]}}; do
+  read -r file edit <<<"${bugs[$name]}"
+  sed "$edit" "internal/$file" >"$scratch/planted.go"
+  cmp -s "internal/$file" "$scratch/planted.go" && echo "$name: its text has gone from $file" && exit 1
+  echo "{\"Replace\": {\"$PWD/internal/$file\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
+  go build -overlay "$scratch/overlay.json" -o "$scratch/" ./cmd/...
+  echo "== $name"
+  "$scratch/meterlab" check --binary "$scratch/meterline" --dir "$scratch/$name" --faults kill-one 2>&1 | grep -E '^(VIOLATED|passed)'
+done
