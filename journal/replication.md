@@ -81,6 +81,7 @@ that [fails without its fix](#do-the-regression-tests-fail), most of them storie
 | review | Once every seat had been jammed, a full or stalled leader had no successor for a minute. | What is wrong now ranks below what was wrong lately. Our first try sent the lead to a jammed machine when all disks recovered from one stall, so a last resort waits 200 ms. |
 | seed 8032853 | A node missed a split, lost its seat in the left half, and got a new one there. That replaced the tombstone which vouched for the right half, where it then counted as a third empty disk. | A seat's record keeps the node's earlier seats in the range. |
 | a tighter excuse | New clients had always been given a sound node that was staying. Without that, a seed that had given up its seats and restarted without hints knew no range while the other seeds were down. | It asks the nodes that its tombstones name. |
+| seed 8503846 | After a jam in one range, the same leader could not pass on a second, where a new entry was stuck too, and waited out another 1.5 s. | Just after a jam, it waits a fifth as long. |
 | use by hand | A second process under a live node's name was ignored in silence. | Peers log an error. |
 
 Smaller runs of seeds before those in [the promises](../docs/promises.md#simulator): 41,096 at 5df1681 with 5 failures, 15,062 at 70cb231 with 1, and

@@ -123,7 +123,11 @@ func (s *seat) entriesAreJammed() bool {
 }
 
 func (s *seat) isJammed(other cluster.Seat) bool {
-	return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(jamPatience/busyBeat) && s.reportOf(other) != nil
+	patience := jamPatience
+	if s.host.now < s.host.jammedUntil-jamMemory+jamPatience {
+		patience /= 5 // another range has just waited out the same links
+	}
+	return other.ID != s.id && s.leader.progressOf(other.ID).stuckChecks > int(patience/busyBeat) && s.reportOf(other) != nil
 }
 
 // couldElect reports whether a majority may be able to sync a vote. Seats that this one does not hear may vote for the next.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 )
@@ -222,6 +223,32 @@ func TestAFormerLeaderAnswersAReportByResigning(t *testing.T) {
 		w.runFor(failoverLimit)
 		if route, _ := unaware.node.Seats.Route(r.ID); route.Leader == r.seatOf(r.leader) {
 			w.failf("%s still follows %s", unaware, r.leader)
+		}
+	})
+}
+
+// The second range cannot pass its lead on, since no other seat has its last entry.
+func TestAJamInOneRangeShortensTheWaitInTheNext(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.quietRange()
+		var root *target
+		w.insist(cluster.RootRange, "one machine leads both", func(now *target) bool {
+			now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(r.leader)) })
+			root = now
+			return now.leader == r.leader
+		})
+		w.runFor(failoverLimit)
+		w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses...))
+		propose := func(in *target) {
+			in.order(func(led *replica.LedRange) bool { return led.SetKeeper(in.seatOf(in.witnesses[0]), true) })
+		}
+		propose(root)
+		w.runFor(1200 * time.Millisecond)
+		propose(r)
+		w.until("the first jam is found", func() bool { return !r.leader.leads(root) })
+		if w.runFor(500 * time.Millisecond); r.leader.leads(r) {
+			w.failf("%s still leads the second range", r.leader)
 		}
 	})
 }
