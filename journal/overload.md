@@ -64,11 +64,42 @@ wait for a core is under 6 ms, and 6.7 to 7.2 cores were in use. Other changes l
 
 One run each, on a virtual machine whose host took back 4% of its time. No write failed with windows, and the slowest took 60 ms.
 
+## Under the outage mix
+
+Past capacity, the count served under `outage` had swung between 11,400 and 17,300 a second. The work done does not swing like that. In a run without [excerpts](excerpts.md), offered 16,000 to 40,000,
+eight nodes used 7.0 to 7.1 cores and served 3,500 to 3,900 feeder queries a second, while the count of all went from 14,000 to 18,100. The difference is meter queries, which cost little and get through or not
+by which nodes their two scans need. With excerpts the same cluster served 36,000, and the driver was the limit.
+
+So these runs have eight nodes [slowed four times](../docs/benchmarking.md#a-hot-feeder), and steps of 10 s (d5d02b2, one for each of seeds 1 to 3):
+
+| offered, thousands a second | 10 | 14 | 18 | 28 | 36 |
+|---|---|---|---|---|---|
+| served, seed 1 | 6.6 | 8.6 | 9.3 | 9.0 | 10.2 |
+| seed 2 | 8.8 | 11.4 | 12.8 | 13.5 | 13.8 |
+| seed 3 | 8.2 | 9.8 | 10.1 | 9.9 | 9.8 |
+| worst p99 to a refusal, ms | 8.4 | 5.0 | 6.3 | 5.9 | 9.0 |
+| slowest write, ms; none failed | 151 | 118 | 102 | 97 | 98 |
+
+```sh
+experiments/hot-feeder/run.sh /tmp/hot/slow --nodes 8 --meters 100000 --long-meters 10 --mix outage --clients 8 --check-share 0.01 \
+  --drain --settle 6s --warmup 5s --rates 1000,1400,1800,2800,3600 --duration 50s --seed 1
+```
+
+At the step nearest twice each run's peak, 91, 98 and 100% of that peak was served. Seed 1's next step served 88%. Single seconds still vary, from 6,700 to 12,100 in its last two steps, and we have not found why.
+Refusals also begin early: at 10,000 offered, 12 to 34% were refused with 6.4 to 7.3 of 8 cores in use.
+
+## A client that is itself behind
+
+Windows are for one node each. When the client's own core or link is full, every node looks slow and none has a long queue, so no window opened and every scan was raced after 200 ms.
+In a model with 80 nodes and a link offered twice what it carries, no query at all was prompt after four seconds. Two remedies were built at the same time. One more window, for
+all nodes, is commit 8010bcf. The other, which stayed, goes by searches and brief scans, and also lengthens the wait before a hedge. It missed a client that reads only
+feeders, which makes neither; such a client now goes by its other scans. The best wait ever seen is subtracted, or a client 300 ms away would limit itself.
+
 ## What is left
 
 - Refusals begin before the cores are full: 4% at 8,000 above, in a step that the host disturbed.
 - Under overload the queries served are the cheaper ones, since a wide query needs room in more windows. So the count served overstates capacity. We first took half of it as
   "half of capacity" for the fault runs, and that load was itself an overload.
-- A client that has no CPU left for its own answers still piles up its callers' goroutines. The driver did at about 45,000 queries a second.
+- The client's limit on itself has not been run against the [pile-up](hot-feeder.md#making-the-measurement-fair) that the driver met at 80,000 queries a second.
 
 Current figures are in [performance](../docs/performance.md).
