@@ -85,7 +85,7 @@ func (c *Config) resolve() (workload.Mix, error) {
 		return mix, err
 	}
 	c.Outage = mix.HasOutage() && c.HotFeeder == 0
-	if c.HotFeeder != 0 || len(c.Rates) > 0 {
+	if c.HotFeeder != 0 || len(c.Rates) > 0 && c.BurstAt == 0 {
 		c.BurstAt = -max(c.Warmup, 1)
 	}
 	readers, writers := []string{"client", "csv", "json", "arrow"}, []string{"client", "line"}

@@ -171,11 +171,21 @@ func (a *Answer) Check() error {
 // checkTail holds each point at or after the horizon against the record of writes.
 func (a *Answer) checkTail(s stay, times []int64, values []float64) error {
 	c := a.checker
-	a.times, a.values = s.m.Append(a.times[:0], a.values[:0], s.series.Channel, max(s.from, a.horizonOf(s.m.Number)), s.to)
+	historyStart := c.dataset.HistoryStart(s.meter, s.m.Home)
+	// Slots before all that is owed or present need no look, and an open window has decades of them.
+	first := historyStart
+	if c.backlog != nil {
+		backlogStart, _ := c.backlog.Slots()
+		first = min(first, backlogStart)
+	}
+	if len(times) > 0 {
+		first = min(first, meters.SlotOf(times[0]))
+	}
+	a.times, a.values = s.m.Append(a.times[:0], a.values[:0], s.series.Channel, max(s.from, a.horizonOf(s.m.Number), first), s.to)
 	if len(a.times) == 0 && len(times) == 0 {
 		return nil
 	}
-	historyStart, live, p := c.dataset.HistoryStart(s.meter, s.m.Home), c.live.Trail(s.meter, s.m), c.precision()
+	live, p := c.live.Trail(s.meter, s.m), c.precision()
 	for i, time := range a.times {
 		duty := workload.Required
 		switch slot := meters.SlotOf(time); {

@@ -290,3 +290,15 @@ func BenchmarkCheck(b *testing.B) {
 		})
 	}
 }
+
+func TestAnOpenWindowOfAReusedStoreCostsOnlyItsPoints(t *testing.T) {
+	w := newWorld(t, workload.Shape{Meters: 300, Channels: 1, Shards: 1, Outage: true}, false, Options{Reused: true})
+	q := workload.FeederQuery(0, 0, testEpoch)
+	answer := w.saved.query(q)
+	if err := w.check(q, answer, 100); err != nil {
+		t.Fatal(err)
+	}
+	if w.check(q, answer[:len(answer)-1], 100) == nil {
+		t.Error("an answer without its last point passed")
+	}
+}
