@@ -129,10 +129,6 @@ func (r *Router) hasWindows(now time.Duration) bool {
 // admit fails a new query whose first scans would meet a crowded range. A
 // partial one goes ahead, since it wants whatever the other ranges hold.
 func (q *Query) admit() {
-	if q.router.behind(q.now) {
-		q.fail(fmt.Errorf("%w: %s", ErrUnavailable, behindText))
-		return
-	}
 	if q.partial || !q.router.hasWindows(q.now) {
 		return
 	}

@@ -37,12 +37,16 @@ func (w *world) queues(shed bool) {
 }
 
 // offer starts queries at a steady rate, and waits for them all.
-func (w *world) offer(perSecond int, length time.Duration, request func(i int) route.Request) (tasks []*task) {
+func (w *world) offer(perSecond int, length time.Duration, request func(i int) route.Request) []*task {
+	defer w.run()
+	return w.offerWithoutWaiting(perSecond, length, request)
+}
+
+func (w *world) offerWithoutWaiting(perSecond int, length time.Duration, request func(i int) route.Request) (tasks []*task) {
 	for i, end := 0, w.now+length; w.now < end; i++ {
 		tasks = append(tasks, w.startQuery(request(i)))
 		w.sleep(time.Second / time.Duration(perSecond))
 	}
-	w.run()
 	return tasks
 }
 

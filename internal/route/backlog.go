@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"meterline/internal/protocol"
@@ -19,6 +20,8 @@ const (
 	maxReadSlowness = 1500 * time.Millisecond
 	// New queries are limited once the usual wait has been over behindAfter for as long again.
 	behindAfter = 200 * time.Millisecond
+	// They wait for room while the limit is no older than a hiccup, and then are refused at once.
+	hiccup = 3 * time.Second
 	// farthest is the most of a wait that is put down to distance.
 	farthest = 400 * time.Millisecond
 	// Far enough behind, every call is given up before its answer and no wait is ever seen.
@@ -47,6 +50,7 @@ type backlog struct {
 	width        int
 	refusedAt    time.Duration
 	trickleAt    time.Duration
+	limitedFrom  time.Duration
 	limitedUntil time.Duration
 	slowness     published
 }
@@ -115,29 +119,42 @@ func (b *backlog) resize(now, wait time.Duration) {
 	}
 }
 
-// behind reports whether a new query must be turned away.
-func (r *Router) behind(now time.Duration) bool {
+// behind reports whether a new query must be held back, and whether that has gone on too long to be worth a wait.
+func (r *Router) behind(now time.Duration) (held, lasting bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := &r.backlog
 	b.unheard = b.unheard && now < b.limitedUntil || b.open > swamped && now-max(b.answeredAt, b.busyFrom) > latePatience
 	if b.unheard {
 		b.limit(now)
+		b.limitedFrom = now // it may be an outage, which could end at any moment
 	}
 	if now < b.limitedUntil && b.open >= b.width && now < b.trickleAt {
 		b.refusedAt = now
-		return true
+		return true, now-b.limitedFrom > hiccup
 	}
 	if now < b.limitedUntil {
 		b.trickleAt = now + time.Duration(r.rand.Int64N(int64(2*trickleEvery)))
 	}
-	return false
+	return false, false
+}
+
+// awaitRoom reports whether a new query may begin. If not, it has failed or will try again.
+func (q *Query) awaitRoom() bool {
+	held, lasting := q.router.behind(q.now)
+	if held && (lasting || q.impatient(0)) {
+		q.Close(fmt.Errorf("%w: %s", ErrUnavailable, behindText))
+	} else if held {
+		q.due(q.now + q.backoff(20*time.Millisecond, maxSleep, q.holds))
+		q.holds++
+	}
+	return !held
 }
 
 // limit begins the limit, or prolongs it.
 func (b *backlog) limit(now time.Duration) {
 	if now >= b.limitedUntil {
-		b.width = longQueue
+		b.width, b.limitedFrom = longQueue, now
 	}
 	b.limitedUntil = now + latePatience
 }

@@ -3,6 +3,7 @@ package route_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,5 +102,17 @@ func TestASwampedClientResumesWhenTheClusterDoes(t *testing.T) {
 	tasks := w.offer(400, 8*time.Second, byMeter)
 	if n := prompt(t, tasks[len(tasks)-400:], 50*ms); n < 400 || most > 2048 {
 		t.Errorf("%d calls were open in the outage, and %d of 400 queries were prompt a second after it", most, n)
+	}
+}
+
+func TestAHiccupFailsNoQuery(t *testing.T) {
+	w, _ := weakClientWorld(t)
+	// By feeder, since the one directory range would be limited on its own account.
+	request := func(i int) route.Request { return feeders(i*7%400, i*7%400) }
+	w.offer(40, 10*time.Second, request)
+	for _, k := range slices.Concat(w.offerWithoutWaiting(2200, time.Second, request), w.offer(100, 4*time.Second, request)) {
+		if err := k.op.Err(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -54,8 +54,10 @@ type Query struct {
 	columns  Columns
 	gaps     []Gap
 	admitted bool
-	done     bool
-	err      error
+	// holds counts the times that it has waited to be admitted.
+	holds int
+	done  bool
+	err   error
 }
 
 // Query prepares a query. Nothing is sent before the first Step.
@@ -118,7 +120,9 @@ func (q *Query) Step(now time.Duration) {
 	}
 	q.slowness = q.router.backlog.slowness.get()
 	if q.begin(now); !q.admitted {
-		q.admitted = true
+		if q.admitted = q.awaitRoom(); !q.admitted {
+			return
+		}
 		if q.admit(); q.err != nil {
 			q.Close(q.err)
 			return
@@ -145,7 +149,7 @@ func (q *Query) Step(now time.Duration) {
 
 // Next moves to the next run of points, if one has arrived.
 func (q *Query) Next() bool {
-	if q.done {
+	if q.done || q.holds > 0 && !q.admitted {
 		return false
 	}
 	state := q.read()
