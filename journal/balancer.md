@@ -52,6 +52,12 @@ a load of zero. Work that took less than its price is now scaled down, and only 
   Never cutting one below `--split-bytes` would leave up to 2 GiB of a fast series on three machines.
 - **The floor** was 1 MiB. A new cluster of 24 nodes then had 54 ranges after 50 s, and stayed at 1.2 to 1.3 times the mean bytes. At 512 KiB it has 115, and 1.13.
 
+## A machine stuck with three large feeders
+
+The test of a join failed once with the fullest of seven nodes at 1.36 times the mean, and we saw it stick again in the 14th of 14 repeats on busy cores. The node kept three feeders of nearly 2 MB, where the mean
+was 4.3. Moving any would only have made another node as full, and feeders under 4 MiB were never cut. Cutting all feeders sooner would add a piece to every batch and scan in a small cluster.
+So such a feeder is cut only when one of its keepers has stayed full for 20 s. In the *model*, 9 of 400 runs with six lumpy feeders ended over 1.3 before, and none after.
+
 ## A copy made only to be dropped
 
 An idle simulated cluster never fell asleep: every ten seconds or so a range gained a keeper and dropped the same one. The leader's promises for a move show the old keeper as

@@ -59,6 +59,8 @@ type history struct {
 	urgent        bool
 	// cutAt is when to look again for a place to split by size.
 	cutAt time.Duration
+	// evenAt is when none of its keepers was last seen to be stuck with too many bytes.
+	evenAt time.Duration
 	// easyAt is when the keepers were last seen to keep up with its reads.
 	easyAt time.Duration
 	heat

@@ -20,6 +20,8 @@ const (
 
 	// hugeMeter is in units of MinSplitBytes.
 	hugeMeter = 8
+	// stuckLevel is more bytes than moves should leave on a machine.
+	stuckLevel = 1.27
 
 	// A range is hot if it alone puts hotShare of the mean load on a machine above hotLevel.
 	hotShare, hotLevel = 0.3, 1.15
@@ -64,14 +66,15 @@ func (b *Balancer) splitLarge(r *Range) bool {
 		cut := max(fineCut*min(manySeats/b.scale.means[seatsHeld], 1), coarseCut)
 		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/cut), b.policy.MinSplitBytes))
 	}
+	lumpy := b.tooLumpy(r) && r.Stats.Bytes > 2*limit
 	if !r.Settled || r.Stats.Bytes <= limit || b.now < r.cutAt {
 		return false
 	}
 	at, ok := r.Do.Middle(false)
 	// A cut in a feeder adds a piece to its collectors' batches, and one in a meter a read
-	// check to its queries. So only a huge feeder is cut, and in that only a huge meter.
+	// check to its queries. So only a huge or lumpy feeder is cut, and in that only a huge meter.
 	meterEnd, found := betweenMeters(at, r.Descriptor.Span, ok)
-	if r.Stats.Bytes <= min(b.policy.SplitBytes, max(2*limit, hugeMeter*b.policy.MinSplitBytes)) {
+	if (!lumpy || !found) && r.Stats.Bytes <= min(b.policy.SplitBytes, max(2*limit, hugeMeter*b.policy.MinSplitBytes)) {
 		at, ok = betweenFeeders(meterEnd, r.Descriptor.Span, found)
 	} else if found && r.Stats.Bytes <= b.policy.SplitBytes {
 		at = meterEnd
@@ -82,11 +85,25 @@ func (b *Balancer) splitLarge(r *Range) bool {
 	return ok && b.splitAt(r, at, "size")
 }
 
+// tooLumpy reports whether one of a range's keepers has stayed well over the mean, as it
+// does when all that it could give away is too large for any other machine to take.
+func (b *Balancer) tooLumpy(r *Range) bool {
+	stuck := false
+	for _, p := range r.layout() {
+		level := b.level(p.machine, bytesHeld)
+		stuck = stuck || p.keeper && level > stuckLevel && level < graveLevel
+	}
+	if !stuck || b.now < b.shakenUntil {
+		r.evenAt = b.now
+	}
+	return b.now-max(r.evenAt, r.since) > slideFor
+}
+
 func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
 	if !r.Do.SplitAt(at, tree.DrawLevel(b.rand)) {
 		return false
 	}
-	r.heat = heat{probeAt: b.now + probeEvery}
+	r.heat, r.evenAt = heat{probeAt: b.now + probeEvery}, b.now
 	b.logger.Info("splitting", "range", r.Descriptor.ID.String(), "why", why, "bytes", r.Stats.Bytes, "load", r.Stats.Load)
 	return true
 }

@@ -370,3 +370,18 @@ func TestFewLargeRangesComeToRest(t *testing.T) {
 		}
 	})
 }
+
+// Small feeders are left whole, which must not leave a machine stuck with three large ones.
+func TestLumpyFeedersAreCutUntilBytesAreEven(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for run := range uint64(40) {
+			w := newModel(40*seed+run, 7, 0)
+			for i := range 6 {
+				bytes := (1<<20 + w.rand.Int64N(2<<20)) / feederCells
+				w.edit(10*i*feederCells, (10*i+1)*feederCells, func(c *cell) { c.bytes = bytes })
+			}
+			w.run(150 * time.Second)
+			w.require(t, w.byteSkew() <= 1.3, "even")
+		}
+	})
+}
