@@ -28,6 +28,25 @@ keys Porcupine gave no verdict in 60 s each. Three reductions that keep the verd
 the whole check of that history to 8.5 s. A test compares them with plain Porcupine on 20,000 small histories. They need
 values to be unique, so contended keys are never sent the same value twice.
 
+## An even load misses the shortcuts
+
+The store gained four shortcuts that only a lopsided load takes. To learn whether the fault run still covered the product, we planted a bug in
+each and ran `kill-one` on nine nodes, with the load as it was and with [the aimed load](../docs/promises.md#the-fault-run) beside it. Each cell is one run, on shared cores.
+
+| planted bug | the even load | with the aimed load, and summaries checked |
+|---|---|---|
+| A write does not spoil an excerpt | 16 `missing`, 3 `unseen`, 39 `stale` | 1,657 `missing`, 897 `unseen`, 33 `stale` |
+| The client drops one of a block's stored hours | **passed** | 152 `wrong-summary` |
+| Every second write of a bundle is replaced by the first | **passed** | 1,905 `missing`, 6 `stale`, 16 `wrong-summary` |
+| A large piece of an HTTP answer has a wrong last byte | 654 `no-service`, `inconclusive` | 1,311 `garbled`, 1,061 `no-service`, `inconclusive` |
+
+We had guessed that the even load never made an excerpt; it made a few. It hid the loss of acknowledged writes in a bundle, since eight clients
+seldom have two wide writes under way at once. An unreadable 200 counted as a failed call, so one that came only during faults would have been excused.
+
+A summary cannot be compared with one right answer while writes overlap it. So each key gives the values that the read could have found, and
+whether it was due, and a bucket's figures must lie within what those allow. About 70% of buckets have only one right answer.
+A summary makes no point due, and the figures of a doubtful bucket are bounded one by one, and not together.
+
 ## Service
 
 A cluster that refuses everything keeps all six promises. So calls must succeed whenever at most two seats of their ranges
@@ -63,6 +82,12 @@ A change to a test can hide a bug, so each was checked afterwards, apart from it
 | Own connections for short deadlines | Against a bare Go server that only answers 204, 31 of 560,962 patient requests failed early with the same error on shared connections, and none of 488,671 on separate ones. | Justified, and as strict. |
 | Porcupine's reductions | A separate exhaustive search agreed on 300,000 histories of up to 18 calls, 87,856 of them illegal. Four mistakes planted in `linearize` each failed the committed test. | Justified, and as strict. |
 | Whole-history queries cut from 8% to 3% (72bbfcf) | No reason was recorded. They are the only queries that read all of a meter's old points while faults go on. With 8%, seed 6 passed, and checking took 96 s against 94 s. | Not as strict, and undone. The ten-machine run had 3%. |
+| The simulator's late disk error (f626a5c) | The call must now begin within 3 s of the stop, and the second try comes when those are over. | Stricter. |
+| The simulator's stranded reader (f626a5c) | A new client gets a live address only if no seed runs, where before it always did. In exchange a reader may start again, if all that it has heard of are away. | One new excuse, narrower than the help that it replaces. |
+| The story of a replaced seat repeats its order to forget (2e0aa50) | With its fix taken out, all eight seeds fail. | As strict. |
+| Half of the simulator's runs keep an excerpt of every window | No draw changed, and the other half read in the plain way. | Adds cover. |
+| `TestForgetReplacesALostNodeAtOnce` loses the busiest node, and not the first | It had failed once because the first node had no seat to forget. Why it had none was inferred, and not seen. | Stricter. |
+| A large run's recorder is not told of six gateways that will be destroyed | Its first rehearsal failed, with 895 `no-service` and one `inconclusive`, from calls to those six. Calls to a lost gateway were never owed, and the local run drops one too. Listing the six as down to the end would excuse more. | Justified. No request is then in flight at those six as they go. |
 
 The exhaustive search and the bare server were throwaway programs.
 

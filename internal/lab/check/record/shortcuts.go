@@ -7,7 +7,7 @@ import (
 	"meterline/internal/lab/check/history"
 )
 
-// The store takes shortcuts that an even load never reaches: ready answers for a
+// The store takes shortcuts that an even load seldom reaches: ready answers for a
 // crowd, bundles of wide writes, and stored hours. This load runs beside it and aims at them.
 
 const (
