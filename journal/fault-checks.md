@@ -64,6 +64,18 @@ half of a run's calls are owed service. This is the only rule that the store has
 The short test failed in the same way when pinned to two cores at a load average of 122. With priority on two cores it
 passed in 74 s. It needs its cores to itself.
 
+## A hiccup is not overload
+
+At 1e65b8f the Go client refused three owed queries at once, as "this client is overloaded". It had lately gained a limit on all of its reads, so that
+a client that falls behind can catch up.
+
+Our first guess was that reads stuck on ranges with no majority had tripped the limit. The record showed more. As two paused nodes woke, their catching up
+filled the eight cores that they shared with the recorder, which for a second began 10 to 22 of its 93 reads each 200 ms. So the client really was
+behind. But the limit came on after 200 ms of that and refused 28 queries that each had 6 s, and within a second answers were prompt again. A restart of all nodes did the same, 28 times, all excused.
+
+Since 03b57fe a query waits for room, and is refused at once only when late answers have kept the limit on for 3 s. `TestAHiccupFailsNoQuery` guards that. The same
+run was then made once more. The recorder was starved in the same fault, for 0.8 s, and no query of the whole run was refused by the limit.
+
 ## Two false alarms
 
 - A write of unknown outcome that only the final reads saw was reported as never read back. Such a point now needs no
@@ -205,5 +217,6 @@ such refusal. One pass does not show that they always will.
 - Seats are sampled once a second, and the rules that count them take every sample from before a fault to after the call.
   With three or more nodes down or recovering, that excuses some calls that were owed.
 - Reads lock in a point from their end, not from the moment that it arrived.
-- A record of 35 minutes is 1.3 to 1.7 GB, and checking it takes 7 to 10 minutes on one core. A throwaway version that checked four reads at once,
-  with one lock for its findings, was slower.
+- Decoding a record takes one core, twice over, and bounds the speed of the check. The answers are checked on all cores, with a lock for each series:
+  a record of 103 s took 4.9 s on eight shared cores, against 21 s of CPU in turn. An earlier try with one lock for all findings was slower than none.
+- The nodes and the recorder share their cores, so a burst of recovery also starves the clients.
