@@ -1,7 +1,7 @@
 # The whole utility on one machine
 
 The target is 40 million meters, 4 million points and 20,000 `daily` queries a second on 16 nodes for ten minutes, with every kind's p99 under 20 ms
-and that of writes under 100 ms. **It is missed.** A fifth of the load ran for 220 s with no error, and a p99 of up to 25 ms.
+and that of writes under 100 ms. **It is missed.** A fifth of the load ran for 220 s with no error, and a p99 of up to 25 ms; on later code and another seed, 19 ms.
 
 ## Every run
 
@@ -21,6 +21,7 @@ The driver's CPU time includes loading and warm-up, and in the long run the read
 | 08048ab | 8, 16 clients | 20, 15, 25 | 6.2 | 268 | 2.4 | No error; 24.3 ms |
 | 08048ab | 8, 16 clients, seed 2 | 20, 15, 220 | 6.7 | 2,180 | 2.5 | No error; 25.0 ms; 300 million points read back |
 | 08048ab | 20, under `perf` | 10, 15, 15 | 8.9 | 565 | 1,170 | Void. 6,444 of 149,898 queries and 44 of 6,065 writes failed; the median wait was 340 ms. |
+| 914d76d | 8, 16 clients, seed 21 | 20, 15, 220 | 5.8 | 1,302 | 2.1 | No error; 19.1 ms; 291 million points read back |
 
 The limit lies between 8 and 20 million. The one run at 10 was disturbed, so it does not settle that size.
 
@@ -31,7 +32,7 @@ queries fell on larger feeders, of 66,000 points in five minutes against 43,000.
 the run at six million was lucky in its feeders. Meter queries had a p99 of 8 to 16 ms, and writes 14 to 20, in every run that held.
 
 **The driver and the client inside it need as much CPU as the servers, or more.** In the long run they averaged about 8 cores, loading and read-back included, to the servers' 6.7.
-At 20 million the driver fell behind while the servers used 9 to 11. These are the largest items in 8 s of `perf record` during the last run above:
+At 20 million the driver fell behind while the servers used 9 to 11. These are the largest items in 8 s of `perf record` during the run under `perf`:
 
 | servers (43% in the kernel) | % | driver (26% in the kernel) | % |
 |---|---|---|---|
