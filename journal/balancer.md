@@ -54,7 +54,7 @@ a load of zero. Work that took less than its price is now scaled down, and only 
 
 ## A machine stuck with three large feeders
 
-The test of a join failed once with the fullest of seven nodes at 1.36 times the mean, and we saw it stick again in the 14th of 14 repeats on busy cores. The node kept three feeders of nearly 2 MB, where the mean
+The test of a join failed once with the fullest of seven nodes at 1.36 times the mean, and again in one of 16 repeats on busy cores. The node kept three feeders of nearly 2 MB, where the mean
 was 4.3. Moving any would only have made another node as full, and feeders under 4 MiB were never cut. Cutting all feeders sooner would add a piece to every batch and scan in a small cluster.
 So such a feeder is cut only when one of its keepers has stayed full for 20 s. In the *model*, 9 of 400 runs with six lumpy feeders ended over 1.3 before, and none after.
 

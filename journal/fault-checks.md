@@ -220,3 +220,15 @@ such refusal. One pass does not show that they always will.
 - Decoding a record takes one core, twice over, and bounds the speed of the check. The answers are checked on all cores, with a lock for each series:
   a record of 103 s took 4.9 s on eight shared cores, against 21 s of CPU in turn. An earlier try with one lock for all findings was slower than none.
 - The nodes and the recorder share their cores, so a burst of recovery also starves the clients.
+
+## Overload during a recovery
+
+Two runs of 35 minutes went side by side, on commits that differ by one rule of the balancer. The first passed on 14 cores. The second (914d76d, seed 59, 12 cores) kept the six promises, but failed `no-service` seven times within 4.5 s.
+Three nodes had been killed, their seats were being replaced at 20 to 35 a second, and then they restarted. Nodes logged that they were held up, and shed scans. Six of the seven calls ended on a node's refusal or on the client's window for a node,
+all with seconds left. In the seventh, a partial answer, one keeper refused and two others could not finish their read checks.
+
+It is [the hiccup](#a-hiccup-is-not-overload) again, at two other doors: a query ends after two keepers refuse it, or at once if their windows are full. That is right for an overload that lasts, and wrong for a recovery's burst.
+**It is not mended.** The likely cure is the same, to wait while the overload is young, but this one lasted longer than the 3 s that the client's own limit allows, and waiting costs the quick refusals that overload needs.
+Keeping recovery and repair from taking the cores that queries need would avoid the choice.
+
+`kill-all-forget-one` also took longer in each round of the first run, 29, 69 and 126 s, as the ranges multiplied. We did not look into it.

@@ -1,15 +1,16 @@
 # Scaling
 
-We meant to run 25, 100 and 200 one-core machines with TLS, and then the whole utility on 1,000. No machines could be had. All of this comes from rehearsing
-those runs with processes on six shared cores. The figures are in [docs/scaling.md](../docs/scaling.md).
+We rehearsed with processes on six shared cores, then ran 25, 100 and 200 one-core machines, the whole scenario twice on 200, and once on 1,000. The figures are in [docs/scaling.md](../docs/scaling.md).
 
 ## What broke as the cluster grew
 
 | what | why it grows | what replaced it |
 |---|---|---|
-| A client that fell behind stayed behind | Its limits on dials were for each node | One pace over all nodes; see below |
+| A client that fell behind dialled every node, and stayed behind | Its limits on dials were for each node | [One pace over all nodes](#handshakes) |
+| It also raced every scan, and stayed behind | So were its windows of scans | [One limit over all nodes](#a-client-that-never-caught-up) |
+| Scattered writes collapsed: 740 points a second saved of 400,000, on 100 machines | Every slow leader was taken for dead, and each batch calls every node | [Bundles, slower waves, and doubt by comparison](scattered-writes.md). They still fail at 200. |
+| A new cluster spread at a crawl for 35 s | All loaders meet five founders, and each move needs several rounds through their queues | [Founders shed sooner](balancer.md), and [loaders start gradually](#the-first-load) |
 | Witnesses moved for minutes after bytes were even | More machines offer more slightly better ties | [A margin for ties](placement.md#partners) |
-| A scattered batch costs five times as much at 100 nodes as at 25 | One entry for each range touched | Nothing yet; see below |
 | The benchmark sent every query for the busiest key from one driver | That key's share does not fall with the number of drivers | `--whole-fleet` |
 | Its scattered batches would have reached only 135 feeders | Each of 200 drivers owned that many, which would have hidden the third row | Meters are dealt out one by one |
 | All drivers loaded history through one range | They swept the keys in step, as one moving tail | Each begins at its own place |
@@ -32,24 +33,61 @@ starve scattered writes, which call every node at once. With 32 of those on 60 n
 A limit on handshakes at once, in place of a rate, was weighed and not built: a few dials to a frozen machine would hold every slot for seconds.
 A node still has no such limit over all its clients.
 
-## Scattered batches: missed
+## A client that never caught up
 
-Entries, not points, are the cost: 50,000 scattered points cost 341 ms where 1,000 cost 289. We had hoped that a busy leader would merge pieces enough to hide this.
-At 25 nodes, 32 writers cut the syncs to a quarter but the CPU only by a third. At 100 they raised the CPU from 289 to 720 ms, and the driver's from 14 to 130. We suspect, and have not traced, that each piece
-goes to the other four seats once its leader has been silent for 300 ms, which is right for a dead leader and wrong when all are slow.
+On 200 machines (debedbb), 38 drivers carried their load on a third of a core. The 39th fell behind in its cold start and was still behind six minutes later, with its core full and no query on time.
+Every node looked slow to it, so after 200 ms it raced each scan on all three keepers, and then searched the tree as well. The window that stops this opens at 64 scans for one node, and it had a few for each of 160.
 
-The cost has a ceiling, at one entry a point, but reaches it only once ranges outnumber a batch's points. Until then it grows with the cluster. Neither way out is built:
+| option | outcome |
+|---|---|
+| A fixed bound on queries in flight | Not built. Queries that wait for a dead range would fill it, and so would distance. |
+| Pace by the process's own wait for a core | Not built. It cannot see a full link, or a tunnel that takes the core. |
+| Longer waits before a race, and a limit, both set by the wait of cheap calls over all nodes | Built |
 
-- **Relays.** A collector cuts its batch into √R stretches of the R ranges, and a relay for each stretch merges many collectors' points. That adds a hop, and retries must stay at-most-once for each writer through the merge.
-- **Waiting at the leader.** With 70,000 ranges each gets 57 points a second. Holding them for 100 ms makes entries of six, but leaves the calls, and spends 40% of the time that a write is allowed.
+| a *model* client of 160 nodes, with room for 500 queries a second | before | after |
+|---|---|---|
+| Offered 300 from a cold start: prompt after 9 s | none | all |
+| Offered 1,000 or 3,000: prompt a second, after 8 s | none | about 500 |
 
-## A wrong guess
+On 100 machines offered eight times their load, it took the queries served from 5,700 a second to 6,900 on slower machines, and the writes saved from a quarter to all. No driver stuck in the later runs at the usual load.
 
-We expected 400 loaders to overwhelm the five founders of a new cluster. Twenty nodes took a million meters and their history in 20 s, with no loader giving up, and a founder peaked at 750 MB.
-But the cluster had only 15 ranges by then, where ten loaders had left about 180 on earlier code: splits wait behind the load. Whether 40 times that data spreads in time is not known.
+We got it wrong twice. At six times its capacity, every call was given up before its answer, so no wait was ever seen and the limit never began. Silence with 1,024 calls open now counts too.
+And the first version refused at once. The fault run then failed: a recovery took the cores for 1.2 s, and three queries of sound ranges were refused that would only have been late. They now wait while the limit is under 3 s old.
+
+## Throughput a machine: missed
+
+At the utility's load the node's own CPU grows by a tenth from 25 to 200 machines, and the rest of the machine's by 43%. The tunnel keeps six connections to every other machine, and an idle driver of 200 used 5% of its core.
+In closed loops the node had 13 to 30% of the core, and the tunnel and the host most of the rest. But the node is not blameless: for its own CPU, a meter's hour fell to 76% and district writes to 74%.
+Our reading is that a node of 20 has 19 partners and one of 160 about 40, so fewer read checks and entries share each envelope. Partners are bounded, which should stop that growing.
+We guessed that heartbeats were most of the packets and made them three times rarer. An idle server of 200 used 16% of its core before and after.
+
+On six shared cores, 25 and 100 processes had given 0.9 to 1.25 times the CPU for a query, 1.3 to 2.4 for a district batch, and 5 to 6 for a scattered one.
+
+## The first load
+
+With the same data for each server, loading took 16 s on 25 machines, 33 on 100 and 81 on 200. One founder led every range, its loop was held up for 300 to 600 ms by writes, and it passed on no lead for 18 s.
+We had feared for the founders' memory, which reached only 660 MB. Doubling the loaders every 6 s, with founders that shed sooner, brought 200 machines to 63 s. A bound on the writes that a node admits, worth about 100 ms of work, is not built.
+
+## A rehearsal that went wrong
+
+The benchmark ignored `--burst-at` beside `--rates`, so the second rehearsal on 200 machines (35ff65c) had ten times its load throughout the churn. Then its final check ran out of memory, and took the reports with it. Both are mended.
+The recorder's first six minutes kept the six promises, with 109 calls not served and one key not read back. About 14 servers stayed saturated and seemed silent to their partners, and 70 to 170 of 1,900 ranges were listed as unavailable at a time.
+A range with a silent seat is not moved for load, so **a machine that is too busy to answer is relieved slowly or not at all**.
+
+## A thousand machines
+
+Founding, joining and the tree held: 800 nodes reached 10,000 ranges in three minutes while taking up to 23 million points a second. The load did not. We had read 43% of a core at 200 machines as room to spare. But the host counts about half as much again
+and throttles at 100%, and 200 machines had already begun to refuse at twice their load. A driver of 800 servers was 41% busy with 25 queries and 20 batches a second, where one of 160 was 38% busy with 100 and 20.
+We did not profile it. A driver there meets each server only every few seconds, and this network is slow to wake a link.
+
+Past capacity the clients' limit kept `daily` at 65 to 85% of what was offered, and about 90% of the writes. The `outage` mix fell to 3,500 a second and stayed there when the offer fell again, which looks like another stable collapse. Its 500 stricken feeders are neighbours in the keys, and so perhaps on few machines; we did not check.
+
+The recorder's keys were new, and so all in one range. From the moment that the full load began, that range's seats seemed silent to each other, and it was named in 5,481 of the 5,530 failures. It is the weakness of the rehearsal above, and the first thing to mend:
+**a range that most needs a split or a move cannot commit one**, and its nodes shed scans but not the handshakes and retries that keep them busy.
+
+Destroying a machine took 15 to 30 s here and 2 s among 200, which put the plan minutes behind. The run should have had its churn at a load that was held.
 
 ## Still open
 
-- The outage's busiest feeder takes 5,800 queries a second, and another takes its place every 5 s. Five one-core keepers cannot serve that.
 - A founder's idle memory. At 100 nodes one had 45 MB where the median had 34. Both count 20 MB of the program's own file. The difference was in the heap, with 11 MB of spans
   in use for 4.5 MB of objects, against 5.3 for 3.3. So it looks like fragmentation and not a leak. It is not mended.
