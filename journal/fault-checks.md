@@ -232,3 +232,9 @@ It is [the hiccup](#a-hiccup-is-not-overload) again, at two other doors: a query
 Keeping recovery and repair from taking the cores that queries need would avoid the choice.
 
 `kill-all-forget-one` also took longer in each round of the first run, 29, 69 and 126 s, as the ranges multiplied. We did not look into it.
+
+## Seeds that never found the tree
+
+`TestPointsSurviveSplitsAndRestartAtNewAddresses` failed once, with a status that counted five nodes of seven. Our reading: both seeds were left without a seat, named only each other, and forgot the nodes that they had met once they joined.
+They now keep those as contacts. That state came in 9 of 456 repeats of the test's first half before, and in 0 of 375 after. Seven of the 375 failed otherwise: five could not bind a port that another of the 24 copies had taken, and two had merged with such a copy's cluster.
+No deterministic test guards this yet.

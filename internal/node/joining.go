@@ -91,6 +91,10 @@ func (n *Node) join(settings cluster.Settings) {
 		n.logger.Error("cannot join the cluster", "error", err)
 		return
 	}
+	// Seeds that get no seat, and name only each other, would otherwise never find the tree.
+	for _, node := range n.met {
+		n.index.AddContact(node.Addr)
+	}
 	n.settings, n.met, n.partnersStale = settings, nil, true
 	n.logger.Info("joined", "cluster", settings.ID)
 }
