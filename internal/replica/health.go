@@ -110,8 +110,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		stats.Unavailable = true
 		return s.historyProblem()
 	case len(silent) > 0:
-		return fmt.Sprintf("no answer from %s; it is replaced if it stays away and there is a spare node in a zone with under two of its seats, or at once by `meterline node forget %s`",
-			nodeNames(silent), silent[0].Node.Name)
+		return s.silenceProblem(silent)
 	case len(full) > 0:
 		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))
 	case len(stalled) > 0:
@@ -124,6 +123,18 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return "a seat is catching up after a restart; nothing need be done"
 	}
 	return ""
+}
+
+// silenceProblem names `node forget` only where a spare node could take the seat, since otherwise it mends nothing.
+func (s *seat) silenceProblem(silent []cluster.Seat) string {
+	advice := fmt.Sprintf("no answer from %s; start it, or read its log if it is running. ", nodeNames(silent))
+	for _, spare := range s.host.Index.Spares() {
+		if _, seated := s.known().SeatOn(spare.Name); !seated {
+			return advice + fmt.Sprintf("If it is gone for good, a spare node in a zone with under two of its seats replaces it in time, or at once after `meterline node forget %s`",
+				silent[0].Node.Name)
+		}
+	}
+	return advice + "If it is gone for good, add a node, as there is no spare to replace it"
 }
 
 func (s *seat) historyProblem() string {
