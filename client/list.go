@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"meterline/internal/digest"
-	"meterline/internal/keys"
 )
 
 // Level says what a listing names.
@@ -43,11 +42,11 @@ func (q ListQuery) Validate() error {
 	case q.Limit < 0:
 		return invalid(errors.New("the limit is negative"))
 	}
-	return invalid(q.selection().checkFields())
+	return invalid(q.selection().check())
 }
 
 func (q *ListQuery) selection() *Query {
-	return &Query{Meters: q.Meters, Feeders: q.Feeders, Partial: q.Partial}
+	return &Query{Meters: q.Meters, Feeders: q.Feeders, All: len(q.Meters)+len(q.Feeders) == 0, Partial: q.Partial}
 }
 
 // Name is one line of a listing. The fields below the listing's level are empty.
@@ -70,9 +69,6 @@ func (c *Client) List(ctx context.Context, q ListQuery) *Names {
 	}
 	request := q.selection().request()
 	request.Digest = &digest.Spec{Kind: levelKinds[q.Level]}
-	if len(q.Meters)+len(q.Feeders) == 0 {
-		request.Spans = []keys.Span{keys.Space(keys.SpacePoints)}
-	}
 	return &Names{rows: c.read(ctx, request), limit: q.Limit}
 }
 

@@ -53,7 +53,7 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
 	if q.Total {
 		request.Digest.Kind = digest.Totals
-		request.ManyFeeders = len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
+		request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
 	}
 	return request, nil
 }

@@ -27,12 +27,12 @@ type queryOptions struct {
 func queryCommand() *cobra.Command {
 	var o queryOptions
 	cmd := &cobra.Command{
-		Use:   "query (--meter M | --feeder F)",
+		Use:   "query (--meter M | --feeder F | --all)",
 		Short: "Read points, or summaries of them",
-		Long: `Read the points with from <= time < to. A time is RFC 3339, a date in UTC, or like now-90d.
+		Long: `Read the points with from <= time < to. A time is RFC 3339, a date or a local time in --tz, or like now-90d.
 The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 		Example: `  meterline query --meter 8812 --last 90d --output 8812.parquet
-  meterline query --feeder 14..20 --from 2026-01-01T02:00:00Z --to 2026-01-01T03:00:00Z --format csv
+  meterline query --feeder 14..20 --from 2026-01-01T02:00 --to 2026-01-01T03:00 --tz America/New_York --format csv
   meterline query --meter 8812 --every 1d --tz Europe/Berlin
   meterline query --feeder 14 --last 1h --every 1m --total`,
 		Args: cobra.NoArgs,
@@ -40,12 +40,13 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags := cmd.Flags()
 	flags.StringArrayVar(&o.Meters, "meter", nil, "meter `ids`, as in 8812,8813")
 	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
+	flags.BoolVar(&o.All, "all", false, "every feeder")
 	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
 	flags.StringVar(&o.From, "from", "", "the first `time`")
 	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
-	flags.StringVar(&o.Last, "last", "", "start this `duration` before now, or before --to")
+	flags.StringVar(&o.Last, "last", "", "the `duration` that ends now, or at --to")
 	flags.StringVar(&o.summary.Every, "every", "", "summarize in buckets of this `length`, such as 15m, 1h, 1d or 1mo")
-	flags.StringVar(&o.summary.Zone, "tz", "", "the time `zone` that buckets follow (default UTC)")
+	flags.StringVar(&o.Zone, "tz", "", "the time `zone` of dates, local times and buckets (default UTC)")
 	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters' means")
 	choice(cmd, &o.format, "format", "the format (default by --output's extension, else table)", export.Formats...)
 	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
@@ -117,7 +118,8 @@ func (o *queryOptions) start(ctx context.Context, c *client.Client, query client
 		rows := c.Query(ctx, query)
 		return rows, func(out io.Writer) (int64, error) { return export.Copy(out, o.format, rows, o.partial) }, nil
 	}
-	summary, err := o.summary.Query(query)
+	zone, _ := o.Location() // checked with the query
+	summary, err := o.summary.Query(query, zone)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -97,7 +97,7 @@ func TestSummaries(t *testing.T) {
 	} {
 		u.contains(u.request(400, "GET", "/v1/summary?"+query, ""), complaint)
 	}
-	for _, flags := range []string{"--total", "--tz UTC", "--every soon"} {
+	for _, flags := range []string{"--total", "--tz Mars", "--every soon"} {
 		u.run(exitUsage, "", strings.Fields("query --meter 1 "+flags)...)
 	}
 

@@ -55,13 +55,16 @@ func (f form) flag(name string) (bool, error) {
 func (f form) selection() params.Selection {
 	return params.Selection{
 		Meters: f.Values["meter"], Feeders: f.Values["feeder"], Channels: f.Values["channel"],
-		From: f.Get("from"), To: f.Get("to"), Last: f.Get("last"),
+		From: f.Get("from"), To: f.Get("to"), Last: f.Get("last"), Zone: f.Get("tz"),
 	}
 }
 
 func (f form) query() (client.Query, error) {
-	partial, flagErr := f.flag("partial")
-	q, err := f.selection().Query(time.Now())
+	selection := f.selection()
+	partial, partialErr := f.flag("partial")
+	all, allErr := f.flag("all")
+	selection.All = all
+	q, err := selection.Query(time.Now())
 	q.Partial = partial
-	return q, cmp.Or(flagErr, err)
+	return q, cmp.Or(partialErr, allErr, err)
 }

@@ -26,7 +26,7 @@ func (a *API) points(w http.ResponseWriter, r *http.Request) {
 }
 
 func parsePoints(rawQuery string) (client.Query, export.Format, error) {
-	form, err := parseForm(rawQuery, listParameters, "from", "to", "last", "format", "partial")
+	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "tz", "format", "partial")
 	if err != nil {
 		return client.Query{}, "", err
 	}

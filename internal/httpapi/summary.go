@@ -32,7 +32,7 @@ func (a *API) summary(w http.ResponseWriter, r *http.Request) {
 }
 
 func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format, err error) {
-	form, err := parseForm(rawQuery, listParameters, "from", "to", "last", "every", "tz", "total", "format", "partial")
+	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "every", "tz", "total", "format", "partial")
 	if err != nil {
 		return q, "", err
 	}
@@ -42,7 +42,8 @@ func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format,
 	if err = cmp.Or(formatErr, queryErr, err); err != nil {
 		return q, "", err
 	}
-	q, err = params.Summary{Every: form.Get("every"), Zone: form.Get("tz"), Total: total}.Query(points)
+	zone, _ := form.selection().Location() // checked with the query
+	q, err = params.Summary{Every: form.Get("every"), Total: total}.Query(points, zone)
 	return q, format, err
 }
 

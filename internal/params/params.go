@@ -3,17 +3,22 @@
 package params
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"meterline/client"
 )
 
-// Selection is a query as a user types it. Empty text counts as not given.
+// Selection is a query as a user types it. An empty string field counts as not given.
 type Selection struct {
 	Meters, Feeders, Channels []string
+	All                       bool
 	From, To, Last            string
+	// Zone is the clock of dates, local times and buckets.
+	Zone string
 }
 
 // Query checks a selection. Each error names the parameter at fault.
@@ -24,8 +29,8 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	if q.Feeders, err = feederList(s.Feeders); err != nil {
 		return q, fmt.Errorf("feeder: %w", err)
 	}
-	if len(q.Meters)+len(q.Feeders) == 0 {
-		return q, errors.New("give a meter or a feeder")
+	if q.All = s.All; !q.All && len(q.Meters)+len(q.Feeders) == 0 {
+		return q, errors.New("give a meter or a feeder, or ask for all")
 	}
 	// Channels hold commas and backslashes of their own, so they are taken as they are.
 	for _, channel := range s.Channels {
@@ -33,17 +38,35 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 			q.Channels = append(q.Channels, channel)
 		}
 	}
-	if q.From, q.To, err = s.window(now); err != nil {
+	if q.From, q.To, err = s.Window(now); err != nil {
 		return q, err
 	}
 	return q, q.Validate()
 }
 
-func (s Selection) window(now time.Time) (from, to time.Time, err error) {
-	if from, err = Time(s.From, now); err != nil {
+// Location returns the zone, which is UTC unless one is given.
+func (s Selection) Location() (*time.Location, error) {
+	if s.Zone == "Local" {
+		return nil, errors.New("tz: Local differs from one machine to the next; name a zone, such as Europe/Berlin")
+	}
+	// In a URL, an unescaped plus sign arrives as a space.
+	zone, err := Zone(cmp.Or(strings.ReplaceAll(s.Zone, " ", "+"), "UTC"))
+	if err != nil {
+		return nil, fmt.Errorf("tz: %w", err)
+	}
+	return zone, nil
+}
+
+// Window reads From, To and Last alone. A zero time is an open bound.
+func (s Selection) Window(now time.Time) (from, to time.Time, err error) {
+	zone, err := s.Location()
+	if err != nil {
+		return from, to, err
+	}
+	if from, err = Time(s.From, now, zone); err != nil {
 		return from, to, fmt.Errorf("from: %w", err)
 	}
-	if to, err = Time(s.To, now); err != nil {
+	if to, err = Time(s.To, now, zone); err != nil {
 		return from, to, fmt.Errorf("to: %w", err)
 	}
 	if s.Last != "" {
@@ -54,12 +77,16 @@ func (s Selection) window(now time.Time) (from, to time.Time, err error) {
 		if err != nil {
 			return from, to, fmt.Errorf("last: %w", err)
 		}
-		if from = now.Add(-length); s.To != "" {
-			from = to.Add(-length)
+		if s.To == "" {
+			to = now
 		}
+		from = to.Add(-length)
 	}
 	if s.To != "" && to.Before(from) {
-		return from, to, fmt.Errorf("from (%s) is after to (%s)", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
+		return from, to, fmt.Errorf("from (%s) is after to (%s)", from.In(zone).Format(time.RFC3339), to.In(zone).Format(time.RFC3339))
+	}
+	if day, err := time.Parse(time.DateOnly, s.To); err == nil && s.From == s.To {
+		return from, to, fmt.Errorf("to: a window stops as that day begins, so this one is empty; for the whole day, give %s", day.AddDate(0, 0, 1).Format(time.DateOnly))
 	}
 	return from, to, nil
 }

@@ -11,6 +11,7 @@ import (
 
 func TestSelection(t *testing.T) {
 	now := time.Date(2026, 4, 1, 12, 0, 0, 0, time.UTC)
+	const newYork = "America/New_York"
 	one := []string{"1"}
 	for _, c := range []struct {
 		selection Selection
@@ -26,7 +27,21 @@ func TestSelection(t *testing.T) {
 		{Selection{Meters: []string{"1,"}}, "meter: the list has an empty item"},
 		{Selection{Feeders: []string{"10..9"}}, "feeder: the span"},
 		{Selection{Feeders: []string{"10.."}}, "is not a span"},
-		{Selection{Meters: one, From: "2026-01-01T02:00:00"}, "from: "},
+		{Selection{Meters: one, From: "2026-01-01T02:00:00", To: "2026-01-01 03:00"}, "2026-01-01T02:00:00Z to 2026-01-01T03:00:00Z"},
+		{Selection{Meters: one, From: "2026-01-01", To: "2026-07-01T02:00", Zone: newYork}, "2026-01-01T05:00:00Z to 2026-07-01T06:00:00Z"},
+		{Selection{Meters: one, From: "2026-11-01T01:30-04:00", To: "2026-11-01T02:00", Zone: newYork}, "2026-11-01T05:30:00Z to 2026-11-01T07:00:00Z"},
+		{Selection{Meters: one, From: "2026-11-01T01:30", Zone: newYork}, "write 2026-11-01T01:30:00-04:00 for the first, or 2026-11-01T01:30:00-05:00"},
+		{Selection{Meters: one, To: "2026-03-08T02:30", Zone: newYork}, "never happened in America/New_York, where the clocks went forward to 2026-03-08T03:00:00-04:00"},
+		// Havana skips one midnight, and has the other twice.
+		{Selection{Meters: one, From: "2026-03-08", To: "2026-11-01", Zone: "America/Havana"}, "2026-03-08T05:00:00Z to 2026-11-01T04:00:00Z"},
+		{Selection{Meters: one, From: "2026-01-01", Zone: " 05:30"}, "2025-12-31T18:30:00Z to"},
+		{Selection{Meters: one, From: "2026-01-01+01:00"}, "from: "},
+		{Selection{Meters: one, From: "2026-11-31"}, "from: "},
+		{Selection{Meters: one, From: "2026-01-31", To: "2026-01-31"}, "give 2026-02-01"},
+		{Selection{Meters: one, Zone: "Mars"}, "tz: "},
+		{Selection{Meters: one, Last: "5m"}, "2026-04-01T11:55:00Z to 2026-04-01T12:00:00Z"},
+		{Selection{All: true}, "[] [] []"},
+		{Selection{All: true, Meters: one}, "name none beside it"},
 		{Selection{Meters: one, To: "now-999999w"}, "to: "},
 		{Selection{Meters: one, Last: "90"}, "last: "},
 		{Selection{Meters: one, Last: "1d", From: "now"}, "not both"},
@@ -72,7 +87,11 @@ func FuzzValues(f *testing.F) {
 		if size, err := Bytes(text); err == nil && size <= 0 {
 			t.Errorf("%q is %d bytes", text, size)
 		}
-		summary, err := Summary{Every: text, Zone: zone}.Query(client.Query{Meters: []string{"1"}})
+		location, err := Selection{Zone: zone}.Location()
+		if err != nil {
+			return
+		}
+		summary, err := Summary{Every: text}.Query(client.Query{Meters: []string{"1"}}, location)
 		if err == nil && (summary.Zone == nil || (summary.Every > 0) == (summary.Months > 0)) {
 			t.Errorf("%q in %q became %+v", text, zone, summary)
 		}

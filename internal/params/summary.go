@@ -1,24 +1,24 @@
 package params
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"meterline/client"
 )
 
 // Summary is what a user adds to a selection to have it summarized.
 type Summary struct {
-	Every, Zone string
-	Total       bool
+	Every string
+	Total bool
 }
 
 // Query checks the summary of q's points. Each error names the parameter at fault.
-func (s Summary) Query(q client.Query) (summary client.SummaryQuery, err error) {
-	summary = client.SummaryQuery{Query: q, Total: s.Total}
+func (s Summary) Query(q client.Query, zone *time.Location) (summary client.SummaryQuery, err error) {
+	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total}
 	count, inMonths := strings.CutSuffix(s.Every, "mo")
 	switch {
 	case s.Every == "":
@@ -30,13 +30,6 @@ func (s Summary) Query(q client.Query) (summary client.SummaryQuery, err error) 
 	}
 	if err != nil {
 		return summary, fmt.Errorf("every: %.64q is not a length such as 15m, 1h, 1d or 1mo", s.Every)
-	}
-	if s.Zone == "Local" {
-		return summary, errors.New("tz: Local differs from one machine to the next; name a zone, such as Europe/Berlin")
-	}
-	// In a URL, an unescaped plus sign arrives as a space.
-	if summary.Zone, err = Zone(cmp.Or(strings.ReplaceAll(s.Zone, " ", "+"), "UTC")); err != nil {
-		return summary, fmt.Errorf("tz: %w", err)
 	}
 	return summary, summary.Validate()
 }

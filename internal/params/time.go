@@ -3,17 +3,18 @@ package params
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // zones must work where the system has no zone files
 )
 
-// Time reads RFC 3339, a date in UTC, or now with an optional offset such as
-// now-90d. Empty text gives the zero time, which is an open bound.
-func Time(text string, now time.Time) (time.Time, error) {
+// Time reads RFC 3339, a date or a local time in zone, or now with an optional
+// offset such as now-90d. Empty text gives the zero time, which is an open bound.
+func Time(text string, now time.Time, zone *time.Location) (t time.Time, err error) {
 	if text == "" {
-		return time.Time{}, nil
+		return t, nil
 	}
 	if offset, relative := strings.CutPrefix(text, "now"); relative {
 		if offset == "" {
@@ -28,19 +29,70 @@ func Time(text string, now time.Time) (time.Time, error) {
 			return now.Add(length), err
 		}
 	}
-	plain := []byte(strings.ToUpper(strings.ReplaceAll(text, " ", "+")))
-	if len(plain) > len(time.DateOnly) && plain[len(time.DateOnly)] == '+' {
-		plain[len(time.DateOnly)] = 'T'
+	if t, err = absolute(text, zone); err == nil && t.IsZero() {
+		t = t.Add(1) // a real bound, not an open one
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly} {
-		if t, err := time.Parse(layout, string(plain)); err == nil {
-			if t.IsZero() {
-				t = t.Add(1) // a real bound, not an open one
-			}
+	return t, err
+}
+
+func absolute(text string, zone *time.Location) (time.Time, error) {
+	plain := strings.ToUpper(text)
+	if at := len(time.DateOnly); len(plain) > at && plain[at] == ' ' {
+		plain = plain[:at] + "T" + plain[at+1:]
+	}
+	plain = strings.ReplaceAll(plain, " ", "+")
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04"} {
+		if t, err := time.Parse(layout+"Z07:00", plain); err == nil {
 			return t, nil
 		}
+		if clock, err := time.Parse(layout, plain); err == nil {
+			return localTime(clock, zone)
+		}
 	}
-	return time.Time{}, fmt.Errorf("%.64q is not a time such as 2026-01-01T02:00:00Z, 2026-01-01 or now-90d", text)
+	if midnight, err := time.Parse(time.DateOnly, plain); err == nil {
+		moments, jump := whenClockReads(midnight, zone)
+		return append(moments, jump)[0], nil
+	}
+	return time.Time{}, fmt.Errorf("%.64q is not a time such as 2026-01-01, 2026-01-01T02:00, 2026-01-01T02:00:00Z or now-90d", text)
+}
+
+// localTime refuses to guess at a reading that the clock skipped, or showed twice.
+func localTime(clock time.Time, zone *time.Location) (time.Time, error) {
+	moments, jump := whenClockReads(clock, zone)
+	switch len(moments) {
+	case 0:
+		return time.Time{}, fmt.Errorf("%s never happened in %s, where the clocks went forward to %s",
+			clock.Format(time.DateTime), zone, jump.Format(time.RFC3339))
+	case 1:
+		return moments[0], nil
+	}
+	return time.Time{}, &RepeatedTimeError{moments[0], moments[1]}
+}
+
+// RepeatedTimeError refuses a local time that the clock showed at both these moments.
+type RepeatedTimeError struct{ First, Second time.Time }
+
+func (e *RepeatedTimeError) Error() string {
+	return fmt.Sprintf("%s happened twice in %s; write %s for the first, or %s for the second",
+		e.First.Format(time.DateTime), e.First.Location(), e.First.Format(time.RFC3339Nano), e.Second.Format(time.RFC3339Nano))
+}
+
+// whenClockReads returns the moments, in order, at which zone's clock reads what clock does in UTC.
+// If there is none, jump is when it was set forward over that reading.
+func whenClockReads(clock time.Time, zone *time.Location) (moments []time.Time, jump time.Time) {
+	offsetAt := func(t time.Time) time.Duration {
+		_, seconds := t.In(zone).Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	const day = 24 * time.Hour
+	before, after := offsetAt(clock.Add(-day)), offsetAt(clock.Add(day))
+	for _, offset := range slices.Compact([]time.Duration{before, after}) {
+		if t := clock.Add(-offset); offsetAt(t) == offset {
+			moments = append(moments, t.In(zone))
+		}
+	}
+	jump, _ = clock.Add(-before).In(zone).ZoneBounds()
+	return moments, jump
 }
 
 var calendarPart = regexp.MustCompile(`^(\d{1,6})([wd])`)

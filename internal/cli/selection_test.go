@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// both runs a query as a command and as a request, and returns the CSV on which they agree.
+func (u user) both(path string, pairs ...string) string {
+	u.t.Helper()
+	args, values := []string{"query", "--format=csv"}, make([]string, len(pairs))
+	for i, pair := range pairs {
+		args, values[i] = append(args, "--"+pair), strings.NewReplacer(" ", "%20", `"`, "%22", ";", "%3B").Replace(pair)
+	}
+	stdout, _ := u.run(0, "", args...)
+	u.equal(u.request(200, "GET", path+"?"+strings.Join(values, "&"), ""), stdout)
+	return stdout
+}
+
+func TestSelectionsMeanWhatTheySay(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	const newYear = 1767225600
+	var lines strings.Builder
+	for hour := range 48 {
+		fmt.Fprintf(&lines, "e,feeder=14,meter=1 kwh=1 %d\n", newYear+3600*hour)
+	}
+	fmt.Fprintf(&lines, "e,feeder=north,meter=2 kwh=2 %d\ne,feeder=north,meter=2 kwh=3 4000000000\n", time.Now().Unix()-1)
+	u.request(204, "POST", "/write?precision=s", lines.String())
+
+	u.equal(u.both("/v1/summary", "meter=1", "from=2026-01-01", "to=2026-01-02", "every=1d", "tz=America/New_York"),
+		summaryHeader+"14,1,e.kwh,2026-01-01T05:00:00Z,24,1,1,24,1,1,1\n")
+	u.equal(u.both("/v1/points", "feeder=14", "from=2026-01-01 02:00", "to=2026-01-01T03:00", "tz=America/New_York"),
+		csvHeader+"14,1,e.kwh,2026-01-01T07:00:00Z,1\n")
+	if got := u.both("/v1/points", "meter=2", "last=5m"); strings.Count(got, "\n") != 2 || !strings.HasSuffix(got, ",2\n") {
+		t.Errorf("the last five minutes are %s", got)
+	}
+	u.equal(u.both("/v1/points", "all=true"), u.both("/v1/points", "feeder=14,north"))
+}
