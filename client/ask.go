@@ -88,8 +88,8 @@ func faultError(addr string, fault protocol.Fault) error {
 	return unavailable(fmt.Sprintf("node %s: %s", addr, route.FaultText(fault)))
 }
 
-// askAny returns the first outcome that is not ErrUnavailable. It asks one node
-// after another, and goes on to the next as soon as one fails or is slow.
+// askAny returns the first outcome that is neither ErrUnavailable nor ErrDenied, which may come
+// from a stranger. It asks one node after another, and goes on as soon as one fails or is slow.
 //
 // A question that is overtaken runs to its end, so that a silent node is found
 // out and is asked last from then on.
@@ -106,6 +106,7 @@ func askAny[T any](ctx context.Context, c *Client, question func(ctx context.Con
 	}
 	outcomes := make(chan outcome, len(contacts))
 	var waiting, reasons []string
+	var denials []error
 	for len(contacts)+len(waiting) > 0 {
 		var turnOver <-chan time.Time
 		if len(contacts) > 0 {
@@ -120,7 +121,9 @@ func askAny[T any](ctx context.Context, c *Client, question func(ctx context.Con
 		}
 		select {
 		case got := <-outcomes:
-			if !errors.Is(got.err, ErrUnavailable) {
+			if errors.Is(got.err, ErrDenied) {
+				denials = append(denials, got.err)
+			} else if !errors.Is(got.err, ErrUnavailable) {
 				return got.answer, got.addr, got.err
 			}
 			at := slices.Index(waiting, got.addr)
@@ -130,6 +133,9 @@ func askAny[T any](ctx context.Context, c *Client, question func(ctx context.Con
 			reasons = append(reasons, "waiting for node "+strings.Join(waiting, ", "))
 			return answer, "", fmt.Errorf("%s: %w", strings.Join(reasons, "; "), ctx.Err())
 		}
+	}
+	if 2*len(denials) > len(reasons) {
+		return answer, "", denials[0]
 	}
 	return answer, "", fmt.Errorf("%w: %s", ErrUnavailable, strings.Join(reasons, "; "))
 }

@@ -1,6 +1,9 @@
 package protocol
 
-import "meterline/internal/cluster"
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple WriteRequest WritePiece WriteReply WriteResult
@@ -28,6 +31,9 @@ type WritePiece struct {
 	Range cluster.RangeID
 	// Generation is that of the sender's route. If it is old, even an OK brings a new one.
 	Generation uint64
+	// End is where the sender believes that the range ends. A range that reaches further refuses
+	// the piece, or the next piece of the write would look to it like a repeat of this one.
+	End keys.Key
 	// Since is a committed index of the range (a WriteResult.Index or Changed.Index)
 	// learnt before the piece was first sent. If the range has evicted writers since then it
 	// answers Forgotten. The piece may then go again with a newer Since, unless

@@ -14,14 +14,19 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendBool(o, z.Registered)
 	o = msgp.AppendBytes(o, z.Batch)
@@ -36,8 +41,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -48,6 +53,11 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	bts, err = z.End.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
 		return
 	}
 	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
@@ -87,7 +97,7 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 

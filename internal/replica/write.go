@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 )
@@ -15,6 +16,8 @@ type Write struct {
 	Range cluster.RangeID
 	// Generation is that of the client's route.
 	Generation uint64
+	// End is where the client believes that the range ends.
+	End keys.Key
 	rangestate.Write
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
@@ -67,6 +70,10 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	if s.recovery != nil {
 		return refuse(protocol.Unavailable, s.recoveryProblem())
+	}
+	// Ranges only shrink, so this still holds when the write is applied.
+	if w.End.Less(s.state.Descriptor.Span.End) {
+		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
 	}
 	// What is applied is committed, so any seat can give these verdicts.
 	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten) {

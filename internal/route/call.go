@@ -137,7 +137,7 @@ func (c *Call) awaited(addr string, now, limit time.Duration) bool {
 
 // blamesNode reports whether the call failed, and not by the caller's own doing.
 func (c *Call) blamesNode() bool {
-	return c.err != nil && c.failure != Denied && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
+	return c.err != nil && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
 }
 
 type decoder interface {

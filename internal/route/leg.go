@@ -127,7 +127,10 @@ func (l *leg) step() (rest keys.Span, err error) {
 	} else {
 		l.call(at)
 	}
-	return rest, nil
+	if l.retryAt > 0 && len(l.calls) == 0 {
+		err = l.complaints.denial()
+	}
+	return rest, err
 }
 
 func sameVersion(a, b *cluster.Route) bool {
@@ -236,13 +239,11 @@ func (l *leg) receive() error {
 		call := &l.calls[i]
 		raw, ok := call.take()
 		if !ok {
-			switch {
-			case call.err == nil:
+			if call.err == nil {
 				i++
-			case call.failure == Denied:
-				return denied(call.Call)
-			default:
-				l.dismiss(i, call.err.Error())
+			} else {
+				l.complaints.failed(call.Call)
+				l.drop(i)
 			}
 			continue
 		}

@@ -154,7 +154,7 @@ func (p *piece) prepare(at place, repeatable bool) protocol.WritePiece {
 	if repeatable || !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
-	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Registered: p.registered, Batch: p.batch}
+	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Registered: p.registered, Batch: p.batch}
 }
 
 func (p *piece) sent(e *env, call *Call) {
@@ -167,6 +167,10 @@ func (p *piece) sent(e *env, call *Call) {
 // unless an earlier attempt may be just about to succeed.
 func (p *piece) failed(addr, why string) {
 	p.complaints.note(addr, why)
+	p.passOver(addr)
+}
+
+func (p *piece) passOver(addr string) {
 	p.tried = append(p.tried, addr)
 	if len(p.open) == 0 {
 		p.nextAt = 0

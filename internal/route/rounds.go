@@ -113,6 +113,9 @@ func (r *rounds) send() {
 		p := r.pieces[i]
 		addr, ok := p.target(r.env, at.route)
 		if !ok {
+			if p.failures > 0 && len(p.open) == 0 {
+				r.fail(p.complaints.denial())
+			}
 			continue
 		}
 		a, redirected := filling[addr], p.sized && len(p.open) == 0
@@ -233,10 +236,9 @@ func (r *rounds) receive(a *attempt) {
 		case p.settled:
 		case call.err == nil:
 			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
-		case call.failure == Denied:
-			r.fail(denied(call))
 		default:
-			p.failed(a.addr, call.err.Error())
+			p.complaints.failed(call)
+			p.passOver(a.addr)
 		}
 	}
 }

@@ -72,11 +72,12 @@ func (s *search) collect() error {
 				}
 			}
 			s.follow(call.Addr, &reply)
-		case call.failure == Denied:
-			return denied(call)
 		default:
-			s.complaints.note(call.Addr, call.err.Error())
+			s.complaints.failed(call)
 		}
+	}
+	if s.rounds > 0 && s.owner == nil && len(s.calls) == 0 {
+		return s.complaints.denial()
 	}
 	return nil
 }

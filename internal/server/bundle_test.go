@@ -7,6 +7,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 	"meterline/internal/transport"
@@ -29,7 +30,7 @@ func TestEachWriteOfABundleHasItsOwnDeadlineAndOutcome(t *testing.T) {
 	must(c.Write(ctx, []client.Point{{Feeder: "1", Meter: "a", Channel: "w"}}))
 
 	write := func(writer uint64, sooner time.Duration, points []byte) protocol.BundledWrite {
-		request := protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{{Range: cluster.RootRange + 1, Registered: true, Batch: points}}}
+		request := protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{{Range: cluster.RootRange + 1, End: keys.Everything.End, Registered: true, Batch: points}}}
 		return protocol.BundledWrite{Sooner: sooner, Nodes: 100, Request: routetest.Encode(&request)}
 	}
 	bundle := routetest.Encode(&protocol.BundleRequest{Writes: []protocol.BundledWrite{

@@ -99,6 +99,8 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	switch {
 	case seat.ID != s.route.Leader:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader)}
+	case piece.End.Less(s.route.Span.End):
+		return protocol.WriteResult{Fault: s.fault(protocol.Unavailable)}
 	// Repeats are looked for before bounds, which is the harder order for a client.
 	case remembered && request.Sequence <= sequence:
 		return protocol.WriteResult{Index: s.index}
