@@ -1,0 +1,100 @@
+package flow
+
+import "time"
+
+// Queue holds a node's work that awaits a core. Each class is first in, first out, and
+// the classes share the cores by the time that they have used (start-time fair queueing).
+// It goes by the wait and not by a count, as CoDel does, so it needs no tuning for a machine.
+type Queue[T any] struct {
+	classes [Classes]class[T]
+	// clock is the used time of the class that was last served.
+	clock time.Duration
+	size  int
+}
+
+type class[T any] struct {
+	jobs []job[T]
+	// first is where the waiting jobs begin.
+	first int
+	// used is the time that it has had, divided by its share.
+	used time.Duration
+}
+
+type job[T any] struct {
+	work  T
+	since time.Duration
+}
+
+// Busy returns zero if new work of the class should be taken on, and otherwise when to try again.
+func (q *Queue[T]) Busy(now time.Duration, c Class) (retryAfter time.Duration) {
+	if k := &q.classes[c]; k.first < len(k.jobs) && now-k.jobs[k.first].since > QueueTarget {
+		return min(now-k.jobs[k.first].since, MaxPause)
+	}
+	return 0
+}
+
+// Push adds work that has been taken on.
+func (q *Queue[T]) Push(now time.Duration, c Class, work T) {
+	k := &q.classes[c]
+	if 2*k.first >= len(k.jobs) {
+		n := copy(k.jobs, k.jobs[k.first:])
+		clear(k.jobs[n:])
+		k.jobs, k.first = k.jobs[:n], 0
+	}
+	k.used = max(k.used, q.clock) // an idle class saves nothing up
+	k.jobs = append(k.jobs, job[T]{work, now})
+	q.size++
+}
+
+// Pop returns the work to do next. The caller reports the time that it took to Charge.
+func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
+	for i := range Classes {
+		if k := &q.classes[i]; k.first < len(k.jobs) && (!ok || k.used < q.classes[c].used) {
+			c, ok = i, true
+		}
+	}
+	if ok {
+		k := &q.classes[c]
+		work, k.jobs[k.first] = k.jobs[k.first].work, job[T]{}
+		k.first, q.size, q.clock = k.first+1, q.size-1, k.used
+	}
+	return work, c, ok
+}
+
+// Charge notes time that a class has had a core.
+func (q *Queue[T]) Charge(c Class, took time.Duration) {
+	q.classes[c].used += min(took, QueueTarget) / shares[c] // more is a pause of the process
+}
+
+// Len returns how much work is waiting.
+func (q *Queue[T]) Len() int { return q.size }
+
+// Backlog is the writes that a node has taken on and not yet answered. Most of a write's
+// cost comes after the Queue, on five machines, so only the time to its answer shows overload.
+type Backlog struct {
+	bytes    int
+	done     meter
+	promptAt time.Duration
+}
+
+// Busy returns zero if another write should be taken on, and otherwise when to try again.
+// While any write is prompt, the slow ones wait for a range of their own and not for this node.
+func (b *Backlog) Busy(now time.Duration) (retryAfter time.Duration) {
+	if wait := b.done.timeFor(float64(b.bytes)); b.bytes > minBacklog && wait > Late && now-b.promptAt > Late {
+		return min(wait, MaxPause)
+	}
+	return 0
+}
+
+// Begin notes a write that has been taken on.
+func (b *Backlog) Begin(bytes int) { b.bytes += bytes }
+
+// End notes its answer.
+func (b *Backlog) End(now, began time.Duration, bytes int, saved bool) {
+	if b.bytes -= bytes; saved {
+		b.done.add(now, float64(bytes))
+		if now-began < Late {
+			b.promptAt = now
+		}
+	}
+}
