@@ -1,0 +1,39 @@
+package admission
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+// While every core has work, Go looks at the network only each 10 ms, and a commit takes
+// six such hops. runtime.Gosched does not make it look. Waiting on a pipe that is ready does.
+var pipe = sync.OnceValues(func() (syscall.RawConn, *os.File) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return nil, nil
+	}
+	raw, _ := r.SyscallConn() // fails only for nil
+	return raw, w
+})
+
+// awaitNetworkPoll returns once the goroutines whose sockets are ready have been woken.
+func awaitNetworkPoll() {
+	r, w := pipe()
+	if r == nil {
+		runtime.Gosched()
+		return
+	}
+	var b [1]byte
+	written := false
+	_ = r.Read(func(fd uintptr) (done bool) {
+		if !written {
+			_, err := w.Write(b[:])
+			written = true
+			return err != nil
+		}
+		_, _ = syscall.Read(int(fd), b[:])
+		return true
+	})
+}
