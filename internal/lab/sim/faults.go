@@ -161,9 +161,9 @@ func (w *world) mayLose(m *machine) bool {
 func (w *world) forgiveLosses() {
 	if w.lostDisks() > 0 && w.trouble() == "" {
 		for _, m := range w.machines {
-			// A destroyed learner may yet be made a voter, on the strength of its last report.
-			seated := func(route cluster.Route) bool { _, ok := route.SeatOn(m.self.Name); return ok }
-			if m.lost && !m.unscrubbed && !m.mistaken && (m.gone && !slices.ContainsFunc(w.newestRoutes(), seated) || !m.gone && m.synced()) {
+			// A destroyed or emptied learner may yet be made a voter, on the strength of its last report.
+			owes := func(route cluster.Route) bool { _, ok := route.SeatOn(m.self.Name); return ok && !m.serves(route.ID) }
+			if m.lost && !m.unscrubbed && !m.mistaken && (m.gone || m.synced()) && !slices.ContainsFunc(w.newestRoutes(), owes) {
 				w.logf("%s is made up for", m)
 				m.lost = false
 			}

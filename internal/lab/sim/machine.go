@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -104,6 +105,11 @@ func (w *world) seeds() []string {
 		if !m.gone && len(addrs) < 3 {
 			addrs = append(addrs, m.self.Addr)
 		}
+	}
+	// Emptied nodes that name only each other join nothing, so the operator adds one that has its disk.
+	kept := func(m *machine) bool { return !m.gone && !m.lost }
+	if at := slices.IndexFunc(w.machines, kept); at >= 0 && !slices.Contains(addrs, w.machines[at].self.Addr) {
+		addrs = append(addrs, w.machines[at].self.Addr)
 	}
 	return addrs
 }
