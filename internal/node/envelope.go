@@ -15,7 +15,7 @@ import (
 //msgp:tuple Envelope
 //msgp:limit arrays:262144
 
-const envelopeVersion = 1
+const envelopeVersion = 2
 
 // Envelope is all that one node has for another at one moment.
 type Envelope struct {
@@ -32,6 +32,8 @@ type Greeting struct {
 	// Asking wants a Greeting in return.
 	Asking   bool
 	Settings cluster.Settings
+	// Knock goes only to the sender's seeds. Answer returns it, and so shows a seed whatever it calls itself.
+	Knock, Answer uint64
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string

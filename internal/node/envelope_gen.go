@@ -297,9 +297,9 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Asking"
-	o = append(o, 0x88, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+	o = append(o, 0x8a, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Asking)
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -308,6 +308,12 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settings")
 		return
 	}
+	// string "Knock"
+	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendUint64(o, z.Knock)
+	// string "Answer"
+	o = append(o, 0xa6, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Answer)
 	// string "Seeking"
 	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
@@ -375,6 +381,18 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Settings.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settings")
+				return
+			}
+		case "Knock":
+			z.Knock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Knock")
+				return
+			}
+		case "Answer":
+			z.Answer, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answer")
 				return
 			}
 		case "Seeking":
@@ -472,7 +490,7 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Greeting) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

@@ -30,12 +30,12 @@ func TestANewerEnvelopeIsRefused(t *testing.T) {
 
 // Arrays have fixed lengths, so a node of the same version could only call a new field malformed.
 func TestSeatMessagesChangeOnlyWithTheEnvelopesVersion(t *testing.T) {
-	pinned := map[int]string{1: "01959993a0a0a00000000000c2c2c0a0919f1300000092000000920000c400c09498c200c2c2c200c2c200cb0000000000000000cb000000000000000099000092000090c0c2c2909093c2c4009194000000c40090000090c0"}
+	pinned := map[int]string{2: "02959993a0a0a00000000000c2c2c0a0919f1300000092000000920000c400c09498c200c2c2c200c2c200cb0000000000000000cb000000000000000099000092000090c0c2c2909093c2c4009194000000c40090000090c0"}
 	e := Envelope{Seats: []replica.Message{{
 		Kind: replica.KindAwaiting, Report: &replica.Report{}, Holding: &replica.Holding{}, Excerpt: &replica.Excerpt{Entries: []replica.Entry{{}}},
 	}}}
 	if got := hex.EncodeToString(e.encode()); got != pinned[envelopeVersion] {
-		t.Errorf("the layout of version %d has changed to %s; give it a new version", envelopeVersion, got)
+		t.Errorf("the layout of version %d has changed to %s; pin it here, under a new version if this one has been released", envelopeVersion, got)
 	}
 }
 

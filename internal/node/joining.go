@@ -27,9 +27,12 @@ const (
 type joining struct {
 	settings cluster.Settings
 	seeds    []string
+	// required and joined are Config.Cluster and Config.Joined.
+	required string
+	joined   func(cluster string)
 	// met are the other nodes that wait for a cluster.
-	met             []cluster.Node
-	greetAt, warnAt time.Duration
+	met                        []cluster.Node
+	startedAt, greetAt, warnAt time.Duration
 
 	claimedFor   string
 	claimedUntil time.Duration
@@ -58,6 +61,11 @@ func (n *Node) admit(e *Envelope) bool {
 	case e.Cluster == ours:
 	case e.Cluster == "":
 		n.greet(from, Greeting{})
+	case ours == "" && !n.follows(e):
+		if n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
+			n.warnRarely("ignoring a cluster that --join does not lead to; to join it, add the address of a live node", "node", from.Name, "address", from.Addr)
+		}
+		return false
 	case ours == "":
 		if e.Greeting != nil && e.Greeting.Settings.ID == e.Cluster {
 			n.join(e.Greeting.Settings)
@@ -69,13 +77,29 @@ func (n *Node) admit(e *Envelope) bool {
 		if e.Greeting != nil && e.Greeting.Asking {
 			n.greet(cluster.Node{Addr: from.Addr}, Greeting{})
 		}
-		if n.now >= n.warnAt {
-			n.warnAt = n.now + warnEvery
-			n.logger.Error("turning away a node of another cluster; check --join and --dir", "node", from.Name, "theirs", e.Cluster, "ours", ours)
-		}
+		n.warnRarely("turning away a node of another cluster; check --join and --dir", "node", from.Name, "theirs", e.Cluster, "ours", ours)
 		return false
 	}
 	return true
+}
+
+// follows reports whether a node with no cluster may join the sender's. Any cluster may
+// call at an address that one of its nodes once had, so it must be one that this node has sought.
+func (n *Node) follows(e *Envelope) bool {
+	return e.Greeting != nil && e.Greeting.Answer == n.knock() || e.Cluster == n.claimedFor || n.hasMet(e.Header.From.Name)
+}
+
+func (n *Node) knock() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) }
+
+func (j *joining) hasMet(name string) bool {
+	return slices.ContainsFunc(j.met, func(m cluster.Node) bool { return m.Name == name })
+}
+
+func (n *Node) warnRarely(message string, details ...any) {
+	if n.now >= n.warnAt {
+		n.warnAt = n.now + warnEvery
+		n.logger.Error(message, details...)
+	}
 }
 
 func (n *Node) greet(to cluster.Node, g Greeting) {
@@ -86,7 +110,20 @@ func (n *Node) greet(to cluster.Node, g Greeting) {
 	n.post.addGreeting(to, &g)
 }
 
+func (j *joining) mayBelongTo(id string) bool {
+	return id == "" || j.required == "" || id == j.required
+}
+
+func (j *joining) announceCluster() {
+	if j.joined != nil && j.settings.ID != "" {
+		j.joined(j.settings.ID)
+	}
+}
+
 func (n *Node) join(settings cluster.Settings) {
+	if !n.mayBelongTo(settings.ID) {
+		return
+	}
 	if err := saveIdentity(n.disk, n.Self.Name, settings); err != nil {
 		n.logger.Error("cannot join the cluster", "error", err)
 		return
@@ -96,6 +133,7 @@ func (n *Node) join(settings cluster.Settings) {
 		n.index.AddContact(node.Addr)
 	}
 	n.settings, n.met, n.partnersStale = settings, nil, true
+	n.announceCluster()
 	n.logger.Info("joined", "cluster", settings.ID)
 }
 
@@ -104,7 +142,7 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.peers.Suggest(node)
 		n.meet(node)
 	}
-	var reply Greeting
+	reply := Greeting{Answer: g.Knock}
 	for _, name := range g.Seeking {
 		if node, ok := n.peers.Heard(name); ok {
 			reply.Met = append(reply.Met, node)
@@ -133,8 +171,7 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 }
 
 func (n *Node) meet(node cluster.Node) {
-	known := slices.ContainsFunc(n.met, func(m cluster.Node) bool { return m.Name == node.Name })
-	if n.settings.ID == "" && !known && node.Name != n.Self.Name && len(n.met) < maxMet {
+	if n.settings.ID == "" && !n.hasMet(node.Name) && node.Name != n.Self.Name && len(n.met) < maxMet {
 		n.met, n.partnersStale = append(n.met, node), true
 	}
 }
@@ -164,9 +201,9 @@ func (n *Node) tickJoining() {
 	if n.now < n.greetAt {
 		return
 	}
-	g := Greeting{Asking: true}
+	g := Greeting{Asking: true, Knock: n.knock()}
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
-		n.greetAt, g.Seeking = n.now+seekEvery, n.peers.Missing()
+		n.greetAt, g.Seeking, g.Knock = n.now+seekEvery, n.peers.Missing(), 0
 		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
 		if partners := n.peers.Partners(); len(g.Seeking) <= len(partners) && n.Ready() {
 			if len(g.Seeking) > 0 {

@@ -61,6 +61,7 @@ func (s *server) open() (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Tuning: replica.DefaultTuning(), Policy: policy, Logger: s.Logger,
+		Cluster: s.member.Identity().Cluster, Joined: s.member.joined,
 	}, r.clock())
 	if err == nil {
 		s.current.Store(r)

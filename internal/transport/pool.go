@@ -73,6 +73,9 @@ type clientConn struct {
 
 // NewPool returns an empty pool.
 func NewPool(security Security) *Pool {
+	if security.Member == nil {
+		security.Member = new(firstMet)
+	}
 	p := &Pool{security: security, hosts: map[string]*host{}}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p

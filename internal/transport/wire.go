@@ -25,6 +25,8 @@ var errMemoryFault = errors.New("memory fault while sending")
 type wire struct {
 	net.Conn
 	socket *socket
+	// clusterless means that the node had joined no cluster when it accepted the connection.
+	clusterless bool
 
 	// Scratch space, kept to save allocations.
 	header  [headerBytes]byte
