@@ -76,7 +76,9 @@ func (n *Node) CheckFolder() error {
 	if err == nil {
 		_ = file.Close() // Nothing was written through it.
 	} else if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the folder was emptied or moved while in use: %w", err)
+		return fmt.Errorf("the folder was emptied while in use: %w", err)
+	} else if errors.Is(err, vfs.ErrMoved) {
+		return err
 	}
 	return nil
 }

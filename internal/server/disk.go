@@ -3,10 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"meterline/internal/vfs"
@@ -20,17 +18,20 @@ const (
 	hintsEvery = 10 * time.Second
 )
 
-// persist repeats a disk step for as long as it fails only for lack of space.
+const shortageMessage = "short of disk space, quota, file descriptors or memory; trying again until there is enough"
+
+// persist repeats a disk step for as long as it fails only for lack of space, descriptors or memory.
 func (r *runner) persist(ctx context.Context, what string, step func() error) error {
 	for {
 		err := step()
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !vfs.Shortage(err) {
 			if err != nil {
 				err = fmt.Errorf("%s: %w", what, err)
 			}
 			return err
 		}
-		if !r.ballast.release() && !sleep(ctx, spaceRetry) {
+		r.shortage.Do(func() { r.Logger.Warn(shortageMessage, "while", what, "error", err) })
+		if !(vfs.Full(err) && r.ballast.release()) && !sleep(ctx, spaceRetry) {
 			return nil
 		}
 	}
@@ -102,7 +103,7 @@ func (r *runner) compact(ctx context.Context) error {
 	return r.every(ctx, 500*time.Millisecond, func() error {
 		return r.drain(ctx, "compacting", func() (bool, error) {
 			more, err := r.node.Stores.Compact()
-			if errors.Is(err, syscall.ENOSPC) {
+			if vfs.Shortage(err) {
 				return false, nil // it can wait, and must not use up the ballast
 			}
 			return more, err

@@ -8,15 +8,16 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"meterline/internal/balance"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
+	"meterline/internal/vfs"
 )
 
 // runner is one start of the node: its loop, and the goroutines that do its disk work.
@@ -36,6 +37,7 @@ type runner struct {
 	// syncBegan is the clock when the running sync began, or zero.
 	syncBegan atomic.Int64
 	ballast   ballast
+	shortage  rate.Sometimes // paces its warning
 	hintsLock sync.Mutex
 }
 
@@ -46,10 +48,10 @@ func (s *server) open() (r *runner, err error) {
 	policy.RepairAfter, policy.SplitBytes = cmp.Or(s.RepairAfter, policy.RepairAfter), cmp.Or(s.SplitBytes, policy.SplitBytes)
 	r = &runner{
 		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
-		loop: newLoop(), syncWanted: make(chan struct{}, 1),
+		shortage: rate.Sometimes{Interval: time.Minute}, loop: newLoop(), syncWanted: make(chan struct{}, 1),
 	}
 	defer func() {
-		if errors.Is(err, syscall.ENOSPC) {
+		if vfs.Full(err) {
 			r.ballast.release()
 		}
 		if err != nil {
@@ -84,7 +86,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 // run returns when ctx ends or the disk fails.
 func (r *runner) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.tick, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.gauge, r.repair} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.tick, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.guardFiles, r.gauge, r.repair} {
 		group.Go(func() error { return work(ctx) })
 	}
 	err := group.Wait()

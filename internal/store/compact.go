@@ -19,7 +19,7 @@ type compaction struct {
 }
 
 // Compact does one bounded step of merging files. It reports false if there is
-// nothing to do. After syscall.ENOSPC it may be called again. A failed write is final.
+// nothing to do. After a vfs.Shortage it may be called again. A failed write is final.
 func (e *Engine) Compact() (bool, error) {
 	e.compactMu.Lock()
 	defer e.compactMu.Unlock()

@@ -14,12 +14,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/store/head"
 	"meterline/internal/store/manifest"
+	"meterline/internal/vfs"
 )
 
 var (
@@ -40,7 +40,7 @@ type Engine struct {
 	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure atomic.Pointer[error]
 	damaged bool
-	// strays are the numbers of the files that Settle is to delete.
+	// strays are the numbers of the files that the manifest does not list.
 	strays []uint64
 	// headBytes sums the stores' heads and the frozen ones.
 	headBytes atomic.Int64
@@ -157,10 +157,10 @@ func (e *Engine) failed() error {
 	return nil
 }
 
-// check makes any failed write final, unless the disk was merely full: after a
+// check makes any failed write final, unless something merely ran short: after a
 // failed fsync nothing says what the disk holds.
 func (e *Engine) check(err error) error {
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !vfs.Shortage(err) {
 		err := fmt.Errorf("store cannot write: %w", err)
 		e.failure.CompareAndSwap(nil, &err)
 		return err

@@ -22,7 +22,11 @@ const segmentSuffix = ".seg"
 type file struct {
 	set    *fileSet
 	number uint64
-	index  *segment.Index
+	sum    uint32
+	// index is nil if the file has been doubted ever since the start.
+	index *segment.Index
+	// suspect says that some read of the file has failed. In place of being deleted, it is set aside.
+	suspect atomic.Bool
 	// repeatCheck is guarded by Engine.compactMu.
 	repeatCheck repeatCheck
 
@@ -73,10 +77,30 @@ func parseFileName(name string) (uint64, bool) {
 
 // adopt returns a file with one holder, the caller.
 func (s *fileSet) adopt(number uint64, index *segment.Index) *file {
-	f := &file{set: s, number: number, index: index}
-	f.holders.Store(1)
-	s.bytes.Add(index.Size)
+	f := s.unread(number, index.Sum)
+	f.setIndex(index)
 	return f
+}
+
+// unread is adopt for a file whose index could not be read.
+func (s *fileSet) unread(number uint64, sum uint32) *file {
+	f := &file{set: s, number: number, sum: sum}
+	f.holders.Store(1)
+	return f
+}
+
+func (f *file) setIndex(index *segment.Index) {
+	f.index = index
+	f.set.bytes.Add(index.Size)
+}
+
+// list returns the sorted names in the folder, which may be missing.
+func (s *fileSet) list() ([]string, error) {
+	names, err := s.fs.List(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
 }
 
 func (s *fileSet) readIndex(number uint64) (*segment.Index, error) {
@@ -93,7 +117,7 @@ func (s *fileSet) readIndex(number uint64) (*segment.Index, error) {
 }
 
 // lost tells an error that is the file's fault from one that is the process's,
-// such as running out of descriptors, which is no reason to give up data.
+// such as running out of descriptors, which is no reason to doubt data.
 func lost(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, segment.ErrCorrupt)
 }
@@ -213,12 +237,21 @@ func (s *fileSet) sweep() (swept bool, err error) {
 	s.mu.Unlock()
 	for _, f := range garbage {
 		f.mapOut()
-		s.bytes.Add(-f.index.Size)
-		if failure := s.fs.Remove(s.name(f.number)); !errors.Is(failure, fs.ErrNotExist) {
+		if f.index != nil {
+			s.bytes.Add(-f.index.Size)
+		}
+		if failure := s.dispose(f.number, f.suspect.Load()); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
 	}
 	return len(garbage) > 0, err
+}
+
+func (s *fileSet) dispose(number uint64, suspect bool) error {
+	if suspect {
+		return vfs.SetAside(s.fs, s.name(number))
+	}
+	return s.fs.Remove(s.name(number))
 }
 
 // close unmaps each file as soon as it has no reader.

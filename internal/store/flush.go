@@ -10,7 +10,7 @@ import (
 
 // Flush writes the oldest frozen head to files, saves what has changed, and
 // deletes unused files. It reports false if there was nothing to do. After
-// syscall.ENOSPC it may be called again; any other error is final.
+// a vfs.Shortage it may be called again; any other error is final.
 func (e *Engine) Flush() (bool, error) {
 	e.flushMu.Lock()
 	defer e.flushMu.Unlock()

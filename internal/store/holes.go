@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meterline/internal/keys"
-	"meterline/internal/store/segment"
 )
 
 // Hole says that the writes with a log index in (Since, Through] are missing in Span.
@@ -31,18 +30,33 @@ func around(span keys.Span) [2]keys.Span {
 	return [2]keys.Span{{Start: keys.Everything.Start, End: span.Start}, {Start: span.End, End: keys.Everything.End}}
 }
 
-// addHole joins h with the holes that it touches and that lack the same writes.
+// within returns the part of h inside span.
+func (h Hole) within(span keys.Span) Hole { return Hole{h.Span.Intersect(span), h.Since, h.Through} }
+
+// addHole notes writes that no file here has.
 func (v *view) addHole(h Hole) {
-	v.holes = slices.DeleteFunc(v.holes, func(other Hole) bool {
+	v.missing = joinHole(v.missing, h)
+	v.whole = false
+	v.epoch++
+}
+
+func (v *view) joinHoles() {
+	v.holes = slices.Clone(v.missing)
+	for _, d := range v.doubted {
+		v.holes = joinHole(v.holes, d.Hole)
+	}
+}
+
+// joinHole adds h, joined with the holes that it touches and that lack the same writes.
+func joinHole(holes []Hole, h Hole) []Hole {
+	holes = slices.DeleteFunc(holes, func(other Hole) bool {
 		if other.Since != h.Since || other.Through != h.Through || other.Span.End.Less(h.Span.Start) || h.Span.End.Less(other.Span.Start) {
 			return false
 		}
 		h.Span = hull(h.Span, other.Span)
 		return true
 	})
-	v.holes = append(v.holes, h)
-	v.whole = false
-	v.epoch++
+	return append(holes, h)
 }
 
 func hull(a, b keys.Span) keys.Span {
@@ -57,46 +71,33 @@ func hull(a, b keys.Span) keys.Span {
 
 // closeHoles takes filled.Span out of the holes that lack nothing beyond filled's writes.
 func (v *view) closeHoles(filled Hole) {
-	var open []Hole
-	for _, h := range v.holes {
+	v.cutHoles(func(h Hole) []keys.Span {
 		if h.Since < filled.Since || h.Through > filled.Through {
-			open = append(open, h)
-			continue
+			return []keys.Span{h.Span}
 		}
-		for _, side := range around(filled.Span) {
-			if rest := h.Span.Intersect(side); !rest.Empty() {
-				open = append(open, Hole{rest, h.Since, h.Through})
-			}
-		}
-	}
-	v.holes = open
+		sides := around(filled.Span)
+		return sides[:]
+	})
 }
 
-// discard cuts damaged keys out of every layer over a file, and leaves holes in their place.
-func (e *Engine) discard(damage *segment.DamageError) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	struck := func(l *layer) bool {
-		return l.file != nil && l.file.index == damage.Index && l.span.Overlaps(damage.Span)
-	}
-	for _, s := range e.Stores() {
-		old := s.view.Load()
-		if !slices.ContainsFunc(old.layers, struck) {
-			continue
-		}
-		v := old.edit()
-		v.layers = v.layers[:0]
-		for _, l := range old.layers {
-			if !struck(l) {
-				v.layers = append(v.layers, l)
-				continue
+// cutHoles leaves of each hole only the parts that lie in the spans which keep returns for it.
+func (v *view) cutHoles(keep func(Hole) []keys.Span) {
+	parts := func(h Hole) (left []Hole) {
+		for _, span := range keep(h) {
+			if part := h.within(span); !part.Span.Empty() {
+				left = append(left, part)
 			}
-			for _, side := range around(damage.Span) {
-				v.layers = appendClipped(v.layers, l, side)
-			}
-			v.addHole(Hole{l.span.Intersect(damage.Span), l.since, l.through})
 		}
-		s.change(v)
+		return left
 	}
-	e.signal()
+	wasMissing, wasDoubted := v.missing, v.doubted
+	v.missing, v.doubted = nil, nil
+	for _, h := range wasMissing {
+		v.missing = append(v.missing, parts(h)...)
+	}
+	for _, d := range wasDoubted {
+		for _, part := range parts(d.Hole) {
+			v.doubted = append(v.doubted, doubted{d.file, part})
+		}
+	}
 }

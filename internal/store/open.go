@@ -3,10 +3,13 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
+	"slices"
+	"strings"
 
 	"meterline/internal/store/head"
 	"meterline/internal/store/manifest"
+	"meterline/internal/store/segment"
 	"meterline/internal/vfs"
 )
 
@@ -31,40 +34,43 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	names, err := disk.List(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
 	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal}
 	e.stores.Store(new([]*Store))
+	names, err := e.files.list()
+	if err != nil {
+		return nil, err
+	}
 	if e.manifest, err = manifest.Read(disk, dir); err != nil {
 		return nil, err
 	}
+	if !e.manifest.Found() && slices.Contains(names, manifest.Name) {
+		return nil, fmt.Errorf("the manifest in %s is listed, but cannot be opened", dir)
+	}
 	e.damaged = e.manifest.Damaged()
 
-	loaded := map[uint64]*file{} // nil for a lost file
+	loaded := map[uint64]*file{}
 	for _, record := range e.manifest.Stores() {
 		if err := e.load(record, loaded); err != nil {
 			return nil, err
 		}
 	}
 	for _, name := range names {
-		number, ok := parseFileName(name)
+		number, ok := parseFileName(strings.TrimSuffix(name, vfs.AsideSuffix))
 		if !ok {
 			continue
 		}
-		e.files.reserve(number)
-		if f := loaded[number]; f != nil {
-			f.release()
-		} else {
+		if e.files.reserve(number); loaded[number] == nil && strings.HasSuffix(name, segmentSuffix) {
 			e.strays = append(e.strays, number)
 		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(loaded)) {
+		loaded[number].release()
 	}
 	return e, nil
 }
 
-// Settle makes the folder if it is missing, makes what Read found durable, and deletes the files that it does not use.
+// Settle makes the folder if it is missing, makes what Read found durable, and puts away the files that it does not use.
 func (e *Engine) Settle() error {
 	files := e.files
 	if err := files.fs.Mkdir(files.dir); err != nil {
@@ -74,7 +80,9 @@ func (e *Engine) Settle() error {
 		return err
 	}
 	for _, number := range e.strays {
-		_ = files.fs.Remove(files.name(number)) // Only to free space; the next start tries again.
+		// A crash leaves unfinished files. A finished one may have been listed by an edit that is lost.
+		_, err := files.readIndex(number)
+		_ = files.dispose(number, e.damaged || !errors.Is(err, segment.ErrCorrupt)) // The next start tries again.
 	}
 	e.strays = nil
 	return nil
@@ -88,28 +96,30 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
 	}
 	for _, h := range record.Holes {
-		v.holes = append(v.holes, Hole(h))
+		v.missing = append(v.missing, Hole(h))
 	}
-	for _, l := range record.Layers {
-		f, seen := loaded[l.File]
-		if !seen {
+	for i, l := range slices.Concat(record.Layers, record.Doubted) {
+		f := loaded[l.File]
+		if f == nil {
 			e.files.reserve(l.File)
 			switch index, err := e.files.readIndex(l.File); {
 			case err == nil && index.Sum == l.Sum:
 				f = e.files.adopt(l.File, index)
-			case err != nil && !lost(err):
+			case err == nil || lost(err):
+				f = e.files.unread(l.File, l.Sum)
+			default:
 				return fmt.Errorf("%s: %w", e.files.name(l.File), err)
 			}
 			loaded[l.File] = f
 		}
-		if f == nil {
-			v.addHole(Hole{l.Span, l.Since, l.Through})
+		if f.index == nil || i >= len(record.Layers) {
+			v.addDoubted(f, Hole{l.Span, l.Since, l.Through})
 		} else {
 			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through), l.Span)
 		}
 	}
 	s := e.add(record.ID, v)
 	v.hold()
-	s.saved = filesOnly(v)
+	s.saved = v.files()
 	return nil
 }

@@ -49,7 +49,7 @@ func (r *reader) hold(l *layer) bool {
 }
 
 // guard runs work, which may use r.runs and the mapped bytes behind it. A
-// memory fault comes back as an error, and damaged data is discarded.
+// memory fault comes back as an error, and damaged data is doubted.
 func (r *reader) guard(work func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -60,7 +60,7 @@ func (r *reader) guard(work func() error) (err error) {
 			return
 		}
 		if damage, ok := errors.AsType[*segment.DamageError](err); ok {
-			r.engine.discard(damage)
+			r.engine.doubt(damage)
 			err = fmt.Errorf("%w: %w", ErrHole, err)
 		}
 	}()

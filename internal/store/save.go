@@ -3,10 +3,10 @@ package store
 import (
 	"errors"
 	"slices"
-	"syscall"
 
 	"meterline/internal/cluster"
 	"meterline/internal/store/manifest"
+	"meterline/internal/vfs"
 )
 
 // pendingSave is a store with the view that is on its way to the manifest.
@@ -82,11 +82,14 @@ func editOf(saves []pendingSave) *manifest.Edit {
 		for _, l := range v.layers {
 			if l.file != nil {
 				record.Layers = append(record.Layers, manifest.Layer{
-					File: l.file.number, Sum: l.file.index.Sum, Span: l.span, Since: l.since, Through: l.through,
+					File: l.file.number, Sum: l.file.sum, Span: l.span, Since: l.since, Through: l.through,
 				})
 			}
 		}
-		for _, h := range v.holes {
+		for _, d := range v.doubted {
+			record.Doubted = append(record.Doubted, manifest.Layer{File: d.file.number, Sum: d.file.sum, Span: d.Span, Since: d.Since, Through: d.Through})
+		}
+		for _, h := range v.missing {
 			record.Holes = append(record.Holes, manifest.Hole(h))
 		}
 		edit.Stores = append(edit.Stores, record)
@@ -101,24 +104,21 @@ func (e *Engine) finishSaves(saves []pendingSave, ties [][2]cluster.RangeID, err
 		e.ties = append(e.ties, ties...)
 	}
 	for _, p := range saves {
-		s, files := p.store, filesOnly(p.view)
+		s, files := p.store, p.view.files()
 		if err != nil {
 			e.markDirty(s)
 			// The edit may yet turn out to be on the disk, so both views' files must stay.
-			if s.saved != nil {
-				files.layers = append(files.layers, s.saved.layers...)
-			}
-			s.saved = files
+			s.saved = append(files, s.saved...)
 			s.forgetDuplicateHolds()
 			// On a full disk only deleting makes room for the edit that records a
 			// drop. A crash before that edit brings the store back, with holes.
-			if p.view.dropped && errors.Is(err, syscall.ENOSPC) && !e.isTied(s.id) {
-				s.saved.release()
+			if p.view.dropped && vfs.Full(err) && !e.isTied(s.id) {
+				releaseFiles(s.saved)
 				s.saved = nil
 			}
 			continue
 		}
-		s.saved.release()
+		releaseFiles(s.saved)
 		s.saved = files
 		if v := s.view.Load().edit(); !v.dropped {
 			v.flushed = p.view.inFiles()
@@ -132,18 +132,13 @@ func (e *Engine) isTied(id cluster.RangeID) bool {
 	return slices.ContainsFunc(e.ties, func(tie [2]cluster.RangeID) bool { return tie[0] == id || tie[1] == id })
 }
 
-// filesOnly returns a view with the same holds as v, which keeps no head in memory.
-func filesOnly(v *view) *view {
-	return &view{layers: slices.DeleteFunc(slices.Clone(v.layers), func(l *layer) bool { return l.file == nil })}
-}
-
 // forgetDuplicateHolds keeps s.saved from growing while commits fail.
 func (s *Store) forgetDuplicateHolds() {
 	held := map[*file]bool{}
-	s.saved.layers = slices.DeleteFunc(s.saved.layers, func(l *layer) bool {
-		duplicate := held[l.file]
-		if held[l.file] = true; duplicate {
-			l.file.release()
+	s.saved = slices.DeleteFunc(s.saved, func(f *file) bool {
+		duplicate := held[f]
+		if held[f] = true; duplicate {
+			f.release()
 		}
 		return duplicate
 	})

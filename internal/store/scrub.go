@@ -15,13 +15,15 @@ type scrubPosition struct {
 }
 
 // Scrub checks the next few megabytes of the files against their checksums, and
-// turns what is damaged into holes. It reports false once at the end of each pass.
+// turns what is damaged into holes. It takes back what has become readable again.
+// It reports false once at the end of each pass.
 func (e *Engine) Scrub() (bool, error) {
 	e.scrubMu.Lock()
 	defer e.scrubMu.Unlock()
 	if err := e.failed(); err != nil {
 		return false, err
 	}
+	e.recheck()
 	for _, s := range e.Stores() {
 		if s.id < e.scrubbed.store {
 			continue

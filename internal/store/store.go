@@ -20,8 +20,8 @@ type Store struct {
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 
-	// saved is the view that the manifest lists, held so that its files stay. Guarded by Engine.saveMu.
-	saved *view
+	// saved is the files that the manifest lists, held so that they stay. Guarded by Engine.saveMu.
+	saved []*file
 }
 
 // Status describes a store.
@@ -65,11 +65,12 @@ func (s *Store) Status() Status {
 // publish replaces the view. Engine.mu must be held.
 func (s *Store) publish(v *view) {
 	v.total()
+	v.joinHoles()
 	v.hold()
 	v.claim(1)
 	if old := s.view.Swap(v); old != nil {
 		old.claim(-1)
-		old.release()
+		releaseFiles(old.files())
 	}
 	s.tidy.Store(false)
 }

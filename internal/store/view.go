@@ -20,8 +20,11 @@ type view struct {
 	span   keys.Span
 	layers []*layer
 	head   *head.Head // takes writes, above all layers
-	holes  []Hole
-	clock  clock
+	// missing is writes that no file here has. With doubted it makes up holes, which publish derives.
+	missing []Hole
+	doubted []doubted
+	holes   []Hole
+	clock   clock
 
 	checkpoint uint64 // the index at which head began
 	// barrier is the index of the last split or skip. The view cannot be saved
@@ -94,22 +97,18 @@ func (l *layer) restrict(span keys.Span) keys.Span {
 // edit returns a copy of v that may be changed and then published.
 func (v *view) edit() *view {
 	next := *v
-	next.layers, next.holes = slices.Clone(v.layers), slices.Clone(v.holes)
+	next.layers, next.missing, next.doubted = slices.Clone(v.layers), slices.Clone(v.missing), slices.Clone(v.doubted)
 	return &next
 }
 
 // narrowed returns an editable copy of v with only the keys in span, and a new head.
 func (v *view) narrowed(span keys.Span, fresh *head.Head) *view {
 	next := *v
-	next.span, next.head, next.layers, next.holes = span, fresh, nil, nil
+	next.span, next.head, next.layers = span, fresh, nil
 	for _, l := range v.layers {
 		next.layers = appendClipped(next.layers, l, span)
 	}
-	for _, h := range v.holes {
-		if h.Span = h.Span.Intersect(span); !h.Span.Empty() {
-			next.holes = append(next.holes, h)
-		}
-	}
+	next.cutHoles(func(Hole) []keys.Span { return []keys.Span{span} })
 	next.epoch++
 	return &next
 }
@@ -156,12 +155,24 @@ func (v *view) total() {
 	}
 }
 
-// hold keeps v's files on disk until release. Someone else must hold them meanwhile.
-func (v *view) hold() {
+// files returns the files that v needs, some of them more than once.
+func (v *view) files() []*file {
+	files := make([]*file, 0, len(v.layers)+len(v.doubted))
 	for _, l := range v.layers {
 		if l.file != nil {
-			l.file.holders.Add(1)
+			files = append(files, l.file)
 		}
+	}
+	for _, d := range v.doubted {
+		files = append(files, d.file)
+	}
+	return files
+}
+
+// hold keeps v's files on disk until they are released. Someone else must hold them meanwhile.
+func (v *view) hold() {
+	for _, f := range v.files() {
+		f.holders.Add(1)
 	}
 }
 
@@ -171,12 +182,6 @@ func (v *view) claim(sign int64) {
 		if l.file != nil {
 			l.file.used.Add(sign * l.bytes)
 		}
-	}
-}
-
-func (v *view) release() {
-	if v != nil {
-		releaseLayers(v.layers)
 	}
 }
 

@@ -5,7 +5,7 @@ package vfs
 import "io"
 
 // FS is one node's folder. Names are relative to it and use forward slashes.
-// A missing file is fs.ErrNotExist and a full disk is syscall.ENOSPC, by errors.Is.
+// A missing file is fs.ErrNotExist, by errors.Is. Full and Shortage tell the errors that pass.
 type FS interface {
 	// Create makes an empty file for reading and writing, replacing any other.
 	Create(name string) (File, error)

@@ -10,7 +10,7 @@
 // fact. docs/formats/log.md has the bytes and the recovery rules.
 //
 // The package starts no goroutines and reads no clock. One goroutine, the loop,
-// makes all calls but Sync and Clean, and never waits for a disk write.
+// makes all calls but Sync, Clean and Audit, and never waits for a disk write.
 package wal
 
 import (
@@ -129,7 +129,7 @@ func (l *Log) Seal() uint64 {
 }
 
 // Sync makes every unit sealed before the call durable. It returns the last
-// durable ticket, with an error too. After syscall.ENOSPC nothing is lost and
+// durable ticket, with an error too. After a vfs.Shortage nothing is lost and
 // Sync can be called again; any other error is final for this Log.
 func (l *Log) Sync() (ticket uint64, err error) { return l.stream.sync() }
 

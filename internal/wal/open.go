@@ -57,7 +57,7 @@ func (l *Log) recover() (err error) {
 		return err
 	}
 	l.damaged = !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
-	l.unsettled = leftovers{files: used, tail: tail[:valid], offset: offset}
+	l.unsettled = leftovers{files: used, tail: tail[:valid], cut: tail[valid:], offset: offset}
 
 	for id, replayed := range r.groups {
 		if g, ok := replayed.finish(); ok {
@@ -102,18 +102,24 @@ func bestReplay(segments []*segment) (best *replay, used int, err error) {
 type leftovers struct {
 	files  int
 	tail   []byte
-	offset int64 // of the tail in its file
+	cut    []byte // what follows the tail
+	offset int64  // of the tail in its file
 }
 
 // Settle makes the folder if it is missing, cuts off what follows the first bad
-// frame, and makes the rest durable. An existing log needs no free space for it.
+// frame, and makes the rest durable. After damage, what is cut off is set aside.
+// An existing log needs no free space for it.
 func (l *Log) Settle() error {
 	s, left := l.stream, l.unsettled
 	l.unsettled = leftovers{}
 	err := s.folder.fs.Mkdir(s.folder.dir)
 	if err == nil && left.files > 0 {
-		if err = s.cutAfter(left.files); err == nil {
-			err = s.segments[left.files-1].endWith(left.tail, left.offset)
+		last := s.segments[left.files-1]
+		if err = s.cutAfter(left.files); err == nil && l.damaged && len(left.cut) > 0 {
+			err = vfs.CopyAside(s.folder.fs, s.folder.path(last.start+left.offset+int64(len(left.tail))), left.cut)
+		}
+		if err == nil {
+			err = last.endWith(left.tail, left.offset)
 		}
 	}
 	if err != nil {
@@ -123,12 +129,13 @@ func (l *Log) Settle() error {
 	return nil
 }
 
-// cutAfter durably removes all but the first n files, and makes those names durable.
+// cutAfter durably sets aside all but the first n files, and makes those names durable.
 func (s *stream) cutAfter(n int) error {
 	for _, seg := range slices.Backward(s.segments[n:]) {
-		if err := s.folder.remove(seg); err != nil {
+		if err := vfs.SetAside(s.folder.fs, s.folder.path(seg.start)); err != nil {
 			return err
 		}
+		_ = seg.close() // Nothing was written through it.
 		s.segments = s.segments[:len(s.segments)-1]
 	}
 	return s.folder.fs.SyncDir(s.folder.dir)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"syscall"
 	"testing"
@@ -268,7 +269,7 @@ func (r *run) corrupt() {
 	r.change()
 	r.heal()
 	must(r.t, r.log.Close())
-	before, files := r.now, r.disk.Files()
+	before, files := r.now, slices.DeleteFunc(r.disk.Files(), func(name string) bool { return path.Ext(name) != segmentSuffix })
 	r.corrupted = true
 	for range 1 + r.rng.IntN(2) {
 		// The newest file stays, as does the closing mark that ends its contents.

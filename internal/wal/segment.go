@@ -16,6 +16,15 @@ type segment struct {
 	start int64
 	size  int64 // of the file, padding included
 	file  vfs.File
+	// replaced are its earlier files, deleted from outside. A read may still be using one.
+	replaced []vfs.File
+}
+
+func (s *segment) close() error {
+	for _, file := range s.replaced {
+		_ = file.Close() // It has no name.
+	}
+	return s.file.Close()
 }
 
 // folder is where the segments are.
@@ -72,13 +81,13 @@ func (f folder) remove(s *segment) error {
 	if err := f.fs.Remove(f.path(s.start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_ = s.file.Close() // Nothing in it matters now.
+	_ = s.close() // Nothing in it matters now.
 	return nil
 }
 
 func closeAll(segments []*segment) (err error) {
 	for _, s := range segments {
-		err = errors.Join(err, s.file.Close())
+		err = errors.Join(err, s.close())
 	}
 	return err
 }

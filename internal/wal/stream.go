@@ -85,9 +85,9 @@ func (s *stream) readAt(p []byte, position int64) (int, error) {
 	if next < len(s.segments) {
 		end = s.segments[next].start
 	}
-	seg := s.segments[next-1]
+	file, start := s.segments[next-1].file, s.segments[next-1].start
 	s.mu.Unlock()
-	return seg.file.ReadAt(p[:min(int64(len(p)), end-position)], position-seg.start)
+	return file.ReadAt(p[:min(int64(len(p)), end-position)], position-start)
 }
 
 // clean does not sync the folder: Open knows a dead file that comes back.

@@ -1,10 +1,10 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
+
+	"meterline/internal/vfs"
 )
 
 const (
@@ -38,7 +38,7 @@ func (s *stream) sync() (uint64, error) {
 			err = fmt.Errorf("write log: %w", err)
 			// A retry writes all unsynced bytes again, so it is sound even when
 			// it was the fsync that found no room and dropped them.
-			if !errors.Is(err, syscall.ENOSPC) {
+			if !vfs.Shortage(err) {
 				s.failure = err
 			}
 		}
@@ -150,7 +150,7 @@ func (s *stream) pad(seg *segment, size int64) (err error) {
 	for seg.size < size && err == nil {
 		err = s.writeAt(seg, zeroPage[:min(page-seg.size%page, size-seg.size)], seg.size)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if vfs.Full(err) {
 		return nil
 	}
 	return err

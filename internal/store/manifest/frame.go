@@ -10,8 +10,10 @@ import (
 
 const (
 	magic      = "MTRLMAN\n"
-	version    = 1
+	version    = 2
 	headerSize = 28
+	// sectorSize is the unit in which disks go bad, and in which a torn write may spoil bytes.
+	sectorSize = 4 << 10
 )
 
 var (
@@ -21,6 +23,7 @@ var (
 
 // encode returns the frame of an edit, twice over. Without the second copy one
 // bad byte would cost every later edit, and so most of a machine's history.
+// Each copy is padded to whole sectors, so that it shares none.
 func encode(sequence uint64, edit *Edit) ([]byte, error) {
 	frame, err := edit.MarshalMsg(make([]byte, headerSize))
 	if err != nil {
@@ -31,6 +34,7 @@ func encode(sequence uint64, edit *Edit) ([]byte, error) {
 	order.PutUint64(frame[16:], sequence)
 	order.PutUint32(frame[24:], uint32(len(frame)-headerSize))
 	order.PutUint32(frame[8:], crc32.Checksum(frame[12:], castagnoli))
+	frame = append(frame, make([]byte, -len(frame)&(sectorSize-1))...)
 	return append(frame, frame...), nil
 }
 
@@ -46,33 +50,41 @@ func cutFrame(b []byte) []byte {
 	return frame
 }
 
-// replay gives apply the longest unbroken sequence of edits in a file, and
-// reports whether any edit is known to be missing.
-func replay(file []byte, apply func(*Edit)) (damaged bool, err error) {
+// placed is a frame and its offset in the file.
+type placed struct {
+	frame  []byte
+	offset int64
+}
+
+// replay gives apply the longest unbroken sequence of edits in a file, and reports whether any
+// edit is known to be missing. It returns the copies of the last edit, if that may not have been synced.
+func replay(file []byte, apply func(*Edit)) (unsure []placed, damaged bool, err error) {
 	var next uint64
-	for {
-		at := bytes.Index(file, []byte(magic))
+	for rest := file; ; {
+		at := bytes.Index(rest, []byte(magic))
 		if at < 0 {
 			// The first edit is synced before the file gets its name, so it is never torn.
-			return next == 0, nil
+			return unsure, next == 0, nil
 		}
-		frame := cutFrame(file[at:])
-		file = file[at+max(len(frame), 1):]
+		frame, offset := cutFrame(rest[at:]), int64(len(file)-len(rest)+at)
+		rest = rest[at+max(len(frame), 1):]
 		if frame == nil {
 			continue
 		}
 		if v := order.Uint32(frame[12:]); v > version {
-			return false, format.Check("the manifest", v, version)
+			return nil, false, format.Check("the manifest", v, version)
 		}
 		sequence := order.Uint64(frame[16:])
-		if sequence < next {
-			continue
+		if sequence >= next {
+			var edit Edit
+			if _, err := edit.UnmarshalMsg(frame[headerSize:]); err != nil || sequence > next {
+				return nil, true, nil
+			}
+			apply(&edit)
+			unsure, next = nil, next+1
 		}
-		var edit Edit
-		if _, err := edit.UnmarshalMsg(frame[headerSize:]); err != nil || sequence > next {
-			return true, nil
+		if sequence > 0 && sequence == next-1 {
+			unsure = append(unsure, placed{frame, offset})
 		}
-		apply(&edit)
-		next++
 	}
 }

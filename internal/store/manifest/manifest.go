@@ -19,7 +19,7 @@ const Name = "manifest"
 // The file is rewritten once it is growthLimit times its first edit, plus growthSlack bytes.
 const (
 	growthLimit = 4
-	growthSlack = 64 << 10
+	growthSlack = 256 << 10
 )
 
 // Manifest is an open manifest. It is not safe for concurrent use.
@@ -34,8 +34,9 @@ type Manifest struct {
 	size, limit int64
 	sequence    uint64
 
-	// unsettled is the file as Read found it.
+	// unsettled is the file as Read found it, and unsure the copies of its last edit.
 	unsettled []byte
+	unsure    []placed
 	damaged   bool
 }
 
@@ -48,9 +49,9 @@ func Read(disk vfs.FS, dir string) (*Manifest, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return m, nil
 	case err != nil:
-		return nil, err // it may pass, and without a manifest every file would be deleted
+		return nil, err // it may pass, and without a manifest every file would be set aside
 	}
-	if m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
+	if m.unsure, m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
 	m.unsettled = content
@@ -59,18 +60,31 @@ func Read(disk vfs.FS, dir string) (*Manifest, error) {
 
 // Settle makes sure that what Read found is durable. It needs no free space.
 func (m *Manifest) Settle() error {
-	content := m.unsettled
-	if m.unsettled = nil; content == nil {
+	content, unsure := m.unsettled, m.unsure
+	if m.unsettled, m.unsure = nil, nil; content == nil {
 		return nil
 	}
-	// A killed process may have left its last edit in the page cache alone. After a
-	// failed fsync Linux counts those pages as clean, so they are written again.
+	if m.damaged {
+		if err := vfs.CopyAside(m.fs, m.name, content); err != nil {
+			return err
+		}
+	}
+	// A killed process may have left its last edit in the page cache alone. After a failed fsync
+	// Linux counts those pages as clean, so they are written again. But the edit may as well
+	// have been synced and acted on, so only one copy at a time is open to a torn write.
 	file, err := m.fs.Open(m.name)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(content, 0)
-	return errors.Join(err, file.Sync(), file.Close(), m.fs.SyncDir(path.Dir(m.name)))
+	for _, p := range unsure {
+		if _, err = file.WriteAt(p.frame, p.offset); err == nil {
+			err = file.Sync()
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Close(), m.fs.SyncDir(path.Dir(m.name)))
 }
 
 func apply(stores map[cluster.RangeID]Store, edit *Edit) {
@@ -88,6 +102,9 @@ func sorted(stores map[cluster.RangeID]Store) []Store {
 
 // Stores returns the stores by id.
 func (m *Manifest) Stores() []Store { return sorted(m.stores) }
+
+// Found reports whether Read found a file. Call it before Settle.
+func (m *Manifest) Found() bool { return m.unsettled != nil }
 
 // Damaged reports whether Read found that edits were lost, other than a torn last one.
 func (m *Manifest) Damaged() bool { return m.damaged }
@@ -113,6 +130,9 @@ func (m *Manifest) Commit(edit *Edit) error {
 	apply(m.stores, edit)
 	return nil
 }
+
+// Rewrite replaces the file with a new one that says the same.
+func (m *Manifest) Rewrite() error { return m.rewrite(&Edit{}) }
 
 func (m *Manifest) rewrite(edit *Edit) error {
 	if err := m.Close(); err != nil {

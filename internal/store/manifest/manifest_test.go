@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"meterline/internal/cluster"
@@ -108,19 +109,75 @@ func TestWhatOpenReadsAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 
 func TestOneBadByteCostsNothing(t *testing.T) {
 	file, want := sample(t)
+	disk := diskWith(t, file)
 	for offset := range int64(len(file)) {
-		disk := diskWith(t, file)
 		must(t, disk.Corrupt(Name, offset))
+		if m, err := Read(disk, "."); err != nil || m.Damaged() || !reflect.DeepEqual(m.Stores(), want) {
+			t.Fatalf("byte %d: %v", offset, err)
+		}
+		must(t, disk.Corrupt(Name, offset))
+	}
+}
+
+func TestOneBadSectorCostsNothing(t *testing.T) {
+	file, want := sample(t)
+	for at := 0; at < len(file); at += 4096 {
+		spoilt := slices.Clone(file)
+		clear(spoilt[at:min(at+4096, len(file))])
+		if m := open(t, diskWith(t, spoilt)); m.Damaged() || !reflect.DeepEqual(m.Stores(), want) {
+			t.Fatalf("sector at %d: %v", at, m.Stores())
+		}
+	}
+}
+
+// tearing is a disk on which power fails at one of the syncs, and spoils every sector that was being written.
+type tearing struct {
+	vfs.FS
+	vfs.File
+	syncsLeft int
+	dirty     [][2]int64
+}
+
+func (d *tearing) Open(name string) (_ vfs.File, err error) {
+	d.File, err = d.FS.Open(name)
+	return d, err
+}
+
+func (d *tearing) WriteAt(b []byte, at int64) (int, error) {
+	d.dirty = append(d.dirty, [2]int64{at &^ 4095, (at + int64(len(b)) + 4095) &^ 4095})
+	return d.File.WriteAt(b, at)
+}
+
+func (d *tearing) Sync() error {
+	if d.syncsLeft--; d.syncsLeft >= 0 {
+		d.dirty = nil
+		return d.File.Sync()
+	}
+	for _, sectors := range d.dirty {
+		_, _ = d.File.WriteAt(make([]byte, sectors[1]-sectors[0]), sectors[0])
+	}
+	return errors.New("power cut")
+}
+
+func TestAPowerCutThatSpoilsSectorsDuringAStartCostsNothing(t *testing.T) {
+	file, want := sample(t)
+	for syncs := 0; ; syncs++ {
+		disk := diskWith(t, file)
+		m, err := Read(&tearing{FS: disk, syncsLeft: syncs}, ".")
+		must(t, err)
+		err = m.Settle()
 		if m := open(t, disk); m.Damaged() || !reflect.DeepEqual(m.Stores(), want) {
-			t.Fatalf("byte %d: %v", offset, m.Stores())
+			t.Fatalf("cut at sync %d: %v", syncs, m.Stores())
+		}
+		if err == nil {
+			return
 		}
 	}
 }
 
 func TestALostEditGivesTheStateBeforeIt(t *testing.T) {
 	file, _ := sample(t)
-	start := 2 * len(cutFrame(file))
-	clear(file[start : start+2*len(cutFrame(file[start:]))])
+	clear(file[2*sectorSize : 4*sectorSize])
 	if m := open(t, diskWith(t, file)); !m.Damaged() || !reflect.DeepEqual(m.Stores(), edit(0).Stores) {
 		t.Fatalf("got %v", m.Stores())
 	}
@@ -158,7 +215,7 @@ func FuzzReplay(f *testing.F) {
 			order.PutUint32(frame[24:], uint32(len(frame)-headerSize))
 			reseal(frame)
 		}
-		if _, err := replay(append(frame, input...), func(*Edit) {}); err != nil && !errors.Is(err, format.ErrNewer) {
+		if _, _, err := replay(append(frame, input...), func(*Edit) {}); err != nil && !errors.Is(err, format.ErrNewer) {
 			t.Fatal(err)
 		}
 	})

@@ -26,6 +26,8 @@ type Store struct {
 	Voters  int64           `msg:"voters"`
 	Layers  []Layer         `msg:"layers"` // lowest precedence first
 	Holes   []Hole          `msg:"holes"`
+	// Doubted are layers that could not be read. Each makes a hole too.
+	Doubted []Layer `msg:"doubted,omitempty"`
 }
 
 // Layer is the part of a segment file that lies in Span. It answers for the

@@ -248,53 +248,78 @@ func (z *Layer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "id"
-	o = append(o, 0x87, 0xa2, 0x69, 0x64)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.Doubted == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "span"
-	o = append(o, 0xa4, 0x73, 0x70, 0x61, 0x6e)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	// string "flushed"
-	o = append(o, 0xa7, 0x66, 0x6c, 0x75, 0x73, 0x68, 0x65, 0x64)
-	o = msgp.AppendUint64(o, z.Flushed)
-	// string "clock"
-	o = append(o, 0xa5, 0x63, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendInt64(o, z.Clock)
-	// string "voters"
-	o = append(o, 0xa6, 0x76, 0x6f, 0x74, 0x65, 0x72, 0x73)
-	o = msgp.AppendInt64(o, z.Voters)
-	// string "layers"
-	o = append(o, 0xa6, 0x6c, 0x61, 0x79, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Layers)))
-	for za0001 := range z.Layers {
-		o, err = z.Layers[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "id"
+		o = append(o, 0xa2, 0x69, 0x64)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Layers", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	// string "holes"
-	o = append(o, 0xa5, 0x68, 0x6f, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holes)))
-	for za0002 := range z.Holes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Holes[za0002].Span.MarshalMsg(o)
+		// string "span"
+		o = append(o, 0xa4, 0x73, 0x70, 0x61, 0x6e)
+		o, err = z.Span.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Holes", za0002, "Span")
+			err = msgp.WrapError(err, "Span")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Holes[za0002].Since)
-		o = msgp.AppendUint64(o, z.Holes[za0002].Through)
+		// string "flushed"
+		o = append(o, 0xa7, 0x66, 0x6c, 0x75, 0x73, 0x68, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Flushed)
+		// string "clock"
+		o = append(o, 0xa5, 0x63, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendInt64(o, z.Clock)
+		// string "voters"
+		o = append(o, 0xa6, 0x76, 0x6f, 0x74, 0x65, 0x72, 0x73)
+		o = msgp.AppendInt64(o, z.Voters)
+		// string "layers"
+		o = append(o, 0xa6, 0x6c, 0x61, 0x79, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Layers)))
+		for za0001 := range z.Layers {
+			o, err = z.Layers[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Layers", za0001)
+				return
+			}
+		}
+		// string "holes"
+		o = append(o, 0xa5, 0x68, 0x6f, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holes)))
+		for za0002 := range z.Holes {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.Holes[za0002].Span.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Holes", za0002, "Span")
+				return
+			}
+			o = msgp.AppendUint64(o, z.Holes[za0002].Since)
+			o = msgp.AppendUint64(o, z.Holes[za0002].Through)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "doubted"
+			o = append(o, 0xa7, 0x64, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Doubted)))
+			for za0003 := range z.Doubted {
+				o, err = z.Doubted[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubted", za0003)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -413,6 +438,29 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "doubted":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted")
+				return
+			}
+			if zb0005 > z89264a71limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Doubted) >= int(zb0005) {
+				z.Doubted = (z.Doubted)[:zb0005]
+			} else {
+				z.Doubted = make([]Layer, zb0005)
+			}
+			for za0003 := range z.Doubted {
+				bts, err = z.Doubted[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubted", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -434,6 +482,10 @@ func (z *Store) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Holes {
 		s += 1 + z.Holes[za0002].Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Doubted {
+		s += z.Doubted[za0003].Msgsize()
 	}
 	return
 }

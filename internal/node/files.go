@@ -1,0 +1,32 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"meterline/internal/protocol"
+	"meterline/internal/vfs"
+)
+
+// AuditFiles looks for files that have been deleted from outside, and saves those that are still open. Any goroutine may call it.
+func (n *Node) AuditFiles() error {
+	logs, logErr := n.Log.Audit()
+	points, err := n.Stores.Audit()
+	if missing := slices.Concat(logs, points); len(missing) > 0 {
+		n.logger.Error("files were deleted while in use, and are being written or copied again; find what deletes them", "files", missing)
+	}
+	return errors.Join(logErr, err)
+}
+
+// FilesAside returns the files that errors have put out of use. Any goroutine may call it.
+func (n *Node) FilesAside() ([]string, error) {
+	logs, logErr := vfs.ListAside(n.disk, logDir)
+	points, err := vfs.ListAside(n.disk, storeDir)
+	return slices.Concat(logs, points), errors.Join(logErr, err)
+}
+
+// AllCopiesSound reports whether every range is said to have three whole copies. The word lags by some seconds.
+func (n *Node) AllCopiesSound() bool {
+	reply := n.Status()
+	return reply.Fault.Code == protocol.OK && reply.Status.RangesUnavailable == 0 && reply.Status.RangesUnderReplicated == 0
+}

@@ -1,0 +1,15 @@
+package vfs
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Full reports whether err says that the disk, or the user's quota of it, has no room.
+func Full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Shortage reports whether err is a lack of space, descriptors or memory. That
+// says nothing against the disk, and the step may be tried again from its start.
+func Shortage(err error) bool {
+	return Full(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
