@@ -83,9 +83,13 @@ func (s *seat) feed(budget int) {
 		for _, e := range s.entries(s.fed+1, applied+1, min(budget, feedBudget)) {
 			s.feedEntry(e)
 			s.fed, budget = e.Index, budget-len(e.Data)
+			s.host.fedBytes += len(e.Data)
 		}
 	}
 }
+
+// FedBytes counts the log that has gone into the stores.
+func (h *Host) FedBytes() int { return h.fedBytes }
 
 // attachStore takes up whatever files the node has of the range, and marks
 // what lies between them and the log as a hole.

@@ -101,10 +101,19 @@ func await[T any](ctx context.Context, r *runner, start func(now time.Duration, 
 	return collect(ctx, r, begin(r, start))
 }
 
+// awaitAs is await for a job that carries points.
+func awaitAs[T any](ctx context.Context, r *runner, class node.Class, bytes int, start func(now time.Duration, deliver func(T))) (T, error) {
+	return collect(ctx, r, beginAs(r, class, bytes, start))
+}
+
 // begin and collect are the two halves of await.
 func begin[T any](r *runner, start func(now time.Duration, deliver func(T))) <-chan T {
+	return beginAs(r, node.Control, 0, start)
+}
+
+func beginAs[T any](r *runner, class node.Class, bytes int, start func(now time.Duration, deliver func(T))) <-chan T {
 	results := make(chan T, 1)
-	r.post(func(now time.Duration) { start(now, func(value T) { results <- value }) })
+	r.postAs(class, bytes, func(now time.Duration) { start(now, func(value T) { results <- value }) })
 	return results
 }
 

@@ -18,7 +18,7 @@ func (r *runner) write(ctx context.Context, data []byte, reply *transport.Reply)
 	if err != nil {
 		return err
 	}
-	answer, err := await(ctx, r, call.Submit)
+	answer, err := awaitAs(ctx, r, node.Calls, len(data), call.Submit)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (r *runner) writeBundle(ctx context.Context, data []byte, reply *transport.
 		}
 	}
 	answers := make([]*protocol.WriteReply, len(calls))
-	linger, err := await(ctx, r, func(now time.Duration, deliver func(time.Duration)) {
+	linger, err := awaitAs(ctx, r, node.Calls, len(data), func(now time.Duration, deliver func(time.Duration)) {
 		waiting := len(calls) + 1
 		settle := func() {
 			if waiting--; waiting == 0 {

@@ -18,13 +18,9 @@ func carries(e *node.Envelope, kind replica.Kind) bool {
 // delay holds back a machine's packets of one kind to another, and all of its syncs, until release is called.
 func (m *machine) delay(kind replica.Kind, to *machine) (release func() []*node.Envelope) {
 	var held []*node.Envelope
-	p, released := m.process, false
-	var pump func()
-	pump = func() {
-		if p.dispatched = !released; released || m.process != p {
-			return
-		}
-		for _, packet := range m.node.Flush(m.clock()) {
+	p := m.process
+	p.divert = func(packets []node.Packet) {
+		for _, packet := range packets {
 			e, _ := node.DecodeEnvelope(packet.Data)
 			if packet.Addr == to.self.Addr && carries(e, kind) {
 				held = append(held, e)
@@ -32,10 +28,8 @@ func (m *machine) delay(kind replica.Kind, to *machine) (release func() []*node.
 				m.w.carry(m, packet)
 			}
 		}
-		m.w.after(100*time.Microsecond, pump)
 	}
-	pump()
-	return func() []*node.Envelope { released = true; return held }
+	return func() []*node.Envelope { p.divert = nil; return held }
 }
 
 // restoreAndPart gives a machine an old disk, and cuts it off from another as soon as it is cleared.

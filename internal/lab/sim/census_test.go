@@ -51,7 +51,7 @@ func (w *world) pauseInWrite(choose func(*target) []*machine) *undecided {
 	was := log.Last()
 	var watch func()
 	watch = func() {
-		if u.entry = log.Last(); u.entry == was || u.leader.dispatched {
+		if u.entry = log.Last(); u.entry == was || u.leader.looping {
 			w.after(50*time.Microsecond, watch)
 		} else {
 			u.leader.paused = true

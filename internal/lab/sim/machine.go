@@ -39,7 +39,9 @@ type machine struct {
 	// stores is what its disk held when it was last looked at.
 	stores       []store.Status
 	stalledUntil time.Duration
-	full         bool
+	// slowdown multiplies the cost of all its work, if it is above 1.
+	slowdown float64
+	full     bool
 	// stoppedAt is when its latest process ended, with seats in stoppedIn.
 	stoppedAt time.Duration
 	stoppedIn []cluster.RangeID
@@ -47,21 +49,23 @@ type machine struct {
 
 // process is one start of a machine. It is nil while the machine is down.
 type process struct {
-	node       *node.Node
-	began      time.Duration
-	clockRate  float64
-	paused     bool
-	backlog    []func()
-	syncBegan  time.Duration
-	flushing   bool
-	mending    map[cluster.RangeID]bool
-	onStop     []func()
-	ticks      int
-	dispatched bool
-	wakeAt     time.Duration
+	node      *node.Node
+	began     time.Duration
+	clockRate float64
+	paused    bool
+	backlog   []func()
+	syncBegan time.Duration
+	flushing  bool
+	mending   map[cluster.RangeID]bool
+	onStop    []func()
+	ticks     int
+	processor
+	wakeAt time.Duration
 	// failing means that its disk is about to return errors.
 	failing bool
 	trap    *trap
+	// divert, if set, ends each turn in place of dispatch.
+	divert func([]node.Packet)
 	// unlucky makes its balancer lose every throw, so that it begins only what it must.
 	unlucky bool
 	// owed is what had been committed when it began.
@@ -140,7 +144,7 @@ func (m *machine) start() {
 		m.diskFailed(err)
 		return
 	}
-	m.after(w.upTo(replica.TickInterval), m.tick)
+	m.after(w.upTo(replica.TickInterval), m.keepTime)
 }
 
 // stop ends the process. Without power loss, what it had not synced is still in the page cache.
@@ -174,20 +178,31 @@ func (m *machine) diskFailed(err error) {
 }
 
 // after runs work in this process, if it is still running then. A paused process runs it on waking.
-func (m *machine) after(delay time.Duration, work func()) {
+func (m *machine) after(delay time.Duration, work func()) { m.timer(delay, func() { m.now(work) }) }
+
+// timer runs work outside the process, if that is still running then.
+func (m *machine) timer(delay time.Duration, work func()) {
 	p := m.process
 	if p == nil {
 		return
 	}
 	m.w.after(delay, func() {
 		if m.process == p {
-			m.now(work)
+			work()
 		}
 	})
 }
 
-// now runs work in whichever process is there. It must not be called from inside one.
+// now runs work in whichever process is there, ahead of its queues, and has a turn of the loop follow.
+// It must not be called from inside one.
 func (m *machine) now(work func()) {
+	m.inProcess(func() {
+		m.post(node.Control, 0, func() {})
+		work()
+	})
+}
+
+func (m *machine) inProcess(work func()) {
 	switch {
 	case m.process == nil:
 	case m.paused:
@@ -208,15 +223,8 @@ func (m *machine) do(work func()) {
 		}
 	}()
 	p := m.process
-	work()
-	switch {
-	case m.process != p || p.dispatched:
-	case m.w.chance(0.2):
-		// Let some inputs share a Flush, as they do on a busy machine.
-		p.dispatched = true
-		m.after(m.w.upTo(time.Millisecond), func() { p.dispatched = false })
-	default:
-		m.dispatch()
+	if work(); m.process == p {
+		m.runCore()
 	}
 }
 
@@ -227,21 +235,21 @@ func (m *machine) resume() {
 	backlog := m.backlog
 	m.paused, m.backlog = false, nil
 	for _, work := range backlog {
-		m.after(0, work)
+		m.timer(0, func() { m.inProcess(work) })
 	}
 }
 
-func (m *machine) dispatch() {
+// dispatch ends a turn of the loop.
+func (m *machine) dispatch(packets []node.Packet) {
 	w := m.w
-	packets := m.node.Flush(m.clock())
-	if m.trap != nil && m.trap.sprung() {
-		m.spring(packets)
+	if m.divert != nil {
+		m.divert(packets)
 		return
 	}
 	for _, packet := range packets {
 		w.carry(m, packet)
 	}
-	if at, wanted := m.node.Seats.WakeAt(); wanted && at != m.wakeAt {
+	if at, wanted := m.node.Seats.WakeAt(); wanted && (at != m.wakeAt || at <= m.clock()) {
 		m.wakeAt = at
 		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})
 	}
@@ -297,15 +305,17 @@ func (m *machine) flush() {
 	}
 }
 
+func (m *machine) keepTime() { m.post(node.Control, 0, m.tick) }
+
 func (m *machine) tick() {
 	n, w := m.node, m.w
-	m.after(time.Duration(float64(replica.TickInterval)/m.clockRate), m.tick)
+	m.after(time.Duration(float64(replica.TickInterval-m.clock()%replica.TickInterval)/m.clockRate)+time.Microsecond, m.keepTime)
 	n.Tick(m.clock())
 	if m.ticks++; m.ticks%5 != 1 {
 		return
 	}
 	free, total, _ := m.disk.Space()
-	n.SetGauges(node.Gauges{Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
+	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
 	if m.leaving && n.Leave().Done {
 		w.note("left", m)
 		m.gone = true

@@ -17,6 +17,8 @@ import (
 // weather is the state of the network.
 type weather struct {
 	loss, duplication, straggling float64
+	// delay is added to every envelope.
+	delay time.Duration
 	// A cut link drops everything. A jammed one drops only the lane that carries log entries.
 	cut, jammed links
 	// intercept, if set, sees each call first, and may hold it back by returning true.
@@ -55,16 +57,19 @@ func (w *world) carry(from *machine, packet node.Packet) {
 		from.after(w.latency(), func() { from.node.Down(from.clock(), packet.Addr) })
 	}
 	for again := true; again; again = w.chance(w.weather.duplication) {
-		w.after(w.latency(), func() {
-			to.now(func() {
-				envelope, err := node.DecodeEnvelope(packet.Data)
-				if err != nil {
-					w.failf("%s cannot decode a packet: %v", to, err)
-				}
-				if w.weather.withhold == nil || !w.weather.withhold(from, to, envelope) {
-					to.node.Receive(to.clock(), envelope)
-				}
-			})
+		w.after(w.weather.delay+w.latency(), func() { to.inProcess(func() { to.receive(from, packet.Data) }) })
+	}
+}
+
+func (m *machine) receive(from *machine, data []byte) {
+	envelope, err := node.DecodeEnvelope(data)
+	if err != nil {
+		m.w.failf("%s cannot decode a packet: %v", m, err)
+	}
+	if withhold := m.w.weather.withhold; withhold == nil || !withhold(from, m, envelope) {
+		m.post(node.ClassOf(envelope), len(data), func() {
+			m.spend(m.w.shape.prices.packet)
+			m.node.Receive(m.clock(), envelope)
 		})
 	}
 }
@@ -129,7 +134,7 @@ func (w *world) call(addr string, x *exchange) {
 			return // a connection that has silently died
 		}
 		to.onStop = append(to.onStop, func() { x.broken(route.Broken) })
-		to.now(func() { to.serve(x) })
+		to.inProcess(func() { to.compute(w.shape.prices.call(x), func() { to.serve(x) }) })
 	})
 }
 
@@ -144,12 +149,12 @@ func (m *machine) serve(x *exchange) {
 	case protocol.MethodLocate:
 		var request protocol.LocateRequest
 		decode(&request)
-		x.answer(new(n.Locate(request.Key)))
+		m.post(node.Control, 0, func() { x.answer(new(n.Locate(request.Key))) })
 	case protocol.MethodWrite:
 		var request protocol.WriteRequest
 		decode(&request)
 		call := n.PrepareWrite(&request, m.clock()+x.deadline-w.now)
-		call.Submit(m.clock(), func(reply *protocol.WriteReply) {
+		settle := func(reply *protocol.WriteReply) {
 			for i, result := range reply.Results {
 				w.logf("%s answers write %x/%d to %s since %d: code %d at %d %s", m, request.Writer, request.Sequence,
 					request.Pieces[i].Range, request.Pieces[i].Since, result.Fault.Code, result.Index, result.Fault.Message)
@@ -157,7 +162,8 @@ func (m *machine) serve(x *exchange) {
 			w.checkCopies(m, &request, reply)
 			x.answer(reply)
 			m.replayLater(x, reply)
-		})
+		}
+		m.post(node.Calls, len(x.request), func() { call.Submit(m.clock(), settle) })
 	case protocol.MethodScan:
 		var request protocol.ScanRequest
 		decode(&request)
@@ -165,12 +171,13 @@ func (m *machine) serve(x *exchange) {
 		if !x.brief && w.chance(0.7) {
 			frames.HeadStart(&request)
 		}
-		n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
+		granted := func(grant replica.ReadGrant) {
 			m.after(w.upTo(time.Millisecond), func() {
 				frames.Open(&request, &grant)
 				m.scan(x, frames)
 			})
-		})
+		}
+		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest
 		decode(&request)
@@ -203,18 +210,27 @@ func (m *machine) scan(x *exchange, frames *node.Frames) {
 	}
 	defer frames.Close()
 	m.w.counts["brief scans"]++
-	x.send(bytes.Join(frames.Brief(), nil))
+	m.sendFrame(x, frames.Brief(), func() {})
 }
 
 // stream sends frames with pauses, during which the store may split, compact or be dropped.
 func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) {
 	parts, last := frames.Next()
-	x.send(bytes.Join(parts, nil))
-	if last || x.closed {
-		frames.Close()
-		return
-	}
-	m.after(m.w.upTo(pause), func() { m.stream(x, frames, pause) })
+	m.sendFrame(x, parts, func() {
+		if last || x.closed {
+			frames.Close()
+		} else {
+			m.after(m.w.upTo(pause), func() { m.stream(x, frames, pause) })
+		}
+	})
+}
+
+func (m *machine) sendFrame(x *exchange, parts [][]byte, then func()) {
+	frame, prices := bytes.Join(parts, nil), &m.w.shape.prices
+	m.compute(prices.packet+time.Duration(len(frame))*prices.movedByte, func() {
+		x.send(frame)
+		then()
+	})
 }
 
 func (m *machine) startRepairs() {

@@ -17,6 +17,7 @@ type shape struct {
 	policy                   balance.Policy
 	log                      wal.Options
 	store                    store.Options
+	prices                   prices
 	// slowDisk bounds the usual delay of a sync, and slowFlush that of a flush or a copied frame.
 	slowDisk, slowFlush time.Duration
 	// leastSync is added to every sync of the log.
@@ -45,6 +46,7 @@ func drawShape(w *world) shape {
 		},
 		log:       wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1},
 		store:     store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
+		prices:    usualPrices,
 		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		slowFlush: pick(w, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond),
 		think:     pick(w, 300*time.Millisecond, 2*time.Second),
