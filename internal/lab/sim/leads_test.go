@@ -231,13 +231,17 @@ func TestAFormerLeaderAnswersAReportByResigning(t *testing.T) {
 func TestAJamInOneRangeShortensTheWaitInTheNext(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
-		r := w.quietRange()
-		var root *target
-		w.insist(cluster.RootRange, "one machine leads both", func(now *target) bool {
-			now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(r.leader)) })
-			root = now
-			return now.leader == r.leader
-		})
+		// A witness would pass the lead straight on. Among five machines, one keeps both ranges.
+		r, root := w.settled(pointsRange), w.settled(cluster.RootRange)
+		keepers := append(r.keepers, r.leader)
+		both := keepers[slices.IndexFunc(keepers, func(m *machine) bool { return !slices.Contains(root.witnesses, m) })]
+		for _, id := range []cluster.RangeID{pointsRange, cluster.RootRange} {
+			w.insist(id, "one machine leads both", func(now *target) bool {
+				now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(both)) })
+				return now.leader == both
+			})
+		}
+		r, root = w.quietRange(), w.settled(cluster.RootRange)
 		w.runFor(failoverLimit)
 		w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses...))
 		propose := func(in *target) {
