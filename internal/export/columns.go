@@ -14,11 +14,14 @@ var nameColumns = [...]string{"feeder", "meter", "channel"}
 const missingColumn = "missing"
 
 // A layout names the columns between those. The first integer is the time.
-type layout struct{ integers, floats []string }
+type layout struct {
+	integers, floats []string
+	finerThanMicros  bool
+}
 
 var (
-	pointLayout   = layout{[]string{"time"}, []string{"value"}}
-	summaryLayout = layout{[]string{"time", "count"}, []string{"min", "max", "sum", "mean", "first", "last"}}
+	pointLayout   = layout{[]string{"time"}, []string{"value"}, true}
+	summaryLayout = layout{[]string{"time", "count"}, []string{"min", "max", "sum", "mean", "first", "last"}, false}
 )
 
 // A columnWriter writes a binary format.

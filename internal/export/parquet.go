@@ -17,6 +17,10 @@ const (
 	parquetBatchRows = 4096
 )
 
+// nanosColumn repeats a point's time as a plain integer, since DuckDB cuts any time that has a zone to microseconds.
+// It comes last, so that the other columns are where Arrow has them.
+const nanosColumn = "time_ns"
+
 // parquetSchema goes by way of a struct, since only that keeps the columns in order.
 func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 	var fields []reflect.StructField
@@ -35,6 +39,9 @@ func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 	if mayBePartial {
 		add(reflect.TypeFor[string](), "", missingColumn)
 	}
+	if l.finerThanMicros {
+		add(reflect.TypeFor[int64](), ",delta", nanosColumn)
+	}
 	return parquet.NewSchema("row", parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
 }
 
@@ -46,7 +53,9 @@ type parquetWriter struct {
 	groupRows int
 	// present is the definition level of a value that is not null.
 	present int
-	cells   []parquet.Value
+	// missingAt and nanosAt are the positions of those columns, or past the last.
+	missingAt, nanosAt int
+	cells              []parquet.Value
 }
 
 func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter {
@@ -54,7 +63,14 @@ func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter
 	if mayBePartial {
 		w.present = 1
 	}
-	w.file = parquet.NewGenericWriter[any](w.out, parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0))
+	w.missingAt = len(nameColumns) + len(l.integers) + len(l.floats)
+	w.nanosAt = w.missingAt + w.present
+	options := []parquet.WriterOption{parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0)}
+	// Bounds leave NaN out, so a reader that filters by them skips rows that match.
+	for _, name := range l.floats {
+		options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+	}
+	w.file = parquet.NewGenericWriter[any](w.out, options...)
 	return w
 }
 
@@ -63,7 +79,11 @@ func (w *parquetWriter) writeColumns(s keys.Series, integers [][]int64, floats [
 	for from := 0; from < len(integers[0]); from += len(w.cells) {
 		cells := w.cells[:min(len(integers[0])-from, len(w.cells))]
 		for c, column := range w.file.ColumnWriters() {
-			switch number := c - len(names); {
+			number := c - len(names)
+			if c == w.nanosAt {
+				number = 0
+			}
+			switch {
 			case number < 0:
 				fill(cells, parquet.ByteArrayValue([]byte(names[c])).Level(0, w.present, c))
 			case number < len(integers):
@@ -110,7 +130,7 @@ func (w *parquetWriter) writeGaps(missing []client.Gap) error {
 		w.file.SetKeyValueMetadata("meterline.partial", "true")
 		for c, column := range columns {
 			cell := parquet.NullValue().Level(0, 0, c)
-			if c == len(columns)-1 {
+			if c == w.missingAt {
 				cell = parquet.ByteArrayValue([]byte(describe(gap))).Level(0, 1, c)
 			}
 			if _, err := column.WriteRowValues([]parquet.Value{cell}); err != nil {

@@ -178,10 +178,10 @@ func (csvSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
 	return dst
 }
 
-// appendCell also quotes what some spreadsheets split at, and what could pass for a mark of ours.
+// appendCell also quotes what some spreadsheets split at, what could pass for a mark of ours, and spaces that import would trim.
 func appendCell(dst []byte, text string) []byte {
 	text = safetext.Cell(text)
-	if !strings.ContainsAny(text, ",\"\r\n;\t#") {
+	if !strings.ContainsAny(text, ",\"\r\n;\t#") && len(strings.TrimSpace(text)) == len(text) {
 		return append(dst, text...)
 	}
 	return append(append(append(dst, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
@@ -199,9 +199,12 @@ func (csvSyntax) appendEnding(dst []byte, missing []client.Gap) []byte {
 	return dst
 }
 
-// failure opens a quote and never closes it, which CSV readers refuse.
+// failure opens a quote and never closes it, which most CSV readers refuse. Python's csv module
+// takes that, but not a cell this long. The words come on both sides, for whoever looks at either end.
 func (csvSyntax) failure(reason error) []byte {
-	return fmt.Appendf(nil, "\"ERROR: this answer is cut short: %s\n", strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'"))
+	const pythonCellLimit = 128 << 10
+	words := "ERROR: this answer is cut short: " + strings.ReplaceAll(safetext.Line(reason.Error()), `"`, "'")
+	return []byte(`"` + words + strings.Repeat(" ", pythonCellLimit) + words + "\n")
 }
 
 type jsonSyntax struct{}

@@ -1,0 +1,49 @@
+package export
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"meterline/client"
+)
+
+// Python's csv module takes an unclosed quote, and refuses only a cell over 131,072 characters.
+func TestFailedCSVEndsInACellTooLongForPython(t *testing.T) {
+	var out bytes.Buffer
+	w := NewWriter(&out, CSV, false)
+	writeAwkward(t, w, arrowBatchRows)
+	w.Fail(errors.New("lost"))
+	if cell := out.Len() - bytes.LastIndexByte(out.Bytes(), '"') - 1; cell <= 131072 {
+		t.Errorf("the unclosed cell has %d bytes", cell)
+	}
+}
+
+func TestParquetHasExactTimesAndNoBoundsThatHideNaN(t *testing.T) {
+	for _, gaps := range [][]client.Gap{nil, {{From: "a", To: "b"}}} {
+		var out bytes.Buffer
+		w := NewWriter(&out, Parquet, gaps != nil)
+		want := writeAwkward(t, w, 10)
+		if err := w.Finish(gaps); err != nil {
+			t.Fatal(err)
+		}
+		in := bytes.NewReader(out.Bytes())
+		rows, err := parquet.Read[struct {
+			Nanos int64 `parquet:"time_ns,optional"`
+		}](in, in.Size())
+		file, openErr := parquet.OpenFile(in, in.Size())
+		if err != nil || openErr != nil {
+			t.Fatal(err, openErr)
+		}
+		for i, p := range want {
+			if rows[i].Nanos != p.time {
+				t.Fatalf("row %d is at %d, not %d", i, rows[i].Nanos, p.time)
+			}
+		}
+		if values := file.Metadata().RowGroups[0].Columns[4]; values.MetaData.Statistics.MaxValue != nil || values.ColumnIndexLength != 0 {
+			t.Errorf("the values have bounds: %+v", values)
+		}
+	}
+}
