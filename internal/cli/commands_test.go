@@ -132,8 +132,10 @@ func testExportAndImport(u user) {
 	// The first value is corrected in a later batch.
 	wrongFirst := strings.Replace(string(text), "Z,0\n", "Z,99\n", 1) + "'=big,\"x,y\",c,2026-01-01T00:00:00Z,0\n"
 	path := filepath.Join(u.t.TempDir(), "big.csv")
+	_, refusal := u.run(exitFailed, wrongFirst, "import", "-")
+	u.contains(refusal, "two values at 2026-01-01T00:00:00Z: 99 and 0")
 	for range 2 {
-		u.run(0, wrongFirst, "import", "-")
+		u.run(0, wrongFirst, "import", "-", "--last-wins")
 		u.run(0, "", "query", "--meter", `x\,y`, "--feeder", "=big", "--output", path)
 		exported, _ := os.ReadFile(path)
 		u.equal(string(exported), string(text))

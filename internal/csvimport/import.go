@@ -6,6 +6,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,9 +23,11 @@ import (
 // the zero value leaves it to be worked out.
 type Options struct {
 	Feeder, Meter, Channel string
-	// TimeColumns is one column, or a date and a time of day, by name or number.
-	TimeColumns   []string
-	IgnoreColumns []string
+	// Columns are given by name or number.
+	FeederColumn, MeterColumn                   string
+	ChannelColumns, ValueColumns, IgnoreColumns []string
+	// TimeColumns is one column, or a date and then a time of day or a period's number.
+	TimeColumns []string
 	// ColumnNames replaces or supplies the header.
 	ColumnNames []string
 	HeaderLine  int
@@ -36,7 +39,13 @@ type Options struct {
 	// Zone is that of times written without one.
 	Zone         *time.Location
 	RepeatedHour RepeatedHour
-	SkipBadRows  bool
+	// Period is the length of a day's numbered periods, which count from one unless PeriodsFromZero.
+	Period          time.Duration
+	PeriodsFromZero bool
+	PeriodEdge      PeriodEdge
+	SkipBadRows     bool
+	// LastWins lets a later value for a key replace an earlier one.
+	LastWins bool
 	// Note is told what was assumed or left out. It may be nil.
 	Note func(string)
 }
@@ -60,7 +69,9 @@ type Report struct {
 // maxBadRowNotes bounds how many skipped rows are described.
 const maxBadRowNotes = 20
 
-// Read gives sink every point of a file. If in is also an io.ReaderAt, Read may
+// Read gives sink every point of a file, not always in the file's order, and unless
+// o.LastWins never two values for one key. A file with none is an error, but for an
+// export of no rows. If in is also an io.ReaderAt, Read may
 // look through the whole file first to settle the order of day and month.
 // After an error, a goroutine may go on reading in for a moment.
 func Read(in io.Reader, o Options, sink Sink) (Report, error) {
@@ -68,16 +79,28 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	if file.isEmptyExport() {
+		return Report{}, nil
+	}
 	layout, err := findLayout(file, &o)
 	if err != nil {
 		return Report{}, err
 	}
 	r := reader{layout: layout, options: &o}
-	r.clock = newLocalClock(&o, layout.newestFirst, func(series keys.Series, at int64, value float64) error {
-		r.report.Points++
-		return sink(series, at, value)
+	guard := newClashGuard(sink, defaultClashLimits)
+	defer guard.close()
+	r.clock = newLocalClock(&o, layout.newestFirst, func(line int, series keys.Series, at int64, value float64) error {
+		if r.report.Points++; o.LastWins {
+			return sink(series, at, value)
+		}
+		return guard.add(line, series, at, value)
 	})
-	err = r.readAll(file.rows(layout.separator))
+	if err = r.readAll(file.rows(layout.separator)); err == nil {
+		err = guard.release()
+	}
+	if err == nil && r.report.Points == 0 {
+		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
+	}
 	return r.report, err
 }
 
@@ -86,9 +109,10 @@ type reader struct {
 	*layout
 	options *Options
 	clock   *localClock
-	// source is the names that the last row gave, and readings its values.
+	// source is the names that the last row gave, readings its values, and moments their times.
 	source   keys.Series
 	readings []reading
+	moments  []timedReadings
 	report   Report
 	doubted  bool
 }
@@ -97,6 +121,12 @@ type reader struct {
 type reading struct {
 	series keys.Series
 	value  float64
+}
+
+// timedReadings is those of a row's readings that share a time.
+type timedReadings struct {
+	at       moment
+	readings []reading
 }
 
 // ambiguity is an error about the whole file, which skipping a row would hide.
@@ -109,24 +139,32 @@ func (r *reader) readAll(rows *rows) error {
 		switch {
 		case err != nil && !errors.Is(err, errQuoting):
 			return err
-		case row.line < r.firstLine || err == nil && row.blank():
+		case err != nil && row.line < r.headerLine, err == nil && (row.line < r.firstLine || row.blank()):
 			continue
 		}
-		var at moment
 		if err == nil {
-			at, err = r.parse(row.cells)
+			err = r.parse(row.cells)
 		}
 		if err != nil {
 			err = r.reject(row, err)
 		} else {
-			r.report.Rows++
-			err = r.clock.deliver(row.line, at, r.source, r.readings)
+			err = r.deliver(row.line)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return r.clock.finish()
+	return cmp.Or(r.clock.finish(), r.times.finish())
+}
+
+func (r *reader) deliver(line int) error {
+	r.report.Rows++
+	for _, m := range r.moments {
+		if err := r.clock.deliver(line, m.at, r.source, m.readings); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reject decides whether a row that gave no points ends the import.
@@ -135,7 +173,11 @@ func (r *reader) reject(row row, reason error) error {
 		return fmt.Errorf("line %d: %w", row.line, reason)
 	}
 	switch {
-	case r.header != nil && slices.Equal(row.cells, r.header): // files joined end to end
+	case r.header != nil && slices.EqualFunc(row.cells, r.header, func(a, b string) bool { return strings.TrimPrefix(a, "\ufeff") == b }): // files joined end to end
+	case len(row.cells) > 0 && row.cells[0] == partialMark:
+		return fmt.Errorf("line %d: %w", row.line, errPartialExport)
+	case len(row.cells) > 1 && namesTime(row) && !slices.ContainsFunc(row.cells, looksLikeTime):
+		return fmt.Errorf("line %d: another table begins, with other columns; import each by itself", row.line)
 	case r.isTotals(row.cells):
 		r.options.notef("line %d holds totals, and was left out", row.line)
 	case !r.options.SkipBadRows:
@@ -152,52 +194,100 @@ func (r *reader) isTotals(cells []string) bool {
 	if len(cells) > r.timeColumn && strings.ContainsAny(cells[r.timeColumn], "0123456789") {
 		return false
 	}
-	return slices.ContainsFunc(cells, func(cell string) bool {
-		return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, plainName(cell))
-	})
+	return slices.ContainsFunc(cells, isTotal)
 }
 
-// parse checks a whole row, and leaves its values in r.readings.
-func (r *reader) parse(cells []string) (moment, error) {
+func isTotal(cell string) bool {
+	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, plainName(cell))
+}
+
+// parse checks a whole row, and leaves its values in r.moments.
+func (r *reader) parse(cells []string) error {
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
-		return moment{}, fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
+		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
-	stamp, err := r.times.parse(r.timeText(cells))
+	var at moment
+	var err error
+	if r.slotted {
+		_, err = r.times.parser.parse(cells[r.timeColumn])
+	} else {
+		at, err = r.timeOf(cells, "")
+	}
 	if err != nil {
-		return moment{}, fmt.Errorf("%s: %w", r.describe(r.timeColumn), err)
+		return fmt.Errorf("%s: %w", r.describe(r.timeColumn), err)
 	}
-	at, err := r.clock.place(stamp)
-	if err != nil {
-		return moment{}, err
+	if err := r.parseNames(cells); err != nil {
+		return err
 	}
+	r.readings, r.moments = r.readings[:0], r.moments[:0]
+	for _, column := range r.values {
+		before := len(r.readings)
+		err := r.parseValue(cells[column.index], column)
+		if err == nil && r.slotted {
+			err = r.placeSlot(cells, column.slot, r.readings[before:])
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", r.describe(column.index), err)
+		}
+	}
+	if !r.slotted {
+		r.moments = append(r.moments, timedReadings{at, r.readings})
+	}
+	for i := range r.sides {
+		if side := &r.sides[i]; side.index < len(cells) && (len(r.readings) > 0 || !side.qualifier) {
+			if err := side.check(cells[side.index], r.source.Channel); err != nil {
+				return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) parseNames(cells []string) error {
 	series := keys.Series{
 		Feeder:  nameIn(cells, r.feederColumn, r.options.Feeder),
 		Meter:   nameIn(cells, r.meterColumn, r.options.Meter),
-		Channel: nameIn(cells, r.channelColumn, ""),
+		Channel: r.channelText(cells),
 	}
 	if series != r.source || r.report.Rows == 0 {
-		if err := checkNames(series, r.channelColumn != none); err != nil {
-			return moment{}, err
+		if err := checkNames(series, r.channelColumns != nil && r.values[0].channel == ""); err != nil {
+			return err
 		}
 		r.doubtID("feeder", series.Feeder)
 		r.doubtID("meter", series.Meter)
 	}
-	r.source, r.readings = series, r.readings[:0]
-	for _, column := range r.values {
-		value, present, err := r.numbers.parse(cells[column.index])
-		if err != nil {
-			return moment{}, fmt.Errorf("%s: %w", r.describe(column.index), err)
-		}
-		if !present {
-			r.report.EmptyCells++
-			continue
-		}
-		if r.channelColumn == none {
-			series.Channel = column.channel
-		}
-		r.readings = append(r.readings, reading{series, value})
+	r.source = series
+	return nil
+}
+
+func (r *reader) parseValue(cell string, column valueColumn) error {
+	value, present, err := r.numbers.parse(cell)
+	if err != nil {
+		return err
 	}
-	return at, nil
+	if !present {
+		r.report.EmptyCells++
+		return nil
+	}
+	series := r.source
+	if series.Channel = joinChannel(column.channel, series.Channel); len(series.Channel) > keys.MaxChannelLength {
+		return checkName("channel", series.Channel, keys.MaxChannelLength)
+	}
+	r.readings = append(r.readings, reading{series, value})
+	return nil
+}
+
+// placeSlot lets an empty cell stand at a time that the day does not have. At any
+// other it is kept, since it may be what shows the pass through the repeated hour.
+func (r *reader) placeSlot(cells []string, slot string, readings []reading) error {
+	at, err := r.timeOf(cells, slot)
+	if err == nil && (len(readings) > 0 || at.early != at.late) {
+		r.moments = append(r.moments, timedReadings{at, readings})
+	}
+	if len(readings) == 0 {
+		return nil
+	}
+	return err
 }
 
 // reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.

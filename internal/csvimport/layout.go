@@ -7,9 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
-
-	"meterline/internal/keys"
-	"meterline/internal/safetext"
 )
 
 // none stands for a column or row that the file does not have.
@@ -25,19 +22,21 @@ type layout struct {
 	// minWidth is the fewest cells that a row may have.
 	minWidth int
 
-	feederColumn, meterColumn, channelColumn int
-	// clockColumn holds the time of day if timeColumn holds only the date.
-	timeColumn, clockColumn int
-	values                  []valueColumn
+	feederColumn, meterColumn int
+	// channelColumns name a row's channel, in full if namedByRow, and else after a value column's name.
+	channelColumns []int
+	namedByRow     bool
+	// clockColumn holds the time of day or the period's number if timeColumn holds only the date.
+	// suffixColumn holds AM or PM, or the offset.
+	timeColumn, clockColumn, suffixColumn int
+	values                                []valueColumn
+	// slotted means that a row is a day, and each value column a part of it.
+	slotted bool
+	sides   []sideColumn
 
-	times       timeParser
+	times       timeReader
 	numbers     numberParser
 	newestFirst bool
-}
-
-type valueColumn struct {
-	index   int
-	channel string
 }
 
 func findLayout(f *file, o *Options) (*layout, error) {
@@ -47,10 +46,8 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	}
 	l := &layout{table: t}
 	l.nameColumns(o)
-	for _, name := range o.IgnoreColumns {
-		if _, err := l.take("--ignore-column", name); err != nil {
-			return nil, err
-		}
+	if err := l.takeGiven(o); err != nil {
+		return nil, err
 	}
 	if err := l.findIDs(o); err != nil {
 		return nil, err
@@ -110,6 +107,9 @@ func (l *layout) take(flag, name string) (int, error) {
 	if i < 0 {
 		return none, fmt.Errorf("%s: there is no column %q; the columns are %.40q", flag, name, l.names)
 	}
+	if l.taken[i] && flag != "--time-column" {
+		return none, fmt.Errorf("%s: %s is named twice", flag, l.describe(i))
+	}
 	l.use(i)
 	return i, nil
 }
@@ -141,7 +141,7 @@ func (l *layout) free() []int {
 }
 
 func (l *layout) describe(column int) string {
-	if l.names[column] == "" {
+	if column >= len(l.names) || l.names[column] == "" {
 		return fmt.Sprintf("column %d", column+1)
 	}
 	return fmt.Sprintf("column %.40q", l.names[column])
@@ -165,122 +165,49 @@ func (l *layout) mostly(column int, fits func(string) bool) bool {
 	return total > 0 && 2*len(slices.DeleteFunc(cells, fits)) <= total
 }
 
+// takeGiven claims the columns that flags name, before any is guessed at.
+func (l *layout) takeGiven(o *Options) (err error) {
+	takeAll := func(flag string, names ...string) (columns []int) {
+		for _, name := range names {
+			if name != "" && err == nil {
+				var column int
+				column, err = l.take(flag, name)
+				columns = append(columns, column)
+			}
+		}
+		return columns
+	}
+	takeAll("--ignore-column", o.IgnoreColumns...)
+	l.feederColumn = append(takeAll("--feeder-column", o.FeederColumn), none)[0]
+	l.meterColumn = append(takeAll("--meter-column", o.MeterColumn), none)[0]
+	l.channelColumns = takeAll("--channel-column", o.ChannelColumns...)
+	for _, column := range takeAll("--value-column", o.ValueColumns...) {
+		l.values = append(l.values, valueColumn{index: column})
+	}
+	return err
+}
+
 func (l *layout) findIDs(o *Options) error {
-	l.feederColumn = l.takeNamed("feeder", "feederid", "feederno", "feedernumber")
-	l.meterColumn = l.takeNamed("meter", "meterid", "meterno", "meternumber")
-	l.channelColumn = l.takeNamed("channel")
+	if l.feederColumn == none {
+		l.feederColumn = l.takeNamed("feeder", "feederid", "feederno", "feedernumber")
+	}
+	if l.meterColumn == none {
+		l.meterColumn = l.takeNamed("meter", "meterid", "meterno", "meternumber")
+	}
+	channelColumn := l.takeNamed("channel")
+	if l.namedByRow = channelColumn != none; l.namedByRow {
+		l.channelColumns = slices.Insert(l.channelColumns, 0, channelColumn)
+	}
 	for _, id := range []struct {
 		flag, given string
 		column      int
-	}{{"--feeder", o.Feeder, l.feederColumn}, {"--meter", o.Meter, l.meterColumn}, {"--channel", o.Channel, l.channelColumn}} {
+	}{{"--feeder", o.Feeder, l.feederColumn}, {"--meter", o.Meter, l.meterColumn}, {"--channel", o.Channel, channelColumn}} {
 		if id.given != "" && id.column != none {
 			return fmt.Errorf("both %s and %s give the %s; drop the flag, or add --ignore-column %d", id.flag, l.describe(id.column), id.flag[2:], id.column+1)
 		}
 	}
 	if l.meterColumn == none && o.Meter == "" {
-		return errors.New("the file has no meter column; say which meter it is with --meter")
+		return errors.New("the file has no meter column; name one with --meter-column, or say which meter it is with --meter")
 	}
 	return nil
-}
-
-func (l *layout) findValues(o *Options) error {
-	if l.channelColumn != none {
-		if value := l.takeNamed("value"); value != none {
-			for _, i := range l.free() {
-				if err := l.leaveOut(i, "is not part of the long form", o); err != nil {
-					return err
-				}
-			}
-			l.values = []valueColumn{{index: value}}
-			return nil
-		}
-	}
-	for _, i := range l.free() {
-		cells := l.cellsOf(i)
-		switch {
-		case len(cells) == 0 && l.names[i] == "" && (l.header != nil || i == len(l.names)-1 && len(l.values) > 0):
-			// A separator at the end of each row. Anything that turns up there later is an error.
-			if i == len(l.names)-1 {
-				l.names = l.names[:i]
-			}
-		case len(cells) > 0 && !slices.ContainsFunc(cells, isNumber) && !l.mostly(i, isQuantity):
-			if err := l.leaveOut(i, "holds text", o); err != nil {
-				return err
-			}
-		default:
-			l.use(i)
-			l.values = append(l.values, valueColumn{i, safetext.FromCell(l.names[i])})
-		}
-	}
-	return l.nameChannels(o)
-}
-
-// leaveOut refuses to drop a column without which rows would replace one another.
-func (l *layout) leaveOut(column int, reason string, o *Options) error {
-	type key struct{ feeder, meter, channel, time string }
-	seen := map[key]row{}
-	for _, r := range l.sample {
-		if len(r.cells) < max(l.minWidth, column+1) {
-			continue
-		}
-		k := key{nameIn(r.cells, l.feederColumn, ""), nameIn(r.cells, l.meterColumn, ""), nameIn(r.cells, l.channelColumn, ""), l.timeText(r.cells)}
-		if earlier, ok := seen[k]; ok && earlier.cells[column] != r.cells[column] {
-			return fmt.Errorf("%s is all that tells lines %d and %d apart; name it meter or channel with --columns, or pass --ignore-column %d",
-				l.describe(column), earlier.line, r.line, column+1)
-		}
-		seen[k] = r
-	}
-	if len(l.cellsOf(column)) > 0 {
-		o.notef("%s %s, and was left out", l.describe(column), reason)
-	}
-	return nil
-}
-
-func (l *layout) nameChannels(o *Options) error {
-	switch {
-	case len(l.values) == 0:
-		return errors.New("no column holds numbers")
-	case len(l.values) > 1 && (o.Channel != "" || l.channelColumn != none):
-		return fmt.Errorf("one channel is named for each row, but both %s and %s hold numbers; leave one out with --ignore-column",
-			l.describe(l.values[0].index), l.describe(l.values[1].index))
-	case o.Channel != "":
-		l.values[0].channel = o.Channel
-	}
-	for i := range l.values {
-		v := &l.values[i]
-		if v.channel == "" && l.channelColumn == none {
-			if l.header != nil && len(l.values) > 1 {
-				return fmt.Errorf("%s holds numbers but has no name; pass --ignore-column %d, or name every column with --columns", l.describe(v.index), v.index+1)
-			}
-			if v.channel = "value"; len(l.values) > 1 {
-				v.channel += strconv.Itoa(i + 1)
-			}
-			o.notef("%s has no name, so its channel is %q (--channel or --columns gives another)", l.describe(v.index), v.channel)
-		}
-		if err := checkName("channel", v.channel, keys.MaxChannelLength); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(l.values[:i], func(other valueColumn) bool { return other.channel == v.channel }) {
-			return fmt.Errorf("two columns are named %q; name every column with --columns, or pass --ignore-column %d", v.channel, v.index+1)
-		}
-	}
-	return nil
-}
-
-// findDecimalMark looks for a number that can be read in only one way, unless
-// the head has no number that could be read in two.
-func (l *layout) findDecimalMark(f *file, o *Options) {
-	l.numbers = numberParser{mark: o.Decimal, pointIsLikely: l.separator != ';', keepsNaN: l.channelColumn != none}
-	inDoubt := false
-	lastSampled := l.sample[len(l.sample)-1].line
-	f.lookAhead(l.separator, func(r row) bool {
-		for _, v := range l.values {
-			if l.numbers.mark == 0 && r.line >= l.firstLine && v.index < len(r.cells) && isNumber(r.cells[v.index]) {
-				cell := r.cells[v.index]
-				l.numbers.mark = provenMark(cell)
-				inDoubt = inDoubt || strings.Contains(cell, ",") || l.separator == ';' && strings.Contains(cell, ".")
-			}
-		}
-		return l.numbers.mark == 0 && (inDoubt || r.line < lastSampled)
-	})
 }

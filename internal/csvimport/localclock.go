@@ -2,7 +2,6 @@ package csvimport
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -12,25 +11,18 @@ import (
 // RepeatedHour says which of the two passes through an hour a file means.
 type RepeatedHour string
 
-// The zero value tells them apart by the order of the rows.
+// The zero value tells them apart by the order of the rows. With PairedPasses, each time of
+// that hour has both its rows together, the first pass on top unless the file runs backward.
 const (
-	FirstPass  RepeatedHour = "first"
-	SecondPass RepeatedHour = "second"
+	FirstPass    RepeatedHour = "first"
+	SecondPass   RepeatedHour = "second"
+	PairedPasses RepeatedHour = "paired"
 )
 
 // maxHeld bounds the points that wait for their series to enter its second pass.
 const maxHeld = 2 << 20
 
-const day = int64(24 * time.Hour)
-
-// moment is a time in Unix nanoseconds. Early and late differ only in the hour that comes twice.
-type moment struct {
-	early, late int64
-	// assumedUTC marks a time with no zone, when the user named none either.
-	assumedUTC bool
-}
-
-// localClock turns wall-clock times into instants.
+// localClock puts each reading in its pass through the repeated hour.
 //
 // When clocks go back, a series runs through one hour twice, and only the step
 // back between two of its rows shows which pass is which. Points of that hour
@@ -38,10 +30,7 @@ type moment struct {
 type localClock struct {
 	options     *Options
 	newestFirst bool
-	sink        Sink
-
-	// Wall times from steadyFrom to steadyTo all have this offset.
-	steadyFrom, steadyTo, offset int64
+	sink        lineSink
 
 	passes map[passKey]*pass
 	held   int
@@ -50,9 +39,12 @@ type localClock struct {
 	previousSeries keys.Series
 }
 
+// lineSink is a Sink that is told where in the file a point is.
+type lineSink func(line int, series keys.Series, time int64, value float64) error
+
 type passKey struct {
 	series keys.Series
-	// change is when the clocks went back, in Unix seconds.
+	// change is when the clocks went back, in Unix seconds or, for PairedPasses, the time itself.
 	change int64
 }
 
@@ -65,41 +57,13 @@ type pass struct {
 }
 
 type heldPoint struct {
-	at int64
+	line int
+	at   int64
 	reading
 }
 
-func newLocalClock(o *Options, newestFirst bool, sink Sink) *localClock {
+func newLocalClock(o *Options, newestFirst bool, sink lineSink) *localClock {
 	return &localClock{options: o, newestFirst: newestFirst, sink: sink, passes: map[passKey]*pass{}}
-}
-
-func (c *localClock) place(s stamp) (moment, error) {
-	zone := c.options.Zone
-	if !s.local || zone == nil {
-		return moment{s.nanos, s.nanos, s.local}, nil
-	}
-	if s.nanos >= c.steadyFrom && s.nanos < c.steadyTo {
-		return moment{early: s.nanos - c.offset, late: s.nanos - c.offset}, nil
-	}
-	offsetAt := func(nanos int64) int64 {
-		_, seconds := time.Unix(0, nanos).In(zone).Zone()
-		return int64(seconds) * 1e9
-	}
-	before, after := offsetAt(s.nanos-day), offsetAt(s.nanos+day)
-	at := moment{early: math.MaxInt64, late: math.MinInt64}
-	for _, offset := range []int64{before, after} {
-		if instant := s.nanos - offset; offsetAt(instant) == offset {
-			at.early, at.late = min(at.early, instant), max(at.late, instant)
-		}
-	}
-	if at.early > at.late {
-		return at, fmt.Errorf("%s never happened in %s, as the clocks went forward; if the meter keeps standard time, pass its offset, as in --tz +01:00",
-			time.Unix(0, s.nanos).UTC().Format(time.DateTime), zone)
-	}
-	if before == after {
-		c.steadyFrom, c.steadyTo, c.offset = s.nanos-day/4, s.nanos+day/4, before
-	}
-	return at, nil
 }
 
 // deliver passes on one row's readings, or holds them. Rows with the same
@@ -112,16 +76,16 @@ func (c *localClock) deliver(line int, at moment, source keys.Series, readings [
 	}
 	switch {
 	case at.early == at.late || c.options.RepeatedHour == FirstPass:
-		return c.emit(at.early, readings)
+		return c.emit(line, at.early+at.length, readings)
 	case c.options.RepeatedHour == SecondPass:
-		return c.emit(at.late, readings)
+		return c.emit(line, at.late+at.length, readings)
 	}
 	return c.follow(line, at, source, readings)
 }
 
-func (c *localClock) emit(at int64, readings []reading) error {
+func (c *localClock) emit(line int, at int64, readings []reading) error {
 	for _, r := range readings {
-		if err := c.sink(r.series, at, r.value); err != nil {
+		if err := c.sink(line, r.series, at, r.value); err != nil {
 			return err
 		}
 	}
@@ -151,22 +115,27 @@ func (c *localClock) checkUTC(line int, at int64, series keys.Series) error {
 
 func (c *localClock) follow(line int, at moment, source keys.Series, readings []reading) error {
 	// In file order, a series meets `now` first and `later` on its second pass.
-	now, later, position := at.early, at.late, at.early
+	now, later, position := at.early+at.length, at.late+at.length, at.early
 	if c.newestFirst {
 		now, later, position = later, now, -position
 	}
 	change, _ := time.Unix(0, at.late).In(c.options.Zone).ZoneBounds()
 	key := passKey{source, change.Unix()}
+	if c.options.RepeatedHour == PairedPasses {
+		key.change = at.early
+	}
 	p := c.passes[key]
 	switch {
 	case p == nil:
 		p = &pass{line: line, first: position}
 		c.passes[passKey{detached(source), key.change}] = p
-	case p.turned && position < p.last:
+	case p.turned && position == p.last && position != p.first:
+		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired", line)
+	case p.turned && position <= p.last:
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
 		for _, point := range p.held {
-			if err := c.sink(point.series, point.at, point.value); err != nil {
+			if err := c.sink(point.line, point.series, point.at, point.value); err != nil {
 				return err
 			}
 		}
@@ -175,13 +144,13 @@ func (c *localClock) follow(line int, at moment, source keys.Series, readings []
 	}
 	p.last = position
 	if p.turned {
-		return c.emit(later, readings)
+		return c.emit(line, later, readings)
 	}
 	for _, r := range readings {
-		p.held = append(p.held, heldPoint{now, reading{detached(r.series), r.value}})
+		p.held = append(p.held, heldPoint{line, now, reading{detached(r.series), r.value}})
 	}
-	if c.held += len(readings); c.held > maxHeld {
-		return fmt.Errorf("line %d: over %d points lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
+	if c.held += len(readings); c.held > maxHeld || len(c.passes) > maxHeld {
+		return fmt.Errorf("line %d: over %d points or series lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
 	}
 	return nil
 }

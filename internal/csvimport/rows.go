@@ -44,6 +44,8 @@ type rows struct {
 	limit io.LimitedReader
 	// line is the last that was read, and passed counts those that csv has not seen.
 	line, passed int
+	// marked means that the text has been through a quoteMarker.
+	marked bool
 }
 
 func newRows(text io.Reader, separator rune) *rows {
@@ -59,7 +61,12 @@ func newRows(text io.Reader, separator rune) *rows {
 // next returns a row that is valid until the next call.
 func (r *rows) next() (row, error) {
 	r.limit.N = maxRowBytes
+	ahead, _ := r.text.Peek(len(failureMark) + 2) // the decoder gives its error again, to csv
+	failed := bytes.HasPrefix(ahead, []byte(`"`)) && bytes.Contains(ahead, []byte(failureMark))
 	cells, err := r.csv.Read()
+	if failed && err != nil {
+		return row{}, errFailedExport
+	}
 	if r.limit.N == 0 {
 		return row{}, fmt.Errorf("the row after line %d is over %d MiB long; is a quotation mark not closed?", r.line, maxRowBytes>>20)
 	}
@@ -72,13 +79,26 @@ func (r *rows) next() (row, error) {
 		if r.line = r.passed + syntax.Line; r.line > bad.line {
 			return bad, ambiguity{fmt.Errorf("%w, and takes in the lines up to %d", errQuoting, r.line)}
 		}
+		if _, err := r.text.Peek(1); err != nil && errors.Is(syntax.Err, csv.ErrQuote) {
+			return bad, ambiguity{fmt.Errorf("%w at the end, so the file may be cut short", errQuoting)}
+		}
 		return bad, errQuoting
 	}
 	first, _ := r.csv.FieldPos(0)
 	last, _ := r.csv.FieldPos(len(cells) - 1)
 	r.line = r.passed + last + strings.Count(cells[len(cells)-1], "\n")
 	for i, cell := range cells {
-		cells[i] = strings.TrimSpace(cell)
+		quoted := false
+		if r.marked {
+			cell, quoted = unmark(cell)
+		}
+		if !quoted || i >= exportNames {
+			cell = strings.TrimSpace(cell)
+		}
+		if len(cell) > 2 && strings.HasPrefix(cell, `="`) && strings.HasSuffix(cell, `"`) {
+			cell = cell[2 : len(cell)-1]
+		}
+		cells[i] = cell
 	}
 	return row{r.passed + first, cells}, nil
 }

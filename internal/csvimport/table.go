@@ -11,13 +11,16 @@ import (
 type table struct {
 	separator rune
 	// header is nil if there is none.
-	header    []string
-	firstLine int
+	header                []string
+	headerLine, firstLine int
 	// sample is the data rows in the file's head.
 	sample []row
 }
 
 func findTable(f *file, o *Options) (table, error) {
+	if f.isExport && o.HeaderLine == 0 && o.Separator == 0 {
+		o.HeaderLine, o.Separator = 1, ',' // whatever the names look like
+	}
 	t, rows := chooseSeparator(f, o)
 	start := firstDataRow(rows, o)
 	if start == len(rows) {
@@ -32,7 +35,7 @@ func findTable(f *file, o *Options) (table, error) {
 	for i, r := range above {
 		switch {
 		case i == header:
-			t.header = r.cells
+			t.header, t.headerLine = r.cells, r.line
 		case header != none && i > header && slices.ContainsFunc(r.cells, isNumber):
 			// A first row with a bad time is an error to report, not a title to drop.
 			t.firstLine = min(t.firstLine, r.line)
@@ -103,7 +106,11 @@ func firstDataRow(rows []row, o *Options) int {
 			continue
 		}
 		anchor := slices.Index(votes, slices.Max(votes))
-		anchored := func(r row) bool { return anchor < len(r.cells) && fits(r.cells[anchor]) && !namesTime(r) }
+		// Below the header, a cell such as "time" is only a channel's name.
+		header := slices.IndexFunc(rows, func(r row) bool { return anchor < len(r.cells) && isTimeName(r.cells[anchor]) })
+		anchored := func(r row) bool {
+			return anchor < len(r.cells) && fits(r.cells[anchor]) && (!namesTime(r) || header >= 0 && r.line > rows[header].line && len(r.cells) == len(rows[header].cells))
+		}
 		start := slices.IndexFunc(rows, func(r row) bool { return anchored(r) && holdsReading(r) })
 		if start < 0 {
 			start = slices.IndexFunc(rows, anchored)

@@ -70,8 +70,7 @@ func (p *timeParser) parse(text string) (stamp, error) {
 		return parseExcel(text)
 	}
 	if clock, sameDay := strings.CutPrefix(text, p.date); sameDay && p.date != "" {
-		var w written
-		if s := (scanner{text: clock}); s.clock(&w) && s.done() {
+		if w, ok := scanClock(clock); ok {
 			return stamp{p.midnight + int64(w.clock-w.offset), !w.zoned}, nil
 		}
 	}
@@ -148,7 +147,7 @@ func looksLikeTime(cell string) bool { return isWrittenTime(cell) || numericForm
 
 // isWrittenTime goes by shape alone, so that a wrong date is reported as one.
 func isWrittenTime(cell string) bool {
-	_, ok := scanWritten(cell)
+	_, ok := scanWritten(periodStart(cell))
 	return ok && !isNumber(cell)
 }
 
@@ -158,6 +157,6 @@ func isBareDate(cell string) bool {
 }
 
 func isClock(cell string) bool {
-	s := scanner{text: cell}
-	return s.clock(new(written)) && s.done()
+	_, ok := scanClock(periodStart(cell))
+	return ok
 }

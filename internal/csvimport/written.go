@@ -39,6 +39,13 @@ func scanWritten(text string) (w written, ok bool) {
 	return w, ok
 }
 
+// scanClock reads a time of day, with an optional zone.
+func scanClock(text string) (w written, ok bool) {
+	s := scanner{text: text}
+	ok = s.clock(&w) && s.done()
+	return w, ok
+}
+
 func needsOrder(cell string) bool {
 	w, ok := scanWritten(cell)
 	return ok && w.order == "" && !w.shortYear
@@ -262,5 +269,14 @@ func (s *scanner) zone(w *written) bool {
 	if w.zoned, w.offset = true, time.Duration(hours*60+minutes)*time.Minute; west {
 		w.offset = -w.offset
 	}
-	return digits >= 1 && digits <= 2 && hours < 24 && minutes < 60
+	return digits >= 1 && digits <= 2 && isOffset(w.offset) && minutes < 60
+}
+
+// isOffset leaves out what no zone has, such as the end of 10:30-10:45.
+func isOffset(offset time.Duration) bool {
+	switch offset {
+	case -150 * time.Minute, -210 * time.Minute, -270 * time.Minute, -570 * time.Minute:
+		return true
+	}
+	return offset >= 0 && offset <= 14*time.Hour || offset < 0 && offset >= -12*time.Hour && offset%time.Hour == 0
 }

@@ -1,0 +1,164 @@
+package csvimport
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// These match a column's plain name.
+var (
+	// Whole numbers under these names say whose or which a reading is. Short ones do under kindName.
+	idName   = regexp.MustCompile(`^(id|index|row|no|nr|n|line|serial|mpan|mprn|nmi|ean|customer|account|site|device|sensor|household|zähler|zaehler|zählpunkt|(meter|feeder|serial|customer|account|site|device|sensor|household|row|record|reading|zähler|zaehler)(id|no|nr|num|number|nummer|serial|serialnumber))$`)
+	partName = regexp.MustCompile(`^((settlement|trading|time)?(period|interval|slot)(no|nr|num|number|id|index)?|sp|he|hh|halfhour|quarter|quarterhour|hour|hourending|hr|stunde|minute|second|hhmm|uhrzeit)$`)
+	kindName = regexp.MustCompile(`^((register|reg|obis|phase|tariff|tarif|channel|kanal|direction|reading|meter|value)?(id|no|nr|num|number|code|name|type)|register|reg|obis|phase|tariff|tarif|kanal|direction|kind|flow)$`)
+
+	qualityName = regexp.MustCompile(`quality|qualität|estimated$|^(is)?valid(ity)?$`)
+	statusName  = regexp.MustCompile(`status|flags?$`)
+	unitName    = regexp.MustCompile(`^unit|units?$|^uom$|einheit`)
+	scaleName   = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(factor|faktor|wandlerfaktor|ctratio)$`)
+)
+
+// These match a name as it is written.
+var (
+	clockInName  = regexp.MustCompile(`(^|[^\d-])\d{1,2}[AaBb]?[:h]\d\d($|[^\d.]|\.\d$)`)
+	numberedName = regexp.MustCompile(`^(\D*)(\d{1,4})(\D*)$`)
+	// blankName is what pandas and R call a column that had none.
+	blankName = regexp.MustCompile(`^(|#|Unnamed: ?\d+(\.\d+)?|\.\.\.\d+)$`)
+)
+
+// These match cells.
+var (
+	unitText    = regexp.MustCompile(`(?i)^[kmg]?(w|wh|va|vah|var|varh)$`)
+	goodQuality = regexp.MustCompile(`(?i)^(ok|good|valid|actual|a|measured|real|normal)$`)
+	badQuality  = regexp.MustCompile(`(?i)invalid|bad|estimat|substitut|missing|error|fault|suspect|^e$`)
+)
+
+// sideColumn is left out, but watched for a cell that must not be.
+type sideColumn struct {
+	index int
+	// A qualifier bears on what the values mean, so it must say the same for all of a channel.
+	qualifier, quality bool
+	said               map[string]string
+}
+
+// maxQualified bounds the channels whose qualifiers are remembered.
+const maxQualified = 1 << 18
+
+func (s *sideColumn) check(cell, channel string) error {
+	if !s.qualifier {
+		if cell != "" && (cell[0] <= '9' || cell[0] >= 0x80) && hasDigit(cell) && isNumber(cell) {
+			return fmt.Errorf("had no numbers at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %d", cell, s.index+1)
+		}
+		return nil
+	}
+	said, known := s.said[channel]
+	if known && said == cell {
+		return nil
+	}
+	var problem string
+	switch isGood := func(cell string) bool { return s.quality && (cell == "" || goodQuality.MatchString(cell)) }; {
+	case s.quality && badQuality.MatchString(cell):
+		problem = fmt.Sprintf("marks a reading as %.40q", cell)
+	case known && (!isGood(said) || !isGood(cell)):
+		problem = fmt.Sprintf("changes from %.40q to %.40q, and so may what the values mean", said, cell)
+	case len(s.said) == maxQualified:
+		problem = fmt.Sprintf("cannot be checked for over %d channels", maxQualified)
+	default:
+		s.said[strings.Clone(channel)] = strings.Clone(cell)
+		return nil
+	}
+	return fmt.Errorf("%s; --channel-column %d keeps each kind in a channel of its own, and --ignore-column %[2]d saves all alike", problem, s.index+1)
+}
+
+func (l *layout) all(column int, fits func(string) bool) bool {
+	cells := l.cellsOf(column)
+	return len(cells) > 0 && len(slices.DeleteFunc(cells, fits)) == 0
+}
+
+// holdsText is false for numbers with a unit, which are to be reported and not dropped.
+func (l *layout) holdsText(column int) bool {
+	cells := l.cellsOf(column)
+	return len(cells) > 0 && !slices.ContainsFunc(cells, isNumber) && (!l.mostly(column, isQuantity) || kindName.MatchString(plainName(l.names[column])))
+}
+
+// sideOf reports whether a column holds something other than readings.
+func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
+	name, text := plainName(l.names[column]), l.holdsText(column)
+	wordsOrNothing := text || len(l.cellsOf(column)) == 0
+	side = sideColumn{index: column, said: map[string]string{}}
+	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.all(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
+	side.qualifier = side.quality || wordsOrNothing && unitName.MatchString(name) || text && (kindName.MatchString(name) || l.mostly(column, unitText.MatchString))
+	if scaleName.MatchString(name) {
+		side.qualifier = true
+	}
+	return side, text || side.qualifier
+}
+
+// leaveOut refuses to drop a column without which rows would replace one another.
+func (l *layout) leaveOut(side sideColumn, o *Options) error {
+	type key struct{ feeder, meter, channel, time string }
+	column, seen := side.index, map[key]row{}
+	for _, r := range l.sample {
+		if len(r.cells) < max(l.minWidth, column+1) || o.LastWins {
+			continue
+		}
+		k := key{nameIn(r.cells, l.feederColumn, ""), nameIn(r.cells, l.meterColumn, ""), l.channelText(r.cells), l.timeText(r.cells)}
+		earlier, ok := seen[k]
+		if at, err := l.times.read(k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
+			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %d, --meter-column %[4]d or --ignore-column %[4]d",
+				l.describe(column), earlier.line, r.line, column+1)
+		}
+		seen[k] = r
+	}
+	cells := l.cellsOf(column)
+	switch isOne := func(cell string) bool { return strings.TrimRight(cell, "0.,") == "1" && !strings.HasPrefix(cell, "10") }; {
+	case len(cells) == 0:
+	case scaleName.MatchString(plainName(l.names[column])) && !l.all(column, isOne):
+		return fmt.Errorf("%s would scale the values; multiply them first, or pass --ignore-column %d to save them as written", l.describe(column), column+1)
+	case side.qualifier:
+		o.notef("%s says %.40q, and was left out", l.describe(column), cells[0])
+	default:
+		o.notef("%s holds text, and was left out", l.describe(column))
+	}
+	l.sides = append(l.sides, side)
+	return nil
+}
+
+// countsRows reports whether the first column has no name and counts up from 0 or 1, as data frames write it.
+func (l *layout) countsRows(column int) bool {
+	cells := slices.DeleteFunc(l.cellsOf(column), func(cell string) bool { return cell == l.names[column] })
+	if l.header == nil || column > l.timeColumn || !blankName.MatchString(l.names[column]) || len(cells) == 0 {
+		return false
+	}
+	previous := 0
+	for _, cell := range cells {
+		n, err := strconv.Atoi(cell)
+		if err != nil || n != previous+1 && n != 0 && n != 1 { // joined files start again
+			return false
+		}
+		previous = n
+	}
+	return true
+}
+
+// checkIsReading refuses a column of numbers that is likelier to say whose, which or when a reading is.
+func (l *layout) checkIsReading(column int) error {
+	name := plainName(l.names[column])
+	whole := l.all(column, isDigits)
+	isCode := func(cell string) bool { return len(cell) <= 3 && isDigits(cell) }
+	var advice string
+	switch {
+	case whole && partName.MatchString(name):
+		advice = fmt.Sprintf("part of the time; for a day's numbered periods pass their length, as in --period 30m --time-column %d,%d", l.timeColumn+1, column+1)
+	case whole && (idName.MatchString(name) || column < l.timeColumn && blankName.MatchString(l.names[column])):
+		advice = fmt.Sprintf("an id or a row number; pass --meter-column %d", column+1)
+	case kindName.MatchString(name) && l.all(column, isCode):
+		advice = fmt.Sprintf("the kind of each reading; pass --channel-column %d", column+1)
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s seems to hold %s, or --ignore-column %d, or list the columns of readings with --value-column", l.describe(column), advice, column+1)
+}

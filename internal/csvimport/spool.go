@@ -1,0 +1,102 @@
+package csvimport
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+)
+
+// spoolBytes is how much a spool keeps in memory.
+const spoolBytes = 512 << 10
+
+// spool is a sequence of bytes that moves to a temporary file as it grows.
+// A failure to write shows only on reading, since most spools are never read.
+type spool struct {
+	// recent is the caller's to append to, and follows what the file has.
+	recent []byte
+	file   *os.File
+	size   int64
+	err    error
+}
+
+// spill is to be called after appending.
+func (s *spool) spill() {
+	if len(s.recent) < spoolBytes {
+		return
+	}
+	if s.file == nil && s.err == nil {
+		if s.file, s.err = os.CreateTemp("", "meterline-import-"); s.err == nil {
+			_ = os.Remove(s.file.Name()) // so that not even a kill leaves it behind
+		}
+	}
+	if s.err == nil {
+		if _, s.err = s.file.Write(s.recent); s.err != nil {
+			s.close()
+		}
+	}
+	s.size, s.recent = s.size+int64(len(s.recent)), s.recent[:0]
+}
+
+func (s *spool) close() {
+	if s.file != nil {
+		_ = s.file.Close()
+		_ = os.Remove(s.file.Name()) // for systems that keep an open file's name
+		s.file = nil
+	}
+}
+
+// entry is one point, with a hash in place of its names.
+type entry struct {
+	series uint64
+	time   int64
+	bits   uint64
+	line   int
+}
+
+const entryBytes = 32
+
+// add appends an entry and, after it, any names.
+func (s *spool) add(e entry, names ...string) {
+	order := binary.LittleEndian
+	s.recent = order.AppendUint64(order.AppendUint64(order.AppendUint64(order.AppendUint64(s.recent, e.series), uint64(e.time)), e.bits), uint64(e.line))
+	for _, name := range names {
+		s.recent = append(append(s.recent, name...), 0) // which no name holds
+	}
+	s.spill()
+}
+
+// each visits the entries in order, and fills names for each, which must be as many as were added.
+func (s *spool) each(names []string, visit func(entry) error) error {
+	failed := func(err error) error {
+		return fmt.Errorf("the rows are out of order, and checking them for clashes takes temporary files: %w; set TMPDIR to a folder with room", err)
+	}
+	if s.err != nil {
+		return failed(s.err)
+	}
+	in := bufio.NewReaderSize(io.MultiReader(io.NewSectionReader(s.file, 0, s.size), bytes.NewReader(s.recent)), blockBytes)
+	for order := binary.LittleEndian; ; {
+		b, err := in.Peek(entryBytes)
+		if len(b) == 0 && err == io.EOF {
+			return nil
+		} else if err != nil {
+			return failed(err)
+		}
+		e := entry{order.Uint64(b), int64(order.Uint64(b[8:])), order.Uint64(b[16:]), int(order.Uint64(b[24:]))}
+		_, _ = in.Discard(entryBytes) // they are in the buffer
+		for i := range names {
+			name, err := in.ReadSlice(0)
+			if err != nil {
+				return failed(err)
+			}
+			if name = name[:len(name)-1]; names[i] != string(name) {
+				names[i] = string(name)
+			}
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
+}
