@@ -93,7 +93,7 @@ func TestSeedsThatAreNotFoundersFindTheCluster(t *testing.T) {
 	c.awaitHealthy()
 	for _, n := range seeds {
 		check(t, expect(n.metric("meterline_seats") == 0, "%s is a founder", n))
-		check(t, n.post("power,feeder=1,meter=1 kw=1").is(http.StatusNoContent))
+		check(t, n.post("power,feeder=1,meter=1 kw=1 1767225600").is(http.StatusNoContent))
 	}
 }
 
@@ -103,7 +103,7 @@ func TestInitWaitsForFiveNodes(t *testing.T) {
 	c.nodes[0].awaitMetric("meterline_partners", func(n float64) bool { return n == 3 })
 	check(t, c.command("init", "--timeout", "2s").is(1, "4 of the 5"))
 	check(t, c.nodes[0].get("/health").is(http.StatusServiceUnavailable))
-	check(t, c.nodes[0].post("power,meter=1 kw=1").is(http.StatusServiceUnavailable, "meterline init"))
+	check(t, c.nodes[0].post("power,meter=1 kw=1 1767225600").is(http.StatusServiceUnavailable, "meterline init"))
 	c.add()
 	check(t, c.command("init").is(0, "founded"))
 	check(t, c.command("status").is(0))

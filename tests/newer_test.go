@@ -174,7 +174,7 @@ func TestRunningNodeStopsAtANewerFormat(t *testing.T) {
 	folder{t, n.dir}.write("identity.json", newerIdentity)
 	n.setDisk(syncFails)
 	eventually(t, "the node to exit", func() error {
-		c.nodes[0].post("power,feeder=1,meter=1 kw=1")
+		c.nodes[0].post("power,feeder=1,meter=1 kw=1 1767225600")
 		return expect(n.program.Failure() != nil, "it is running")
 	})
 	n.terminate()
@@ -223,7 +223,7 @@ func TestNodeRefusesNewerMessagesAndServesOn(t *testing.T) {
 	check(t, n.call(protocol.MethodWrite, request).is(0, "a batch has format 2", upgradeAdvice))
 	check(t, n.call(200, nil).is(1, "upgrade this node"))
 
-	check(t, n.post("power,feeder=1,meter=1 kw=1").is(http.StatusNoContent))
+	check(t, n.post("power,feeder=1,meter=1 kw=1 1767225600").is(http.StatusNoContent))
 
 	joiner := c.newNode()
 	joiner.join = []string{newerNode(t)}

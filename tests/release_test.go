@@ -193,7 +193,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			c.verifyArchivedSummaries()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
-			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1").is(http.StatusNoContent))
+			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
 
 			c.add() // on the folder of a node that had left
 			c.awaitHealthy()

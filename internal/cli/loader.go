@@ -28,7 +28,7 @@ type loader struct {
 }
 
 func newLoader(ctx context.Context, c *client.Client) *loader {
-	return &loader{ctx: ctx, client: c, batch: new(client.Batch), other: new(client.Batch), outcome: make(chan error, 1), lastSent: time.Now()}
+	return &loader{ctx: ctx, client: c, batch: &client.Batch{TrustTimes: true}, other: &client.Batch{TrustTimes: true}, outcome: make(chan error, 1), lastSent: time.Now()}
 }
 
 // send starts to save the batch, once the one before it is saved.

@@ -57,9 +57,9 @@ func writeCommand() *cobra.Command {
 		}
 		switch {
 		case err != nil:
-			return fmt.Errorf("%s: %w\nstopped with at least %s saved; it is safe to send everything again", name, err, count(l.saved, "point"))
+			return fmt.Errorf("%s: %w\nstopped with at least %s saved; %s", name, err, count(l.saved, "point"), parser.RetryAdvice())
 		case parser.Refused.Count > 0:
-			return fmt.Errorf("%s: refused %s, and saved %s from the others", name, count(parser.Refused.Count, "line"), count(l.saved, "point"))
+			return fmt.Errorf("%s: refused all or part of %s, and saved %s", name, count(parser.Refused.Count, "line"), count(l.saved, "point"))
 		}
 		sayf(cmd.OutOrStdout(), "saved %s", count(l.saved, "point"))
 		return nil
@@ -91,6 +91,8 @@ func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 			return l.flush()
 		case next.err != nil:
 			return next.err
+		case len(unparsed) > maxUnparsed && lineproto.HasLoneCR(unparsed):
+			return fmt.Errorf("line %d: %w", parser.LinesRead()+1, lineproto.ErrLoneCR)
 		case len(unparsed) > maxUnparsed:
 			return fmt.Errorf("line %d does not end within %s", parser.LinesRead()+1, size(maxUnparsed))
 		case l.batch.Len() >= batchPoints || l.batch.Len() > 0 && time.Since(l.lastSent) > time.Second:

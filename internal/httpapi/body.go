@@ -35,7 +35,7 @@ func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
 		return nil, errTooLarge
 	}
 	source, expected := io.Reader(r.Body), int(r.ContentLength)
-	switch strings.ToLower(r.Header.Get("Content-Encoding")) {
+	switch strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ",")) {
 	case "", "identity":
 	case "gzip", "x-gzip":
 		unzip := spareGzip.Get().(*gzip.Reader)

@@ -5,12 +5,6 @@ import (
 	"net/http"
 )
 
-func (a *API) ping(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("X-Influxdb-Build", "Meterline")
-	w.Header().Set("X-Influxdb-Version", a.config.Version)
-	w.WriteHeader(http.StatusNoContent)
-}
-
 // health has the shape that InfluxDB's clients expect.
 type health struct {
 	Name    string `json:"name"`

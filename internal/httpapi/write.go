@@ -2,11 +2,9 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,10 +22,11 @@ const (
 	expansion = 4
 )
 
-var spareBatches = sync.Pool{New: func() any { return new(client.Batch) }}
+// The parser checks the unit of times, since only it knows the precision.
+var spareBatches = sync.Pool{New: func() any { return &client.Batch{TrustTimes: true} }}
 
 func (a *API) write(w http.ResponseWriter, r *http.Request) {
-	precision, err := lineproto.ParsePrecision(r.URL.Query().Get("precision"))
+	options, err := parseWriteOptions(r.URL.RawQuery)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
@@ -48,9 +47,12 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	defer keepBody(body)
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 
-	parser := lineproto.Parser{Precision: precision, Now: time.Now()}
+	parser := lineproto.Parser{Precision: options.precision}
+	if options.stamp {
+		parser.Now = time.Now()
+	}
 	if err := a.saveLines(r.Context(), &parser, body, lease); err != nil {
-		unavailable(w, fmt.Errorf("not all points are saved, and it is safe to send them all again: %w", err))
+		unavailable(w, fmt.Errorf("not all points are saved; %s: %w", parser.RetryAdvice(), err))
 		return
 	}
 	a.metrics.pointsWritten.Add(float64(parser.Points))
@@ -64,7 +66,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 
 func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 	refused := &parser.Refused
-	message := fmt.Sprintf("partial write: %s (lines refused: %d; points saved from the other lines: %d)", refused.Describe(10, "; "), refused.Count, parser.Points)
+	message := fmt.Sprintf("partial write: %s (lines refused in whole or in part: %d; points saved: %d)", refused.Describe(10, "; "), refused.Count, parser.Points)
 	if parser.Points == 0 {
 		// InfluxDB's Go client keeps quiet about a "partial write", which would hide a wrong precision or tag name.
 		message = fmt.Sprintf("nothing was saved: %s (lines refused: %d)", refused.Describe(10, "; "), refused.Count)
@@ -118,14 +120,4 @@ func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info
 	}
 	a.info.Store(&info)
 	return &info, nil
-}
-
-// influxQuery agrees to the CREATE DATABASE that version 1 collectors begin with.
-func influxQuery(w http.ResponseWriter, r *http.Request) {
-	r.Body = http.MaxBytesReader(w, r.Body, 16<<10)
-	if !strings.HasPrefix(strings.ToUpper(strings.TrimSpace(r.FormValue("q"))), "CREATE DATABASE") {
-		refuse(w, http.StatusBadRequest, "InfluxQL is not supported; read points from /v1/points")
-		return
-	}
-	sendJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))
 }

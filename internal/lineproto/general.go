@@ -13,7 +13,11 @@ import (
 // MaxLineBytes bounds one line, with its line end.
 const MaxLineBytes = 64 << 10
 
-var byteOrderMark = []byte("\ufeff")
+var (
+	byteOrderMark = []byte("\ufeff")
+	// ErrLoneCR refuses text from a program that ends its lines with CR.
+	ErrLoneCR = errors.New("a line ends in CR alone; end lines with LF or CR LF")
+)
 
 // lineSize returns the size of the first line of text, or zero if more text is
 // needed to tell.
@@ -74,7 +78,21 @@ func physicalSize(text []byte, from int, final bool) int {
 
 // readAny reads one line of any kind. A blank line or comment has no fields.
 func (l *line) readAny(text []byte) error {
-	l.tags, l.fields, l.hasTime = l.tags[:0], l.fields[:0], false
+	l.tags, l.fields, l.hasTime, l.unstorable = l.tags[:0], l.fields[:0], false, nil
+	err := l.readChecked(text)
+	// What follows a lone CR is more lines, which a comment would swallow. Only a string may hold one.
+	if (err != nil || l.unstorable == nil) && HasLoneCR(bytes.TrimSpace(text)) {
+		return ErrLoneCR
+	}
+	return err
+}
+
+// HasLoneCR reports whether text has a CR with no LF after it.
+func HasLoneCR(text []byte) bool {
+	return bytes.IndexByte(text, '\r') >= 0 && bytes.Count(text, []byte("\r")) > bytes.Count(text, []byte("\r\n"))
+}
+
+func (l *line) readChecked(text []byte) error {
 	if len(text) > MaxLineBytes {
 		return fmt.Errorf("the line is %d bytes long; the limit is %d", len(text), MaxLineBytes)
 	}
@@ -109,18 +127,27 @@ func (l *line) decode(d *lineprotocol.Decoder) error {
 		l.tags = append(l.tags, tag{bytes.Clone(key), bytes.Clone(value)})
 	}
 	for {
-		key, value, err := d.NextField()
+		key, kind, text, err := d.NextFieldBytes()
 		if err != nil {
 			return err
 		}
 		if key == nil {
 			break
 		}
-		number, err := exactFloat(value)
-		if err != nil {
+		value, err := lineprotocol.NewValueFromBytes(kind, text)
+		if err != nil && !errors.Is(err, lineprotocol.ErrValueOutOfRange) {
 			return fmt.Errorf("field %.64q: %w", key, err)
 		}
-		l.fields = append(l.fields, field{bytes.Clone(key), number})
+		if err != nil {
+			l.leaveOut(key, errors.New("the number is out of range"))
+		} else if number, err := exactFloat(value); err != nil {
+			l.leaveOut(key, err)
+		} else {
+			l.fields = append(l.fields, field{bytes.Clone(key), number})
+		}
+	}
+	if l.unstorable != nil && len(l.fields) > 0 {
+		l.unstorable = fmt.Errorf("%w (the line's other fields are saved)", l.unstorable)
 	}
 	stamp, err := d.TimeBytes()
 	if err != nil || stamp == nil {
@@ -131,6 +158,15 @@ func (l *line) decode(d *lineprotocol.Decoder) error {
 	}
 	l.hasTime = true
 	return nil
+}
+
+func (l *line) leaveOut(key []byte, reason error) {
+	switch {
+	case l.unstorable == nil:
+		l.unstorable = fmt.Errorf("field %.64q: %w", key, reason)
+	case len(l.unstorable.Error()) < maxReasonLength:
+		l.unstorable = fmt.Errorf("%w; field %.64q: %w", l.unstorable, key, reason)
+	}
 }
 
 func exactFloat(v lineprotocol.Value) (float64, error) {

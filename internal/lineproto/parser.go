@@ -1,7 +1,7 @@
 // Package lineproto turns InfluxDB line protocol into points.
 //
-// A line is taken whole or refused whole, and a refused line never costs the
-// lines around it.
+// A field whose value cannot be stored is refused by itself. Any other fault
+// refuses its whole line, and never costs the lines around it.
 package lineproto
 
 import (
@@ -14,6 +14,9 @@ import (
 	"meterline/internal/keys"
 )
 
+// ErrNoTimestamp refuses a line that has no time, when Parser.Now is zero.
+var ErrNoTimestamp = errors.New("no timestamp, so a retry would save the reading twice; add one, or accept that with stamp=true")
+
 // Sink takes the points of good lines. It must not keep the slices.
 type Sink interface {
 	AddBytes(feeder, meter, channel []byte, time int64, value float64) error
@@ -24,12 +27,14 @@ type Parser struct {
 	// FeederTag and MeterTag name the tags that hold the two ids.
 	FeederTag, MeterTag string
 	Precision           Precision
-	// Now is the time of lines that have none.
+	// Now is the time of lines that have none. If it is zero, they are refused.
 	Now time.Time
 
 	// Points counts the points given to sinks so far.
 	Points int
-	// Refused lists the lines that gave none.
+	// Stamped counts the lines that were given the time Now.
+	Stamped int
+	// Refused lists the lines that were refused, in whole or in part.
 	Refused Refusals
 
 	linesRead int
@@ -45,6 +50,8 @@ type line struct {
 	fields      []field
 	timestamp   int64
 	hasTime     bool
+	// unstorable says why fields were left out.
+	unstorable error
 	// unescaped holds the names that could not be cut from the text as they stood.
 	unescaped []byte
 }
@@ -78,6 +85,9 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 			if err = p.line.readAny(text[:size]); err == nil && len(p.line.fields) > 0 {
 				added, err = p.emit(sink, nil)
 			}
+			if err == nil {
+				err = p.line.unstorable
+			}
 		}
 		maxBytes -= added
 		if err != nil {
@@ -92,11 +102,23 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 // LinesRead counts the lines that Parse has consumed.
 func (p *Parser) LinesRead() int { return p.linesRead }
 
-func (p *Parser) timeOf(timestamp int64, given bool) (int64, error) {
-	if !given {
-		return p.Now.Truncate(p.Precision.unit()).UnixNano(), nil
+// RetryAdvice tells the sender of a write that failed whether its lines can be sent again.
+func (p *Parser) RetryAdvice() string {
+	if p.Stamped > 0 {
+		return "lines with no timestamp may be saved, and would count twice if sent again"
 	}
-	return p.Precision.nanoseconds(timestamp)
+	return "it is safe to send everything again"
+}
+
+func (p *Parser) timeOf(timestamp int64, given bool) (int64, error) {
+	switch {
+	case given:
+		return p.Precision.nanoseconds(timestamp)
+	case p.Now.IsZero():
+		return 0, ErrNoTimestamp
+	}
+	p.Stamped++
+	return p.Now.Truncate(p.Precision.unit()).UnixNano(), nil
 }
 
 // emitShaped adds the points of a line whose shape, and so whose channels, have been accepted before.

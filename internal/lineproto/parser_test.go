@@ -47,7 +47,23 @@ func TestLines(t *testing.T) {
 		{"s", "\ufeffp,meter=1 w=-0\n\n  # note\n\t\n", "|1|p.w|7000000000|-0", ""},
 		{"", `a.b,meter=x\ y,k\==v\,w c\,d=1 0`, `|x y|a\.b.c\,d,k\==v\,w|0|1`, ""},
 		{"", "p,meter=1 w=-9223372036854775808i,v=9007199254740992u 0", "|1|p.w|0|-9.223372036854776e+18 |1|p.v|0|9.007199254740992e+15", ""},
-		{"", "p,meter=1 w=1 1\np,meter=1 w=2,wh=9007199254740993i 2\np,meter=1 w=3 3", "|1|p.w|1|1 |1|p.w|3|3", `line 2: field "wh": a float64 cannot hold 9007199254740993i`},
+		{"", "p,meter=1 w=1 1\np,meter=1 w=2,wh=9007199254740993i 2\np,meter=1 w=3 3", "|1|p.w|1|1 |1|p.w|2|2 |1|p.w|3|3", `line 2: field "wh": a float64 cannot hold 9007199254740993i`},
+		{"", `p,meter=1 kw=1,status="ok",v=2,n=18446744073709551615u 1`, "|1|p.kw|1|1 |1|p.v|1|2", `line 1: field "status": strings cannot be stored; send a number or a boolean; field "n": a float64`},
+		{"", "p,meter=1 kw=1,s=\"a\rb\" 1\n", "|1|p.kw|1|1", `field "s"`},
+		{"", `p,meter=1 kw=1,s="ok" 1767225600`, "", "set precision=s"},
+		{"", `p,meter=1 kw=1,n=99999999999999999999i,v=2 1`, "|1|p.kw|1|1 |1|p.v|1|2", `field "n"`},
+		{"", "p,meter=1 w=1 1\rp,meter=1 w=2 2\r", "", "CR alone"},
+		{"", "p,meter=1 w=1\rp,meter=1 w=2\r", "", "CR alone"},
+		{"", "# readings\rp,meter=1 w=1 1\r", "", "CR alone"},
+		{"", "p,meter=1 w=1,s=\"a\" 1\rp,meter=1 w=2 2\r", "", "CR alone"},
+		{"", "p,meter=1 w=1,s=\"a\"\rp,meter=1 w=2\r", "", "CR alone"},
+		{"", "p,meter=1 w=1 1\r", "|1|p.w|1|1", ""},
+		{"", "\rp,meter=1 w=1 1\n", "", "line 1"},
+		{"", "p,meter=1 w=1,v=1.2.3 1", "", `line 1: field "v"`},
+		{"", strings.Repeat("p,meter=1 w=1 1\r", 5000), "", "CR alone"},
+		{"", "p,meter=1 w=1 1 2", "", "line 1"},
+		{"", "p,meter=1 w=1 1 p,meter=1 w=1 2", "", "line 1"},
+		{"", "p,meter=1 w=1e999 1", "", "line 1"},
 		{"", "p,feeder=1 w=1", "", "line 1: no meter tag"},
 		{"", "p,meter=1,meter=2 w=1", "", `tag "meter" is given twice`},
 		{"", "p,meter=1 w=1," + strings.Repeat("x", 600) + "=2", "", "channel is 602 bytes long"},
@@ -64,6 +80,16 @@ func TestLines(t *testing.T) {
 		if strings.Join(points, " ") != c.points || !strings.Contains(refused, c.refused) || c.refused == "" && refused != "" {
 			t.Errorf("%.80q:\n got %q, %q\nwant %q, %q", c.text, points, refused, c.points, c.refused)
 		}
+	}
+}
+
+func TestLinesWithNoTimestampNeedATimeToGive(t *testing.T) {
+	p, got := newParser(""), recorder{}
+	p.Now = time.Time{}
+	// The last two have the shape of the first, or an escape, and so take other ways through the parser.
+	p.Parse([]byte("p,meter=1 w=1 1\np,meter=1 w=2\nq,meter=1 w=3\nq,meter=1 w\\=x=4"), true, &got, math.MaxInt)
+	if len(got) != 1 || strings.Count(p.Refused.Describe(maxListed, ";"), "no timestamp") != 3 {
+		t.Errorf("saved %q, and refused %v", got, p.Refused)
 	}
 }
 
@@ -123,7 +149,7 @@ func checkText(t interface{ Fatalf(string, ...any) }, text string, cut int) {
 }
 
 func TestReadersAgree(t *testing.T) {
-	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", "u", "e", "+", "true", " 12", "\n", "\r\n", `"`, `\`, " ", ",s=\"", "#", `\ `, `\,`, "é", "\xff", "1234567890123456"}
+	pieces := []string{"p,meter=1", "p,meter=1 w=1", ",a=b", " w=", "-", "1", ".5", "i", "u", "e", "+", "true", " 12", "\n", "\r\n", "\r", `"`, `\`, " ", ",s=\"", "#", `\ `, `\,`, "é", "\xff", "1234567890123456"}
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "pieces"), "")
 		for cut := range len(text) + 1 {

@@ -36,29 +36,23 @@ func ParsePrecision(name string) (Precision, error) {
 func (p Precision) String() string      { return precisions[p].name }
 func (p Precision) unit() time.Duration { return precisions[p].unit }
 
-// Unix seconds of the years that a wrong unit is recognised by.
-const (
-	year1971 = 31536000
-	year1990 = 631152000
-	year2100 = 4102444800
-)
-
 // nanoseconds refuses a timestamp that overflows, or that falls in 1970 and
 // would be a likely date in another unit.
 func (p Precision) nanoseconds(timestamp int64) (int64, error) {
 	high, size := bits.Mul64(uint64(max(timestamp, -timestamp)), uint64(p.unit()))
 	at, fits := timestamp*int64(p.unit()), high == 0 && size < keys.MaxTime
-	if fits && (at < 0 || at >= year1971*int64(time.Second)) {
+	if fits && !keys.In1970(at) {
 		return at, nil
 	}
 	problem := "is outside the years 1678 to 2261"
 	if fits {
 		problem = "falls in 1970"
 	}
-	for likely := Precision(0); likely.unit() <= time.Second; likely++ {
-		if seconds := timestamp / int64(time.Second/likely.unit()); seconds >= year1990 && seconds < year2100 {
+	unit, unitName := keys.LikelyUnit(timestamp)
+	for _, likely := range precisions {
+		if likely.unit == unit {
 			return 0, fmt.Errorf("timestamp %d %s with precision %s; it looks like %s, so set precision=%s",
-				timestamp, problem, p, unitNames[likely], likely)
+				timestamp, problem, p, unitName, likely.name)
 		}
 	}
 	if !fits {
@@ -66,5 +60,3 @@ func (p Precision) nanoseconds(timestamp int64) (int64, error) {
 	}
 	return at, nil
 }
-
-var unitNames = [...]string{"nanoseconds", "microseconds", "milliseconds", "seconds"}

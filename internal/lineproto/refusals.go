@@ -5,10 +5,10 @@ import (
 	"strings"
 )
 
-// maxListed bounds how many refused lines are described.
-const maxListed = 100
+// maxListed bounds how many refused lines are described, and maxReasonLength each description.
+const maxListed, maxReasonLength = 100, 300
 
-// Refusal says why one line gave no points.
+// Refusal says why one line, or some of its fields, gave no points.
 type Refusal struct {
 	Line   int    `json:"line"`
 	Reason string `json:"reason"`
@@ -25,7 +25,7 @@ type Refusals struct {
 func (r *Refusals) add(line int, reason error) {
 	r.Count++
 	if len(r.First) < maxListed {
-		r.First = append(r.First, Refusal{line, fmt.Sprintf("%.300s", reason)})
+		r.First = append(r.First, Refusal{line, fmt.Sprintf("%.*s", maxReasonLength, reason)})
 	}
 }
 

@@ -35,7 +35,7 @@ func FuzzCalls(f *testing.F) {
 	check(f, c.Init(f.Context(), client.InitOptions{}))
 	var points []client.Point
 	for i := range int64(3000) {
-		points = append(points, client.Point{Feeder: "1", Meter: string(rune('a' + i%3)), Channel: "w", Time: i * 1e10, Value: float64(i)})
+		points = append(points, client.Point{Feeder: "1", Meter: string(rune('a' + i%3)), Channel: "w", Time: 1e18 + i*1e10, Value: float64(i)})
 	}
 	check(f, c.Write(f.Context(), points))
 
@@ -45,7 +45,7 @@ func FuzzCalls(f *testing.F) {
 		f.Add(method, encoded)
 	}
 	span := keys.Feeders("1", "2")
-	selection := keys.Selection{Span: span, From: 1e10, To: 1e13, Channels: []string{"w"}}
+	selection := keys.Selection{Span: span, From: 1e18 + 1e10, To: 1e18 + 1e13, Channels: []string{"w"}}
 	add(protocol.MethodScan, &protocol.ScanRequest{Range: pointRange, Selection: selection})
 	for kind := digest.Summaries; kind <= digest.Channels; kind++ {
 		spec := &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: 3600, Zone: []digest.Shift{{}, {At: 9000, Offset: 3600}}}}

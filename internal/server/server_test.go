@@ -86,7 +86,7 @@ func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 		for meter := range meters {
 			points = append(points, client.Point{
 				Feeder: strconv.Itoa(meter / 20), Meter: strconv.Itoa(meter), Channel: "w",
-				Time: int64(reading) * 1e10, Value: value(meter, reading),
+				Time: 1e18 + int64(reading)*1e10, Value: value(meter, reading),
 			})
 		}
 		if err := c.Write(ctx, points); err != nil {
@@ -108,7 +108,7 @@ func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 			for i, at := range columns.Times {
 				meter, reading := seen/readings, seen%readings
 				got := fmt.Sprint(columns.Meter, at, columns.Values[i])
-				if want := fmt.Sprint(strconv.Itoa(meter), int64(reading)*1e10, value(meter, reading)); got != want {
+				if want := fmt.Sprint(strconv.Itoa(meter), 1e18+int64(reading)*1e10, value(meter, reading)); got != want {
 					t.Fatalf("point %d is %s, want %s", seen, got, want)
 				}
 				seen++
@@ -124,7 +124,7 @@ func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 	const dense = 50_000
 	points := make([]client.Point, dense)
 	for i := range points {
-		points[i] = client.Point{Feeder: "100", Meter: "dense", Channel: "w", Time: int64(i) * 1e9, Value: math.Sqrt(float64(i))}
+		points[i] = client.Point{Feeder: "100", Meter: "dense", Channel: "w", Time: 1e18 + int64(i)*1e9, Value: math.Sqrt(float64(i))}
 	}
 	if err := c.Write(ctx, points); err != nil {
 		t.Fatal(err)
