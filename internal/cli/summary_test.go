@@ -165,7 +165,7 @@ func TestSummaryResumesOnAnotherKeeper(t *testing.T) {
 	}
 	defer c.Close()
 	const buckets, perBucket = 300_000, 3
-	var batch client.Batch
+	batch := client.Batch{TrustTimes: true}
 	for i := range int64(buckets * perBucket) {
 		_ = batch.Add(client.Point{Feeder: "1", Meter: "1", Channel: "w", Time: i * 1e9, Value: float64(i)}) // the names are sound
 	}

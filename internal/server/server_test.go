@@ -130,7 +130,7 @@ func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 5 {
-		rows := c.Query(ctx, client.Query{Meters: []string{"dense"}, From: time.Unix(0, 0), To: time.Unix(dense, 0)})
+		rows := c.Query(ctx, client.Query{Meters: []string{"dense"}, From: time.Unix(1e9, 0), To: time.Unix(1e9+dense, 0)})
 		var got []client.Point
 		for rows.Next() {
 			for i, at := range rows.Columns().Times {
