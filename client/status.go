@@ -57,6 +57,8 @@ type Info struct {
 	Version string `json:"version"`
 	// Cluster is the cluster's id. It is empty until the node belongs to one.
 	Cluster string `json:"cluster"`
+	// Unjoined then says why not, and what to do.
+	Unjoined string `json:"unjoined,omitempty"`
 	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
 	FeederTag string `json:"feeder_tag"`
 	MeterTag  string `json:"meter_tag"`
@@ -71,5 +73,5 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 		return Info{}, err
 	}
 	settings := hello.Settings
-	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
+	return Info{Node: Node(hello.Node), Version: hello.Version, Cluster: settings.ID, Unjoined: hello.Unjoined, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag}, nil
 }

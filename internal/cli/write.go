@@ -45,7 +45,7 @@ func writeCommand() *cobra.Command {
 			return err
 		}
 		if info.Cluster == "" {
-			return errors.New("the node belongs to no cluster yet; a new cluster needs `meterline init`")
+			return errors.New("the node " + info.Unjoined)
 		}
 		parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
 

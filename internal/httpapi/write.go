@@ -116,7 +116,7 @@ func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info
 		return nil, err
 	}
 	if info.Cluster == "" {
-		return nil, errors.New("this node belongs to no cluster yet; a new cluster needs `meterline init`")
+		return nil, errors.New("this node " + info.Unjoined)
 	}
 	a.info.Store(&info)
 	return &info, nil

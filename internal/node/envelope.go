@@ -32,8 +32,10 @@ type Greeting struct {
 	// Asking wants a Greeting in return.
 	Asking   bool
 	Settings cluster.Settings
-	// Knock goes only to the sender's seeds. Answer returns it, and so shows a seed whatever it calls itself.
+	// Knock goes only to the sender's seeds, and Answer returns it.
 	Knock, Answer uint64
+	// Unsure says that a sender with no cluster may be about to join one.
+	Unsure bool
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string

@@ -297,9 +297,9 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Asking"
-	o = append(o, 0x8a, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+	o = append(o, 0x8b, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Asking)
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -314,6 +314,9 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Answer"
 	o = append(o, 0xa6, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Answer)
+	// string "Unsure"
+	o = append(o, 0xa6, 0x55, 0x6e, 0x73, 0x75, 0x72, 0x65)
+	o = msgp.AppendBool(o, z.Unsure)
 	// string "Seeking"
 	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
@@ -393,6 +396,12 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Answer, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Answer")
+				return
+			}
+		case "Unsure":
+			z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsure")
 				return
 			}
 		case "Seeking":
@@ -490,7 +499,7 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Greeting) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

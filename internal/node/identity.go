@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"meterline/internal/cluster"
 	"meterline/internal/format"
 	"meterline/internal/vfs"
+	"meterline/internal/wal"
 )
 
 // The files and folders of a node's folder.
@@ -56,6 +58,16 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 	}
 	self.Name = id.Name
 	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag}, nil
+}
+
+// checkOwnership refuses data that belongs to no known cluster. Every cluster has the
+// same first ranges, so the node would offer them to whichever it joined.
+func (n *Node) checkOwnership() error {
+	seated := slices.ContainsFunc(n.Log.Groups(), func(g *wal.Group) bool { return len(g.Meta()) > 0 })
+	if n.settings.ID == "" && (seated || len(n.Stores.Stores()) > 0) {
+		return fmt.Errorf("the folder holds data but no %s, which says whose it is; put that file back, or empty the folder to join as a new disk", identityFile)
+	}
+	return nil
 }
 
 func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {

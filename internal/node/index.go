@@ -76,7 +76,7 @@ func (n *Node) Status() protocol.StatusReply {
 	status.Cluster = n.settings.ID
 	reply := protocol.StatusReply{Status: status}
 	if n.settings.ID == "" {
-		reply.Fault = n.fault(protocol.Unavailable, "belongs to no cluster yet; run `meterline init`, or check --join")
+		reply.Fault = n.fault(protocol.Unavailable, n.Unjoined())
 	} else if !ok {
 		reply.Fault = n.fault(protocol.Unavailable, "has yet to hear from the rest of the cluster")
 	}

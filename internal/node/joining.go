@@ -26,7 +26,9 @@ const (
 // joining is a node's way into a cluster: by meeting a member, or by founding one.
 type joining struct {
 	settings cluster.Settings
-	seeds    []string
+	seeds    seeds
+	// called means that a cluster has spoken to this node before it joined one.
+	called bool
 	// required and joined are Config.Cluster and Config.Joined.
 	required string
 	joined   func(cluster string)
@@ -57,12 +59,15 @@ func (n *Node) admit(e *Envelope) bool {
 	from, ours := e.Header.From, n.settings.ID
 	switch {
 	case from.Name == n.Self.Name:
+		if e.Greeting != nil {
+			n.seeds.noteAnswer(e.Greeting.Knock, false)
+		}
 		return false // a seed address that is this node's own
 	case e.Cluster == ours:
 	case e.Cluster == "":
 		n.greet(from, Greeting{})
 	case ours == "" && !n.follows(e):
-		if n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
+		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
 			n.warnRarely("ignoring a cluster that --join does not lead to; to join it, add the address of a live node", "node", from.Name, "address", from.Addr)
 		}
 		return false
@@ -86,10 +91,22 @@ func (n *Node) admit(e *Envelope) bool {
 // follows reports whether a node with no cluster may join the sender's. Any cluster may
 // call at an address that one of its nodes once had, so it must be one that this node has sought.
 func (n *Node) follows(e *Envelope) bool {
-	return e.Greeting != nil && e.Greeting.Answer == n.knock() || e.Cluster == n.claimedFor || n.hasMet(e.Header.From.Name)
+	return e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || n.hasMet(e.Header.From.Name)
 }
 
-func (n *Node) knock() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) }
+// Unjoined says why the node has no cluster, and what to do. It is empty once it has one.
+// It advises init only where no sign of a cluster is left, since a second founding splits the data.
+func (n *Node) Unjoined() string {
+	switch unheard := n.seeds.unheard(); {
+	case n.settings.ID != "":
+		return ""
+	case n.called:
+		return "has yet to join a cluster; one is calling it, so put the address of a live node in --join"
+	case unheard != "":
+		return "has yet to join a cluster; it is waiting for " + unheard + " to answer or to join one, so check --join"
+	}
+	return "belongs to no cluster yet; a new cluster needs `meterline init`"
+}
 
 func (j *joining) hasMet(name string) bool {
 	return slices.ContainsFunc(j.met, func(m cluster.Node) bool { return m.Name == name })
@@ -105,7 +122,7 @@ func (n *Node) warnRarely(message string, details ...any) {
 func (n *Node) greet(to cluster.Node, g Greeting) {
 	g.Settings = n.settings
 	if n.settings.ID == "" {
-		g.Met = n.met
+		g.Met, g.Unsure = n.met, n.called || n.seeds.silent()
 	}
 	n.post.addGreeting(to, &g)
 }
@@ -128,6 +145,7 @@ func (n *Node) join(settings cluster.Settings) {
 		n.logger.Error("cannot join the cluster", "error", err)
 		return
 	}
+	_ = n.disk.Remove(hintsFile) // any is from before, and only a hint
 	// Seeds that get no seat, and name only each other, would otherwise never find the tree.
 	for _, node := range n.met {
 		n.index.AddContact(node.Addr)
@@ -142,6 +160,7 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.peers.Suggest(node)
 		n.meet(node)
 	}
+	n.seeds.noteAnswer(g.Answer, g.Unsure)
 	reply := Greeting{Answer: g.Knock}
 	for _, name := range g.Seeking {
 		if node, ok := n.peers.Heard(name); ok {
@@ -201,9 +220,9 @@ func (n *Node) tickJoining() {
 	if n.now < n.greetAt {
 		return
 	}
-	g := Greeting{Asking: true, Knock: n.knock()}
+	g := Greeting{Asking: true}
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
-		n.greetAt, g.Seeking, g.Knock = n.now+seekEvery, n.peers.Missing(), 0
+		n.greetAt, g.Seeking = n.now+seekEvery, n.peers.Missing()
 		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
 		if partners := n.peers.Partners(); len(g.Seeking) <= len(partners) && n.Ready() {
 			if len(g.Seeking) > 0 {
@@ -212,10 +231,9 @@ func (n *Node) tickJoining() {
 			return
 		}
 	}
-	for _, addr := range n.seeds {
-		if addr != n.Self.Addr {
-			n.greet(cluster.Node{Addr: addr}, g)
-		}
+	for i, addr := range n.seeds.addrs {
+		g.Knock = n.seeds.knock(i)
+		n.greet(cluster.Node{Addr: addr}, g)
 	}
 }
 

@@ -68,6 +68,8 @@ type HelloReply struct {
 	Node     cluster.Node
 	Settings cluster.Settings
 	Version  string
+	// Unjoined says why the node has no cluster, and what to do.
+	Unjoined string
 }
 
 // LocateRequest is one hop of a search for the range that holds Key.

@@ -123,9 +123,9 @@ func (z *Fault) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HelloReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -141,6 +141,9 @@ func (z *HelloReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendString(o, z.Version)
+	// string "Unjoined"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x6a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendString(o, z.Unjoined)
 	return
 }
 
@@ -180,6 +183,12 @@ func (z *HelloReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
+		case "Unjoined":
+			z.Unjoined, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unjoined")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,7 +203,7 @@ func (z *HelloReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HelloReply) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 9 + z.Settings.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Version)
+	s = 1 + 5 + z.Node.Msgsize() + 9 + z.Settings.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Version) + 9 + msgp.StringPrefixSize + len(z.Unjoined)
 	return
 }
 

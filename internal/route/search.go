@@ -86,7 +86,7 @@ func (s *search) follow(addr string, reply *protocol.LocateReply) {
 	s.env.router.learn(addr, reply.Routes...)
 	s.env.router.noteNodes(reply.Peers)
 	if len(reply.Routes) == 0 {
-		s.complaints.note(addr, "knows no range (has the cluster been founded with `meterline init`?)")
+		s.complaints.note(addr, "knows no range yet (`meterline status` says why)")
 	} else if best := &reply.Routes[0]; reply.Owner && best.Span.Contains(s.key) {
 		if s.owner == nil || s.owner.Generation() <= best.Generation() {
 			s.owner = best
