@@ -53,9 +53,7 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 	chromium := findChromium(t)
 	s := startSecured(t)
 	load(t, s.client)
-	b := openTab(t, chromium, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyPin(t)))
-	b.do(chromedp.Navigate(fmt.Sprintf("https://anyone:%s@%s/", s.token(t, "read"), s.addrs[0])))
-	b.see("#health", "Healthy")
+	b := s.openConsole(t, chromium)
 	b.see("#suggestions", "Feeder 14")
 
 	b.run("the keyboard zooms from 90 days to single readings", func(b tab) {
@@ -84,6 +82,16 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		defer s.summary.Store(nil)
 		if file := b.download("#downloads a[href*='/v1/summary']"); file != "" {
 			b.t.Errorf("the browser kept %q", file)
+		}
+	})
+
+	b.run("a download of readings that breaks off midway leaves no file", func(b tab) {
+		s.cutAfter.Store(5000)
+		defer s.cutAfter.Store(0)
+		for _, link := range []string{"#downloads a[download$='power.kw.csv']", "#downloads a[download$='.arrows']"} {
+			if file := b.download(link); file != "" {
+				b.t.Errorf("the browser kept %d bytes from %s", len(file), link)
+			}
 		}
 	})
 
@@ -154,6 +162,43 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.seeNo("#answer-notice *, #stamp:not([hidden])")
 	})
 
+	b.run("with one node down the advice is to start it", func(b tab) {
+		b.visit("#cluster")
+		s.stops[4]()
+		b.see("#problems", "no answer from "+s.addrs[4]+"; start it")
+		b.see("#range", "no answer from "+s.addrs[4]+"; start it")
+		if page := b.text("body"); strings.Contains(page, "forget") {
+			b.t.Errorf("forgetting a node mends nothing here: %s", page)
+		}
+		s.start(t, 4)
+		b.see("#health", "Healthy")
+		b.see("#range", "healthy")
+		b.seeNo("#cluster .notice")
+	})
+
+	for _, page := range []struct{ view, selector, during, after string }{
+		{"#readings?meter=8813&last=30d", "#answer", "PARTIAL ANSWER", "Readings CSV"},
+		{"#readings", "#welcome", "This list is partial", "Feeder 14"},
+		{"#cluster?meter=8812", "#path", "could not be read in full", "Search for feeder 14"},
+	} {
+		b.run("warnings end with the outage on "+page.view, func(b tab) {
+			for _, stop := range s.stops[2:] {
+				stop()
+			}
+			b.see("#health", "unavailable")
+			b.visit(page.view)
+			b.see(page.selector, page.during)
+			for i := 2; i < len(s.addrs); i++ {
+				s.start(t, i)
+			}
+			b.see(page.selector, page.after)
+			b.see("#health", "Healthy")
+			b.until("the warnings to go", func() bool {
+				return b.text(".notice, .stamp, #path .bad") == "" && !strings.Contains(strings.ToLower(b.text("body")), "partial")
+			})
+		})
+	}
+
 	b.run("an outage shows on every page", func(b tab) {
 		for _, stop := range s.stops[2:] {
 			stop()
@@ -206,6 +251,16 @@ func TestBrowserAtFullSize(t *testing.T) {
 		}
 	}
 	chosen(0)
+
+	// With more than 16 nodes in view there is no row for each, but every leader is named.
+	b.see("#tree", "nodes in view")
+	for i := range 10 {
+		if column := b.text("#range-" + m.routes[i].ID.String() + " text"); !strings.Contains(column, m.routes[i].Seats[0].Node.Name) {
+			t.Errorf("range %d is led by %s, and its column says %q", i, m.routes[i].Seats[0].Node.Name, column)
+		}
+	}
+	m.stopSeats(3, 1)
+	b.see("#range-"+m.routes[3].ID.String()+" text", "no leader")
 
 	b.do(chromedp.SetValue("#trace select", "feeder"), chromedp.SendKeys("#trace input", "41234"+kb.Enter))
 	b.see("#path", "points to")

@@ -1,11 +1,12 @@
 // Package console serves the web console: a static page that is embedded in the
-// binary, and the two endpoints that only it needs. It charts readings through
+// binary, and the endpoints that only it needs. It charts readings through
 // the public HTTP interface, so it has no more rights than its user.
 package console
 
 import (
 	"context"
 	"embed"
+	"encoding/json"
 	"io/fs"
 	"net/http"
 	"path"
@@ -44,6 +45,7 @@ func Register(cluster Cluster, route func(pattern, methods string, right auth.Ri
 	e := &explorer{cluster: cluster, places: make(chan struct{}, maxExplorations)}
 	route("/{$}", http.MethodGet, auth.Read, func(w http.ResponseWriter, _ *http.Request) { serveAsset(w, "index.html") })
 	route("/console/assets/{name...}", http.MethodGet, auth.Read, func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r.PathValue("name")) })
+	route("/console/window", http.MethodGet, auth.Read, serveWindow)
 	route("/console/ranges", http.MethodGet, auth.Read, handler(e, e.ranges))
 	route("/console/search", http.MethodGet, auth.Read, handler(e, e.search))
 }
@@ -56,14 +58,24 @@ func serveAsset(w http.ResponseWriter, name string) {
 	}
 	w.Header().Set("Content-Security-Policy", policy)
 	w.Header().Set("Referrer-Policy", "no-referrer")
-	send(w, contentTypes[path.Ext(name)], content)
+	send(w, http.StatusOK, contentTypes[path.Ext(name)], content)
 }
 
 // slowReader is how long a browser has to take an answer.
 const slowReader = 30 * time.Second
 
-func send(w http.ResponseWriter, contentType string, content []byte) {
+func sendJSON[T any](w http.ResponseWriter, status int, answer T) {
+	body, err := json.Marshal(answer)
+	if err != nil {
+		transport.Refuse(w, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	send(w, status, "application/json; charset=utf-8", body)
+}
+
+func send(w http.ResponseWriter, status int, contentType string, content []byte) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(slowReader))
 	w.Header().Set("Content-Type", contentType)
+	w.WriteHeader(status)
 	_, _ = w.Write(content) // fails only if the caller has gone
 }

@@ -3,7 +3,6 @@ package console
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -40,13 +39,9 @@ func handler[T client.Survey | search](e *explorer, answer func(context.Context,
 			<-e.places
 		default:
 		}
-		var body []byte
-		if err == nil {
-			body, err = json.Marshal(result)
-		}
 		switch {
 		case err == nil:
-			send(w, "application/json; charset=utf-8", body)
+			sendJSON(w, http.StatusOK, result)
 		case errors.Is(err, client.ErrInvalid):
 			transport.Refuse(w, http.StatusBadRequest, err.Error())
 		default:

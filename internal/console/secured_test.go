@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -19,6 +20,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"meterline/client"
 	"meterline/internal/auth"
 	"meterline/internal/cluster"
@@ -30,10 +33,14 @@ import (
 type secured struct {
 	secrets string
 	addrs   []string
-	stops   []context.CancelFunc
-	client  *client.Client
+	dirs    []string
+	// stops wait until their node has ended.
+	stops  []func()
+	client *client.Client
 	// summary, if set, answers in place of /v1/summary.
 	summary atomic.Pointer[http.HandlerFunc]
+	// cutAfter, if set, is the bytes after which the connection of a real answer from /v1/points breaks.
+	cutAfter atomic.Int64
 }
 
 func startSecured(t *testing.T) *secured {
@@ -50,25 +57,12 @@ func startSecured(t *testing.T) *secured {
 		must(t, err)
 		listeners, s.addrs = append(listeners, listener), append(s.addrs, listener.Addr().String())
 	}
-	var nodes sync.WaitGroup
-	quiet := slog.New(slog.DiscardHandler)
-	for i, addr := range s.addrs {
-		ctx, stop := context.WithCancel(t.Context())
-		s.stops = append(s.stops, stop)
-		config := server.Config{
-			Dir: t.TempDir(), Listen: addr, Join: s.addrs[:2], Credentials: filepath.Join(s.secrets, auth.NodeFolder), Logger: quiet,
-			HTTP: func(g server.Gateway) http.Handler {
-				return s.intercept(httpapi.New(httpapi.Config{Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard, Logger: quiet}))
-			},
-		}
+	s.stops = make([]func(), len(s.addrs))
+	for i := range s.addrs {
+		s.dirs = append(s.dirs, t.TempDir())
 		must(t, listeners[i].Close())
-		nodes.Go(func() {
-			if err := server.Run(ctx, config); err != nil {
-				t.Error(err)
-			}
-		})
+		s.start(t, i)
 	}
-	t.Cleanup(nodes.Wait)
 
 	var err error
 	s.client, err = client.New(client.Config{Addrs: s.addrs, Credentials: filepath.Join(s.secrets, "admin")})
@@ -80,8 +74,57 @@ func startSecured(t *testing.T) *secured {
 	return s
 }
 
+// start runs node i until it is stopped, or t ends.
+func (s *secured) start(t *testing.T, i int) {
+	quiet := slog.New(slog.DiscardHandler)
+	config := server.Config{
+		Dir: s.dirs[i], Listen: s.addrs[i], Join: s.addrs[:2], Credentials: filepath.Join(s.secrets, auth.NodeFolder), Logger: quiet,
+		HTTP: func(g server.Gateway) http.Handler {
+			return s.intercept(httpapi.New(httpapi.Config{Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard, Logger: quiet}))
+		},
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var node sync.WaitGroup
+	node.Go(func() {
+		if err := server.Run(ctx, config); err != nil {
+			t.Error(err)
+		}
+	})
+	s.stops[i] = func() {
+		stop()
+		node.Wait()
+	}
+	t.Cleanup(node.Wait)
+}
+
+// cutWriter breaks the connection once so many bytes have been sent.
+type cutWriter struct {
+	http.ResponseWriter
+	left int
+}
+
+func (w *cutWriter) Write(p []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(p[:min(len(p), w.left)])
+	if w.left -= n; w.left == 0 {
+		_ = http.NewResponseController(w.ResponseWriter).Flush()
+		panic(http.ErrAbortHandler)
+	}
+	return n, err
+}
+
+// openConsole logs in to the first node, from a browser whose own zone is not UTC.
+func (s *secured) openConsole(t *testing.T, chromium string) tab {
+	b := openTab(t, chromium, chromedp.Flag("ignore-certificate-errors-spki-list", s.keyPin(t)), chromedp.Env("TZ=America/New_York"))
+	b.do(chromedp.Navigate(fmt.Sprintf("https://anyone:%s@%s/", s.token(t, "read"), s.addrs[0])))
+	b.see("#health", "Healthy")
+	return b
+}
+
 func (s *secured) intercept(api http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if left := s.cutAfter.Load(); left > 0 && r.URL.Path == "/v1/points" {
+			w = &cutWriter{w, int(left)}
+		}
 		if summary := s.summary.Load(); summary != nil && r.URL.Path == "/v1/summary" {
 			(*summary)(w, r)
 		} else {

@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 )
 
 // tab is a page in a headless Chromium.
@@ -98,6 +99,13 @@ func (b tab) visit(fragment string) {
 func (b tab) press(keys string) {
 	b.t.Helper()
 	b.do(chromedp.KeyEvent(keys))
+}
+
+// enter replaces what a field holds, as a user would.
+func (b tab) enter(name, text string) {
+	b.t.Helper()
+	b.evaluate(`((field) => (field.focus(), field.select()))(document.querySelector("section:not([hidden]) [name=%s]"))`, name)
+	b.press(kb.Backspace + text)
 }
 
 // shortcut sends a key as one event, so that the page can keep it from being typed.

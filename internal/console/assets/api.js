@@ -9,6 +9,14 @@ export function address(path, parameters = {}) {
   return `${location.origin}${path}?${new URLSearchParams(given)}`;
 }
 
+// Refusal is a fault in what was asked, so asking again cannot help. Its body is the node's answer, if that refused.
+export class Refusal extends Error {
+  constructor(message, body = {}) {
+    super(message);
+    this.body = body;
+  }
+}
+
 // get returns a whole JSON answer, or throws an Error that is fit to show.
 export async function get(path, parameters, signal, patience = PATIENCE_MS) {
   const deadline = AbortSignal.timeout(patience);
@@ -19,6 +27,7 @@ export async function get(path, parameters, signal, patience = PATIENCE_MS) {
     .catch(explain(`The node at ${location.host} cannot be reached. Any other node serves the console too.`));
   const body = await response.json()
     .catch(explain(response.ok ? "The answer was cut short, so none of it is shown." : `The node answered with status ${response.status}.`));
+  if (response.status === 400) throw new Refusal(body.message, body);
   if (!response.ok) throw new Error(body.message ?? `The node answered with status ${response.status}.`);
   signal?.throwIfAborted();
   return body;

@@ -1,30 +1,21 @@
 // Draws a series with uPlot. The chart never zooms by itself: it asks for a new window.
 
 import { fill, html } from "./dom.js";
-import { moment, rounded } from "./format.js";
+import { rounded } from "./format.js";
+import { median } from "./window.js";
 
 // The line breaks where the pause between rows is this many times the usual one.
 const GAP = 2.5;
 const FONT = "12px Inter, system-ui, sans-serif";
-const DAY = 86_400_000;
-
-// Each is [least step, label, then what to add when the year, month, day, hour, minute or second changes, mode].
-const TIME_LABELS = [
-  [365 * DAY, "{YYYY}", null, null, null, null, null, null, 1],
-  [28 * DAY, "{MMM}", "\n{YYYY}", null, null, null, null, null, 1],
-  [DAY, "{D} {MMM}", "\n{YYYY}", null, null, null, null, null, 1],
-  [60_000, "{HH}:{mm}", "\n{D} {MMM}", null, "\n{D} {MMM}", null, null, null, 1],
-  [1000, "{HH}:{mm}:{ss}", "\n{D} {MMM}", null, "\n{D} {MMM}", null, null, null, 1],
-  [1, "{mm}:{ss}.{fff}", "\n{D} {MMM} {HH}h", null, "\n{D} {MMM} {HH}h", null, null, null, 1],
-];
+const TICK_WIDTH = 90;
 
 // Beyond this, the span of an axis would overflow.
 export const drawable = (value) => typeof value === "number" && Math.abs(value) < 1e300;
 
 // withGaps puts a null row wherever readings are absent, so that no line is drawn across.
 function withGaps({ rows, bucket = 0 }) {
-  const pauses = rows.slice(1).map((row, i) => row.time - rows[i].time).sort((a, b) => a - b);
-  const usual = Math.max(pauses[pauses.length >> 1] ?? 0, bucket, 1);
+  const pauses = rows.slice(1).map((row, i) => row.time - rows[i].time);
+  const usual = Math.max(median(pauses) ?? 0, bucket, 1);
   return rows.flatMap((row, i) => (i > 0 && row.time - rows[i - 1].time > GAP * usual ? [{ time: row.time - usual }, row] : [row]));
 }
 
@@ -67,10 +58,12 @@ export class Chart {
     this.#plot = this.#shown = null;
   }
 
-  show(series, window, zone) {
+  show(series, window) {
     this.clear();
-    this.#shown = [series, window, zone];
-    const rows = withGaps(series);
+    this.#shown = [series, window];
+    const rows = withGaps({ ...series, rows: series.rows.filter((row) => row.drawn !== false) });
+    let ticks = [];
+    const tickTimes = (u) => (ticks = window.clock.ticks(window, u.width / TICK_WIDTH)).map((tick) => tick.time);
     const column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] : null));
     // A bucket is drawn at its middle, or as near as the window allows.
     const times = rows.map((row) => Math.min(Math.max(row.time + (series.bucket ?? 0) / 2, window.from), window.to));
@@ -82,14 +75,12 @@ export class Chart {
 
     this.#plot = new uPlot({
       ...this.#size(),
-      ms: 1,
       padding: [8, 24, 0, 0],
-      tzDate: (time) => uPlot.tzDate(new Date(time), zone),
       legend: { show: false },
-      scales: { x: { range: [window.from, window.to] } },
+      scales: { x: { time: false, range: [window.from, window.to] } },
       axes: [
-        { ...axis, space: 90, size: 42, values: TIME_LABELS },
-        { ...axis, space: 44, values: (_, ticks) => ticks.map(rounded), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
+        { ...axis, size: 42, splits: tickTimes, values: () => ticks.map((tick) => tick.label) },
+        { ...axis, space: 44, values: (_, levels) => levels.map(rounded), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
       ],
       series: [
         {},
@@ -106,18 +97,18 @@ export class Chart {
       },
       hooks: {
         setSelect: [(u) => u.select.width > 0 && this.#select(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
-        setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, zone)],
+        setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, window.clock)],
       },
     }, [times, values, column("max"), column("min")], this.#element);
     this.#tooltip.hidden = true;
     this.#plot.over.append(this.#tooltip);
   }
 
-  #describe(u, row, headings, zone) {
+  #describe(u, row, headings, clock) {
     const tip = this.#tooltip;
     tip.hidden = !row?.cells;
     if (tip.hidden) return;
-    fill(tip, html("b", {}, moment(row.time, zone)), headings.map((heading, i) => html("p", {}, `${heading} `, html("b", {}, row.cells[i]))));
+    fill(tip, html("b", {}, clock.text(row.time)), headings.map((heading, i) => html("p", {}, `${heading} `, html("b", {}, row.cells[i]))));
     const fits = u.cursor.left + tip.offsetWidth + 14 < u.over.clientWidth;
     tip.style.left = `${fits ? u.cursor.left + 14 : u.cursor.left - tip.offsetWidth - 14}px`;
   }

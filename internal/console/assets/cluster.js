@@ -94,9 +94,11 @@ function markChosen() {
 
 async function trace(view, signal) {
   const of = JSON.stringify([view.feeder, view.meter]);
-  if (traced?.of === of) return;
-  traced = null;
-  fill(byId("path"));
+  if (traced?.of === of && !traced.troubled) return;
+  if (traced?.of !== of) {
+    traced = null;
+    fill(byId("path"));
+  }
   traced = { of, ...(subjectOf(view) ? await fetchSearches(view, signal) : { searches: [] }) };
   const rangeLink = ({ id, start }) => html("a", { href: link("cluster", { ...view, around: start, level: null }) }, id.slice(0, 7));
   fill(byId("path"), pathView(traced, rangeLink));
@@ -110,10 +112,13 @@ function survey(view) {
     draw();
   };
   surveying.run(async (signal) => {
+    if (view.measure !== undefined && !Object.hasOwn(MEASURES, view.measure)) {
+      throw new Error(`measure: ${JSON.stringify(view.measure)} is not one of ${Object.keys(MEASURES).join(", ")}`);
+    }
     await trace(view, signal);
     const around = view.around ?? traced.searches.at(-1)?.found?.start;
     const lowest = Number(view.level ?? 0);
-    const found = await get("/console/ranges", { around, level: lowest, count: columnsIn(tree.clientWidth) }, signal);
+    const found = await get("/console/ranges", { around, level: view.level, count: columnsIn(tree.clientWidth) }, signal);
     shown = { survey: found, lowest };
     settle();
   }, (error) => {

@@ -1,5 +1,9 @@
 // Numbers and times in words. The words are English, so the digits are too.
 
+import { Clock } from "./clock.js";
+
+const UTC = new Clock("UTC", [{ at: 0, offset: 0 }]);
+
 const formatter = (options) => new Intl.NumberFormat("en", options).format;
 
 export const whole = formatter({ maximumFractionDigits: 0 });
@@ -29,23 +33,14 @@ export const wait = (nanoseconds) => `${Number((nanoseconds / 1e6).toPrecision(2
 
 export const idText = (id) => (id === "" ? "(none)" : id);
 
-export const subjectText = ({ kind, id }) => `${kind === "meter" ? "Meter" : "Feeder"} ${idText(id)}`;
+export const subjectText = ({ kind, id, feeder }) =>
+  `${kind === "meter" ? "Meter" : "Feeder"} ${idText(id)}${feeder === undefined ? "" : ` under feeder ${idText(feeder)}`}`;
 
 export const LOCAL_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone ?? "UTC";
 
-const clocks = new Map();
-
-// moment gives a time as 2026-01-31 14:05:09, with milliseconds if it has any.
-export function moment(ms, timeZone) {
-  // Swedish dates are written in ISO order.
-  if (!clocks.has(timeZone)) clocks.set(timeZone, new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium", timeZone }));
-  const fraction = new Date(ms).getUTCMilliseconds();
-  return clocks.get(timeZone).format(ms) + (fraction ? `.${String(fraction).padStart(3, "0")}` : "");
-}
-
 // boundText spells out the time in a range's bound, and drops its quotes where that is unambiguous.
 export const boundText = (bound) => bound.replace(/("(?:[^"\\]|\\.)*")(?: at (-?\d+))?/g, (_, name, nanoseconds) =>
-  name.replace(/^"([\w.-]+)"$/, "$1") + (nanoseconds ? ` at ${moment(nanoseconds / 1e6, "UTC")} UTC` : ""));
+  name.replace(/^"([\w.-]+)"$/, "$1") + (nanoseconds ? ` at ${UTC.text(nanoseconds / 1e6)} UTC` : ""));
 
 export const ROOT_LEVEL = 15;
 

@@ -2,12 +2,14 @@
 
 export function current() {
   const [page, query] = location.hash.slice(1).split(/\?(.*)/s);
-  return { page: page === "cluster" ? page : "readings", view: Object.fromEntries(new URLSearchParams(query)) };
+  const parts = new URLSearchParams(query), names = [...parts.keys()];
+  const twice = names.find((name, i) => names.indexOf(name) < i);
+  return { page: page === "cluster" ? page : "readings", view: Object.fromEntries(parts), twice };
 }
 
 export function link(page, view) {
   const query = new URLSearchParams(Object.entries(view).filter(([, value]) => value != null)).toString();
-  return `#${page}${query && "?"}${query}`;
+  return `#${page}${query && "?"}${query.replace(/%3A|%2F/g, decodeURIComponent)}`;
 }
 
 // go shows a view, afresh if it is the current one.
@@ -29,10 +31,16 @@ export function redirect(parts) {
   location.replace(link(page, { ...view, ...parts }));
 }
 
-// subjectOf returns the meter or feeder that a view names, if any.
+// extend is redirect for parts that the view lacks. It leaves the rest of the address as it was typed.
+export function extend(parts) {
+  const added = link(current().page, parts), [, typed] = location.hash.split(/\?(.*)/s);
+  location.replace(typed ? added.replace("?", () => `?${typed}&`) : added);
+}
+
+// subjectOf returns the meter or feeder that a view names, if any. A meter may be narrowed to one feeder.
 export function subjectOf(view) {
   const kind = ["meter", "feeder"].find((name) => name in view);
-  return kind && { kind, id: view[kind] };
+  return kind && { kind, id: view[kind], feeder: kind === "meter" ? view.feeder : undefined };
 }
 
 // onSubject wires a form that asks for a meter or a feeder. As in queries, "" is the empty feeder.

@@ -57,5 +57,7 @@ addEventListener("keydown", (event) => {
 addEventListener("hashchange", route);
 
 setTheme();
-route();
+// A view that was typed with no #readings before its ? is still the view that was meant.
+if (location.search && !location.hash) location.replace(`/#readings${location.search}`);
+else route();
 watchHealth(cluster.heardStatus);

@@ -8,14 +8,17 @@ const MAX_FEEDERS = 3;
 const MAX_HOPS_SHOWN = 12;
 
 // fetchSearches follows a meter as a query does: to the directory, then to each of its feeders.
+// Troubled searches met an outage, and must be made again, or their warnings would outlast it.
 export async function fetchSearches({ feeder, meter }, signal) {
   const search = (sought) => get("/console/search", sought, signal);
-  if (feeder !== undefined) return { searches: [await search({ feeder, meter })] };
+  const judged = (searches, remark) =>
+    ({ searches, remark, troubled: Boolean(remark) || searches.some(({ failure, found, hops }) => failure || found.silent || hops?.some((hop) => !hop.answered)) });
+  if (feeder !== undefined) return judged([await search({ feeder, meter })]);
   const [directory, listing] = await Promise.all([search({ meter }), read("/v1/meters", { meter: literal(meter), limit: MAX_FEEDERS }, signal)]);
   const points = await Promise.all(listing.meters.map(search));
   const remark = listing.partial ? "The directory could not be read in full, so this meter's points may lie elsewhere too."
     : points.length === 0 && "The directory has no such meter.";
-  return { searches: [directory, ...points], remark };
+  return judged([directory, ...points], remark);
 }
 
 // numberedHops counts through all the searches, as the tree's markers do.

@@ -1,35 +1,57 @@
 // The readings page: one channel of a meter or a feeder, over a window.
 
-import { address, Latest } from "./api.js";
+import { address, Latest, Refusal } from "./api.js";
 import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
-import { boundText, counted, idText, LOCAL_ZONE, moment, subjectText, whole } from "./format.js";
-import { change, current, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { boundText, counted, idText, LOCAL_ZONE, subjectText, whole } from "./format.js";
+import { change, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { quantityOf } from "./quantity.js";
 import { fetchRelated, showRelated, showSuggestions } from "./related.js";
-import { fetchSeries, findReadings, selection } from "./series.js";
-import { fixed, lengthOf, moved, PRESETS, windowOf, zoomed } from "./window.js";
+import { fetchSeries, findEdge, findReadings, selection } from "./series.js";
+import { fetchWindow, isChosen, showAsked, showWindow, typedWindow } from "./when.js";
+import { ALL_TIME, bounds, fixed, lengthOf, moved, zoomed } from "./window.js";
 
+const PARAMETERS = ["meter", "feeder", "channel", "from", "to", "last", "tz", "measure"];
+const MEASURES = { total: "Total", spread: "Spread" };
 const MAX_GAPS_SHOWN = 5;
-// Windows up to this length follow the clock.
-const LONGEST_LIVE = lengthOf("24h");
+// A window that reaches the present is kept up to date, if it is no longer than the longest day.
+const LONGEST_LIVE = lengthOf("25h");
 const LIVE_EVERY_MS = 10_000;
+// A partial or failed answer is asked for again this soon, so that its warning ends with the outage.
+const RETRY_AFTER_MS = 3000;
 
 const loading = new Latest();
-const chart = new Chart(byId("chart"), (from, to) => change(fixed(from, to)));
+const chart = new Chart(byId("chart"), (from, to) => goTo(fixed(from, to)));
 // related is kept while the subject stays the same, so that a zoom costs no listing.
 let related = null;
 let showTable = () => {};
 
-const shownWindow = () => windowOf(current().view);
-const zoom = (factor, about) => change(zoomed(shownWindow(), factor, about));
-const move = (share) => change(moved(shownWindow(), share));
+// known is the window of an address. A move sets it at once, so that quick moves add up.
+let known = null;
+let refresh;
+
+const windowView = (window) => ({ ...bounds(window), last: null });
+
+function goTo(window) {
+  change(windowView(window));
+  known = { of: location.hash, window: { ...window, now: known.window.now } };
+}
+
+const reshape = (how) => known?.of === location.hash && goTo(how(known.window));
+const zoom = (factor, about) => reshape((window) => zoomed(window, factor, about));
+const move = (share) => reshape((window) => moved(window, share));
 
 function changeAfresh(parts) {
   related = null;
   change(parts);
 }
 
-onSubject(byId("pick"), changeAfresh);
+function isShown(typed) {
+  const shown = subjectOf(current().view);
+  return shown && typed[shown.kind] === shown.id;
+}
+
+onSubject(byId("pick"), (subject) => (isShown(subject) ? change(typedWindow()) : changeAfresh({ ...subject, measure: null, ...typedWindow() })));
 fill(byId("moves"), action("← Earlier", () => move(-0.5)), action("Zoom out", () => zoom(3)), action("Zoom in", () => zoom(1 / 3)), action("Later →", () => move(0.5)));
 byId("values").addEventListener("toggle", () => showTable());
 byId("chart").addEventListener("dblclick", () => zoom(3, chart.pointedTime));
@@ -43,87 +65,132 @@ byId("chart").addEventListener("keydown", (event) => {
   }
 });
 
-setInterval(() => {
-  const { page, view } = current();
-  const { last } = windowOf(view);
-  const inUse = chart.pointedTime !== undefined || byId("answer").querySelector("details[open]");
-  if (page === "readings" && subjectOf(view) && last && lengthOf(last) <= LONGEST_LIVE && !document.hidden && !loading.running && !inUse) load(view);
-}, LIVE_EVERY_MS);
+export function leave() {
+  loading.cancel();
+  clearTimeout(refresh);
+}
 
-export const leave = () => loading.cancel();
+// loadLater waits for as long as the page is hidden, or in use.
+function loadLater(view, delay, inUse = () => false) {
+  refresh = setTimeout(() => (document.hidden || inUse() ? loadLater(view, delay, inUse) : load(view)), delay);
+}
 
 export function show(view) {
-  const subject = subjectOf(view), zone = zoneOf(view);
+  leave();
+  // With the zone in the address, a link means the same hours to everyone.
+  if (view.tz === undefined) return extend({ tz: LOCAL_ZONE });
+  const subject = subjectOf(view);
   showSubject(byId("pick"), subject);
-  choices(byId("presets"), PRESETS.map((last) => [last, last]), windowOf(view).last, (last) => change({ last, from: null, to: null }));
-  choices(byId("zones"), LOCAL_ZONE === "UTC" ? [] : [[LOCAL_ZONE, "Local"], ["UTC", "UTC"]], zone, (tz) => change({ tz: tz === "UTC" ? tz : null }));
+  showAsked(view);
   byId("welcome").hidden = Boolean(subject);
   byId("answer").hidden = !subject;
   document.title = `${subject ? subjectText(subject) : "Readings"} · Meterline`;
-  if (!subject) {
-    byId("related").hidden = true;
-    loading.run(showSuggestions, (error) => fill(byId("suggestions"), notice("bad", "The feeders cannot be listed", error.message)));
-    return;
-  }
-  if (related?.of !== subjectText(subject)) {
+  if (!subject || related?.of !== subjectText(subject)) {
     // Nothing of another subject may stand under the new title.
     related = null;
     byId("related").hidden = true;
-    fill(byId("channels"));
-    fill(byId("answer-notice"));
+    for (const id of ["channels", "measures", "window", "answer-notice"]) fill(byId(id));
     showNothing(undefined, "Loading…");
   }
-  fill(byId("subject"), subjectText(subject));
-  choices(byId("measures"), subject.kind === "feeder" ? [["total", "Total"], ["spread", "Spread"]] : [], view.measure ?? "total", (measure) => change({ measure }));
+  fill(byId("subject"), subject && subjectText(subject));
   setBusy(true);
   load(view);
 }
-
-const zoneOf = (view) => (view.tz === "UTC" ? "UTC" : LOCAL_ZONE);
 
 function setBusy(busy) {
   byId("answer").setAttribute("aria-busy", busy);
   for (const id of ["chart", "figures", "downloads"]) byId(id).classList.toggle("busy", busy);
 }
 
+// checkAddress refuses what a query would, since a misspelt bound would silently show another window.
+function checkAddress() {
+  const { view, twice } = current();
+  const unknown = Object.keys(view).find((name) => !PARAMETERS.includes(name));
+  if (unknown !== undefined) {
+    throw new Refusal(`unknown parameter ${JSON.stringify(unknown)}; the parameters are [${PARAMETERS.join(" ")}]`, { mend: ["Leave it out", { [unknown]: null }] });
+  }
+  // The empty feeder is a real one.
+  const empty = PARAMETERS.find((name) => view[name] === "" && name !== "feeder");
+  if (empty) throw new Refusal(`${empty} is empty; give a value, or leave it out`, { mend: ["Leave it out", { [empty]: null }] });
+  if (twice) throw new Refusal(`${twice} is given twice`, { mend: ["Keep the last", {}] });
+}
+
 function load(view) {
-  const subject = subjectOf(view), window = windowOf(view), zone = zoneOf(view);
-  const showWindow = () => {
-    setBusy(false);
-    fill(byId("window"), `${moment(window.from, zone)} to ${moment(window.to, zone)} · ${zone}`);
-  };
+  const subject = subjectOf(view);
   loading.run(async (signal) => {
-    if (!related || related.channels.length === 0) {
-      related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
-    }
-    // A listing that is cut or partial may lack the channel that was asked for.
-    const unsure = (related.cut || related.missing.length > 0) && view.channel;
-    const channels = [...new Set([...related.channels, ...(unsure ? [view.channel] : [])])];
-    const channel = channels.includes(view.channel) ? view.channel : channels.find((name) => /power/i.test(name)) ?? channels[0];
-    choices(byId("channels"), channels.map((name) => [name, name]), channel, (name) => change({ channel: name }));
-    if (channel === undefined) {
-      showWindow();
-      showMissing(related.missing);
-      if (related.missing.length > 0) showNothing("warn", "Partial answer");
-      else showNothing(undefined, `The cluster has no ${subject.kind} ${idText(subject.id)}. Ids are text, so 007 is not 7.`);
-      return;
-    }
-    showRelated(subject, related, view);
-    const question = { subject, channel, window, zone, measure: view.measure, meters: related.seriesOn(channel) };
-    const series = await fetchSeries(question, signal);
-    // Imported files are often years old. Unless a window was chosen, go to them.
-    const found = series.rows.length + series.missing.length === 0 && !view.last && !view.from && (await findReadings(question, signal));
-    if (found) {
-      redirect(fixed(found.from, found.to));
-      return;
-    }
-    showWindow();
-    showSeries(question, series);
+    checkAddress();
+    const window = await fetchWindow(view, signal);
+    showWindow(window);
+    update(byId("welcome-notice"));
+    const outcome = subject ? await answer(view, subject, window, signal) : { troubled: await showSuggestions(view, signal) };
+    if (!outcome) return;
+    setBusy(false);
+    const inUse = () => chart.pointedTime !== undefined || byId("values").open;
+    if (outcome.troubled) loadLater(view, RETRY_AFTER_MS);
+    else if (subject && window.to >= window.now && window.to - window.from <= LONGEST_LIVE) loadLater(view, LIVE_EVERY_MS, inUse);
   }, (error) => {
-    showWindow();
-    showNothing("bad", "No answer");
-    update(byId("answer-notice"), notice("bad", "The query failed", html("p", {}, prose(error.message)), retry()));
+    setBusy(false);
+    const refused = error instanceof Refusal;
+    showNothing(refused ? undefined : "bad", refused ? "" : "No answer");
+    for (const id of ["window", "suggestions"]) fill(byId(id));
+    update(byId(subject ? "answer-notice" : "welcome-notice"), notice(refused ? "bad refusal" : "bad", refused ? "This view cannot be shown" : "The query failed",
+      html("p", {}, refused ? error.message : prose(error.message)), refused ? html("div", { class: "bar" }, remedies(error.body)) : retry()));
+    if (!refused) loadLater(view, RETRY_AFTER_MS);
   });
+}
+
+function remedies({ bound, choices: times = [], mend }) {
+  const which = (time, i) => action(`${i === 0 ? "First" : "Second"} ${time.slice(11, 16)} (UTC${time.match(/[+-][\d:]+$/) ?? ""})`, () => change({ [bound]: time }));
+  return [times.map(which), mend && action(mend[0], () => change(mend[1]))];
+}
+
+// answer shows a subject's readings and says whether an outage touched them. It returns nothing if it has gone to another view.
+async function answer(view, subject, window, signal) {
+  if (!related || related.missing.length > 0 || related.channels.length === 0 || (view.channel && !related.channels.includes(view.channel))) {
+    related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
+  }
+  const channel = chooseChannel(view, subject);
+  if (channel === undefined) {
+    showMissing(related.missing);
+    if (related.missing.length > 0) showNothing("warn", "Partial answer");
+    else showNothing(undefined, `The cluster has no ${subjectText(subject).replace(/^./, (first) => first.toLowerCase())}. Give one id; ids are text, so 007 is not 7.`);
+    return { troubled: related.missing.length > 0 };
+  }
+  const question = { subject, channel, window, measure: chooseMeasure(view, subject, channel), meters: related.metersOn(channel) };
+  if (window.from === null) {
+    const first = await findEdge(question, { ...ALL_TIME, to: window.to }, 0, signal);
+    window.from = first?.from ?? window.to - lengthOf("24h");
+    window.exact.from = bounds({ from: window.from, to: window.to }).from;
+  }
+  known = { of: location.hash, window };
+  const series = await fetchSeries(question, signal);
+  // Imported files are often years old. Unless a window was chosen, go to them.
+  const found = series.rows.length + series.missing.length === 0 && !isChosen(view) && (await findReadings(question, signal));
+  if (found) return redirect(windowView(fixed(found.from, found.to)));
+  fill(byId("window"), `${window.clock.text(window.from)} to ${window.clock.text(window.to)} · ${window.clock.zone}`);
+  showSeries(question, series);
+  return { troubled: series.missing.length + related.missing.length > 0 };
+}
+
+function chooseChannel(view, subject) {
+  // A listing that is cut or partial may lack the channel that was asked for.
+  const unsure = (related.cut || related.missing.length > 0) && view.channel;
+  const channels = [...new Set([...related.channels, ...(unsure ? [view.channel] : [])])];
+  const channel = view.channel || (channels.find((name) => quantityOf(name).load) ?? channels[0]);
+  choices(byId("channels"), channels.map((name) => [name, name]), channel, (name) => change({ channel: name, measure: null }));
+  if (channels.length === 0) return undefined;
+  showRelated(subject, related, view);
+  if (!channels.includes(channel)) throw new Refusal(`channel: ${subject.kind} ${idText(subject.id)} has no channel ${JSON.stringify(channel)}; choose one of those above`);
+  return channel;
+}
+
+function chooseMeasure(view, subject, channel) {
+  const { measures, whyNoTotal } = quantityOf(channel), measure = view.measure || measures[0];
+  const offered = subject.kind === "feeder" ? Object.entries(MEASURES).filter(([name]) => measures.includes(name)) : [];
+  choices(byId("measures"), offered, measure, (name) => change({ measure: name }));
+  if (subject.kind !== "feeder" || measures.includes(measure)) return measure;
+  const fault = measure === "total" ? `${channel} ${whyNoTotal}` : `${JSON.stringify(measure)} is neither total nor spread`;
+  throw new Refusal(`measure: ${fault}`, { mend: [`Show the ${measures[0]}`, { measure: null }] });
 }
 
 const retry = () => action("Try again", () => changeAfresh({}));
@@ -162,19 +229,20 @@ function showSeries(question, series) {
     return;
   }
   stamp("warn", partial && "Partial answer");
-  chart.show(series, question.window, question.zone);
+  chart.show(series, question.window);
   fill(byId("figures"), series.figures.map(([label, value]) => (partial ? figure(`${label} (partial)`, value, "warn") : figure(label, value))));
   const undrawn = series.rows.filter((row) => !drawable(row.value)).length;
   update(byId("resolution"), series.legend.map(([key, text]) => [html("i", { class: `key-${key}` }), text]),
     undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`));
   fill(byId("downloads"), partial ? html("span", { class: "muted" }, "Downloads are off while the answer is partial.") : downloads(question, series));
 
-  byId("caution").hidden = partial || !series.caution;
-  fill(byId("caution"), series.caution);
+  byId("caution").hidden = partial || !series.cautions?.length;
+  fill(byId("caution"), series.cautions?.join(" "));
   byId("values").hidden = false;
+  const { clock } = question.window;
   showTable = () => fill(byId("value-table"), byId("values").open && table(
-    `${partial ? "Partial answer: " : ""}${counted(series.rows.length, "row")}`, [`Time (${question.zone})`, ...series.headings],
-    series.rows.map((row) => [moment(row.time, question.zone), ...row.cells])));
+    `${partial ? "Partial answer: " : ""}${counted(series.rows.length, "row")}`, [`Time (${clock.zone})`, ...series.headings],
+    series.rows.map((row) => [clock.text(row.time), ...row.cells])));
   showTable();
 }
 

@@ -5,47 +5,68 @@
 
 import { get, literal, read } from "./api.js";
 import { idText, rounded, whole } from "./format.js";
-import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText } from "./window.js";
+import { idsOf } from "./related.js";
+import { judgeSteps, widened } from "./steps.js";
+import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, median } from "./window.js";
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
 // A feeder's total counts only the meters that report in a bucket, so buckets must not be too short.
 const LEAST_BUCKET = { meter: "1s", feeder: "10s" };
 const FULL_ENOUGH = 0.8;
+const PACE_SAMPLE = 3;
 
-export const selection = ({ kind, id }, channel, window) => ({ [kind]: literal(id), channel, ...bounds(window) });
+export const selection = (subject, channel, window) => ({ ...idsOf(subject), channel, ...bounds(window) });
 
 // Summaries come first even when zoomed in: their counts tell whether the raw
 // points are few enough, whatever the meter's pace.
-export async function fetchSeries({ subject, channel, window, zone, measure, meters }, signal) {
+export async function fetchSeries(question, signal) {
+  const { subject, channel, window } = question;
   const chosen = selection(subject, channel, window);
   const every = bucketFor(window, MAX_BUCKETS, LEAST_BUCKET[subject.kind]);
-  const summary = { ...chosen, every, tz: zone, total: subject.kind === "feeder" ? true : null };
-  const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
-  const shared = { summary, missing, bucket: lengthOf(every) };
-  if (subject.kind === "feeder") return { ...shared, ...feederSeries(summaries, lengthText(every), measure, meters) };
+  const summary = { ...chosen, every, tz: window.clock.zone };
+  if (subject.kind === "feeder") return fetchFeederSeries(question, summary, signal);
 
+  const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
   const count = sum(summaries, (s) => s.count);
-  if (count > MAX_POINTS || count === 0 || missing.length > 0) return { ...shared, ...meterSeries(summaries, lengthText(every), count) };
+  if (count > MAX_POINTS || count === 0 || missing.length > 0) return { summary, missing, bucket: lengthOf(every), ...meterSeries(summaries, lengthText(every), count) };
   const raw = await read("/v1/points", chosen, signal);
   return { summary, missing: raw.missing ?? [], ...pointSeries(raw.points) };
 }
 
-// findReadings returns the window of a channel's last 90 days of readings, or null if it has none.
+async function fetchFeederSeries(question, perMeter, signal) {
+  const { window, meters } = question, bucket = lengthOf(perMeter.every), summary = { ...perMeter, total: true };
+  const sample = meters.filter((_, i) => i % Math.ceil(meters.length / PACE_SAMPLE) === 0);
+  const pace = sample.length === 0 ? bucket : paceOf(await read("/v1/summary", { ...perMeter, meter: sample.map(literal).join(",") }, signal), bucket);
+  const { summaries, missing = [] } = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
+  const runs = judgeSteps(summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
+  return { summary, missing, bucket, ...feederSeries(runs, question, lengthText(perMeter.every), bucket + pace) };
+}
+
+// paceOf is the usual time from one of a meter's buckets to its next.
+function paceOf({ summaries }, bucket) {
+  const pauses = summaries.slice(1).flatMap((s, i) => (s.meter === summaries[i].meter ? [Date.parse(s.time) - Date.parse(summaries[i].time)] : []));
+  return Math.max(median(pauses) ?? 0, bucket);
+}
+
+// findEdge returns the ten seconds that hold a window's first reading (0) or its last (-1), or null if it has none.
 // It takes no partial answer, which could put the readings in the wrong place.
-export async function findReadings({ subject, channel }, signal) {
-  const edge = async (window, which) => {
-    for (const every of ["30d", "1h", "10s"]) {
-      const question = { ...selection(subject, channel, window), every, total: true, format: "json" };
-      const bucket = (await get("/v1/summary", question, signal)).summaries.at(which);
-      if (!bucket) return null;
-      const start = Date.parse(bucket.time);
-      window = { from: Math.max(start, window.from), to: Math.min(start + lengthOf(every), window.to) };
-    }
-    return window;
-  };
-  const last = await edge(ALL_TIME, -1);
-  const first = last && (await edge({ from: Math.max(last.to - lengthOf("90d"), ALL_TIME.from), to: last.to }, 0));
+export async function findEdge({ subject, channel }, window, which, signal) {
+  for (const every of ["30d", "1h", "10s"]) {
+    const question = { ...selection(subject, channel, window), every, total: subject.kind === "feeder", format: "json" };
+    const bucket = (await get("/v1/summary", question, signal)).summaries.at(which);
+    if (!bucket) return null;
+    const start = Date.parse(bucket.time);
+    window = { from: Math.max(start, window.from), to: Math.min(start + lengthOf(every), window.to) };
+  }
+  return window;
+}
+
+// findReadings returns the window of a channel's last 90 days of readings, or null if it has none.
+// A stray reading from the future must not draw it away from the rest.
+export async function findReadings(question, signal) {
+  const last = (await findEdge(question, { ...ALL_TIME, to: question.window.now }, -1, signal)) ?? (await findEdge(question, ALL_TIME, -1, signal));
+  const first = last && (await findEdge(question, { from: Math.max(last.to - lengthOf("90d"), ALL_TIME.from), to: last.to }, 0, signal));
   return first && { from: first.from, to: last.to };
 }
 
@@ -82,31 +103,35 @@ function meterSeries(summaries, each, count) {
   };
 }
 
-// meters is how many are known to have the channel.
-function feederSeries(totals, each, measure, meters) {
-  const spread = measure === "spread";
+// A feeder is dark if it has had no step for longer than slack.
+function feederSeries(runs, { window, measure, meters }, each, slack) {
+  const spread = measure === "spread", steps = runs.flat();
   const value = (s) => (spread ? s.mean : s.sum);
-  const fewest = least(totals, (s) => s.count), fullest = most(totals, (s) => s.count);
   const noun = spread ? "average" : "total";
-  // The buckets at the ends may be cut by the window, so they are expected to be thin.
-  const thinnest = least(totals.slice(1, -1), (s) => s.count), expected = Math.max(fullest, meters);
+  const finished = steps.filter((s) => s.finished), rough = finished.length === 0, counted = rough ? steps : finished;
+  const fewest = runs.length > 1 ? 0 : least(counted, (s) => s.count), fullest = most(counted, (s) => s.count), expected = Math.max(fullest, meters.length);
+  const lastTime = steps.at(-1)?.time;
+  const figures = [
+    [`Latest ${noun}`, rounded(counted.map(value).at(-1))],
+    [`Lowest ${noun}`, rounded(least(counted, value))],
+    [spread ? "Overall average" : "Mean total", rounded(sum(counted, value) / counted.length)],
+    [`Highest ${noun}`, rounded(most(counted, value))],
+    ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
+  ];
   return {
-    caution: thinnest < FULL_ENOUGH * expected &&
-      `As few as ${whole(thinnest)} of ${whole(expected)} meters reported in a ${each} step, and the ${noun} counts only those. If they report less often than that, zoom out.`,
+    cautions: [
+      rough && `The readings fill no ${each} step, so these figures may be too low. Zoom in, or wait for more.`,
+      !rough && fewest < FULL_ENOUGH * expected && `At times ${whole(fewest)} of ${whole(expected)} meters were reporting, and the figures count only those that were.`,
+      lastTime + 2 * slack < Math.min(window.to, window.now) && `The readings stop at about ${window.clock.text(lastTime)}.`,
+    ].filter(Boolean),
     legend: spread
       ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
       : [["line", `sum of the meters' ${each} means`]],
-    headings: ["Total", "Average meter", "Lowest meter", "Highest meter", "Meters reporting"],
-    rows: totals.map((s) => ({
-      time: Date.parse(s.time), value: value(s), ...(spread && { min: s.min, max: s.max }),
-      cells: [...[s.sum, s.mean, s.min, s.max].map(rounded), whole(s.count)],
+    headings: [...(spread ? [] : ["Total"]), "Average meter", "Lowest meter", "Highest meter", "Meters reporting"],
+    rows: steps.map((s) => ({
+      time: s.time, drawn: s.drawn, value: value(s), ...(spread && { min: s.min, max: s.max }),
+      cells: [...[...(spread ? [] : [s.sum]), s.mean, s.min, s.max].map(rounded), whole(s.count) + (s.finished ? "" : ", unfinished step")],
     })),
-    figures: [
-      [`Latest ${noun}`, rounded(totals.map(value).at(-1))],
-      [`Lowest ${noun}`, rounded(least(totals, value))],
-      [spread ? "Overall average" : "Mean total", rounded(sum(totals, value) / totals.length)],
-      [`Highest ${noun}`, rounded(most(totals, value))],
-      ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
-    ],
+    figures: rough ? figures.map(([label, text]) => [`${label} (unfinished)`, text]) : figures,
   };
 }

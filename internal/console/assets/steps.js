@@ -1,0 +1,39 @@
+// Finds the steps of a feeder's series that its meters cover only in part. Those would read as a fall in load.
+//
+// A step is {time, count}. The pace is how often the meters report, and is at least a bucket.
+
+// Meters take a pace to come in one by one, or to drop out, and that need not begin on a bucket's edge.
+const rampOf = (bucket, pace) => pace + 2 * bucket;
+
+// widened has room on each side, so that the ends of a window are not taken for the ends of the readings.
+export function widened({ from, to }, bucket, pace) {
+  const margin = rampOf(bucket, pace) + 2 * bucket;
+  return { from: from - margin, to: to + margin };
+}
+
+// runsOf cuts the steps wherever no meter was reporting.
+function runsOf(steps, pace) {
+  const runs = [];
+  steps.forEach((step, i) => (i > 0 && step.time - steps[i - 1].time <= 1.5 * pace ? runs.at(-1).push(step) : runs.push([step])));
+  return runs;
+}
+
+// rampIn returns the first steps of a run, up to the one in which the last meter came in.
+function rampIn(run, ramp) {
+  const near = run.filter((step) => Math.abs(step.time - run[0].time) < ramp), counts = near.map((step) => step.count);
+  return near.slice(0, counts.indexOf(Math.max(...counts)) + 1);
+}
+
+// judgeSteps returns the window's runs. Each step is marked finished or not, and drawn
+// if it is finished or its run has nothing better.
+export function judgeSteps(steps, { from, to, now }, bucket, pace) {
+  const ramp = rampOf(bucket, pace);
+  return runsOf(steps, pace).map((run) => {
+    // Meters that drop out of a run which reaches the present are news, and must show.
+    const ended = run.at(-1).time + 2 * bucket <= now;
+    const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), ramp) : [])]);
+    const finished = (step) => !ends.has(step) && from <= step.time && step.time + bucket <= Math.min(to, now);
+    const inside = run.filter((step) => from < step.time + bucket && step.time < to), anyFinished = inside.some(finished);
+    return inside.map((step) => ({ ...step, finished: finished(step), drawn: finished(step) || !anyFinished }));
+  }).filter((run) => run.length > 0);
+}
