@@ -35,13 +35,20 @@ type clashGuard struct {
 	limits clashLimits
 	seed   maphash.Seed
 	spans  map[uint64]*span
-	// The last point's series, its hash and its span.
-	series keys.Series
-	hash   uint64
-	span   *span
+	// above is the series of the last line's points, which most lines repeat, and column the place in line.
+	above        [maxColumnsAbove]knownSeries
+	line, column int
 
 	log, waiting      spool
 	points, nextCheck int
+}
+
+const maxColumnsAbove = 64
+
+type knownSeries struct {
+	keys.Series
+	hash uint64
+	span *span
 }
 
 // span is the times of one series' points, and of those among them that wait.
@@ -59,28 +66,37 @@ func newClashGuard(sink Sink, limits clashLimits) *clashGuard {
 	return &clashGuard{sink: sink, limits: limits, seed: maphash.MakeSeed(), spans: map[uint64]*span{}, nextCheck: limits.firstCheck}
 }
 
-func (g *clashGuard) add(line int, series keys.Series, at int64, value float64) error {
-	if series != g.series || g.points == 0 {
-		g.series, g.hash = series, maphash.Comparable(g.seed, series)
-		if g.span = g.spans[g.hash]; g.span == nil && len(g.spans) < g.limits.series {
-			g.span = &span{emptyInterval, emptyInterval}
-			g.spans[g.hash] = g.span
+func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
+	if g.column++; line != g.line || g.column == maxColumnsAbove {
+		g.line, g.column = line, 0
+	}
+	known := &g.above[g.column]
+	if known.span == nil || known.Series != *series {
+		known.Series, known.hash = *series, maphash.Comparable(g.seed, *series)
+		if known.span = g.spans[known.hash]; known.span == nil && len(g.spans) < g.limits.series {
+			known.span = &span{emptyInterval, emptyInterval}
+			g.spans[known.hash] = known.span
 		}
 	}
+	return known
+}
+
+func (g *clashGuard) add(line int, series keys.Series, at int64, value float64) error {
+	known := g.find(line, &series)
 	if g.points++; g.points == g.nextCheck {
 		g.nextCheck *= 16
 		if err := g.release(); err != nil {
 			return err
 		}
 	}
-	e := entry{g.hash, at, math.Float64bits(value), line}
+	e := entry{known.hash, at, math.Float64bits(value), line}
 	g.log.add(e)
-	if g.span != nil {
-		if !g.span.all.holds(at) {
-			g.span.all.extend(at)
+	if s := known.span; s != nil {
+		if !s.all.holds(at) {
+			s.all.extend(at)
 			return g.sink(series, at, value)
 		}
-		g.span.waiting.extend(at)
+		s.waiting.extend(at)
 	}
 	g.waiting.add(e, series.Feeder, series.Meter, series.Channel)
 	return nil

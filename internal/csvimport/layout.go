@@ -161,8 +161,16 @@ func (l *layout) cellsOf(column int) []string {
 // mostly reports whether at least half of a column's cells fit.
 func (l *layout) mostly(column int, fits func(string) bool) bool {
 	cells := l.cellsOf(column)
-	total := len(cells)
-	return total > 0 && 2*len(slices.DeleteFunc(cells, fits)) <= total
+	fit := 0
+	for i, cell := range cells {
+		if fits(cell) {
+			fit++
+		}
+		if 2*fit >= len(cells) || 2*(i+1-fit) > len(cells) {
+			break
+		}
+	}
+	return fit > 0 && 2*fit >= len(cells)
 }
 
 // takeGiven claims the columns that flags name, before any is guessed at.

@@ -32,6 +32,9 @@ func isNumber(cell string) bool {
 	if _, ok := decimal.ParseShort(cell, '.'); ok {
 		return true
 	}
+	if _, ok := decimal.ParseShort(cell, ','); ok || strings.IndexByte(cell, ':') >= 0 {
+		return ok
+	}
 	_, nonFinite := parseNonFinite(cell)
 	return nonFinite || numberSyntax['.'].MatchString(cell) || numberSyntax[','].MatchString(cell)
 }

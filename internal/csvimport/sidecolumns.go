@@ -75,7 +75,7 @@ func (s *sideColumn) check(cell, channel string) error {
 
 func (l *layout) all(column int, fits func(string) bool) bool {
 	cells := l.cellsOf(column)
-	return len(cells) > 0 && len(slices.DeleteFunc(cells, fits)) == 0
+	return len(cells) > 0 && !slices.ContainsFunc(cells, func(cell string) bool { return !fits(cell) })
 }
 
 // holdsText is false for numbers with a unit, which are to be reported and not dropped.

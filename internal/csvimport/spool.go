@@ -9,17 +9,20 @@ import (
 	"os"
 )
 
-// spoolBytes is how much a spool keeps in memory.
-const spoolBytes = 512 << 10
+// spoolBytes is how much a spool writes at a time.
+const spoolBytes = 256 << 10
 
 // spool is a sequence of bytes that moves to a temporary file as it grows.
 // A failure to write shows only on reading, since most spools are never read.
 type spool struct {
 	// recent is the caller's to append to, and follows what the file has.
 	recent []byte
-	file   *os.File
-	size   int64
-	err    error
+	// older may be on its way to the file, in which case writing is set.
+	older   []byte
+	writing chan error
+	file    *os.File
+	size    int64
+	err     error
 }
 
 // spill is to be called after appending.
@@ -27,21 +30,33 @@ func (s *spool) spill() {
 	if len(s.recent) < spoolBytes {
 		return
 	}
-	if s.file == nil && s.err == nil {
+	if s.await(); s.file == nil && s.err == nil {
 		if s.file, s.err = os.CreateTemp("", "meterline-import-"); s.err == nil {
 			_ = os.Remove(s.file.Name()) // so that not even a kill leaves it behind
 		}
 	}
+	s.size, s.older, s.recent = s.size+int64(len(s.recent)), s.recent, s.older[:0]
 	if s.err == nil {
-		if _, s.err = s.file.Write(s.recent); s.err != nil {
+		s.writing = make(chan error, 1)
+		go func() {
+			_, err := s.file.Write(s.older)
+			s.writing <- err
+		}()
+	}
+}
+
+// await gives a full disk its room back at once.
+func (s *spool) await() {
+	if s.writing != nil {
+		s.err = <-s.writing
+		if s.writing = nil; s.err != nil {
 			s.close()
 		}
 	}
-	s.size, s.recent = s.size+int64(len(s.recent)), s.recent[:0]
 }
 
 func (s *spool) close() {
-	if s.file != nil {
+	if s.await(); s.file != nil {
 		_ = s.file.Close()
 		_ = os.Remove(s.file.Name()) // for systems that keep an open file's name
 		s.file = nil
@@ -73,7 +88,7 @@ func (s *spool) each(names []string, visit func(entry) error) error {
 	failed := func(err error) error {
 		return fmt.Errorf("the rows are out of order, and checking them for clashes takes temporary files: %w; set TMPDIR to a folder with room", err)
 	}
-	if s.err != nil {
+	if s.await(); s.err != nil {
 		return failed(s.err)
 	}
 	in := bufio.NewReaderSize(io.MultiReader(io.NewSectionReader(s.file, 0, s.size), bytes.NewReader(s.recent)), blockBytes)

@@ -190,13 +190,15 @@ func (l *layout) sampleTimes() (times []string) {
 
 // findZone heeds whatever the file says of its times' zone outside the times themselves.
 func (l *layout) findZone(o *Options) error {
-	l.times.offsets = o.PeriodEdge == NoPeriods || dashesAreOffsets(l.sampleTimes())
-	if !slices.ContainsFunc(l.sampleTimes(), l.times.isLocal) {
+	times := l.sampleTimes()
+	l.times.offsets = o.PeriodEdge == NoPeriods || dashesAreOffsets(times)
+	if !slices.ContainsFunc(times, l.times.isLocal) {
 		return nil
 	}
 	hasClock := o.Period == 0 && (l.clockColumn != none || !l.mostly(l.timeColumn, isBareDate))
 	for _, i := range l.free() {
 		switch {
+		case l.mostly(i, isNumber) && !zoneName.MatchString(plainName(l.names[i])):
 		case hasClock && l.suffixColumn == none && l.mostly(i, timeSuffix.MatchString):
 			l.suffixColumn, l.times.offsets = i, true
 			l.use(i)
