@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,30 @@ func testExportAndImport(u user) {
 	stdout, _ := u.run(0, "t;w\n01.01.2026 01:00;1,5\n", "import", "-", "--meter", "bad", "--tz", "Europe/Berlin", "--dry-run")
 	u.equal(stdout, csvHeader+",bad,w,2026-01-01T00:00:00Z,1.5\n")
 	u.equal(u.request(200, "GET", "/v1/points?meter=bad", ""), csvHeader)
+}
+
+func TestBackupRecipeKeepsEveryFeederAndName(t *testing.T) {
+	t.Parallel()
+	_, source := startCluster(t)
+	_, target := startCluster(t)
+	path := filepath.Join(t.TempDir(), "2026-01-01.csv")
+	backUp := func(u user) string {
+		u.run(0, "", "query", "--all", "--from", "2026-01-01", "--to", "2026-01-02", "--output", path)
+		text, _ := os.ReadFile(path)
+		return string(text)
+	}
+	source.equal(backUp(source), csvHeader)
+	target.run(0, "", "import", path)
+
+	text := csvHeader
+	for _, names := range []string{",a,time", "14,b,kw", "100000,c,kw", `" x ","d ","k` + "\r" + `w"`, "north,'=e,kw"} {
+		text += names + ",2026-01-01T00:00:00.000000007Z,1.5\n"
+	}
+	source.run(0, text, "import", "-")
+	first := backUp(source)
+	source.equal(strings.Join(slices.Sorted(strings.Lines(first)), ""), strings.Join(slices.Sorted(strings.Lines(text)), ""))
+	target.run(0, "", "import", path)
+	target.equal(backUp(target), first)
 }
 
 func testLiveInput(u user) {
