@@ -89,6 +89,17 @@ func TestOutageWithTwoNodesKilled(t *testing.T) {
 	}
 }
 
+func TestAgedStore(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Meters, c.AgedDays, c.Mix = 30, 3, "feeder-past-hour"
+	r, err := Run(t.Context(), c, quiet)
+	sound(t, r, err)
+	if row := r.Periods[0].Rows[0]; row.Points < 300*row.Waits.Count() || r.Load.Points < 30*3*8500 {
+		t.Errorf("loaded %d points, and %d queries returned %d", r.Load.Points, row.Waits.Count(), row.Points)
+	}
+}
+
 func TestStepsOfRate(t *testing.T) {
 	t.Parallel()
 	c := smallRun(t)

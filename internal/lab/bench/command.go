@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -104,6 +105,12 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.StringVar(&c.ReadVia, "read-via", "", "client (default), csv, json or arrow; for a peer, native (default) or json")
 	f.StringVar(&c.WriteVia, "write-via", "", "client (default) or line; for a peer, line")
 	f.DurationVar(&c.Settle, "settle", 0, "wait between loading history and the run")
+	f.IntVar(&c.AgedDays, "aged", 0, "give every meter this many days of history, in time order, and repeat no query")
+	f.Func("cache", "drop the store's files from memory whenever it has read this much, such as 200MB (Linux, as root)", func(size string) error {
+		bytes, err := humanize.ParseBytes(size)
+		c.Cache = int64(bytes)
+		return err
+	})
 	f.BoolVar(&c.Cold, "cold", false, "restart the store with its files out of the page cache, and skip the warm-up")
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "load before the measured part")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured part; with --saturate, of each kind")

@@ -38,6 +38,8 @@ type Config struct {
 	ReadVia, WriteVia string
 	Settle            time.Duration
 	Cold              bool
+	AgedDays          int
+	Cache             int64
 
 	Fault             string
 	FaultAt, FaultFor time.Duration
@@ -79,6 +81,9 @@ func DefaultConfig() Config {
 func (c *Config) resolve() (workload.Mix, error) {
 	if c.HotFeeder != 0 {
 		c.Mix = "outage"
+	}
+	if c.Aged = c.AgedDays != 0; c.Aged {
+		c.FleetHistory, c.LongMeters, c.PastFeeders = time.Duration(c.AgedDays)*24*time.Hour, 0, 0
 	}
 	mix, err := workload.ParseMix(c.Mix)
 	if err != nil {
@@ -160,8 +165,10 @@ func (c *Config) checkCombination(mix workload.Mix) error {
 		return errors.New("--credentials goes with --addr")
 	case c.Shards > 1 && (c.Start.IsZero() || !c.given()):
 		return errors.New("shards need a common --start and a running store to drive")
-	case c.Cold && c.given():
-		return errors.New("--cold needs a store that the benchmark starts itself")
+	case c.AgedDays < 0 || c.AgedDays > 3650 || c.Cache < 0:
+		return errors.New("--aged is 0 to 3,650 days, and --cache must not be negative")
+	case (c.Cold || c.Cache > 0) && c.given():
+		return errors.New("--cold and --cache need a store that the benchmark starts itself")
 	case mix.Burst != nil && c.BurstAt >= c.Duration:
 		return errors.New("--burst-at must be before the end of --duration")
 	case !faulty:

@@ -40,6 +40,7 @@ type run struct {
 	report   *report.Report
 	recorder *report.Recorder
 	monitor  *usage.Monitor
+	cache    *cacheLimit // nil without one
 	written  atomic.Int64
 	senders  sync.Pool
 	// crash is a node that had died unasked before the fault, which may restart it.
@@ -86,6 +87,9 @@ func (r *run) drive(ctx context.Context) (*report.Report, error) {
 	if err := r.measure(ctx); err != nil {
 		return nil, err
 	}
+	if r.cache != nil && r.cache.err != nil {
+		return nil, fmt.Errorf("limiting the cache: %w", r.cache.err)
+	}
 	return r.report, r.conclude(ctx)
 }
 
@@ -121,6 +125,10 @@ func (r *run) prepare(ctx context.Context) error {
 		r.backlog = workload.NewBacklog(r.dataset, c.BatchMeters, rounds(c.Warmup+c.Duration-c.burstFrom()))
 	}
 	r.checker = verify.New(r.dataset, r.live, r.backlog, sinceLaunch, verify.Options{Lenient: c.Peer != "", Reused: r.reused})
+	if c.Cache > 0 {
+		r.cache = &cacheLimit{store: r.store, bytes: c.Cache, readAtDrop: -1}
+		defer r.cache.enforce(ctx)
+	}
 	if c.Cold {
 		r.log.Print("restarting the store with a cold page cache")
 		return r.store.chill(ctx)
@@ -161,6 +169,10 @@ func (r *run) measure(ctx context.Context) error {
 		interval = 10 * time.Second
 	}
 	watching.Go(func() { r.monitor.Watch(ctx, interval) })
+
+	if r.cache != nil && !r.config.Saturate {
+		watching.Go(func() { r.cache.watch(ctx) })
+	}
 
 	before := usage.OwnCPU()
 	defer func() { r.report.Driver.CPUSeconds = (usage.OwnCPU() - before).Seconds() }()
@@ -226,6 +238,8 @@ func (r *run) describe() []string {
 	note(c.Fault != "", "fault %s", c.Fault)
 	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, but not missed if absent")
 	note(c.Cold, "cold page cache")
+	note(c.Aged, "the history was written in time order")
+	note(c.Cache > 0, "the store's files left the page cache whenever it had read %d bytes", c.Cache)
 	note(r.reused, "history is from an earlier run, whose live readings this one writes again")
 	note(c.CheckShare < 1, "only %g%% of the answers about a feeder's live readings were checked", 100*c.CheckShare)
 	note(c.Clients > 1, "queries were dealt among %d clients", c.Clients)

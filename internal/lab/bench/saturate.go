@@ -32,6 +32,9 @@ func (r *run) saturate(ctx context.Context) error {
 	for _, kind := range r.mix.Kinds() {
 		alone := []workload.Share{{Kind: kind, Percent: 100}}
 		r.closedLoop(ctx, kind.Name, func(period *report.Period, random *rand.Rand) bool {
+			if r.cache != nil {
+				r.cache.enforce(ctx)
+			}
 			if _, q, owned := r.picker.Pick(random, alone, r.elapsed(), r.dataset.Epoch-1); owned {
 				r.query(ctx, period, r.elapsed(), kind, q)
 			}

@@ -19,6 +19,7 @@ type PeriodFigures struct {
 	ReadPerCPUSecond    float64 `json:"points_read_per_cpu_second"`
 	WrittenPerCPUSecond float64 `json:"points_written_per_cpu_second"`
 	CPUMillisPerQuery   float64 `json:"cpu_ms_per_query"`
+	DiskBytesPerQuery   float64 `json:"disk_bytes_per_query"`
 	BusiestOverMedian   float64 `json:"busiest_over_median_cpu"`
 	Memory              int64   `json:"memory_bytes"`
 	LargestMemory       int64   `json:"largest_node_memory_bytes"`
@@ -95,6 +96,7 @@ func (r *Report) Figures() (f Figures) {
 		f.Periods = append(f.Periods, PeriodFigures{
 			Name: p.Name, Cores: ratio(cpu, p.Seconds), CPUMillisPerQuery: ratio(1000*cpu, queries),
 			ReadPerCPUSecond: ratio(read, cpu), WrittenPerCPUSecond: ratio(written, cpu),
+			DiskBytesPerQuery: ratio(sum(p.Server.DiskBytes), queries),
 			BusiestOverMedian: ratio(nodes[len(nodes)-1], median),
 			Memory:            sum(p.Server.PeakMemory), LargestMemory: slices.Max(p.Server.PeakMemory),
 		})

@@ -81,6 +81,8 @@ type Server struct {
 	CPUSeconds []float64 `json:"cpu_seconds"`
 	// PeakMemory is in resident bytes.
 	PeakMemory []int64 `json:"peak_memory"`
+	// DiskBytes were read from the disk. They are known only of local processes.
+	DiskBytes []int64 `json:"disk_bytes_read"`
 }
 
 // Tick is one kind of request in one second.

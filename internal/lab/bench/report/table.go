@@ -99,9 +99,9 @@ func (f Figures) writeServer(out io.Writer) {
 	if len(f.Periods) == 0 {
 		return
 	}
-	table := newTable(out, "period\tserver cores\tCPU ms a query\tM read a CPU-s\tM written a CPU-s\tbusiest/median\tmemory MB\tlargest node MB")
+	table := newTable(out, "period\tserver cores\tCPU ms a query\tdisk KB a query\tM read a CPU-s\tM written a CPU-s\tbusiest/median\tmemory MB\tlargest node MB")
 	for _, p := range f.Periods {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, figure(p.Cores), figure(p.CPUMillisPerQuery),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, figure(p.Cores), figure(p.CPUMillisPerQuery), figure(p.DiskBytesPerQuery/1e3),
 			figure(p.ReadPerCPUSecond/1e6), figure(p.WrittenPerCPUSecond/1e6), figure(p.BusiestOverMedian), p.Memory/1e6, p.LargestMemory/1e6)
 	}
 	table.Flush()

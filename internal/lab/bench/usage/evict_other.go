@@ -8,3 +8,6 @@ import (
 )
 
 func evict(*os.File) error { return errors.New("emptying the page cache needs Linux") }
+
+// Unmap needs Linux.
+func Unmap([]int, []string) error { return evict(nil) }

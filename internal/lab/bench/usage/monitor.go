@@ -18,6 +18,8 @@ type Reading struct {
 	Process    int64
 	CPUSeconds float64
 	Memory     int64
+	// DiskBytes is what it has read from the disk, if that is known.
+	DiskBytes int64
 }
 
 // Probe reads one node.
@@ -47,7 +49,7 @@ func NewMonitor(nodes int, probe Probe) *Monitor {
 }
 
 func (m *Monitor) reset() {
-	m.used = report.Server{CPUSeconds: make([]float64, len(m.last)), PeakMemory: make([]int64, len(m.last))}
+	m.used = report.Server{CPUSeconds: make([]float64, len(m.last)), PeakMemory: make([]int64, len(m.last)), DiskBytes: make([]int64, len(m.last))}
 }
 
 // Watch reads the nodes at each interval, until the context ends.
@@ -78,8 +80,10 @@ func (m *Monitor) sample(ctx context.Context) {
 			switch last := m.last[node]; {
 			case last.Process == now.Process:
 				m.used.CPUSeconds[node] += now.CPUSeconds - last.CPUSeconds
+				m.used.DiskBytes[node] += now.DiskBytes - last.DiskBytes
 			case last.Process != 0:
 				m.used.CPUSeconds[node] += now.CPUSeconds
+				m.used.DiskBytes[node] += now.DiskBytes
 			}
 			m.last[node], m.used.PeakMemory[node] = now, max(m.used.PeakMemory[node], now.Memory)
 			return nil

@@ -31,7 +31,13 @@ func OfProcess(pid int) (Reading, error) {
 		n, _ := strconv.ParseInt(fields[i], 10, 64)
 		return n
 	}
+	var read int64
+	counts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid)) // Not every kernel has it.
+	if _, rest, found := strings.Cut(string(counts), "\nread_bytes:"); found {
+		_, _ = fmt.Sscan(rest, &read)
+	}
 	return Reading{
+		DiskBytes:  read,
 		Process:    int64(pid),
 		CPUSeconds: float64(number(userTicks)+number(systemTicks)) / ticksPerSecond,
 		Memory:     number(residentPages) * int64(os.Getpagesize()),
@@ -109,7 +115,7 @@ func DiskBytes(dirs []string) (total int64, err error) {
 }
 
 // Evict drops the folders' files from the page cache, and no others. Pages that
-// a process has mapped stay, so their server must not be running.
+// a process has mapped stay, so their server must be stopped, or Unmap come first.
 func Evict(dirs []string) error {
 	return eachFile(dirs, func(path string, _ fs.DirEntry) error {
 		file, err := os.Open(path)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestCPUAddsUpAcrossARestart(t *testing.T) {
-	script := []Reading{{1, 100, 7}, {1, 103, 9}, {}, {2, 2, 4}, {2, 3, 5}}
+	script := []Reading{{1, 100, 7, 0}, {1, 103, 9, 0}, {}, {2, 2, 4, 0}, {2, 3, 5, 0}}
 	m := NewMonitor(1, func(context.Context, int) (Reading, error) {
 		next := script[0]
 		if script = script[1:]; next.Process == 0 {

@@ -41,6 +41,8 @@ type Shape struct {
 	PastHours   int `json:"past_hours"`
 	// FleetHistory is what every meter has.
 	FleetHistory time.Duration `json:"fleet_history_ns"`
+	// Aged means that FleetHistory is all there is, and is long. It is written in time order, and no query repeats.
+	Aged bool `json:"aged"`
 	// Outage gives the stricken feeders as much history as the PastFeeders.
 	Outage bool `json:"outage"`
 	// Shards is the number of drivers. Each owns every Shards-th feeder.
@@ -56,6 +58,8 @@ func (s Shape) Validate() error {
 		return errors.New("the amounts of history must not be negative")
 	case s.LongDays < 1 || s.LongDays > 3650 || s.PastHours < 1 || s.PastHours > 24*365:
 		return errors.New("history must be 1 day to 10 years for meters, and 1 hour to 1 year for feeders")
+	case s.Aged && (s.Shards > 1 || s.LongMeters > 0 || s.PastFeeders > 0):
+		return errors.New("an aged store has one driver, and the same history for every meter")
 	case s.Shards < 1:
 		return errors.New("there must be at least one shard")
 	}

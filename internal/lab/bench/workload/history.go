@@ -16,6 +16,9 @@ type Stretch struct {
 // points, meter after meter, as a backfill from an archive would send it. Each
 // shard begins at its own place, or all would sweep through the same range at once.
 func (d *Dataset) History(batchPoints int) iter.Seq[[]Stretch] {
+	if d.Aged {
+		return d.historyInOrder(batchPoints)
+	}
 	return func(yield func([]Stretch) bool) {
 		var batch []Stretch
 		full := meters.Slot(max(1, batchPoints/d.Channels))

@@ -13,6 +13,8 @@ type Kind struct {
 	ByFeeder bool
 	// Window is how far back it looks. Zero means one whole past hour.
 	Window meters.Slot
+	// Today confines that hour to the last day, on an aged store.
+	Today bool
 	// Stricken kinds ask only about the feeders of the outage.
 	Stricken bool
 }
@@ -25,6 +27,7 @@ var (
 	meterQuarter   = &Kind{Name: "meter-90d", Window: 90 * meters.SlotsPerDay}
 	feederMinutes  = &Kind{Name: "feeder-5m", ByFeeder: true, Window: 5 * minute}
 	feederPastHour = &Kind{Name: "feeder-past-hour", ByFeeder: true}
+	feederToday    = &Kind{Name: "feeder-hour-today", ByFeeder: true, Today: true}
 
 	outageMeter         = &Kind{Name: "outage-meter-15m", Window: 15 * minute, Stricken: true}
 	outageFeederMinutes = &Kind{Name: "outage-feeder-5m", ByFeeder: true, Window: 5 * minute, Stricken: true}
@@ -53,10 +56,12 @@ var (
 	outage   = []Share{{outageMeter, 70}, {outageFeederMinutes, 28}, {outageFeederHour, 2}}
 )
 
+func allKinds() []*Kind { return append(Mix{daily, outage}.Kinds(), feederToday) }
+
 // MixNames lists what ParseMix accepts.
 func MixNames() string {
 	names := []string{"headline", "daily", "outage"}
-	for _, kind := range (Mix{daily, outage}).Kinds() {
+	for _, kind := range allKinds() {
 		names = append(names, kind.Name)
 	}
 	return strings.Join(names, ", ")
@@ -64,16 +69,15 @@ func MixNames() string {
 
 // ParseMix returns a named mix, or one kind of query alone.
 func ParseMix(name string) (Mix, error) {
-	everything := Mix{daily, outage}
 	switch name {
 	case "headline":
 		return Mix{Steady: headline}, nil
 	case "daily":
 		return Mix{Steady: daily}, nil
 	case "outage":
-		return everything, nil
+		return Mix{daily, outage}, nil
 	}
-	for _, kind := range everything.Kinds() {
+	for _, kind := range allKinds() {
 		if kind.Name == name {
 			return Mix{Steady: []Share{{kind, 100}}}, nil
 		}

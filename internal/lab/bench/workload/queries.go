@@ -56,11 +56,16 @@ type population struct {
 	popularity
 	at   func(int) int
 	name string
+	// deck takes the place of popularity and at, on an aged store.
+	deck *deck
 }
 
 // population picks the widest set whose history fills the kind's window, so
 // that no query is made cheap by data that was never loaded.
 func (d *Dataset) population(kind *Kind) (population, error) {
+	if d.Aged && !kind.Stricken {
+		return d.agedPopulation(kind)
+	}
 	offset := func(first int) func(int) int { return func(i int) int { return first + i } }
 	var size int
 	var p population
@@ -136,9 +141,16 @@ func (p *Picker) Pick(r *rand.Rand, shares []Share, at time.Duration, newest met
 		}
 	}
 	d, population := p.dataset, p.populations[kind]
-	index := population.at(population.draw(r, at))
+	var index int
+	if population.deck != nil {
+		index = population.deck.deal()
+	} else {
+		index = population.at(population.draw(r, at))
+	}
 	from, to := newest+1-kind.Window, newest+1
 	switch {
+	case kind.Window == 0 && d.Aged:
+		return kind, d.agedHour(index), true
 	case kind.Window == 0:
 		return kind, d.pastHour(index, r.IntN(d.PastHours)), d.Asks(index)
 	case kind.ByFeeder:
