@@ -26,9 +26,10 @@ type SummaryQuery struct {
 	Months int
 	// Zone is the clock that buckets follow. Nil means UTC.
 	Zone *time.Location
-	// Total gives one summary for each channel and bucket, sorted so, with no
-	// feeder or meter. Its values are the meters' means: Sum is the total, and
-	// Count is how many meters reported. First and Last are NaN.
+	// Total gives one summary for each channel and bucket, sorted so, with no feeder or
+	// meter. A reading holds until its series' next one, for at most 2.5 usual intervals.
+	// Sum is the mean load over the bucket, and Count is how many meters reported. Min, Max
+	// and Mean are of the meters while they held. First and Last are NaN.
 	Total bool
 }
 
@@ -47,19 +48,20 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	if err != nil {
 		return request, err
 	}
-	if n := buckets.Count(request.From, nanoseconds(q.To, time.Now().UnixNano())); n > MaxBuckets && !q.From.IsZero() {
+	now := time.Now().UnixNano()
+	if n := buckets.Count(request.From, nanoseconds(q.To, now)); n > MaxBuckets && !q.From.IsZero() {
 		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}
 	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
 	if q.Total {
-		request.Digest.Kind = digest.Totals
+		request.Digest.Kind, request.Digest.Window = digest.Totals, digest.Window{From: request.From, To: request.To, Now: now}
 		request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
 	}
 	return request, nil
 }
 
 // Summary describes the points of one bucket that lie in the query's window.
-// A NaN among them makes Min, Max and Sum NaN.
+// Except in a total, a NaN among them makes Min, Max and Sum NaN.
 type Summary struct {
 	// Time is when the bucket begins, in nanoseconds since 1970.
 	Time  int64
@@ -67,10 +69,12 @@ type Summary struct {
 	// Sum's last bits can depend on how the points are stored. It is within
 	// Count * 2^-52 * (the sum of the values' sizes) of the true sum.
 	Min, Max, Sum, First, Last float64
+	// Held, in a total, is how many meters had a reading that held, on average over the bucket.
+	Held float64
 }
 
-// Mean returns Sum over Count.
-func (s Summary) Mean() float64 { return s.Sum / float64(s.Count) }
+// Mean returns Sum over Count, or in a total over Held.
+func (s Summary) Mean() float64 { return s.Sum / cmp.Or(s.Held, float64(s.Count)) }
 
 // SummaryRun is consecutive summaries of one series, of which there is at least one.
 type SummaryRun struct {
@@ -80,9 +84,8 @@ type SummaryRun struct {
 
 // Summaries streams the answer to a SummaryQuery, and is for one goroutine at a time.
 type Summaries struct {
-	rows  *Rows
-	total bool
-	run   SummaryRun
+	rows *Rows
+	run  SummaryRun
 }
 
 // Summarize starts a query that the keepers reduce to summaries. It makes the
@@ -92,7 +95,7 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if err != nil {
 		return &Summaries{rows: &Rows{err: invalid(err)}}
 	}
-	return &Summaries{rows: c.read(ctx, request), total: q.Total}
+	return &Summaries{rows: c.read(ctx, request)}
 }
 
 // Next moves to the next run. After it returns false, check Err.
@@ -104,10 +107,10 @@ func (s *Summaries) Next() bool {
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
-		if s.total {
-			r.First, r.Last = math.NaN(), math.NaN()
-		}
-		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last})
+		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last, 0})
+	}
+	for _, l := range d.Loads {
+		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held})
 	}
 	return true
 }

@@ -73,16 +73,17 @@ func TestSummaries(t *testing.T) {
 	stdout, _ := u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "csv")
 	u.equal(stdout, byMeter)
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2\n")
-	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=1m&total=true", ""), summaryHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,230,230,,\n,,p.w,1970-01-01T00:00:00Z,2,0.5,3,3.5,1.75,,\n,,p.w,1970-01-01T00:01:00Z,1,5,5,5,5,,\n")
+	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s. A lone reading holds for a minute.
+	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), summaryHeader+
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,\n,,p.w,1970-01-01T00:00:00Z,2,0.5,5.5,3.35,2.576923076923077,,\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
-{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":230,"mean":230,"first":null,"last":null}
+{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null}
 ],"partial":false}
 `)
 	u.equal(u.request(200, "GET", "/v1/summary?meter=3&every=1h", ""), summaryHeader)
 	stdout, _ = u.run(0, "", "query", "--feeder", "10", "--every", "1d", "--tz", "Europe/Berlin", "--total")
 	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST "+
-		"p.v 1970-01-01T00:00:00+01:00 1 230 230 230 230 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.333333 4.833333333 2.416667")
+		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333")
 
 	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5"
 	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6"

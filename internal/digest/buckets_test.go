@@ -128,7 +128,7 @@ func TestBadBucketsAreRefused(t *testing.T) {
 
 func FuzzSpec(f *testing.F) {
 	for _, every := range []time.Duration{time.Hour, calendarDay} {
-		spec := Spec{Summaries, *mustBuckets(f, every, 0, zoneNamed(f, "America/Havana"), 0, 4e16)}
+		spec := Spec{Kind: Summaries, Buckets: *mustBuckets(f, every, 0, zoneNamed(f, "America/Havana"), 0, 4e16)}
 		data, _ := spec.MarshalMsg(nil)
 		f.Add(data, int64(2e16))
 	}

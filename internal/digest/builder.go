@@ -14,6 +14,8 @@ const (
 	pointsPerByte = 4
 	bytesPerRun   = 64
 	bytesPerName  = 512
+	// A share counts for a fifth of its bytes, since it is sent only if the frame cuts its series.
+	bytesPerShare = 8
 )
 
 // Builder is the keeper's side: it turns a scan's runs into the bodies of its frames.
@@ -31,9 +33,9 @@ type Builder struct {
 	from, to int64
 	rows     []Row
 	// start is where this frame's keys begin.
-	start keys.Key
-	total Total
-	key   []byte
+	start   keys.Key
+	totaler totaler
+	key     []byte
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -42,7 +44,8 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
-	b.folder.sumsOnly, b.folder.edges = spec.Kind == Totals, b.folder.edges[:0]
+	b.folder.edges = b.folder.edges[:0]
+	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
 }
@@ -50,8 +53,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
-	b.start, b.work, b.total = start, 0, Total{}
-	b.folder.sums.Reset()
+	b.start, b.work = start, 0
 }
 
 // Add takes the next run. No series before skipTo is of any more use.
@@ -67,15 +69,26 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return b.key, nil
 	}
 	if !bytes.Equal(r.Series, b.series) {
-		b.endSeries(true)
+		if err := b.endSeries(true); err != nil {
+			return nil, err
+		}
 		b.series = append(b.series[:0], r.Series...)
 		b.from, b.to = b.selection.Window(r.Series)
+		b.totaler.series.begin(string(r.Series) == b.start.Series && b.start.Time != keys.MinTime)
+	}
+	if b.kind == Totals {
+		if b.totaler.overflowed {
+			return []byte(keys.Everything.End.Series), nil
+		}
+		work, err := b.totaler.addRun(r, b.from, b.to)
+		b.work += bytesPerRun + work/pointsPerByte
+		return nil, err
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
 	if b.passHours && r.Hours != nil && b.from <= r.First && r.Last < b.to {
 		if count, _, _ := r.Hours.Extent(); count > 0 {
 			b.sendRows()
-			b.body = appendHoursRecord(b.body, b.series, r.Hours)
+			b.body = appendPayloadRecord(b.body, b.series, r.Hours)
 			return nil, nil
 		}
 	}
@@ -95,21 +108,12 @@ func Name(kind Kind, series []byte) []byte {
 	return series
 }
 
-// endSeries adds the series to the total only if this frame holds all of it, since
-// a mean cannot be taken in parts.
-func (b *Builder) endSeries(ended bool) {
-	f := &b.folder
-	begun := string(b.series) != b.start.Series || b.start.Time == keys.MinTime
-	whole := b.kind == Totals && begun && ended
-	_, _, channel, _ := keys.Cut(b.series)
-	if whole && len(b.rows) == 0 && f.sums.Plain && b.total.addSums(channel, f.edges, &f.sums) {
-		f.sums.Reset()
+// endSeries is told whether the series ends in this frame.
+func (b *Builder) endSeries(ended bool) (err error) {
+	if b.sendRows(); b.kind == Totals && len(b.series) > 0 {
+		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
 	}
-	if b.rows = f.flush(b.rows); whole && len(b.rows) > 0 {
-		b.total.AddMeans(channel, b.rows)
-		b.rows = b.rows[:0]
-	}
-	b.sendRows()
+	return err
 }
 
 func (b *Builder) sendRows() {
@@ -120,22 +124,19 @@ func (b *Builder) sendRows() {
 
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
-	return max(b.work, len(b.body)+(len(b.rows)+len(b.folder.sums.Counts)+b.total.Len())*rowBytes)
+	return max(b.work, len(b.body)+len(b.rows)*rowBytes, len(b.totaler.series.list)*bytesPerShare)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.
-func (b *Builder) End(end keys.Key) []byte {
-	b.endSeries(string(b.series) != end.Series)
-	for _, total := range b.total.Take() {
-		b.key = append(append(b.key[:0], totalTag), total.Channel...)
-		b.body = appendRecord(b.body, b.key, total.Rows)
-	}
-	b.body = seal(b.body)
-	return b.body
+func (b *Builder) End(end keys.Key) ([]byte, error) {
+	err := b.endSeries(string(b.series) != end.Series)
+	b.body = seal(b.totaler.endFrame(b.body))
+	return b.body, err
 }
 
 // Close gives the builder's memory to the next one.
 func (b *Builder) Close() {
-	b.selection, b.folder.Buckets, b.total = keys.Selection{}, nil, Total{}
+	b.totaler.series.Reset()
+	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)
 }

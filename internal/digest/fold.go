@@ -13,26 +13,17 @@ type Row struct {
 	block.Summary
 }
 
-// Mean is the same sum over the same count wherever it is taken.
-func (r *Row) Mean() float64 { return r.Sum / float64(r.Count) }
-
 // Folder sorts points into buckets. Set Buckets before use, and do not change them.
 type Folder struct {
 	Buckets *Buckets
-	// sumsOnly says that only Count and Sum will be read.
-	sumsOnly bool
 
 	edges     []int64
 	summaries []block.Summary
-	// sums are those of the last run, by edges, until they are made into rows.
-	// A series that is one run goes into a total without ever being rows.
-	sums   block.Sums
-	points run.Points
+	points    run.Points
 }
 
-// run extends a series' rows, or f.sums, by those points of its next run with from <= time < to.
+// run extends a series' rows by those points of its next run with from <= time < to.
 func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error) {
-	rows = f.flush(rows)
 	first, last := max(r.First, from), min(r.Last, to-1)
 	if from >= to || first > last {
 		return rows, nil
@@ -58,11 +49,6 @@ func (f *Folder) run(rows []Row, r *run.Run, from, to int64) (_ []Row, err error
 	n := len(edges) - 1
 	start, end := edges[0], edges[n]
 	edges[0], edges[n] = max(start, from), min(end, to)
-	if f.sumsOnly && n > 1 {
-		err = f.sums.Set(r.Block, edges)
-		edges[0], edges[n] = start, end
-		return rows, err
-	}
 	f.summaries = append(f.summaries[:0], make([]block.Summary, n)...)
 	err = r.Block.Summarize(edges, f.summaries)
 	edges[0], edges[n] = start, end
@@ -104,17 +90,6 @@ func (f *Folder) edgesAround(first, last int64) []int64 {
 		f.edges = f.Buckets.appendEdges(e[:0], first, last)
 	}
 	return f.edges
-}
-
-// flush makes f.sums into rows.
-func (f *Folder) flush(rows []Row) []Row {
-	for i, count := range f.sums.Counts {
-		if count > 0 {
-			rows = extend(rows, f.edges[i], &block.Summary{Count: int(count), Sum: f.sums.Sums[i]})
-		}
-	}
-	f.sums.Reset()
-	return rows
 }
 
 // Points extends a series' rows by its next points.

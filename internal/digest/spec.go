@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Buckets Shift
+//msgp:tuple Spec Window Buckets Shift
 //msgp:limit arrays:65536
 
 // Kind says what a scan's points are reduced to.
@@ -20,8 +20,7 @@ type Kind uint8
 const (
 	// Summaries gives a row for each series and bucket.
 	Summaries Kind = iota + 1
-	// Totals gives a row for each channel and bucket, over the means of its series.
-	// A series that a frame covers only in part comes as in Summaries.
+	// Totals gives a Load for each channel and bucket. A series that a frame covers only in part comes as a Part.
 	Totals
 	Feeders
 	Meters
@@ -35,6 +34,15 @@ func (k Kind) Lists() bool { return k >= Feeders }
 type Spec struct {
 	Kind    Kind
 	Buckets Buckets
+	// Window is for Totals, whose scan selects its Margins.
+	Window Window
+}
+
+// Window is the times From <= t < To that a total describes.
+type Window struct {
+	From, To int64
+	// Now ends the bucket that it lies in, and the hold of every reading before it.
+	Now int64
 }
 
 // Buckets cuts time by a local clock. One of Seconds and Months is set.
@@ -65,6 +73,8 @@ func (s *Spec) Check() error {
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case s.Kind.Lists():
 		return nil
+	case s.Window.From > s.Window.To:
+		return errors.New("the window ends before it begins")
 	}
 	return s.Buckets.check()
 }

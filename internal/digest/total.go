@@ -5,87 +5,71 @@ import (
 	"maps"
 	"math"
 	"slices"
-
-	"meterline/internal/block"
-	"meterline/internal/block/kernel"
 )
 
-// Total holds a row for each channel and bucket, whose values are the means of
-// that channel's series. First and Last mean nothing there. The zero value is ready.
+// Load is a channel's total in one bucket.
+type Load struct {
+	Start int64
+	// Count is how many series reported.
+	Count int
+	// Min and Max are of the series' means, each over the time for which it held.
+	Min, Max float64
+	// Sum is the mean of the series' sum, and Held is the mean number of series that held.
+	Sum, Held float64
+}
+
+// Total holds a Load for each channel and bucket. The zero value is ready.
 type Total struct {
 	channels map[string]*channelTotal
 	rows     int
 }
 
 type channelTotal struct {
-	// rows is in order of arrival, and index finds a row by its Start.
-	rows  []Row
+	// loads is in order of arrival, and index finds one by its Start.
+	loads []Load
 	index map[int64]int
-	// usual holds more means, of the consecutive buckets that begin at starts.
-	usual  kernel.Means
-	starts []int64
 }
 
-// Len returns the number of rows. On a keeper it may count some twice.
+// Len returns the number of loads.
 func (t *Total) Len() int { return t.rows }
 
-// AddMeans adds finished rows of one series.
-func (t *Total) AddMeans(channel []byte, rows []Row) {
+// AddShares adds a whole series.
+func (t *Total) AddShares(channel []byte, shares []Share) {
 	c, at := t.channel(channel), -1
-	for i := range rows {
+	for i := range shares {
+		s := &shares[i]
 		// Meters mostly report in the same buckets.
-		if at++; at >= len(c.rows) || c.rows[at].Start != rows[i].Start {
-			at = t.find(c, rows[i].Start)
+		if at++; at >= len(c.loads) || c.loads[at].Start != s.Start {
+			at = t.find(c, s.Start)
 		}
-		mean := rows[i].Mean()
-		c.rows[at].include(1, mean, mean, mean)
+		mean := s.Area / s.Covered
+		load := Load{Min: mean, Max: mean, Sum: mean, Held: 1}
+		if s.Covered != s.Length {
+			load.Sum, load.Held = s.Area/s.Length, s.Covered/s.Length
+		}
+		if s.Reported {
+			load.Count = 1
+		}
+		c.loads[at].include(&load)
 	}
 }
 
-// addSums is AddMeans for plain sums, if their buckets are among those of the channel's longest such call.
-// That covers most of a feeder's meters, whose means are then added side by side.
-func (t *Total) addSums(channel []byte, starts []int64, sums *block.Sums) bool {
-	c, n := t.channel(channel), len(sums.Counts)
-	if n > len(c.starts) {
-		t.mergeUsual(c)
-		c.starts, t.rows = slices.Clone(starts[:n]), t.rows+n
-		c.usual = kernel.Means{
-			Count: make([]float64, n), Sum: make([]float64, n),
-			Least: slices.Repeat([]float64{math.Inf(1)}, n), Greatest: slices.Repeat([]float64{math.Inf(-1)}, n),
-		}
-	}
-	from, found := slices.BinarySearch(c.starts[:len(c.starts)-n+1], starts[0])
-	if found {
-		u, to := &c.usual, from+n
-		part := kernel.Means{Count: u.Count[from:to], Sum: u.Sum[from:to], Least: u.Least[from:to], Greatest: u.Greatest[from:to]}
-		part.Add(sums.Sums, sums.Counts)
-	}
-	return found
-}
-
-func (t *Total) mergeUsual(c *channelTotal) {
-	for i, start := range c.starts {
-		if u := &c.usual; u.Count[i] > 0 {
-			at := t.find(c, start)
-			c.rows[at].include(int(u.Count[i]), u.Least[i], u.Greatest[i], u.Sum[i])
-		}
-	}
-	c.starts, t.rows = nil, t.rows-len(c.starts)
-}
-
-// AddTotals adds rows of another Total.
-func (t *Total) AddTotals(channel []byte, rows []Row) {
+// AddLoads adds those of another Total.
+func (t *Total) AddLoads(channel []byte, loads []Load) {
 	c := t.channel(channel)
-	for _, row := range rows {
-		at := t.find(c, row.Start)
-		c.rows[at].include(row.Count, row.Min, row.Max, row.Sum)
+	for i := range loads {
+		at := t.find(c, loads[i].Start)
+		c.loads[at].include(&loads[i])
 	}
 }
 
-func (r *Row) include(count int, least, greatest, sum float64) {
-	r.Count, r.Sum = r.Count+count, r.Sum+sum
-	if !(least > r.Min && greatest < r.Max) {
-		r.Min, r.Max = min(r.Min, least), max(r.Max, greatest)
+func (l *Load) include(other *Load) {
+	l.Count, l.Sum, l.Held = l.Count+other.Count, l.Sum+other.Sum, l.Held+other.Held
+	if other.Min < l.Min {
+		l.Min = other.Min
+	}
+	if other.Max > l.Max {
+		l.Max = other.Max
 	}
 }
 
@@ -101,30 +85,29 @@ func (t *Total) channel(name []byte) *channelTotal {
 	return c
 }
 
-// find returns the place of a bucket's row, which it adds if need be.
+// find returns the place of a bucket's load, which it adds if need be.
 func (t *Total) find(c *channelTotal, start int64) int {
 	at, known := c.index[start]
 	if !known {
-		at = len(c.rows)
-		c.index[start], c.rows = at, append(c.rows, Row{start, block.Summary{Min: math.Inf(1), Max: math.Inf(-1)}})
+		at = len(c.loads)
+		c.index[start], c.loads = at, append(c.loads, Load{Start: start, Min: math.Inf(1), Max: math.Inf(-1)})
 		t.rows++
 	}
 	return at
 }
 
-// ChannelRows is one channel's totals, in time order.
-type ChannelRows struct {
+// ChannelLoads is one channel's totals, in time order.
+type ChannelLoads struct {
 	Channel string
-	Rows    []Row
+	Loads   []Load
 }
 
 // Take empties t, and returns what it held in order of channel.
-func (t *Total) Take() (all []ChannelRows) {
+func (t *Total) Take() (all []ChannelLoads) {
 	for _, name := range slices.Sorted(maps.Keys(t.channels)) {
-		t.mergeUsual(t.channels[name])
-		if rows := t.channels[name].rows; len(rows) > 0 {
-			slices.SortFunc(rows, func(a, b Row) int { return cmp.Compare(a.Start, b.Start) })
-			all = append(all, ChannelRows{name, rows})
+		if loads := t.channels[name].loads; len(loads) > 0 {
+			slices.SortFunc(loads, func(a, b Load) int { return cmp.Compare(a.Start, b.Start) })
+			all = append(all, ChannelLoads{name, loads})
 		}
 	}
 	*t = Total{}

@@ -14,13 +14,12 @@ import (
 )
 
 // A frame's body is a version byte, records, and a checksum. A record is a key and either
-// some rows or a block's stored hours. docs/summaries.md gives every byte.
+// some rows or a payload, which in summaries is a block's stored hours.
+// docs/summaries.md gives every byte.
 const (
-	version      = 1
+	version      = 2
 	rowBytes     = 7 * 8
 	checksumSize = 4
-	// totalTag begins the key of a channel's totals. No series key begins so.
-	totalTag = 0xff
 )
 
 var (
@@ -32,8 +31,8 @@ func appendCounted(dst, b []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
 }
 
-func appendHoursRecord(dst, key []byte, hours block.Hours) []byte {
-	return appendCounted(append(appendCounted(dst, key), 0), hours)
+func appendPayloadRecord(dst, key, payload []byte) []byte {
+	return appendCounted(append(appendCounted(dst, key), 0), payload)
 }
 
 func appendRecord(dst, key []byte, rows []Row) []byte {
@@ -57,8 +56,7 @@ func seal(body []byte) []byte {
 
 // Reader steps through the records of a body that has passed Check.
 type Reader struct {
-	rest, key, rows []byte
-	hours           block.Hours
+	rest, key, rows, payload []byte
 }
 
 // NewReader returns a Reader placed before the first record.
@@ -71,7 +69,7 @@ func (r *Reader) Next() bool {
 		r.rows, rest, ok = cutCounted(rest, rowBytes)
 	}
 	if ok {
-		r.hours, rest, ok = cutCounted(rest, 1)
+		r.payload, rest, ok = cutCounted(rest, 1)
 	}
 	if ok {
 		r.key, r.rest = key, rest
@@ -91,16 +89,13 @@ func cutCounted(b []byte, itemBytes int) (items, rest []byte, ok bool) {
 // Series returns the current record's key, which points into the body.
 func (r *Reader) Series() []byte { return r.key }
 
-// Total returns the channel if the current record holds totals, and not a series.
-func (r *Reader) Total() (channel []byte, ok bool) { return bytes.CutPrefix(r.key, []byte{totalTag}) }
-
 // usualHours is room for the hours of a block of readings 10 s apart.
 const usualHours = 16
 
 // AppendRows appends the current record's rows. Their last bucket may go on in the next record.
 func (r *Reader) AppendRows(dst []Row) []Row {
-	if len(r.hours) > 0 {
-		hours, start := r.hours.Append(make([]block.Summary, 0, usualHours))
+	if len(r.payload) > 0 {
+		hours, start := block.Hours(r.payload).Append(make([]block.Summary, 0, usualHours))
 		for i, hour := range hours {
 			if hour.Count > 0 {
 				dst = append(dst, Row{start + int64(i)*block.Hour, hour})
@@ -133,18 +128,19 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 	var reached int64
 	r := NewReader(body)
 	for r.Next() {
-		_, _, _, sound := keys.Cut(r.key)
-		sound = sound && covered.Start.Series <= string(r.key) && string(r.key) <= covered.End.Series
-		if _, total := r.Total(); total {
-			sound = kind == Totals
-		}
-		first, last, ascends := r.starts()
-		if kind.Lists() {
-			ascends = len(r.rows)+len(r.hours) == 0
-		}
 		order := bytes.Compare(previous, r.key)
-		follows := order < 0 || order == 0 && kind == Summaries && reached <= first
-		if !sound || !ascends || !follows || len(r.hours) > 0 && kind != Summaries {
+		sound, last := order < 0, reached
+		switch {
+		case kind == Totals:
+			sound = sound && r.soundInTotal(covered)
+		case kind.Lists():
+			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0
+		default:
+			var first int64
+			first, last, sound = r.starts()
+			sound = sound && r.within(covered) && (order < 0 || order == 0 && reached <= first)
+		}
+		if !sound {
 			return fmt.Errorf("%w: a bad record for %q", errMalformed, r.key)
 		}
 		previous, reached = r.key, last
@@ -153,6 +149,12 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		return errMalformed
 	}
 	return nil
+}
+
+// within reports whether the current record's key is that of a series which meets covered.
+func (r *Reader) within(covered keys.Span) bool {
+	_, _, _, ok := keys.Cut(r.key)
+	return ok && covered.Start.Series <= string(r.key) && string(r.key) <= covered.End.Series
 }
 
 // starts returns when the current record's first and last bucket begin, if it has some, in time order and with none empty.
@@ -169,5 +171,5 @@ func (r *Reader) starts() (first, last int64, ok bool) {
 			return 0, 0, false
 		}
 	}
-	return number(0), number(len(r.rows) - rowBytes), len(r.hours) == 0
+	return number(0), number(len(r.rows) - rowBytes), len(r.payload) == 0
 }

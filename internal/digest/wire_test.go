@@ -14,7 +14,7 @@ import (
 
 // sampleBody is a total of two meters, the second of which goes on in the next frame.
 func sampleBody(t testing.TB) []byte {
-	b := NewBuilder(&Spec{Totals, *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12)}, keys.All(keys.Everything))
+	b := NewBuilder(&Spec{Totals, *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window{0, 1e12, 1e12}}, keys.All(keys.Everything))
 	defer b.Close()
 	b.Begin(keys.Everything.Start)
 	var series []byte
@@ -25,11 +25,12 @@ func sampleBody(t testing.TB) []byte {
 			t.Fatal(err)
 		}
 	}
-	return slices.Clone(b.End(keys.Key{Series: string(series), Time: 63e9}))
+	body, _ := b.End(keys.Key{Series: string(series), Time: 63e9})
+	return slices.Clone(body)
 }
 
-func TestVersion1(t *testing.T) {
-	const want = "010620020e01027701005847f80d0000000200000000000000000000000000f03f00000000000000400000000000000840000000000000f03f00000000000000400002ff7701005847f80d0000000100000000000000000000000000f83f000000000000f83f000000000000f83f0000000000000000000000000000000000ceb69a39"
+func TestVersion2(t *testing.T) {
+	const want = "020620020e010277002200020022e2330e00000000ec7c6f0e000000000000000000f03f000000000000004002ff770030005847f80d0000000100000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f08815273"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
@@ -73,7 +74,7 @@ func TestStoredHoursArePassedOnOnlyWhereTheyAreTheAnswer(t *testing.T) {
 		for range 20 {
 			at, selection := time.Date(2026, 10, 2, 0, 0, 0, 0, time.UTC).UnixNano(), keys.All(keys.Everything)
 			selection.From, selection.To = at+rng.Int64N(24)*block.Hour/2, at+(48+rng.Int64N(96))*block.Hour/2
-			spec := Spec{Summaries, *mustBuckets(t, time.Hour, 0, zone, selection.From, selection.To)}
+			spec := Spec{Summaries, *mustBuckets(t, time.Hour, 0, zone, selection.From, selection.To), Window{}}
 			b, plain := NewBuilder(&spec, selection), Folder{Buckets: &spec.Buckets}
 			b.Begin(keys.Everything.Start)
 			var got, want []Row
@@ -85,8 +86,8 @@ func TestStoredHoursArePassedOnOnlyWhereTheyAreTheAnswer(t *testing.T) {
 				inside := (&run.Points{Times: times, Values: values}).Between(selection.From, selection.To)
 				want, at = plain.Points(want, inside.Times, inside.Values), r.Last+10e9
 			}
-			body := b.End(keys.Everything.End)
-			for r := NewReader(body); r.Next(); hoursRecords += min(len(r.hours), 1) {
+			body, _ := b.End(keys.Everything.End)
+			for r := NewReader(body); r.Next(); hoursRecords += min(len(r.payload), 1) {
 				for _, row := range r.AppendRows(nil) {
 					got = extend(got, row.Start, &row.Summary)
 				}
@@ -108,7 +109,7 @@ func sampleHours() block.Hours {
 }
 
 func TestCheckOfStoredHours(t *testing.T) {
-	hours := appendHoursRecord(nil, sampleSeries, sampleHours())
+	hours := appendPayloadRecord(nil, sampleSeries, sampleHours())
 	row := func(hour int64) []byte {
 		return appendRecord(nil, sampleSeries, []Row{{hour * block.Hour, block.Summary{Count: 1}}})
 	}
@@ -121,7 +122,7 @@ func TestCheckOfStoredHours(t *testing.T) {
 		"after a later row":   {Summaries, slices.Concat(row(11), hours), false},
 		"before an early row": {Summaries, slices.Concat(hours, row(14)), false},
 		"twice":               {Summaries, slices.Concat(hours, hours), false},
-		"cut short":           {Summaries, appendHoursRecord(nil, sampleSeries, sampleHours()[:20]), false},
+		"cut short":           {Summaries, appendPayloadRecord(nil, sampleSeries, sampleHours()[:20]), false},
 		"neither":             {Summaries, appendRecord(nil, sampleSeries, nil), false},
 		"both":                {Summaries, appendCounted(row(9)[:len(row(9))-1], sampleHours()), false},
 		"in a total":          {Totals, hours, false},
@@ -136,10 +137,18 @@ func TestCheckOfStoredHours(t *testing.T) {
 func FuzzCheck(f *testing.F) {
 	body := sampleBody(f)
 	f.Add(body[:len(body)-checksumSize])
-	f.Add(appendHoursRecord([]byte{version}, sampleSeries, sampleHours()))
+	f.Add(appendPayloadRecord([]byte{version}, sampleSeries, sampleHours()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body := seal(slices.Clone(data))
-		if Check(body, Totals, keys.Everything) != nil && Check(body, Summaries, keys.Everything) != nil {
+		if Check(body, Totals, keys.Everything) == nil {
+			series := NewIntegrator(&Spec{Totals, *mustBuckets(t, time.Hour, 0, time.UTC, 0, 1e12), Window{0, 1e15, 1e15}})
+			for r, part := NewReader(body), new(Part); r.Next(); series.Finish() {
+				if _, total := r.Total(); !total && r.ReadPart(part) {
+					series.AddPart(part)
+				}
+			}
+		}
+		if Check(body, Summaries, keys.Everything) != nil {
 			return
 		}
 		for r := NewReader(body); r.Next(); {

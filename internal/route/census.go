@@ -39,7 +39,7 @@ func (c *census) step() {
 		c.count(p.Feeder, p.Meter)
 	}
 	if q := c.query; state == finished {
-		q.census, q.reduction.byMeter = nil, true
+		q.census = nil
 		q.readSpans(without(q.spans, union(c.cut)))
 		q.readMeters(c.moved)
 	}

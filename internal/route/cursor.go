@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
@@ -95,13 +96,20 @@ func (c *cursor) nextPart(out *part) progress {
 		return state
 	}
 	record := &c.scan.records
-	out.Rows = record.AppendRows(out.Rows[:0])
-	var channel []byte
-	if channel, out.total = record.Total(); out.total {
-		out.Series = keys.Series{Channel: string(channel)}
+	if channel, total := record.Total(); total {
+		out.form, out.Series, out.Loads = loadsForm, keys.Series{Channel: string(channel)}, record.AppendLoads(out.Loads[:0])
+		if record.Overflowed() {
+			c.scan.query.fail(errTotalTooLarge)
+			return waiting
+		}
+		return ready
+	}
+	c.name(record.Series())
+	out.form, out.Series = keptForm, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
+	if c.scan.digest.Kind == digest.Totals {
+		record.ReadPart(&out.stretch) // checked with its frame
 	} else {
-		c.name(record.Series())
-		out.Series = keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
+		out.Rows = record.AppendRows(out.Rows[:0])
 	}
 	return ready
 }

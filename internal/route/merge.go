@@ -3,14 +3,34 @@ package route
 import (
 	"math"
 	"slices"
+
+	"meterline/internal/keys"
 )
+
+// copyRule says which of a meter's readings at one time, on different feeders, a merge passes on.
+type copyRule uint8
+
+const (
+	// distinctValues drops a reading that an earlier feeder has with the very same bits.
+	distinctValues copyRule = iota
+	firstFeeder
+	everyFeeder
+)
+
+// compareFeeders puts the empty feeder last where only one value may count. A reading with no
+// feeder corrects a stored one, so any that is left beside another is the older.
+func (rule copyRule) compareFeeders(a, b string) int {
+	if rule != distinctValues && (a == "" || b == "") {
+		return keys.CompareIDs(b, a)
+	}
+	return keys.CompareIDs(a, b)
+}
 
 // merge moves the next run of one meter's answer into out. The cursors are the
 // meter's feeders in order, and each holds a point.
 //
-// The answer is sorted by channel, time and feeder. A reading that an earlier
-// feeder has with the very same bits is dropped.
-func merge(cursors []*cursor, out *Columns) {
+// The answer is sorted by channel, time and feeder.
+func merge(cursors []*cursor, rule copyRule, out *Columns) {
 	lead := 0
 	for i, c := range cursors {
 		if best := cursors[lead]; c.Channel < best.Channel || c.Channel == best.Channel && c.Times[0] < best.Times[0] {
@@ -26,7 +46,7 @@ func merge(cursors []*cursor, out *Columns) {
 		}
 	}
 	for n < len(run.Times) && comesNext(cursors, lead, n) {
-		dropCopies(cursors[lead+1:], run, n)
+		rule.dropCopies(cursors[lead+1:], run, n)
 		n++
 	}
 	run.take(n, out)
@@ -46,10 +66,10 @@ func comesNext(cursors []*cursor, lead, n int) bool {
 	return true
 }
 
-func dropCopies(others []*cursor, run *cursor, n int) {
+func (rule copyRule) dropCopies(others []*cursor, run *cursor, n int) {
 	for _, other := range others {
 		if other.Channel == run.Channel && other.Times[0] == run.Times[n] &&
-			math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n]) {
+			(rule == firstFeeder || rule == distinctValues && math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n])) {
 			other.drop(1)
 		}
 	}

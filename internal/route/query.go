@@ -43,6 +43,7 @@ type Query struct {
 	digest    *digest.Spec
 	// reduction is set along with digest.
 	reduction *reduction
+	copies    copyRule
 	// census, if set, must end before anything else is read.
 	census *census
 
@@ -72,7 +73,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		done:      request.From >= request.To,
 	}
 	if q.digest != nil {
-		q.reduction = newReduction(q, len(request.Meters) > 0)
+		q.reduce(len(request.Meters) > 0)
 	}
 	switch {
 	case len(request.Meters) > 0:
@@ -157,7 +158,7 @@ func (q *Query) Next() bool {
 		q.waiting = false
 		q.trace.Points += int64(len(q.columns.Times))
 		if q.reduction != nil {
-			q.trace.Points += int64(len(q.reduction.out.Rows))
+			q.trace.Points += int64(len(q.reduction.out.Rows) + len(q.reduction.out.Loads))
 		}
 		return true
 	}

@@ -18,7 +18,7 @@ import (
 const tick = int64(time.Second / 4)
 
 func spec(kind digest.Kind, seconds int64) *digest.Spec {
-	return &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: seconds, Zone: []digest.Shift{{}}}}
+	return &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: seconds, Zone: []digest.Shift{{}}}, Window: digest.Window{From: keys.MinTime, To: keys.MaxTime, Now: keys.MaxTime}}
 }
 
 // startDigest runs a query, and gathers its answer in got.
@@ -36,6 +36,9 @@ func (w *world) startDigest(request route.Request, got *[]routetest.Summary) *ta
 					Series: d.Series, Time: r.Start, Count: int64(r.Count), Min: r.Min, Max: r.Max, Sum: r.Sum, First: r.First, Last: r.Last,
 				})
 			}
+			for _, l := range d.Loads {
+				*got = append(*got, routetest.Summary{Series: d.Series, Time: l.Start, Count: int64(l.Count), Min: l.Min, Max: l.Max, Sum: l.Sum, Held: l.Held})
+			}
 		}
 		return true
 	}
@@ -52,14 +55,14 @@ func modelDigest(history []routetest.Row, request route.Request) []routetest.Sum
 		return routetest.Names(routetest.Answer(everyCopy, request), kind, byMeter)
 	}
 	length := request.Digest.Buckets.Seconds * 1e9
-	bucket := func(t int64) int64 { return t - (t%length+length)%length }
+	bucket := func(t int64) (start, end int64) {
+		start = t - (t%length+length)%length
+		return start, start + length
+	}
 	if kind == digest.Summaries {
 		return routetest.Summarize(routetest.Answer(history, request), byMeter, bucket)
 	}
-	for meter := 0; !byMeter && meter < 100; meter++ {
-		request.Meters = append(request.Meters, fmt.Sprint(meter))
-	}
-	return routetest.Total(routetest.Summarize(routetest.Answer(history, request), true, bucket))
+	return routetest.Total(history, request, bucket)
 }
 
 func runDigestChaos(t *testing.T, seed uint64) {
@@ -88,7 +91,7 @@ func runDigestChaos(t *testing.T, seed uint64) {
 			request.Meters = append(request.Meters, inside.Meter)
 		}
 		request.Digest = spec([]digest.Kind{1, 1, 2, 2, 2, 3, 4, 5}[c.rand.IntN(8)], 1+c.rand.Int64N(5))
-		request.ManyFeeders = true
+		request.Digest.Window.From, request.Digest.Window.To, request.ManyFeeders = request.From, request.To, true
 		if len(request.Meters) == 0 && c.rand.IntN(3) == 0 {
 			request.Spans, request.ManyFeeders = []keys.Span{keys.Feeders(inside.Feeder, inside.Feeder)}, false
 		}
@@ -163,7 +166,7 @@ func scanRequest(call *route.Call) *protocol.ScanRequest {
 func TestTotalIsBounded(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.cluster.BlockPoints, w.cluster.FrameBytes = 4096, 1000
-	times := make([]int64, route.MaxTotalRows+1)
+	times := make([]int64, digest.MaxRows+1)
 	for i := range times {
 		times[i] = int64(i) * 1e9
 	}

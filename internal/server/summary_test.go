@@ -118,9 +118,7 @@ func randomSummary(rng *rand.Rand, berlin *time.Location) (q client.SummaryQuery
 		q.Channels = []string{"kw"}
 	}
 	request.Meters, request.Channels = q.Meters, q.Channels
-	for meter := 0; q.Total && len(q.Meters) == 0 && meter < summaryMeters; meter++ {
-		request.Meters = append(request.Meters, strconv.Itoa(meter))
-	}
+	request.Digest = &digest.Spec{Window: digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}}
 	return q, request
 }
 
@@ -129,15 +127,18 @@ func checkSummary(ctx context.Context, c *client.Client, rng *rand.Rand, berlin 
 	if q.Every == 7*time.Minute {
 		q.Zone = time.UTC // the model knows only lengths that a change of the clock does not move
 	}
-	want := routetest.Summarize(routetest.Answer(rows, request), len(request.Meters) > 0, func(at int64) int64 {
+	bucket := func(at int64) (start, end int64) {
 		if q.Every < 24*time.Hour {
-			return at - at%int64(q.Every)
+			return at - at%int64(q.Every), at - at%int64(q.Every) + int64(q.Every)
 		}
 		year, month, day := time.Unix(0, at).In(q.Zone).Date()
-		return time.Date(year, month, day, 0, 0, 0, 0, q.Zone).UnixNano()
-	})
+		return time.Date(year, month, day, 0, 0, 0, 0, q.Zone).UnixNano(), time.Date(year, month, day+1, 0, 0, 0, 0, q.Zone).UnixNano()
+	}
+	var want []routetest.Summary
 	if q.Total {
-		want = routetest.Total(want)
+		want = routetest.Total(rows, request, bucket)
+	} else {
+		want = routetest.Summarize(routetest.Answer(rows, request), len(request.Meters) > 0, bucket)
 	}
 	var got []routetest.Summary
 	answer := c.Summarize(ctx, q)
@@ -146,7 +147,7 @@ func checkSummary(ctx context.Context, c *client.Client, rng *rand.Rand, berlin 
 		for _, s := range run.Summaries {
 			got = append(got, routetest.Summary{
 				Series: keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel},
-				Time:   s.Time, Count: s.Count, Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last,
+				Time:   s.Time, Count: s.Count, Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last, Held: s.Held,
 			})
 		}
 	}

@@ -10,11 +10,11 @@ import (
 // Digester reduces a scan's runs to something smaller, a piece at a time.
 type Digester interface {
 	Begin(start keys.Key)
-	// Add must not keep r. It may say that the series before skipTo are not wanted.
+	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
 	// Size is compared with Options.PieceBytes.
 	Size() int
-	End(end keys.Key) []byte
+	End(end keys.Key) ([]byte, error)
 }
 
 // runsPerSeek is about how many runs can be passed over in the time of one seek.

@@ -166,27 +166,26 @@ func TestTotalsAgreeWithThePoints(t *testing.T) {
 		}
 		r.flush()
 		sel, spec := keys.All(keys.Everything), utcSpec(digest.Totals, 30<<rng.IntN(4))
-		sel.From = epoch + rng.Int64N(2)*rng.Int64N(600)*second
+		spec.Window = digest.Window{From: epoch + rng.Int64N(2)*rng.Int64N(2000)*second, To: epoch + (2001+rng.Int64N(2000))*second, Now: keys.MaxTime}
 		var got, want digest.Total
 		eachPiece(t, r.store, sel, spec, func(piece Piece) {
 			for records := digest.NewReader(piece.Parts[0]); records.Next(); {
 				channel, _ := records.Total()
-				got.AddTotals(channel, records.AppendRows(nil))
+				got.AddLoads(channel, records.AppendLoads(nil))
 			}
 		})
-		folder, all := digest.Folder{Buckets: &spec.Buckets}, r.model.selected(sel)
-		var rows []digest.Row
+		series, all := digest.NewIntegrator(spec), r.model.selected(sel)
 		for i, p := range all {
-			rows = folder.Points(rows, []int64{p.key.Time}, []float64{math.Float64frombits(p.bits)})
+			series.Add([]int64{p.key.Time}, []float64{math.Float64frombits(p.bits)})
 			if i+1 == len(all) || all[i+1].key.Series != p.key.Series {
 				_, _, channel, _ := keys.Cut([]byte(p.key.Series))
-				want.AddMeans(channel, rows)
-				rows = nil
+				want.AddShares(channel, series.Finish())
+				series.Reset()
 			}
 		}
-		near := func(a, b float64) bool { return math.Abs(a-b) < 1e-12 || math.IsNaN(a) && math.IsNaN(b) }
-		if got, want := got.Take(), want.Take(); len(want) != 2 || !slices.EqualFunc(got, want, func(a, b digest.ChannelRows) bool {
-			return a.Channel == b.Channel && slices.EqualFunc(a.Rows, b.Rows, func(a, b digest.Row) bool {
+		near := func(a, b float64) bool { return math.Abs(a-b) < 1e-12 }
+		if got, want := got.Take(), want.Take(); len(want) != 2 || !slices.EqualFunc(got, want, func(a, b digest.ChannelLoads) bool {
+			return a.Channel == b.Channel && slices.EqualFunc(a.Loads, b.Loads, func(a, b digest.Load) bool {
 				return a.Start == b.Start && a.Count == b.Count && near(a.Sum, b.Sum) && near(a.Min, b.Min) && near(a.Max, b.Max)
 			})
 		}) {
@@ -252,7 +251,13 @@ func BenchmarkDigest(b *testing.B) {
 	everything := func(int) keys.Selection { return keys.All(keys.Everything) }
 	measure("meter90daysByHour", utcSpec(digest.Summaries, 3600), w.meterQuery(history))
 	measure("meter90daysByDay", utcSpec(digest.Summaries, 86400), w.meterQuery(history))
-	measure("feederTotalByMinute", utcSpec(digest.Totals, 60), feederQuery(w.now-slotsPerHour, w.now))
+	total, lastHour := utcSpec(digest.Totals, 60), feederQuery(w.now-slotsPerHour, w.now)
+	total.Window = digest.Window{From: lastHour(0).From, To: lastHour(0).To, Now: keys.MaxTime}
+	measure("feederTotalByMinute", total, func(i int) keys.Selection {
+		sel := lastHour(i)
+		sel.From, sel.To = total.Window.Margins()
+		return sel
+	})
 	measure("list20feeders", utcSpec(digest.Feeders, 0), everything)
 	measure("list30000meters", utcSpec(digest.Meters, 0), everything)
 }

@@ -223,7 +223,11 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 		end = sc.next.Key()
 	}
 	if d != nil {
-		b.parts = append(b.parts, d.End(end))
+		body, err := d.End(end)
+		if err != nil {
+			return err
+		}
+		b.parts = append(b.parts, body)
 	}
 	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned.points, Runs: i, Last: sc.next == nil}
 	sc.covered = end

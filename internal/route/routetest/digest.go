@@ -32,7 +32,8 @@ func digestFrames(request *protocol.ScanRequest, frames [][]byte) [][]byte {
 				skipTo = string(key)
 			}
 		}
-		frames[i] = append(Encode(&head), b.End(head.Covered.End)...)
+		body, _ = b.End(head.Covered.End)
+		frames[i] = append(Encode(&head), body...)
 		b.Close()
 	}
 	return frames
@@ -43,6 +44,7 @@ type Summary struct {
 	keys.Series
 	Time, Count                int64
 	Min, Max, Sum, First, Last float64
+	Held                       float64
 	// Size is the sum of the values' sizes, by which the error in Sum is judged.
 	Size float64
 }
@@ -56,9 +58,13 @@ func (s *Summary) add(value, size float64) {
 }
 
 // Summarize groups an answer a point at a time. With byMeter, a change of feeder starts no new group.
-func Summarize(answer []Row, byMeter bool, bucket func(time int64) (start int64)) (all []Summary) {
+func Summarize(answer []Row, byMeter bool, bucket Bucket) (all []Summary) {
+	if byMeter {
+		answer = oneValueEach(answer)
+	}
 	for _, row := range answer {
-		n, start := len(all)-1, bucket(row.Time)
+		start, _ := bucket(row.Time)
+		n := len(all) - 1
 		if n < 0 || all[n].Time != start || all[n].Channel != row.Channel || all[n].Meter != row.Meter || !byMeter && all[n].Feeder != row.Feeder {
 			all, n = append(all, Summary{Time: start}), n+1
 		}
@@ -68,19 +74,17 @@ func Summarize(answer []Row, byMeter bool, bucket func(time int64) (start int64)
 	return all
 }
 
-// Total adds up the means of summaries by meter.
-func Total(summaries []Summary) (all []Summary) {
-	summaries = slices.Clone(summaries)
-	slices.SortStableFunc(summaries, func(a, b Summary) int {
-		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
-	})
-	for _, s := range summaries {
-		if n := len(all) - 1; n < 0 || all[n].Channel != s.Channel || all[n].Time != s.Time {
-			all = append(all, Summary{Series: keys.Series{Channel: s.Channel}, Time: s.Time})
+// oneValueEach keeps, of a meter's readings at one time, the first that has a feeder.
+func oneValueEach(answer []Row) (kept []Row) {
+	for _, row := range answer {
+		switch n := len(kept) - 1; {
+		case n < 0 || kept[n].Time != row.Time || kept[n].Channel != row.Channel || kept[n].Meter != row.Meter:
+			kept = append(kept, row)
+		case kept[n].Feeder == "":
+			kept[n] = row
 		}
-		all[len(all)-1].add(s.Sum/float64(s.Count), s.Size)
 	}
-	return all
+	return kept
 }
 
 // Names lists the names in an answer, by meter first if byMeter.
@@ -111,8 +115,11 @@ func Differ(got, want []Summary, total bool) error {
 	for i := range min(len(got), len(want)) {
 		g, w := got[i], want[i]
 		slack := 2 * float64(w.Count) * w.Size * 0x1p-52 // the model rounds too
+		if total {
+			slack = 1e-12 * w.Size
+		}
 		within := func(a, b, slack float64) bool { return math.Abs(a-b) <= slack || a == b || a != a && b != b }
-		same := g.Series == w.Series && g.Time == w.Time && g.Count == w.Count && within(g.Sum, w.Sum, slack)
+		same := g.Series == w.Series && g.Time == w.Time && g.Count == w.Count && within(g.Sum, w.Sum, slack) && within(g.Held, w.Held, 1e-9)
 		if !total {
 			slack = 0
 			same = same && within(g.First, w.First, 0) && within(g.Last, w.Last, 0)

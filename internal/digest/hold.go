@@ -1,0 +1,61 @@
+package digest
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+)
+
+// In a total, a reading holds until its series' next one, but for no longer than
+// two and a half usual intervals. That bridges one missed reading, even with jitter.
+//
+// The usual interval is the median of the gaps near the reading. Nothing further
+// off matters, so neither a window nor a cut in the series can change it.
+const (
+	// reach is how many gaps count on each side of the one that follows the reading.
+	reach = 4
+	// lead is how many later readings decide a hold, and context is how many readings in all.
+	lead    = reach + 1
+	context = reach + lead
+
+	longestInterval = uint64(24 * time.Hour)
+	// loneHold is for a series of one reading, which has no interval.
+	loneHold = uint64(time.Minute)
+)
+
+func holdFor(interval uint64) uint64 { return min(interval, longestInterval) * 5 / 2 }
+
+// holdEnd returns when reading i stops holding, and whether that is because the next one has come.
+func holdEnd(times []int64, i int) (end int64, followed bool) {
+	var room [2*reach + 1]uint64
+	gaps := room[:0]
+	for k := max(i-reach, 0); k < min(i+lead, len(times)-1); k++ {
+		gaps = append(gaps, uint64(times[k+1]-times[k]))
+	}
+	hold := loneHold
+	if slices.Sort(gaps); len(gaps) > 0 {
+		hold = holdFor(gaps[(len(gaps)-1)/2])
+	}
+	if end = after(times[i], hold); i+1 < len(times) && times[i+1] <= end {
+		return times[i+1], true
+	}
+	return end, false
+}
+
+// Margins returns the times to read, since readings outside the window decide what holds inside it.
+// They cover a meter that reports once in the window's length, or once an hour, up to once a day.
+func (w Window) Margins() (from, to int64) {
+	interval := min(max(uint64(w.To-w.From), uint64(time.Hour)), longestInterval)
+	if from = w.From - int64(reach*interval); from > w.From {
+		from = keys.MinTime
+	}
+	return from, after(w.To, interval)
+}
+
+func after(t int64, length uint64) int64 {
+	if later := t + int64(length); later >= t {
+		return later
+	}
+	return keys.MaxTime
+}

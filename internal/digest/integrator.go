@@ -1,0 +1,230 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/block"
+	"meterline/internal/run"
+)
+
+// Part is a stretch of a series that goes on in another frame. The holds near its
+// ends depend on readings beyond them, so it has those ends as readings.
+type Part struct {
+	// Head is its first readings, unless the series begins with it.
+	Head run.Points
+	// Shares come from all the readings between.
+	Shares []Share
+	// Tail is its last readings, unless Head has them all.
+	Tail run.Points
+}
+
+// Integrator works out what a series gives to a total. Values that are not finite count as missed readings.
+type Integrator struct {
+	shares
+	// recent is the latest readings, of which those before done are in shares.
+	recent run.Points
+	done   int
+	// cut says that earlier readings are elsewhere, and then head is the first ones here.
+	cut  bool
+	head run.Points
+	// beyond counts the readings after the window.
+	beyond int
+
+	// earlier is blocks before the window, of which only the last few readings will be needed.
+	earlier []block.Block
+	decoded run.Points
+}
+
+// NewIntegrator returns an Integrator for one series after another.
+func NewIntegrator(spec *Spec) *Integrator { return &Integrator{shares: shares{spec: spec}} }
+
+// Reset starts another series.
+func (g *Integrator) Reset() { g.begin(false) }
+
+func (g *Integrator) begin(cut bool) {
+	g.recent.Reset()
+	g.head.Reset()
+	clear(g.earlier)
+	g.list, g.earlier, g.done, g.beyond = g.list[:0], g.earlier[:0], 0, 0
+	if g.cut = cut; cut {
+		g.done = reach
+	}
+}
+
+// addRun takes those points of the series' next run with from <= time < to. It keeps r's block until settle.
+func (g *Integrator) addRun(r *run.Run, from, to int64) error {
+	if g.beyond >= lead {
+		return nil
+	}
+	if err := r.Load(); err != nil {
+		return err
+	}
+	if r.Block != nil && r.Last < g.spec.Window.From {
+		g.earlier = append(g.earlier, r.Block)
+		return nil
+	}
+	if err := g.settle(from, to); err != nil {
+		return err
+	}
+	return g.decode(r, from, to)
+}
+
+func (g *Integrator) decode(r *run.Run, from, to int64) error {
+	g.decoded.Reset()
+	err := g.decoded.Append(r)
+	inside := g.decoded.Between(from, to)
+	g.Add(inside.Times, inside.Values)
+	return err
+}
+
+// settle takes what is needed of the earlier blocks.
+func (g *Integrator) settle(from, to int64) error {
+	blocks := g.earlier
+	if len(blocks) == 0 {
+		return nil
+	}
+	g.earlier = g.earlier[:0]
+	defer clear(blocks)
+	// The last block nearly always has enough.
+	g.decoded.Reset()
+	if err := g.decoded.Append(&run.Run{Block: blocks[len(blocks)-1]}); err != nil {
+		return err
+	}
+	if last := g.decoded.Between(from, to); len(blocks) == 1 || lastFinite(last.Values, lead) > 0 {
+		g.Add(last.Times, last.Values)
+		return nil
+	}
+	for _, b := range blocks {
+		if err := g.decode(&run.Run{Block: b}, from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
+
+func allFinite(values []float64) bool {
+	// Only an exponent of all ones carries into the sign.
+	const exponent, one = 0x7ff << 52, 1 << 52
+	var carries uint64
+	for _, value := range values {
+		carries |= math.Float64bits(value)&exponent + one
+	}
+	return carries>>63 == 0
+}
+
+// lastFinite returns where the last n finite values begin, or 0 if there are fewer.
+func lastFinite(values []float64, n int) (at int) {
+	for at = len(values); at > 0 && n > 0; at-- {
+		if finite(values[at-1]) {
+			n--
+		}
+	}
+	return at
+}
+
+// Add takes the series' next points.
+func (g *Integrator) Add(times []int64, values []float64) {
+	first, _ := slices.BinarySearch(times, g.spec.Window.From)
+	end, _ := slices.BinarySearch(times, g.spec.Window.To)
+	for ; end < len(times) && g.beyond < lead; end++ {
+		if finite(values[end]) {
+			g.beyond++
+		}
+	}
+	first = lastFinite(values[:first], lead)
+	r, had := &g.recent, len(g.recent.Times)
+	r.Times, r.Values = append(r.Times, times[first:end]...), append(r.Values, values[first:end]...)
+	if !allFinite(r.Values[had:]) {
+		r.Times, r.Values = r.Times[:had], r.Values[:had]
+		for i := first; i < end; i++ {
+			if finite(values[i]) {
+				r.Times, r.Values = append(r.Times, times[i]), append(r.Values, values[i])
+			}
+		}
+	}
+	if n := min(context-len(g.head.Times), len(r.Times)-had); g.cut {
+		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
+	}
+	if n := len(r.Times); n-lead > g.done {
+		g.integrate(n - lead)
+		spent := max(n-context, 0)
+		r.Discard(spent)
+		g.done -= spent
+	}
+}
+
+// integrate adds the recent readings before limit to the shares.
+func (g *Integrator) integrate(limit int) {
+	times, values := g.recent.Times, g.recent.Values
+	// No usual interval is less than the least gap, so up to safe there is no need for a median.
+	least := longestInterval
+	for i := 1; i < len(times); i++ {
+		least = min(least, uint64(times[i]-times[i-1]))
+	}
+	safe, followed := holdFor(least), min(limit, len(times)-1)
+	for i := g.done; i < limit && len(g.list) <= MaxRows; {
+		if i < followed && uint64(times[i+1]-times[i]) <= safe {
+			g.add(times[i], times[i+1], values[i])
+		} else {
+			end, _ := holdEnd(times, i)
+			g.add(times[i], end, values[i])
+		}
+		if i++; i < followed && g.spec.Window.From <= times[i] && times[i] < g.spec.Window.To {
+			i += g.addSteady(times[i:followed+1], values[i:followed], safe)
+		}
+	}
+	g.done = limit
+}
+
+// addSteady is a faster add for as many readings as hold until the next, in buckets that are known and whole. It returns how many.
+func (g *Integrator) addSteady(times []int64, values []float64, safe uint64) (n int) {
+	t, next, now := times[0], times[1:][:len(values)], g.spec.Window.Now
+	b := g.bucketOf(t)
+	if t >= b.to {
+		return 0
+	}
+	share := g.of(b)
+	for since, area := t, 0.0; ; n++ {
+		for to := b.to; n < len(values) && next[n] < to && uint64(next[n]-t) <= safe; n++ {
+			area, t = area+values[n]*float64(next[n]-t), next[n]
+		}
+		goesOn := n < len(values) && uint64(next[n]-t) <= safe && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
+		if goesOn {
+			area, t = area+values[n]*float64(b.end-t), b.end
+		}
+		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(t-since), true
+		if !goesOn {
+			return n
+		}
+		g.at++
+		b = &g.known[g.at]
+		share, since, area, t = g.begun(b), t, values[n]*float64(next[n]-t), next[n]
+	}
+}
+
+// part returns the series so far, for another Integrator to go on with. It is valid until the next call.
+func (g *Integrator) part() Part {
+	if g.cut && len(g.head.Times) < context {
+		return Part{Head: g.head}
+	}
+	return Part{g.head, g.list, g.recent}
+}
+
+// AddPart takes the next stretch of the series.
+func (g *Integrator) AddPart(p *Part) {
+	g.Add(p.Head.Times, p.Head.Values)
+	if g.join(p.Shares); len(p.Tail.Times) > 0 {
+		r := &g.recent
+		r.Times, r.Values = append(r.Times[:0], p.Tail.Times...), append(r.Values[:0], p.Tail.Values...)
+		g.done = max(len(r.Times)-lead, 0)
+	}
+}
+
+// Finish ends the series. Its shares are valid until Reset, and are not all there if they are more than MaxRows.
+func (g *Integrator) Finish() []Share {
+	g.integrate(len(g.recent.Times))
+	return g.list
+}

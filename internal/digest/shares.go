@@ -1,0 +1,96 @@
+package digest
+
+import (
+	"sort"
+)
+
+// MaxRows bounds a total, which is held in memory until its last meter has been read.
+const MaxRows = 250_000
+
+// Share is what one series, or a part of one, gives to one bucket.
+type Share struct {
+	Start int64
+	// Area is the sum of each value times the nanoseconds for which it held, and Covered is those nanoseconds.
+	Area, Covered float64
+	// Length is the nanoseconds of the bucket that lie in the window, and have passed.
+	Length float64
+	// Reported says that the series has a reading in the bucket, or one that holds to its end.
+	Reported bool
+}
+
+// bucket begins at start and stops before end. Only its times from <= t < to count.
+type bucket struct{ start, end, from, to int64 }
+
+// shares spreads one series' readings over buckets, in time order.
+type shares struct {
+	spec *Spec
+	// list stops growing once it is past MaxRows.
+	list []Share
+	// known is consecutive buckets, which the next series is likely to need too. The one last used is known[at].
+	known []bucket
+	at    int
+}
+
+func (s *shares) bucketOf(t int64) *bucket {
+	if n := len(s.known); n > 0 && s.known[0].start <= t && t < s.known[n-1].end {
+		if t >= s.known[s.at].end {
+			s.at++
+		}
+		if b := &s.known[s.at]; t < b.start || t >= b.end {
+			s.at = sort.Search(n, func(i int) bool { return t < s.known[i].end })
+		}
+		return &s.known[s.at]
+	}
+	start, end := s.spec.Buckets.Around(t)
+	if n := len(s.known); n > MaxRows || n > 0 && s.known[n-1].end != start {
+		s.known = s.known[:0]
+	}
+	w := &s.spec.Window
+	b := bucket{start, end, max(start, w.From), min(end, w.To)}
+	if b.from < w.Now {
+		b.to = min(b.to, w.Now)
+	}
+	s.known, s.at = append(s.known, b), len(s.known)
+	return &s.known[s.at]
+}
+
+func (s *shares) of(b *bucket) *Share {
+	if n := len(s.list); n > 0 && s.list[n-1].Start == b.start {
+		return &s.list[n-1]
+	}
+	return s.begun(b)
+}
+
+func (s *shares) begun(b *bucket) *Share {
+	s.list = append(s.list, Share{})
+	share := &s.list[len(s.list)-1]
+	share.Start, share.Length = b.start, float64(b.to-b.from)
+	return share
+}
+
+// add takes a reading that holds from its time until end.
+func (s *shares) add(time, end int64, value float64) {
+	w := &s.spec.Window
+	if end = min(end, w.To); time < w.Now {
+		end = min(end, w.Now)
+	}
+	for t := max(time, w.From); t < end && len(s.list) <= MaxRows; {
+		b := s.bucketOf(t)
+		if held := float64(min(end, b.to) - t); held > 0 {
+			share := s.of(b)
+			share.Area, share.Covered = share.Area+value*held, share.Covered+held
+			share.Reported = share.Reported || t == time || end >= b.to
+		}
+		t = b.end
+	}
+}
+
+// join appends the shares of a later part of the series.
+func (s *shares) join(later []Share) {
+	if n := len(s.list); n > 0 && len(later) > 0 && s.list[n-1].Start == later[0].Start {
+		last, next := &s.list[n-1], &later[0]
+		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
+		later = later[1:]
+	}
+	s.list = append(s.list, later...)
+}
