@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"meterline/internal/keys"
 	"meterline/internal/route"
 )
 
@@ -14,13 +13,16 @@ type PartialError struct {
 	Missing []Gap
 }
 
-// Gap is an interval of keys that could not be read.
+// Gap is an interval of keys that could not be read in full.
 type Gap struct {
 	// From and To bound the interval, From <= key < To, in words such as `feeder "14" meter "8812"`.
 	From string `json:"from"`
 	To   string `json:"to"`
 	// Directory means that the list of a meter's feeders could not be read, so any of its points may be missing.
 	Directory bool `json:"directory"`
+	// Lost means that the answer has what the cluster holds of these keys, but that some points
+	// may have gone in an accepted loss. See Client.Losses.
+	Lost bool `json:"lost"`
 	// Reason names the range, the nodes that were asked, and what they said.
 	Reason string `json:"reason"`
 }
@@ -31,7 +33,8 @@ func newPartialError(gaps []route.Gap) *PartialError {
 		e.Missing[i] = Gap{
 			From:      gap.Span.Start.String(),
 			To:        gap.Span.End.String(),
-			Directory: keys.Space(keys.SpaceDirectory).Contains(gap.Span.Start),
+			Directory: directory.Contains(gap.Span.Start),
+			Lost:      gap.Lost,
 			Reason:    gap.Reason,
 		}
 	}

@@ -14,6 +14,8 @@ type Status struct {
 	TreeHeight            int    `json:"tree_height"`
 	RangesUnderReplicated int    `json:"ranges_under_replicated"`
 	RangesUnavailable     int    `json:"ranges_unavailable"`
+	// RangesPartial counts those that give only partial answers, after an accepted loss.
+	RangesPartial int `json:"ranges_partial"`
 	// Bytes is the size of one copy.
 	Bytes             int64   `json:"bytes"`
 	PointsWrittenRate float64 `json:"points_written_per_second"`
@@ -22,6 +24,8 @@ type Status struct {
 	// SilentNodes and Problems are bounded samples. Each problem says what to do.
 	SilentNodes []string `json:"silent_nodes"`
 	Problems    []string `json:"problems"`
+	// Warnings are what the cluster cannot mend, and serves on with: an accepted loss, or zones that it cannot spare.
+	Warnings []string `json:"warnings"`
 }
 
 // Status returns the cluster's health, from the first node that knows it.
@@ -41,6 +45,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	// Scripts that read the JSON should find lists, and never null.
 	status.SilentNodes = append([]string{}, status.SilentNodes...)
 	status.Problems = append([]string{}, status.Problems...)
+	status.Warnings = append([]string{}, status.Warnings...)
 	return status, nil
 }
 

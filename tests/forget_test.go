@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -37,8 +38,8 @@ func TestBlackoutWaitsForAMissingNodeUntilItIsForgotten(t *testing.T) {
 	for _, n := range lost {
 		check(t, os.RemoveAll(n.dir))
 		check(t, rest[0].get("/v1/points?feeder=0").is(http.StatusServiceUnavailable, n.name, "meterline node forget"))
-		check(t, c.command("node", "forget", n.name).is(0))
 	}
+	check(t, c.command("node", "forget", "--missing").is(0, lost[0].name, lost[1].name, "are forgotten"))
 	f.finish()
 }
 
@@ -64,13 +65,23 @@ func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 			check(t, gateway.get("/v1/points?feeder=0").is(http.StatusServiceUnavailable))
 			check(t, refusesInTime(gateway, lineForEveryMeter()))
 
+			gone := lost
 			if emptied {
-				lost = lost[:1] // status names one
+				lost, gone = lost[:1], nil // status names one
 			}
 			for _, n := range lost {
 				check(t, c.command("node", "forget", "--accept-loss", n.name).is(0))
 			}
 			c.awaitHealthy()
+			c.requireLossMarked(f)
+			kill(c.running()...)
+			start(without(c.nodes, gone...)...)
+			c.awaitHealthy()
+			c.requireLossMarked(f)
+
+			check(t, c.command("loss", "resent").is(2, "--all"))
+			check(t, c.command("loss", "resent", "r0").is(1, "r0"))
+			check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 			for feeder := range feeders {
 				s := feederSpan(feeder, feeder)
 				gone := slices.ContainsFunc(spans, func(r span) bool {
@@ -84,4 +95,51 @@ func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 			c.fill(2).verify()
 		})
 	}
+}
+
+// requireLossMarked checks every kind of query after feeder 0 has lost its history.
+func (c *cluster) requireLossMarked(f *fleet) {
+	t := c.t
+	c.awaitProblem("PARTIAL after an accepted loss", "meterline loss resent")
+	check(t, c.command("loss", "list").is(0, "points"))
+	for _, args := range [][]string{
+		{"query", "--feeder", "0"},
+		{"query", "--meter", "0"},
+		{"query", "--feeder", "0", "--every", "1h"},
+		{"query", "--feeder", "0..1", "--every", "1h", "--total"},
+		{"list", "meters"},
+	} {
+		check(t, c.command(args...).is(1, "a loss was accepted", "meterline loss resent"))
+		check(t, c.command(append(args, "--partial")...).is(3, "a loss was accepted"))
+	}
+	check(t, c.running()[0].get("/v1/points?feeder=0").is(http.StatusServiceUnavailable, "meterline loss resent"))
+	for _, s := range []selection{wholeFleet(), oneMeter(0), oneMeter(fleetSize - 1)} {
+		s.query.Partial = true
+		if err := f.read(t.Context(), c.db, s); errors.Is(err, errWrongAnswer) {
+			t.Fatal(err)
+		}
+	}
+}
+
+// The directory can be made again once the points are whole, so it needs no word of its own.
+func TestTheDirectorysMarkGoesWithTheLastMarkOnPoints(t *testing.T) {
+	c := startCluster(t, setup{})
+	f := c.fill(1)
+	c.settle()
+	lost := without(c.nodes, c.ranges()[0].keepers[:2]...)
+	destroy(lost...)
+	start(lost...)
+	c.awaitProblem("UNAVAILABLE", "--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name).is(0, "These keys may lack points"))
+	losses, err := c.db.Losses(t.Context())
+	check(t, err)
+	check(t, expect(len(losses) > 1 && losses[0].Directory, "the marks are %+v", losses))
+	var ranges []string
+	for _, loss := range losses {
+		if !loss.Directory {
+			ranges = append(ranges, loss.Range)
+		}
+	}
+	check(t, c.command(append([]string{"loss", "resent"}, ranges...)...).is(0, "no range is marked"))
+	f.verify()
 }

@@ -92,6 +92,8 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodInit:   "admin node",
 		protocol.MethodLeave:  "admin node",
 		protocol.MethodForget: "admin node",
+		protocol.MethodResent: "admin node",
+		protocol.MethodRoster: "read admin node",
 		protocol.MethodCopy:   "node",
 		200:                   "node",
 	} {

@@ -49,11 +49,11 @@ func (r Right) MayCall(method uint8) error {
 	switch method {
 	case protocol.MethodHello, protocol.MethodLocate:
 		return r.check(Any)
-	case protocol.MethodScan, protocol.MethodStatus, protocol.MethodInspect:
+	case protocol.MethodScan, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodBundle:
 		return r.check(Write)
-	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget:
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent:
 		return r.check(Admin)
 	}
 	return r.check(Peer)

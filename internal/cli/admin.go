@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,39 +61,51 @@ func leaveCommand() *cobra.Command {
 }
 
 func forgetCommand() *cobra.Command {
+	var options client.ForgetOptions
 	cmd := &cobra.Command{
-		Use:   "forget NAME",
-		Short: "Declare a node gone for good",
-		Long:  "Declare a node gone for good. Ranges that are waiting to hear from it count it as an empty disk.\nIt refuses if the node answers.",
-		Args:  cobra.ExactArgs(1),
+		Use:   "forget {NAME... | --missing}",
+		Short: "Declare nodes gone for good",
+		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers.",
+		Args: func(_ *cobra.Command, names []string) error {
+			if options.Names = names; len(names) == 0 && !options.Missing {
+				return errors.New("name a node, or give --missing")
+			}
+			return nil
+		},
 	}
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "restart its ranges from what is left, even if acknowledged points may be lost")
-	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
-		if !*acceptLoss {
-			return args[0] + " is forgotten; `meterline status` shows the repair", c.Forget(ctx, args[0], false)
+	cmd.Flags().BoolVar(&options.Missing, "missing", false, "forget every node that has a seat, and answers no one")
+	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "restart their ranges from what is left, and mark what may be lost as partial")
+	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
+		if options.AcceptLoss {
+			printAtRisk(ctx, cmd.OutOrStdout(), c)
 		}
-		printAtRisk(ctx, cmd.OutOrStdout(), c)
-		return "any loss is accepted, and the meter directory is rebuilt; `meterline status` shows the repair", c.Forget(ctx, args[0], true)
+		names, err := c.ForgetNodes(ctx, options)
+		switch {
+		case err != nil:
+			return "", err
+		case options.AcceptLoss:
+			losses, err := c.Losses(ctx)
+			if err == nil {
+				err = show(cmd.OutOrStdout(), losses, false, printLosses)
+			}
+			return "any loss is accepted, and the meter directory is rebuilt; `meterline status` shows the repair", err
+		case len(names) == 0:
+			return "no node is missing", nil
+		case len(names) == 1:
+			return names[0] + " is forgotten; `meterline status` shows the repair", nil
+		}
+		return strings.Join(names, ", ") + " are forgotten; `meterline status` shows the repair", nil
 	})
 }
 
-// printAtRisk names the keys that may lose points, since no answer is marked once the loss is accepted.
-// A cluster that cannot describe itself must still be recoverable, so a failure is only reported.
+// printAtRisk names the ranges that may lose points, as far as status lists them.
+// A cluster that cannot describe itself must still be recoverable, so a failure is passed over.
 func printAtRisk(ctx context.Context, out io.Writer, c *client.Client) {
-	status, err := c.Status(ctx)
-	if err == nil && status.RangesUnavailable > 0 {
-		sayf(out, "%s may lose points; keep this list, and send that data again:", count(status.RangesUnavailable, "unavailable range"))
+	if status, err := c.Status(ctx); err == nil && status.RangesUnavailable > 0 {
+		sayf(out, "%s may lose points:", count(status.RangesUnavailable, "unavailable range"))
 		for _, problem := range status.Problems[:min(status.RangesUnavailable, len(status.Problems))] {
 			sayf(out, "  %s", safetext.Line(problem))
 		}
-	}
-	if err == nil && status.RangesUnavailable <= len(status.Problems) {
-		return
-	}
-	sayf(out, "status cannot name every range at risk, so here are all ranges with their nodes:")
-	ranges, err := c.Ranges(ctx)
-	if err = errors.Join(err, show(out, ranges, false, printRanges)); err != nil {
-		sayf(out, "the list is incomplete: %v", err)
 	}
 }
 

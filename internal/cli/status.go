@@ -113,6 +113,8 @@ func printStatus(out io.Writer, s client.Status) {
 	switch {
 	case s.RangesUnavailable > 0:
 		health = "UNAVAILABLE in part or whole"
+	case s.RangesPartial > 0:
+		health = "PARTIAL after an accepted loss"
 	case !healthy(s):
 		health = "DEGRADED, but serving"
 	}
@@ -127,6 +129,9 @@ func printStatus(out io.Writer, s client.Status) {
 	}
 	for _, problem := range s.Problems {
 		sayf(out, "problem\t%s", safetext.Line(problem))
+	}
+	for _, warning := range s.Warnings {
+		sayf(out, "warning\t%s", safetext.Line(warning))
 	}
 }
 

@@ -129,6 +129,16 @@ func (d *Descriptor) Majority(agrees func(Seat) bool) bool {
 	return count[Voter]+min(count[Incoming], count[Outgoing]) >= Quorum
 }
 
+// DecisiveZone returns the zone, if any, that holds a majority of the voters, and so cannot be lost.
+func (d *Descriptor) DecisiveZone() (zone string, found bool) {
+	for _, s := range d.Seats {
+		if zone = s.Node.Zone; zone != "" && d.Majority(func(other Seat) bool { return other.Node.Zone == zone }) {
+			return zone, true
+		}
+	}
+	return "", false
+}
+
 // Route is a hint on how to reach a range. It may be out of date.
 type Route struct {
 	Descriptor

@@ -39,6 +39,8 @@ type RangeStats struct {
 	UnderReplicated bool
 	// Unavailable means no majority, no leader for a while, or no whole keeper.
 	Unavailable bool
+	// Partial means that it may lack acknowledged points, after an accepted loss.
+	Partial bool
 	// Silent names the nodes of its seats that do not answer.
 	Silent []string
 	// Problem says what is wrong and what to do about it. It is empty when all is well.

@@ -69,6 +69,23 @@ func (s Span) Covers(other Span) bool { return !other.Start.Less(s.Start) && !s.
 // Overlaps reports whether s and other share a key.
 func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).Empty() }
 
+// Hull returns the least span that covers both. An empty span adds nothing.
+func (s Span) Hull(other Span) Span {
+	switch {
+	case other.Empty():
+		return s
+	case s.Empty():
+		return other
+	}
+	if other.Start.Less(s.Start) {
+		s.Start = other.Start
+	}
+	if s.End.Less(other.End) {
+		s.End = other.End
+	}
+	return s
+}
+
 // Intersect returns the keys in both spans. The result may be Empty.
 func (s Span) Intersect(other Span) Span {
 	if s.Start.Less(other.Start) {

@@ -27,6 +27,16 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 	}
 }
 
+// Roster gives this machine's part of what an operator asks of all.
+func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
+	return protocol.RosterReply{
+		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(),
+		Seats: n.Seats.Naming(func(name string) bool {
+			return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
+		}),
+	}
+}
+
 // Near returns the closest known ranges of at least the given level, on both
 // sides of the range that begins at start. A seat of that level links to them.
 func Near(t *tree.Tree, start keys.Key, level uint8) []cluster.Route {

@@ -1,6 +1,9 @@
 package protocol
 
-import "meterline/internal/cluster"
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
@@ -25,12 +28,15 @@ type Status struct {
 	TreeHeight            int     `json:"tree_height"`
 	RangesUnderReplicated int     `json:"ranges_under_replicated"`
 	RangesUnavailable     int     `json:"ranges_unavailable"`
+	RangesPartial         int     `json:"ranges_partial"`
 	Bytes                 int64   `json:"bytes"` // of one copy
 	PointsWrittenRate     float64 `json:"points_written_per_second"`
 	PointsReadRate        float64 `json:"points_read_per_second"`
 	// SilentNodes and Problems are bounded samples. Each problem says what to do.
 	SilentNodes []string `json:"silent_nodes"`
 	Problems    []string `json:"problems"`
+	// Warnings are what the cluster cannot mend, and serves on with.
+	Warnings []string `json:"warnings"`
 }
 
 // LeaveReply is the progress of a node that has been told to leave. The call
@@ -55,4 +61,40 @@ type ForgetRequest struct {
 type ForgottenSeat struct {
 	Range cluster.RangeID
 	Seat  cluster.SeatID
+}
+
+// RosterRequest asks one node what an operator needs of the whole cluster. The
+// client puts it to every node, since there are far fewer nodes than ranges.
+type RosterRequest struct {
+	// Names, and with Silent all nodes that do not answer this one, are those whose seats to list.
+	Names  []string
+	Silent bool
+}
+
+// RosterReply is one node's part.
+type RosterReply struct {
+	Node cluster.Node
+	// Heard are its live partners. They and Linked, its neighbours in the tree of machines, lead to all other nodes.
+	Heard, Linked []cluster.Node
+	Seats         []NamedSeat
+	Losses        []Loss
+}
+
+// NamedSeat is a node's seat in a range. Seat is zero if the node is only a former keeper.
+type NamedSeat struct {
+	Range cluster.RangeID
+	Seat  cluster.SeatID
+	Node  cluster.Node
+}
+
+// Loss is keys that may lack acknowledged points, by the entry at index Accepted of a range's log.
+type Loss struct {
+	Range    cluster.RangeID
+	Span     keys.Span
+	Accepted uint64
+}
+
+// ResentRequest says that what was lost has been sent again.
+type ResentRequest struct {
+	Losses []Loss
 }

@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/cluster"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -362,11 +364,686 @@ func (z *LeaveReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Range"
+	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Span"
+	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	// string "Accepted"
+	o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Accepted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Span":
+			bts, err = z.Span.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Span")
+				return
+			}
+		case "Accepted":
+			z.Accepted, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accepted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Loss) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NamedSeat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Range"
+	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Seat"
+	o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
+	o, err = z.Seat.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	// string "Node"
+	o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NamedSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Seat":
+			bts, err = z.Seat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seat")
+				return
+			}
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NamedSeat) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Seat.Msgsize() + 5 + z.Node.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ResentRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Losses"
+	o = append(o, 0x81, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+	for za0001 := range z.Losses {
+		// map header, size 3
+		// string "Range"
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Losses[za0001].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses", za0001, "Range")
+			return
+		}
+		// string "Span"
+		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+		o, err = z.Losses[za0001].Span.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses", za0001, "Span")
+			return
+		}
+		// string "Accepted"
+		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Losses[za0001].Accepted)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ResentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Losses":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Losses) >= int(zb0002) {
+				z.Losses = (z.Losses)[:zb0002]
+			} else {
+				z.Losses = make([]Loss, zb0002)
+			}
+			for za0001 := range z.Losses {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Losses[za0001].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0001, "Range")
+							return
+						}
+					case "Span":
+						bts, err = z.Losses[za0001].Span.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0001, "Span")
+							return
+						}
+					case "Accepted":
+						z.Losses[za0001].Accepted, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0001, "Accepted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ResentRequest) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Losses {
+		s += 1 + 6 + z.Losses[za0001].Range.Msgsize() + 5 + z.Losses[za0001].Span.Msgsize() + 9 + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Node"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o, err = z.Node.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	// string "Heard"
+	o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0001 := range z.Heard {
+		o, err = z.Heard[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard", za0001)
+			return
+		}
+	}
+	// string "Linked"
+	o = append(o, 0xa6, 0x4c, 0x69, 0x6e, 0x6b, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Linked)))
+	for za0002 := range z.Linked {
+		o, err = z.Linked[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Linked", za0002)
+			return
+		}
+	}
+	// string "Seats"
+	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
+	for za0003 := range z.Seats {
+		// map header, size 3
+		// string "Range"
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Seats[za0003].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Range")
+			return
+		}
+		// string "Seat"
+		o = append(o, 0xa4, 0x53, 0x65, 0x61, 0x74)
+		o, err = z.Seats[za0003].Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Seat")
+			return
+		}
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Seats[za0003].Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0003, "Node")
+			return
+		}
+	}
+	// string "Losses"
+	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+	for za0004 := range z.Losses {
+		// map header, size 3
+		// string "Range"
+		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Losses[za0004].Range.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses", za0004, "Range")
+			return
+		}
+		// string "Span"
+		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+		o, err = z.Losses[za0004].Span.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Losses", za0004, "Span")
+			return
+		}
+		// string "Accepted"
+		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
+		o = msgp.AppendUint64(o, z.Losses[za0004].Accepted)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			bts, err = z.Node.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Heard":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heard) >= int(zb0002) {
+				z.Heard = (z.Heard)[:zb0002]
+			} else {
+				z.Heard = make([]cluster.Node, zb0002)
+			}
+			for za0001 := range z.Heard {
+				bts, err = z.Heard[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", za0001)
+					return
+				}
+			}
+		case "Linked":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Linked")
+				return
+			}
+			if zb0003 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Linked) >= int(zb0003) {
+				z.Linked = (z.Linked)[:zb0003]
+			} else {
+				z.Linked = make([]cluster.Node, zb0003)
+			}
+			for za0002 := range z.Linked {
+				bts, err = z.Linked[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Linked", za0002)
+					return
+				}
+			}
+		case "Seats":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats")
+				return
+			}
+			if zb0004 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seats) >= int(zb0004) {
+				z.Seats = (z.Seats)[:zb0004]
+			} else {
+				z.Seats = make([]NamedSeat, zb0004)
+			}
+			for za0003 := range z.Seats {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seats", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Seats", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Seats[za0003].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Range")
+							return
+						}
+					case "Seat":
+						bts, err = z.Seats[za0003].Seat.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Seat")
+							return
+						}
+					case "Node":
+						bts, err = z.Seats[za0003].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003, "Node")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Seats", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "Losses":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
+			if zb0006 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Losses) >= int(zb0006) {
+				z.Losses = (z.Losses)[:zb0006]
+			} else {
+				z.Losses = make([]Loss, zb0006)
+			}
+			for za0004 := range z.Losses {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0004)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Losses[za0004].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0004, "Range")
+							return
+						}
+					case "Span":
+						bts, err = z.Losses[za0004].Span.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0004, "Span")
+							return
+						}
+					case "Accepted":
+						z.Losses[za0004].Accepted, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0004, "Accepted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0004)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RosterReply) Msgsize() (s int) {
+	s = 1 + 5 + z.Node.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Heard {
+		s += z.Heard[za0001].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Linked {
+		s += z.Linked[za0002].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Seats {
+		s += 1 + 6 + z.Seats[za0003].Range.Msgsize() + 5 + z.Seats[za0003].Seat.Msgsize() + 5 + z.Seats[za0003].Node.Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0004 := range z.Losses {
+		s += 1 + 6 + z.Losses[za0004].Range.Msgsize() + 5 + z.Losses[za0004].Span.Msgsize() + 9 + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Names"
+	o = append(o, 0x82, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	// string "Silent"
+	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBool(o, z.Silent)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Names":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
+					return
+				}
+			}
+		case "Silent":
+			z.Silent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RosterRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
+	}
+	s += 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 13
 	// string "Cluster"
-	o = append(o, 0x8b, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x8d, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
@@ -383,6 +1060,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RangesUnavailable"
 	o = append(o, 0xb1, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x55, 0x6e, 0x61, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendInt(o, z.RangesUnavailable)
+	// string "RangesPartial"
+	o = append(o, 0xad, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendInt(o, z.RangesPartial)
 	// string "Bytes"
 	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.Bytes)
@@ -403,6 +1083,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Problems)))
 	for za0002 := range z.Problems {
 		o = msgp.AppendString(o, z.Problems[za0002])
+	}
+	// string "Warnings"
+	o = append(o, 0xa8, 0x57, 0x61, 0x72, 0x6e, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Warnings)))
+	for za0003 := range z.Warnings {
+		o = msgp.AppendString(o, z.Warnings[za0003])
 	}
 	return
 }
@@ -459,6 +1145,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RangesUnavailable, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RangesUnavailable")
+				return
+			}
+		case "RangesPartial":
+			z.RangesPartial, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RangesPartial")
 				return
 			}
 		case "Bytes":
@@ -525,6 +1217,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Warnings":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Warnings")
+				return
+			}
+			if zb0004 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Warnings) >= int(zb0004) {
+				z.Warnings = (z.Warnings)[:zb0004]
+			} else {
+				z.Warnings = make([]string, zb0004)
+			}
+			for za0003 := range z.Warnings {
+				z.Warnings[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Warnings", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -539,13 +1254,17 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 6 + msgp.IntSize + 7 + msgp.IntSize + 11 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 6 + msgp.Int64Size + 18 + msgp.Float64Size + 15 + msgp.Float64Size + 12 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Cluster) + 6 + msgp.IntSize + 7 + msgp.IntSize + 11 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 14 + msgp.IntSize + 6 + msgp.Int64Size + 18 + msgp.Float64Size + 15 + msgp.Float64Size + 12 + msgp.ArrayHeaderSize
 	for za0001 := range z.SilentNodes {
 		s += msgp.StringPrefixSize + len(z.SilentNodes[za0001])
 	}
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Problems {
 		s += msgp.StringPrefixSize + len(z.Problems[za0002])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Warnings {
+		s += msgp.StringPrefixSize + len(z.Warnings[za0003])
 	}
 	return
 }

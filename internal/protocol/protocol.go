@@ -27,6 +27,8 @@ const (
 	MethodForget                    // ForgetRequest: Fault
 	MethodInspect                   // InspectRequest: InspectReply
 	MethodBundle                    // BundleRequest: BundleReply
+	MethodRoster                    // RosterRequest: RosterReply
+	MethodResent                    // ResentRequest: Fault
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

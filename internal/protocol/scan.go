@@ -42,4 +42,6 @@ type ScanFrame struct {
 	// Route is set on the last frame if the range ended before the request did,
 	// or the sender's route is old.
 	Route *cluster.Route
+	// Lost is set if Covered has keys that may lack acknowledged points, after an accepted loss.
+	Lost *keys.Span
 }

@@ -5,6 +5,7 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/digest"
+	"meterline/internal/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -69,8 +70,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -91,6 +92,15 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Lost == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lost.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+	}
 	return
 }
 
@@ -102,8 +112,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -137,6 +147,22 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Lost = nil
+	} else {
+		if z.Lost == nil {
+			z.Lost = new(keys.Span)
+		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -148,6 +174,11 @@ func (z *ScanFrame) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Route.Msgsize()
+	}
+	if z.Lost == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lost.Msgsize()
 	}
 	return
 }

@@ -11,7 +11,8 @@
 //
 //	recovery.go  every start may be an old disk, so no seat runs until it is cleared
 //	survey.go    clearing a seat when its range has no leader
-//	forget.go    an operator's word that a seat is gone, or that a loss is accepted
+//	forget.go    an operator's word that a seat is gone
+//	loss.go      accepting a loss, which marks the keys that it may have struck
 //	fence.go     shutting out a forgotten seat that is running after all
 //	read.go      the leaderless check that a keeper is up to date
 //	census.go    committing a dead leader's last entry, so that reads need no election

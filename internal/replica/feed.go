@@ -184,6 +184,6 @@ func (s *seat) repair(hole store.Hole) Repair {
 	slices.Reverse(nodes) // former keepers are probably down
 	return Repair{
 		Range: s.rangeID, Store: s.store, Hole: hole, Sources: nodes, Urgent: urgent,
-		WrittenOff: s.raft != nil && s.state.Salvager == s.id && hole.Through < s.state.LossAccepted,
+		WrittenOff: s.raft != nil && s.state.Salvager == s.id && hole.Through < s.state.LossAccepted && s.marks(hole.Span),
 	}
 }

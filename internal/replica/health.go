@@ -57,6 +57,9 @@ func (s *seat) stats() cluster.RangeStats {
 	for _, other := range silent {
 		stats.Silent = append(stats.Silent, other.Node.Name)
 	}
+	if s.state != nil {
+		_, stats.Partial = s.state.Loss()
+	}
 	problem := ""
 	switch {
 	case s.recovery != nil:

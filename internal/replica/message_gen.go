@@ -4,6 +4,7 @@ package replica
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -255,8 +256,8 @@ func (z *Excerpt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -283,6 +284,7 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Tombstone)
 	o = msgp.AppendBool(o, z.Suspect)
+	o = msgp.AppendBool(o, z.Marked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
 	for za0002 := range z.Fenced {
 		o, err = z.Fenced[za0002].MarshalMsg(o)
@@ -310,8 +312,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -377,6 +379,11 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Suspect")
 		return
 	}
+	z.Marked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Marked")
+		return
+	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -436,7 +443,7 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Fenced {
 		s += z.Fenced[za0002].Msgsize()
 	}
@@ -478,8 +485,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -552,6 +559,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Lossy)
 	o = msgp.AppendUint64(o, z.Challenge)
 	o = msgp.AppendDuration(o, z.Consent)
 	return
@@ -565,8 +573,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	{
@@ -710,6 +718,11 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Lossy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lossy")
+		return
+	}
 	z.Challenge, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Challenge")
@@ -726,7 +739,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Message) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Range.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Version.Msgsize() + msgp.Uint64Size + z.Position.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 3 + msgp.Uint8Size + z.Range.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Version.Msgsize() + msgp.Uint64Size + z.Position.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
 	if z.Route == nil {
 		s += msgp.NilSize
 	} else {
@@ -751,15 +764,15 @@ func (z *Message) Msgsize() (s int) {
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -768,6 +781,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.ReadLoad)
+	if z.Lacks == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lacks.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacks")
+			return
+		}
+	}
 	return
 }
 
@@ -779,8 +801,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -803,6 +825,22 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ReadLoad")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Lacks = nil
+	} else {
+		if z.Lacks == nil {
+			z.Lacks = new(keys.Span)
+		}
+		bts, err = z.Lacks.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacks")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -810,5 +848,10 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
 	s = 1 + z.Condition.Msgsize() + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
+	if z.Lacks == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lacks.Msgsize()
+	}
 	return
 }

@@ -20,6 +20,8 @@ type frame struct {
 	selection keys.Selection
 	// tight means that check found no block to pass over, as is usual.
 	tight bool
+	// lost is set if some of its keys may lack points.
+	lost *Gap
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

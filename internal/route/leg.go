@@ -79,6 +79,8 @@ type Gap struct {
 	Span keys.Span
 	// Reason names the range, the nodes that were asked and what they said.
 	Reason string
+	// Lost means that the keys were read, but may lack points since a loss was accepted.
+	Lost bool
 }
 
 func (l *leg) fetched() bool { return l.gap != nil || l.selection.Span.Empty() }
@@ -288,6 +290,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 				return err
 			}
 		}
+		f.noteLoss(head.Lost, call.route)
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End
 		l.brief = l.brief && head.Route != nil // else any keys that are left did not fit

@@ -90,6 +90,9 @@ func (s *scan) next() progress {
 			l.env.stepAgain()
 		}
 		if len(l.frames) > 0 {
+			if lost := l.frames[0].lost; lost != nil && !s.query.skip(*lost) {
+				return waiting
+			}
 			s.open(&l.frames[0])
 			continue
 		}
@@ -129,6 +132,9 @@ func (q *Query) skip(gap Gap) bool {
 	if !q.partial {
 		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
 		return false
+	}
+	if n := len(q.gaps) - 1; n >= 0 && q.gaps[n].extend(gap) {
+		return true
 	}
 	// A census meets the same gaps as the read after it.
 	if q.reduction == nil || !slices.ContainsFunc(q.gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) }) {

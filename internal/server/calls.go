@@ -76,6 +76,15 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			n.Seats.Forget(now, forget)
 			deliver(new(protocol.Fault))
 		}
+	case protocol.MethodRoster:
+		roster := new(protocol.RosterRequest)
+		request, run = roster, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Roster(roster))) }
+	case protocol.MethodResent:
+		resent := new(protocol.ResentRequest)
+		request, run = resent, func(now time.Duration, deliver func(msgp.Marshaler)) {
+			n.Seats.Resent(now, resent.Losses)
+			deliver(new(protocol.Fault))
+		}
 	default:
 		return nil, fmt.Errorf("unknown call %d; upgrade this node", method)
 	}

@@ -38,7 +38,7 @@ func (e *Engine) flushOldest() (bool, error) {
 	for _, s := range e.Stores() {
 		v := s.view.Load()
 		if at := indexOfHead(v, h); at >= 0 && owner != nil {
-			span = hull(span, v.layers[at].span)
+			span = span.Hull(v.layers[at].span)
 		} else if at >= 0 {
 			span, owner = v.layers[at].span, v
 		}

@@ -53,20 +53,10 @@ func joinHole(holes []Hole, h Hole) []Hole {
 		if other.Since != h.Since || other.Through != h.Through || other.Span.End.Less(h.Span.Start) || h.Span.End.Less(other.Span.Start) {
 			return false
 		}
-		h.Span = hull(h.Span, other.Span)
+		h.Span = h.Span.Hull(other.Span)
 		return true
 	})
 	return append(holes, h)
-}
-
-func hull(a, b keys.Span) keys.Span {
-	if b.Start.Less(a.Start) {
-		a.Start = b.Start
-	}
-	if a.End.Less(b.End) {
-		a.End = b.End
-	}
-	return a
 }
 
 // closeHoles takes filled.Span out of the holes that lack nothing beyond filled's writes.

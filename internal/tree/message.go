@@ -107,8 +107,10 @@ type Totals struct {
 	Nodes, Seats                         int
 	Fill, Load                           float64
 	Ranges, UnderReplicated, Unavailable int
-	Bytes                                int64
-	ReadRate, WriteRate                  float64
+	// Partial ranges have accepted a loss. ZoneBound ones have a majority of their seats in one zone.
+	Partial, ZoneBound  int
+	Bytes               int64
+	ReadRate, WriteRate float64
 	// Height is that of the tree of ranges; Relays, of the tree of machines.
 	Height, Relays uint8
 }
@@ -120,6 +122,8 @@ type Summary struct {
 	Seams    Seams     `msg:"m"`
 	Silent   []string  `msg:"s,omitempty"`
 	Problems []Problem `msg:"p,omitempty"`
+	// Zones are those that hold a majority of some range's seats.
+	Zones []string `msg:"z,omitempty"`
 	// Lost are linked ranges of which no seat answers.
 	Lost     []Problem  `msg:"l,omitempty"`
 	Heavy    []Heavy    `msg:"h,omitempty"`
@@ -138,6 +142,7 @@ type Overview struct {
 	Torn     uint32    `msg:"m,omitempty"`
 	Silent   []string  `msg:"s,omitempty"`
 	Problems []Problem `msg:"p,omitempty"`
+	Zones    []string  `msg:"z,omitempty"`
 	Heavy    []Heavy   `msg:"h,omitempty"`
 }
 

@@ -712,8 +712,8 @@ func (z NoteKind) Msgsize() (s int) {
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Torn == 0 {
 		zb0001Len--
@@ -727,9 +727,13 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Heavy == nil {
+	if z.Zones == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Heavy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -772,18 +776,26 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
+			for za0003 := range z.Zones {
+				o = msgp.AppendString(o, z.Zones[za0003])
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0003 := range z.Heavy {
+			for za0004 := range z.Heavy {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Heavy[za0003].Start.MarshalMsg(o)
+				o, err = z.Heavy[za0004].Start.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0003, "Start")
+					err = msgp.WrapError(err, "Heavy", za0004, "Start")
 					return
 				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0003].Burden)
+				o = msgp.AppendFloat32(o, z.Heavy[za0004].Burden)
 			}
 		}
 	}
@@ -872,41 +884,64 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "h":
+		case "z":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
+				err = msgp.WrapError(err, "Zones")
 				return
 			}
 			if zb0004 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heavy) >= int(zb0004) {
-				z.Heavy = (z.Heavy)[:zb0004]
+			if cap(z.Zones) >= int(zb0004) {
+				z.Zones = (z.Zones)[:zb0004]
 			} else {
-				z.Heavy = make([]Heavy, zb0004)
+				z.Zones = make([]string, zb0004)
 			}
-			for za0003 := range z.Heavy {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0003 := range z.Zones {
+				z.Zones[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0003)
+					err = msgp.WrapError(err, "Zones", za0003)
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			}
+		case "h":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heavy")
+				return
+			}
+			if zb0005 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heavy) >= int(zb0005) {
+				z.Heavy = (z.Heavy)[:zb0005]
+			} else {
+				z.Heavy = make([]Heavy, zb0005)
+			}
+			for za0004 := range z.Heavy {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0004)
 					return
 				}
-				bts, err = z.Heavy[za0003].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0003, "Start")
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
-				z.Heavy[za0003].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				bts, err = z.Heavy[za0004].Start.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0003, "Burden")
+					err = msgp.WrapError(err, "Heavy", za0004, "Start")
+					return
+				}
+				z.Heavy[za0004].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0004, "Burden")
 					return
 				}
 			}
@@ -933,8 +968,12 @@ func (z *Overview) Msgsize() (s int) {
 		s += z.Problems[za0002].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Heavy {
-		s += 1 + z.Heavy[za0003].Start.Msgsize() + msgp.Float32Size
+	for za0003 := range z.Zones {
+		s += msgp.StringPrefixSize + len(z.Zones[za0003])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Heavy {
+		s += 1 + z.Heavy[za0004].Start.Msgsize() + msgp.Float32Size
 	}
 	return
 }
@@ -1894,8 +1933,8 @@ func (z *Sighting) Msgsize() (s int) {
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Silent == nil {
 		zb0001Len--
@@ -1905,17 +1944,21 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Lost == nil {
+	if z.Zones == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Heavy == nil {
+	if z.Lost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Nominees == nil {
+	if z.Heavy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Nominees == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1956,40 +1999,48 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-			for za0004 := range z.Lost {
-				o, err = z.Lost[za0004].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004)
-					return
-				}
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Zones)))
+			for za0004 := range z.Zones {
+				o = msgp.AppendString(o, z.Zones[za0004])
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0005 := range z.Heavy {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Heavy[za0005].Start.MarshalMsg(o)
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0005 := range z.Lost {
+				o, err = z.Lost[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Start")
+					err = msgp.WrapError(err, "Lost", za0005)
 					return
 				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0005].Burden)
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
+			for za0006 := range z.Heavy {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Heavy[za0006].Start.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0006, "Start")
+					return
+				}
+				o = msgp.AppendFloat32(o, z.Heavy[za0006].Burden)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Nominees)))
-			for za0006 := range z.Nominees {
-				o, err = z.Nominees[za0006].MarshalMsg(o)
+			for za0007 := range z.Nominees {
+				o, err = z.Nominees[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0006)
+					err = msgp.WrapError(err, "Nominees", za0007)
 					return
 				}
 			}
@@ -2086,87 +2137,110 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "l":
+		case "z":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lost")
+				err = msgp.WrapError(err, "Zones")
 				return
 			}
 			if zb0005 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lost) >= int(zb0005) {
-				z.Lost = (z.Lost)[:zb0005]
+			if cap(z.Zones) >= int(zb0005) {
+				z.Zones = (z.Zones)[:zb0005]
 			} else {
-				z.Lost = make([]Problem, zb0005)
+				z.Zones = make([]string, zb0005)
 			}
-			for za0004 := range z.Lost {
-				bts, err = z.Lost[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Zones {
+				z.Zones[za0004], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0004)
+					err = msgp.WrapError(err, "Zones", za0004)
 					return
 				}
 			}
-		case "h":
+		case "l":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
+				err = msgp.WrapError(err, "Lost")
 				return
 			}
 			if zb0006 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heavy) >= int(zb0006) {
-				z.Heavy = (z.Heavy)[:zb0006]
+			if cap(z.Lost) >= int(zb0006) {
+				z.Lost = (z.Lost)[:zb0006]
 			} else {
-				z.Heavy = make([]Heavy, zb0006)
+				z.Lost = make([]Problem, zb0006)
 			}
-			for za0005 := range z.Heavy {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0005 := range z.Lost {
+				bts, err = z.Lost[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005)
+					err = msgp.WrapError(err, "Lost", za0005)
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+			}
+		case "h":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heavy")
+				return
+			}
+			if zb0007 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heavy) >= int(zb0007) {
+				z.Heavy = (z.Heavy)[:zb0007]
+			} else {
+				z.Heavy = make([]Heavy, zb0007)
+			}
+			for za0006 := range z.Heavy {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0006)
 					return
 				}
-				bts, err = z.Heavy[za0005].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Start")
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
-				z.Heavy[za0005].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				bts, err = z.Heavy[za0006].Start.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0005, "Burden")
+					err = msgp.WrapError(err, "Heavy", za0006, "Start")
+					return
+				}
+				z.Heavy[za0006].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0006, "Burden")
 					return
 				}
 			}
 		case "n":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nominees")
 				return
 			}
-			if zb0008 > zdc5d9100limitArrays {
+			if zb0009 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Nominees) >= int(zb0008) {
-				z.Nominees = (z.Nominees)[:zb0008]
+			if cap(z.Nominees) >= int(zb0009) {
+				z.Nominees = (z.Nominees)[:zb0009]
 			} else {
-				z.Nominees = make([]TopEntry, zb0008)
+				z.Nominees = make([]TopEntry, zb0009)
 			}
-			for za0006 := range z.Nominees {
-				bts, err = z.Nominees[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Nominees {
+				bts, err = z.Nominees[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0006)
+					err = msgp.WrapError(err, "Nominees", za0007)
 					return
 				}
 			}
@@ -2193,16 +2267,20 @@ func (z *Summary) Msgsize() (s int) {
 		s += z.Problems[za0003].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Lost {
-		s += z.Lost[za0004].Msgsize()
+	for za0004 := range z.Zones {
+		s += msgp.StringPrefixSize + len(z.Zones[za0004])
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Heavy {
-		s += 1 + z.Heavy[za0005].Start.Msgsize() + msgp.Float32Size
+	for za0005 := range z.Lost {
+		s += z.Lost[za0005].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0006 := range z.Nominees {
-		s += z.Nominees[za0006].Msgsize()
+	for za0006 := range z.Heavy {
+		s += 1 + z.Heavy[za0006].Start.Msgsize() + msgp.Float32Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0007 := range z.Nominees {
+		s += z.Nominees[za0007].Msgsize()
 	}
 	return
 }
@@ -2356,8 +2434,8 @@ func (z *TopEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt(o, z.Nodes)
 	o = msgp.AppendInt(o, z.Seats)
 	o = msgp.AppendFloat64(o, z.Fill)
@@ -2365,6 +2443,8 @@ func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Ranges)
 	o = msgp.AppendInt(o, z.UnderReplicated)
 	o = msgp.AppendInt(o, z.Unavailable)
+	o = msgp.AppendInt(o, z.Partial)
+	o = msgp.AppendInt(o, z.ZoneBound)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.WriteRate)
@@ -2381,8 +2461,8 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Nodes, bts, err = msgp.ReadIntBytes(bts)
@@ -2420,6 +2500,16 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Unavailable")
 		return
 	}
+	z.Partial, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Partial")
+		return
+	}
+	z.ZoneBound, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ZoneBound")
+		return
+	}
 	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bytes")
@@ -2451,6 +2541,6 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Totals) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }

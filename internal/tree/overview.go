@@ -3,6 +3,7 @@ package tree
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meterline/internal/keys"
@@ -107,7 +108,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	t.electTop(sum.Nominees)
 	o := &Overview{
 		Totals: sum.Totals, Census: t.audit.census, Torn: t.audit.torn,
-		Silent: sum.Silent, Problems: sum.Problems, Heavy: sum.Heavy,
+		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Heavy: sum.Heavy,
 	}
 	o.Totals.Ranges = max(o.Totals.Ranges+missing, o.Census)
 	if missing > 0 {
@@ -192,14 +193,26 @@ func (t *Tree) Status() (protocol.Status, bool) {
 	}
 	status := protocol.Status{
 		Nodes: o.Totals.Nodes, Ranges: o.Totals.Ranges, TreeHeight: max(int(o.Totals.Height), min(o.Totals.Ranges, 2)),
-		RangesUnderReplicated: o.Totals.UnderReplicated, RangesUnavailable: o.Totals.Unavailable,
+		RangesUnderReplicated: o.Totals.UnderReplicated, RangesUnavailable: o.Totals.Unavailable, RangesPartial: o.Totals.Partial,
 		Bytes: o.Totals.Bytes, PointsWrittenRate: o.Totals.WriteRate, PointsReadRate: o.Totals.ReadRate,
-		SilentNodes: append([]string{}, o.Silent...), Problems: []string{},
+		SilentNodes: append([]string{}, o.Silent...), Problems: []string{}, Warnings: o.warnings(),
 	}
 	for _, p := range o.Problems {
 		status.Problems = append(status.Problems, p.Text)
 	}
 	return status, true
+}
+
+func (o *Overview) warnings() (warnings []string) {
+	if n := o.Totals.Partial; n > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of the ranges may lack acknowledged points after an accepted loss, and give only partial answers; "+
+			"`meterline loss list` names the keys: send that data again, and run `meterline loss resent`", n))
+	}
+	if n := o.Totals.ZoneBound; n > 0 {
+		warnings = append(warnings, fmt.Sprintf("the cluster cannot survive the loss of zone %s: %d of the ranges have three seats or more in one zone, "+
+			"and would stop and may lose points with it; run three zones or more, of two machines or more", strings.Join(o.Zones, " or "), n))
+	}
+	return warnings
 }
 
 // Mean returns the means over all live machines, or this one's own figures

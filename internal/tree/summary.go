@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxSilent   = 16
+	maxNames    = 16
 	maxProblems = 16
 	// leaderlessLimit is how long a range may lack a leader before it counts as
 	// unavailable, whatever its seat says.
@@ -32,8 +32,7 @@ func (t *Tree) summarize() *Summary {
 	}
 	sum.Totals.Relays++
 
-	slices.Sort(sum.Silent)
-	sum.Silent = firstN(slices.Compact(sum.Silent), maxSilent)
+	sum.Silent, sum.Zones = sampleNames(sum.Silent), sampleNames(sum.Zones)
 	sum.Problems, sum.Lost = sampleProblems(sum.Problems), sampleProblems(sum.Lost)
 	slices.SortStableFunc(sum.Heavy, func(a, b Heavy) int { return cmp.Compare(b.Burden, a.Burden) })
 	sum.Heavy = firstN(sum.Heavy, maxHeavy)
@@ -48,7 +47,12 @@ func (t *Tree) addRange(sum *Summary, s *seat) {
 	if s.leaderless {
 		stats = t.completeStats(s)
 	}
+	zone, bound := s.route.DecisiveZone()
+	if bound {
+		sum.Zones = append(sum.Zones, zone)
+	}
 	sum.Totals.add(Totals{
+		Partial: count(stats.Partial), ZoneBound: count(bound),
 		Ranges: 1, UnderReplicated: count(stats.UnderReplicated), Unavailable: count(stats.Unavailable),
 		Bytes: stats.Bytes, ReadRate: stats.ReadRate, WriteRate: stats.WriteRate, Height: s.depth,
 	})
@@ -115,6 +119,8 @@ func (a *Totals) add(b Totals) {
 	a.Ranges += b.Ranges
 	a.UnderReplicated += b.UnderReplicated
 	a.Unavailable += b.Unavailable
+	a.Partial += b.Partial
+	a.ZoneBound += b.ZoneBound
 	a.Bytes += b.Bytes
 	a.ReadRate += b.ReadRate
 	a.WriteRate += b.WriteRate
@@ -128,10 +134,16 @@ func (a *Summary) add(b *Summary) {
 		a.Seams[i] += b.Seams[i]
 	}
 	a.Silent = append(a.Silent, b.Silent...)
+	a.Zones = append(a.Zones, b.Zones...)
 	a.Problems = append(a.Problems, b.Problems...)
 	a.Lost = append(a.Lost, b.Lost...)
 	a.Heavy = append(a.Heavy, b.Heavy...)
 	a.Nominees = append(a.Nominees, b.Nominees...)
+}
+
+func sampleNames(names []string) []string {
+	slices.Sort(names)
+	return firstN(slices.Compact(names), maxNames)
 }
 
 // sampleProblems keeps one problem a range, the worst first, in a steady order.

@@ -72,6 +72,17 @@ type relay struct {
 
 func (r *relay) attached() bool { return len(r.path) > 0 }
 
+// Relays returns the machines above this one, and those that report to it.
+func (t *Tree) Relays() (nodes []cluster.Node) {
+	for _, p := range t.relay.path {
+		nodes = append(nodes, p.Node)
+	}
+	for _, d := range t.relay.down {
+		nodes = append(nodes, d.Node)
+	}
+	return nodes
+}
+
 func (r Rank) compare(other Rank) int {
 	return cmp.Or(cmp.Compare(r.Level, other.Level), cmp.Compare(r.Tie, other.Tie))
 }

@@ -323,11 +323,8 @@ func (w *world) forget(gone *machine, acceptLoss bool) {
 func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
 	for _, m := range w.running() {
 		request := protocol.ForgetRequest{AcceptLoss: acceptLoss}
-		for _, id := range m.node.Seats.Ranges() {
-			route, _ := m.node.Seats.Route(id)
-			if seat, seated := route.SeatOn(gone.self.Name); seated {
-				request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: id, Seat: seat.ID})
-			}
+		for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
+			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
 		}
 		delay := w.latency()
 		w.orderedUntil = max(w.orderedUntil, w.now+delay)

@@ -145,6 +145,10 @@ func checkComplete(request *route.Request, owed, answer []reading, gaps []route.
 		excused := slices.ContainsFunc(gaps, func(gap route.Gap) bool {
 			return gap.Span.Contains(r.key()) || gap.Span.Overlaps(keys.Directory(r.Meter))
 		})
+		// A correction may have been lost, and the value before it kept.
+		if slices.ContainsFunc(gaps, func(gap route.Gap) bool { return gap.Lost && gap.Span.Contains(r.key()) }) {
+			continue
+		}
 		if value, ok := got[r.point]; !ok && !excused {
 			return fmt.Errorf("a point is missing: %v was acknowledged or seen before the query began", r)
 		} else if ok && value < r.value {

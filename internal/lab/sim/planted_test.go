@@ -122,6 +122,10 @@ var plantedBugs = []plantedBug{
 		new: "fences > maxLostDisks || BUG && fences > 0", story: "TestABackupBringsBackNoOrderToForget",
 	},
 	{
+		name: "start emptied seats with no mark of the loss", file: "replica/survey.go", old: "case v.lossy:",
+		new: "case v.lossy && !BUG:", story: "TestNoAnswerLooksWholeWhileALossIsBeingAccepted",
+	},
+	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",

@@ -28,10 +28,11 @@ func (w *world) forgetAll(acceptLoss bool, machines ...*machine) {
 // acceptLossOf gives up machines, and what only they held.
 func (w *world) acceptLossOf(machines ...*machine) {
 	w.lossAccepted = true
-	w.ledger.writeOff()
 	w.forgetAll(true, machines...)
 	w.heal()
-	w.rebuildDirectory()
+	w.requireLossMarked()
+	w.ledger.writeOff()
+	w.sayResent()
 	w.requireService("after accepting the loss")
 }
 

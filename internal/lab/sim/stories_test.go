@@ -39,13 +39,14 @@ func TestThreeEmptyDisksAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 		}
 		w.runFor(10 * time.Second)
 		w.requireRefusal("--accept-loss")
-		w.ledger.writeOff()
 		for _, m := range keepers[:3] {
 			w.destroy(m)
 			w.forget(m, true)
 		}
 		w.heal()
-		w.rebuildDirectory()
+		w.requireLossMarked()
+		w.ledger.writeOff()
+		w.sayResent()
 		w.requireService("after accepting the loss")
 	})
 }
@@ -88,7 +89,8 @@ func loseMajority(t *testing.T, keepersLost int) {
 			w.forget(m, true)
 		}
 		w.heal()
-		w.rebuildDirectory()
+		w.requireLossMarked()
+		w.sayResent()
 		w.requireService("after accepting the loss")
 	})
 }

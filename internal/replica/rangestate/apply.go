@@ -102,16 +102,30 @@ func (s *State) change(c *Change) {
 			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
 		}
 	case Salvage:
-		d := s.edit()
-		d.Former = nil
-		d.Epoch++
-		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, c.Seat.ID, s.Applied.Index
+		s.acceptLoss(c.Span)
+		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
 	case Reseat:
-		d := s.edit()
-		d.Seats, d.Former, s.Replaces = c.Seats, nil, 0
-		d.Epoch++
-		s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
+		s.acceptLoss(c.Span)
+		s.Descriptor.Seats, s.Descriptor.Former, s.Replaces = c.Seats, nil, 0
+	case Rewind:
+		s.acceptLoss(c.Span)
+	case Resent:
+		if c.Number == s.LossAccepted {
+			s.Lost = keys.Span{}
+		}
 	}
+}
+
+func (s *State) acceptLoss(span keys.Span) {
+	s.edit().Epoch++
+	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
+	s.Lost = s.Lost.Hull(span)
+}
+
+// Loss returns the range's own part of Lost, which both halves of a split inherit whole.
+func (s *State) Loss() (span keys.Span, marked bool) {
+	span = s.Lost.Intersect(s.Descriptor.Span)
+	return span, !span.Empty()
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {

@@ -6,7 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Command Write Change
+//msgp:tuple Command Write
+//msgp:vartuple Change
 //msgp:limit arrays:16777216
 
 // Command is the content of one log entry: point writes, or one Change.
@@ -46,10 +47,14 @@ const (
 	SetRole
 	// Rejoin records the address of Seat, and names a start of it by the nonce in Number, if any.
 	Rejoin
-	// Salvage accepts that history is lost: what keeper Seat holds becomes the whole.
+	// Salvage accepts that history is lost in Span: what keeper Seat holds becomes the whole.
 	Salvage
-	// Reseat accepts that a majority is lost: Seats take the place of all seats.
+	// Reseat accepts that a majority is lost, and with it any write in Span: Seats take the place of all seats.
 	Reseat
+	// Rewind accepts the same of seats that have come back empty, and keeps the seats.
+	Rewind
+	// Resent lifts the mark of the loss that was accepted at index Number.
+	Resent
 )
 
 // Change is any entry other than point writes.
@@ -63,6 +68,8 @@ type Change struct {
 	Seats      []cluster.Seat
 	At         keys.Key
 	Level      uint8
+	// Span is absent in format 1.
+	Span keys.Span
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

@@ -44,8 +44,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Number)
@@ -68,6 +68,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Level)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
 	return
 }
 
@@ -79,65 +84,99 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = Action(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Action")
+			err = msgp.WrapError(err, "Generation")
 			return
 		}
-		z.Action = Action(zb0002)
-	}
-	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generation")
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	bts, err = z.Seat.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seats")
-		return
-	}
-	if zb0003 > z5439c54climitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Seats) >= int(zb0003) {
-		z.Seats = (z.Seats)[:zb0003]
-	} else {
-		z.Seats = make([]cluster.Seat, zb0003)
-	}
-	for za0001 := range z.Seats {
-		bts, err = z.Seats[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Seats", za0001)
+			err = msgp.WrapError(err, "Number")
 			return
 		}
-	}
-	bts, err = z.At.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	z.Level, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Level")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seat.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats")
+			return
+		}
+		if zb0003 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Seats) >= int(zb0003) {
+			z.Seats = (z.Seats)[:zb0003]
+		} else {
+			z.Seats = make([]cluster.Seat, zb0003)
+		}
+		for za0001 := range z.Seats {
+			bts, err = z.Seats[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Level, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -149,7 +188,7 @@ func (z *Change) Msgsize() (s int) {
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}
-	s += z.At.Msgsize() + msgp.Uint8Size
+	s += z.At.Msgsize() + msgp.Uint8Size + z.Span.Msgsize()
 	return
 }
 

@@ -10,14 +10,15 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/format"
+	"meterline/internal/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple State
+//msgp:vartuple State
 //msgp:limit arrays:1048576
 
-// formatVersion is the first byte of every snapshot and command.
-const formatVersion = 1
+// formatVersion is the first byte of every snapshot and command. Format 2 added fields at the ends of tuples, so one decoder reads both.
+const formatVersion = 2
 
 // State is a range's replicated state after the entry at Applied.
 type State struct {
@@ -42,6 +43,8 @@ type State struct {
 	LossAccepted uint64
 	Salvager     cluster.SeatID
 	Retries      Retries
+	// Lost covers the keys that may lack acknowledged points, until an operator says that those have been sent again.
+	Lost keys.Span
 }
 
 // Genesis returns the first state of a founding range.
@@ -93,7 +96,7 @@ func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error)) er
 	if len(data) == 0 {
 		return errors.New(what + " is empty")
 	}
-	if err := format.Check(what, data[0], formatVersion); err != nil {
+	if err := format.Check(what, data[0], formatVersion); err != nil && data[0] != 1 {
 		return err
 	}
 	if _, err := unmarshal(data[1:]); err != nil {

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -51,6 +51,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Retries")
 		return
 	}
+	o, err = z.Lost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
+		return
+	}
 	return
 }
 
@@ -62,64 +67,110 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = z.Applied.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	bts, err = z.Descriptor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Descriptor")
-		return
-	}
-	z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	z.Checkpoint, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checkpoint")
-		return
-	}
-	z.LastSplit, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastSplit")
-		return
-	}
-	bts, err = z.Sibling.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sibling")
-		return
-	}
-	bts, err = z.Replaces.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replaces")
-		return
-	}
-	z.KeeperLeft, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KeeperLeft")
-		return
-	}
-	z.LossAccepted, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LossAccepted")
-		return
-	}
-	bts, err = z.Salvager.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Salvager")
-		return
-	}
-	bts, err = z.Retries.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Retries")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Descriptor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checkpoint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastSplit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastSplit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Sibling.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sibling")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Replaces.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeeperLeft, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeeperLeft")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LossAccepted, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossAccepted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Salvager.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvager")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Retries.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -127,6 +178,6 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize()
+	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize()
 	return
 }

@@ -141,6 +141,20 @@ func (c *Cluster) Evict(key keys.Key) {
 	s.sequences, s.evicted = map[uint64]uint64{}, s.index
 }
 
+func (c *Cluster) roster(addr string, request *protocol.RosterRequest) *protocol.RosterReply {
+	reply := &protocol.RosterReply{Linked: c.nodes}
+	reply.Node = c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
+	for _, s := range c.shards {
+		_, seated := s.route.SeatOn(reply.Node.Name)
+		for _, seat := range s.route.Seats {
+			if seated && slices.Contains(request.Names, seat.Node.Name) {
+				reply.Seats = append(reply.Seats, protocol.NamedSeat{Range: s.route.ID, Seat: seat.ID, Node: seat.Node})
+			}
+		}
+	}
+	return reply
+}
+
 // Faults lists the ways in which clients have broken the protocol.
 func (c *Cluster) Faults() []string {
 	c.mu.Lock()
@@ -148,7 +162,7 @@ func (c *Cluster) Faults() []string {
 	return slices.Clone(c.faults)
 }
 
-// Handle returns the frames with which the node at addr answers Hello, Locate, Write or Scan.
+// Handle returns the frames with which the node at addr answers Hello, Locate, Roster, Write or Scan.
 func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -159,6 +173,8 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings})}
 	case protocol.MethodLocate:
 		return [][]byte{Encode(c.locate(addr, Decode[protocol.LocateRequest](request).Key))}
+	case protocol.MethodRoster:
+		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
 	case protocol.MethodBundle:

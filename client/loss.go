@@ -1,0 +1,164 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// Loss is keys that may lack acknowledged points of any time, since an operator accepted a loss.
+// A query that meets them fails, or with Partial gives what there is.
+type Loss struct {
+	Range string `json:"range"`
+	// From and To bound the keys, as in a Gap.
+	From string `json:"from"`
+	To   string `json:"to"`
+	// Directory means that those meters' lists of feeders may be short, which matters to queries by meter.
+	Directory bool `json:"directory"`
+}
+
+var directory = keys.Space(keys.SpaceDirectory)
+
+func inDirectory(loss protocol.Loss) bool {
+	return loss.Span.Start.Less(keys.Space(keys.SpacePoints).Start)
+}
+
+// Losses lists the marks of accepted losses in key order, as far as any seat of their ranges answers.
+func (c *Client) Losses(ctx context.Context) ([]Loss, error) {
+	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	losses := []Loss{}
+	for _, loss := range nodes.losses() {
+		losses = append(losses, Loss{Range: loss.Range.String(), From: loss.Span.Start.String(), To: loss.Span.End.String(), Directory: inDirectory(loss)})
+	}
+	return losses, err
+}
+
+// losses takes the latest mark of each range. Of two alike, the narrower has seen a split.
+func (r roster) losses() (all []protocol.Loss) {
+	for _, reply := range r {
+		all = append(all, reply.Losses...)
+	}
+	slices.SortFunc(all, func(a, b protocol.Loss) int {
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(b.Accepted, a.Accepted), a.Span.End.Compare(b.Span.End))
+	})
+	all = slices.CompactFunc(all, func(a, b protocol.Loss) bool { return a.Range == b.Range })
+	slices.SortFunc(all, func(a, b protocol.Loss) int { return a.Span.Start.Compare(b.Span.Start) })
+	return all
+}
+
+// Resent says that what the given ranges may have lost has been sent again, or is given
+// up, so that their answers count as whole. With no range it speaks for all of them.
+// The directory's marks need no word: they go with the last mark on points.
+func (c *Client) Resent(ctx context.Context, ranges ...string) error {
+	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	if err != nil {
+		return err
+	}
+	marked := nodes.losses()
+	chosen := slices.DeleteFunc(slices.Clone(marked), func(loss protocol.Loss) bool {
+		return inDirectory(loss) || len(ranges) > 0 && !slices.Contains(ranges, loss.Range.String())
+	})
+	for _, id := range ranges {
+		if !slices.ContainsFunc(chosen, func(loss protocol.Loss) bool { return loss.Range.String() == id }) {
+			return fmt.Errorf("%w: no range of points named %q is marked; see `meterline loss list`", ErrInvalid, id)
+		}
+	}
+	if err := c.lift(ctx, chosen); err != nil || !slices.ContainsFunc(marked, inDirectory) {
+		return err
+	}
+	return c.mendDirectory(ctx)
+}
+
+// lossPatience is how long ranges get to come back after a loss is accepted, or to lift their marks.
+const lossPatience = 45 * time.Second
+
+// persist repeats an attempt until it succeeds, or lossPatience is over.
+func persist(ctx context.Context, attempt func() error) error {
+	for began := time.Now(); ; {
+		err := attempt()
+		if err == nil || errors.Is(err, ErrDenied) || time.Since(began) > lossPatience || pause(ctx, err) != nil {
+			return err
+		}
+	}
+}
+
+// lift ends the given marks, also in ranges that have since split off, and no later ones.
+func (c *Client) lift(ctx context.Context, losses []protocol.Loss) error {
+	return persist(ctx, func() error {
+		nodes, err := c.roster(ctx, protocol.RosterRequest{})
+		requests := map[string]*protocol.ResentRequest{}
+		for addr, reply := range nodes {
+			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
+				return !slices.ContainsFunc(losses, func(loss protocol.Loss) bool { return loss.Accepted == held.Accepted && loss.Span.Covers(held.Span) })
+			})
+			if len(left) > 0 {
+				requests[addr] = &protocol.ResentRequest{Losses: left}
+				err = unavailable(fmt.Sprintf("range %s is still marked on node %s; see `meterline status`", left[0].Range, reply.Node.Name))
+			}
+		}
+		return cmp.Or(tell(ctx, c, protocol.MethodResent, requests), err)
+	})
+}
+
+// mendDirectory lists every meter in the directory again. A leader asks for an entry only if it has
+// no points of the meter, so a lost entry would hide even the meter's later readings from queries by number.
+// If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
+func (c *Client) mendDirectory(ctx context.Context) error {
+	var proven []protocol.Loss
+	err := persist(ctx, func() error {
+		// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
+		if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+			return err
+		}
+		nodes, err := c.roster(ctx, protocol.RosterRequest{})
+		if err != nil {
+			return err
+		}
+		lossy, err := c.listMetersInDirectory(ctx)
+		if err == nil && !lossy {
+			proven = slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
+		}
+		return err
+	})
+	if err != nil || len(proven) == 0 {
+		return err
+	}
+	return c.lift(ctx, proven)
+}
+
+// lossOnly takes the end of a partial answer, and fails unless every range was read.
+func lossOnly(err error) (lossy bool, _ error) {
+	if partial, ok := errors.AsType[*PartialError](err); ok {
+		if at := slices.IndexFunc(partial.Missing, func(gap Gap) bool { return !gap.Lost }); at >= 0 {
+			return false, fmt.Errorf("%w: cannot read %s", ErrUnavailable, partial.Missing[at])
+		}
+		return true, nil
+	}
+	return false, err
+}
+
+func (c *Client) listMetersInDirectory(ctx context.Context) (lossy bool, err error) {
+	const entriesEach = 100_000
+	var entries Batch
+	meters := c.List(ctx, ListQuery{Level: Meters, Partial: true})
+	defer meters.Close()
+	for meters.Next() {
+		name := meters.Name()
+		entries.series = keys.AppendSeries(entries.series[:0], name.Feeder, name.Meter, "")
+		if entries.points.Add(keys.AppendDirectoryEntry(nil, entries.series), 0, 0); entries.Len() == entriesEach {
+			if err := c.WriteBatch(ctx, &entries); err != nil {
+				return false, err
+			}
+			entries.Reset()
+		}
+	}
+	lossy, err = lossOnly(meters.Err())
+	return lossy, cmp.Or(err, c.WriteBatch(ctx, &entries))
+}

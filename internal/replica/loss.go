@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/store"
+	"meterline/internal/wal"
+)
+
+// A range that has lost more than the promises cover stops until an operator
+// consents. It then goes on only by a log entry that marks the keys at risk, so
+// no read check can pass without meeting the mark. A lost write may have had any
+// time, so the mark is on keys alone.
+
+// consentLasts ties the acceptance of a loss to the incident that it was given for.
+const consentLasts = time.Minute
+
+func (s *seat) consent() time.Duration { return max(0, s.consentUntil-s.host.now) }
+
+// shareConsent spreads an operator's consent to new seats, and ends it when the leader has found no need for it.
+func (s *seat) shareConsent(m *Message) {
+	if m.Consent > 0 && (s.leader == nil || s.wholeKeepers(0) == 0) {
+		s.takeConsent(m.Consent)
+	} else if m.Consent == 0 && m.From == s.lead {
+		s.consentUntil = 0
+	}
+}
+
+func (s *seat) takeConsent(consent time.Duration) {
+	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
+	if consent > s.consent()+consentLasts/4 {
+		s.consentUntil = s.host.now + consent
+		s.host.Index.Changed(s.rangeID) // the former keepers become partners
+	}
+	if s.consent() > 0 && !s.survivorsCanVote() {
+		s.recoverAgain() // only a survey can give the range new seats
+	}
+}
+
+func (s *seat) survivorsCanVote() bool {
+	return s.known().Majority(func(other cluster.Seat) bool { return !s.isFenced(other.ID) })
+}
+
+// reseat gives a range that has lost its majority for good new seats on spare nodes.
+func (s *seat) reseat(own, best *Holding, g *goal) bool {
+	h := s.host
+	seats := slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool { return s.isGone(other.ID) })
+	if s.consent() == 0 {
+		return false
+	}
+	for _, node := range h.Index.Spares() {
+		taken := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.Node.Name == node.Name })
+		if len(seats) < cluster.Voters && !taken {
+			seats = append(seats, cluster.Seat{ID: h.NewSeatID(), Node: node})
+		}
+	}
+	if len(seats) != cluster.Voters {
+		return false
+	}
+	for i := range seats {
+		seats[i].Standing = cluster.Voter
+	}
+	return s.rewrite(own, best, g, &rangestate.Change{Action: rangestate.Reseat, Seats: seats})
+}
+
+// rewrite commits a change that marks the whole range, by an entry that no majority
+// has seen. Only the surviving voter with the best log does so. The others then
+// find that log to be the best, and install it.
+func (s *seat) rewrite(own, best *Holding, g *goal, change *rangestate.Change) bool {
+	outranked := slices.ContainsFunc(s.surveyed(), func(other cluster.Seat) bool {
+		held := s.recovery.survey.holdings[other.Node.Name]
+		return held != nil && held.Last == own.Last && !held.Tombstone && other.ID < s.id
+	})
+	voter := slices.ContainsFunc(s.surveyed(), func(other cluster.Seat) bool { return other.ID == s.id })
+	if own.Last != best.Last || outranked || !voter {
+		return false
+	}
+	change.Span = s.state.Descriptor.Span
+	command := rangestate.Command{Change: change}
+	at := cluster.Position{Term: g.term + 1, Index: own.Last.Index + 1}
+	s.logger.Warn("going on after the loss of a majority", "keys", change.Span.String(), "new seats", nodeNames(change.Seats))
+	s.changeLog(func() {
+		s.log.Append([]wal.Entry{{Term: at.Term, Index: at.Index, Kind: uint8(pb.EntryNormal), Data: command.Encode()}})
+		s.raiseCommit(at)
+	})
+	s.beginRecovery()
+	return true
+}
+
+// salvage writes off the history that no keeper holds, once an operator has accepted the loss.
+func (s *seat) salvage() {
+	if s.consent() > 0 && s.wholeKeepers(0) > 0 {
+		s.consentUntil, s.leader.woken = 0, true
+	}
+	if s.consent() == 0 || len(s.liveFormer()) > 0 {
+		return
+	}
+	for _, node := range s.state.Descriptor.Former {
+		if !s.host.Peers.Alive(node.Name) && s.host.Peers.Silence(node.Name) < auditAfter {
+			return // it is not yet known to be down
+		}
+	}
+	var fullest *rangestate.Change
+	bytes := int64(-1)
+	for _, other := range s.state.Descriptor.Seats {
+		report := s.reportOf(other)
+		switch {
+		case report == nil && !s.isGone(other.ID):
+			return // it may hold the history
+		case report == nil || !other.Keeper:
+		case report.Lacks == nil || other.ID == s.state.Salvager && s.marks(*report.Lacks):
+			return
+		case report.Bytes > bytes:
+			fullest, bytes = &rangestate.Change{Action: rangestate.Salvage, Seat: other, Span: *report.Lacks}, report.Bytes
+		}
+	}
+	if fullest != nil && s.proposeChange(fullest) {
+		s.logger.Warn("writing off history that no keeper holds", "keys", fullest.Span.String())
+	}
+}
+
+// liveFormer returns the former keepers that answer, and so may still supply history.
+func (s *seat) liveFormer() []string {
+	var names []string
+	for _, node := range s.state.Descriptor.Former {
+		if s.host.Peers.Alive(node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// marks reports whether the range's loss covers all that the range has of a span.
+func (s *seat) marks(span keys.Span) bool {
+	span = span.Intersect(s.state.Descriptor.Span)
+	return span.Empty() || s.state.Lost.Covers(span)
+}
+
+// lacking returns the hull of the holes within a span, or nil if there are no holes.
+func lacking(holes []store.Hole, within keys.Span) *keys.Span {
+	if len(holes) == 0 {
+		return nil
+	}
+	var hull keys.Span
+	for _, hole := range holes {
+		hull = hull.Hull(hole.Span.Intersect(within))
+	}
+	return &hull
+}
+
+// Losses returns the marks that this machine's seats have applied.
+func (h *Host) Losses() (losses []protocol.Loss) {
+	for _, s := range h.ordered {
+		if s.state == nil {
+			continue
+		}
+		if span, marked := s.state.Loss(); marked {
+			losses = append(losses, protocol.Loss{Range: s.rangeID, Span: span, Accepted: s.state.LossAccepted})
+		}
+	}
+	return losses
+}
+
+// Resent has the ranges that this machine leads lift their marks. The caller repeats it until they are gone.
+func (h *Host) Resent(now time.Duration, losses []protocol.Loss) {
+	h.now = now
+	for _, loss := range losses {
+		// A split since the operator looked has only narrowed the range, so the word still covers it.
+		if s := h.seats[loss.Range]; s != nil && s.leader != nil {
+			s.proposeChange(&rangestate.Change{Action: rangestate.Resent, Number: loss.Accepted})
+		}
+	}
+}
