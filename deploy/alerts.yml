@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $value }} ranges cannot be read or written. `meterline status` names the nodes to start."
 
+      - alert: MeterlineLossIsMarked
+        expr: max(meterline_cluster_ranges_partial) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges give only partial answers after an accepted loss. See `meterline loss list`."
+
       - alert: MeterlineHealthUnknown
         expr: absent(meterline_cluster_ranges)
         for: 2m

@@ -11,6 +11,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [The tree](tree.md) | Links, summaries and status without a master |
 | | [The top of the tree](top-of-the-tree.md) | Plain tree, copied top or skip graph? |
 | **Replication** | [Five seats, three copies](replication.md) | How are writes kept through old disks and splits, and what went wrong? |
+| | [Accepted losses](accepted-loss.md) | How does what may be lost stay marked, and how narrow can the mark be? |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
 | | [The shared log](log.md) | Our own, or Pebble? |
 | | [Transport](transport.md) | Our own frames, gRPC or drpc? |

@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the manifest": "3"}[what], "2")
+	next := cmp.Or(map[string]string{"the manifest": "3", "a range's snapshot": "3", "a log entry": "3"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }
@@ -145,7 +145,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 			})
 		},
 		"a seat's record":    func(f folder) { f.editSeat(func(g *wal.Group) { g.SetMeta(newer(g.Meta())) }) },
-		"a range's snapshot": func(f folder) { f.editSeat(func(g *wal.Group) { g.Reset(g.Base(), newer(g.Snapshot())) }) },
+		"a range's snapshot": func(f folder) { f.editSeat(func(g *wal.Group) { g.Reset(g.Base(), newer(new(rangestate.State).Snapshot())) }) },
 		"a log entry":        func(f folder) { f.addEntry(newer(new(rangestate.Command).Encode())) },
 		"a batch": func(f folder) {
 			f.addEntry((&rangestate.Command{Writes: []rangestate.Write{{Batch: []byte{2}}}}).Encode())
