@@ -144,9 +144,11 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 				return b
 			})
 		},
-		"a seat's record":    func(f folder) { f.editSeat(func(g *wal.Group) { g.SetMeta(newer(g.Meta())) }) },
-		"a range's snapshot": func(f folder) { f.editSeat(func(g *wal.Group) { g.Reset(g.Base(), newer(new(rangestate.State).Snapshot())) }) },
-		"a log entry":        func(f folder) { f.addEntry(newer(new(rangestate.Command).Encode())) },
+		"a seat's record": func(f folder) { f.editSeat(func(g *wal.Group) { g.SetMeta(newer(g.Meta())) }) },
+		"a range's snapshot": func(f folder) {
+			f.editSeat(func(g *wal.Group) { g.Reset(g.Base(), newer(new(rangestate.State).Snapshot())) })
+		},
+		"a log entry": func(f folder) { f.addEntry(newer(new(rangestate.Command).Encode())) },
 		"a batch": func(f folder) {
 			f.addEntry((&rangestate.Command{Writes: []rangestate.Write{{Batch: []byte{2}}}}).Encode())
 		},
