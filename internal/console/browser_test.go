@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -167,6 +168,7 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		s.stops[4]()
 		b.see("#problems", "no answer from "+s.addrs[4]+"; start it")
 		b.see("#range", "no answer from "+s.addrs[4]+"; start it")
+		b.see("#problems", "Start these nodes, which do not answer: "+s.addrs[4])
 		if page := b.text("body"); strings.Contains(page, "forget") {
 			b.t.Errorf("forgetting a node mends nothing here: %s", page)
 		}
@@ -216,6 +218,28 @@ func TestBrowserOnASecuredCluster(t *testing.T) {
 		b.see("#tree-notice", "cannot be reached")
 		b.seeNo("#tree svg, #totals dd")
 	})
+}
+
+func TestBrowserGivesEachAdviceOnce(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	status := client.Status{Ranges: 3, RangesUnderReplicated: 3, SilentNodes: []string{"db7"}, Problems: []string{
+		`range r1 [start, feeder "a): b"): no answer from db7; start it`,
+		`range r2 [feeder "a): b", feeder "c"): no answer from db7; start it`,
+		`range r3 [feeder "c", end): the disk of db8 is full`,
+	}}
+	mux := http.NewServeMux()
+	for _, path := range []string{"/{$}", "/console/assets/"} {
+		mux.Handle(path, pageAlone(t))
+	}
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(status) })
+	page := httptest.NewServer(mux)
+	t.Cleanup(page.Close)
+	b := openTab(t, chromium)
+	b.do(chromedp.Navigate(page.URL + "/#cluster"))
+	b.see("#problems", "db7 no answer from db7; start it in 2 ranges range r3 [feeder c, end): the disk of db8 is full")
+	b.do(chromedp.Click("#problems summary"))
+	b.see("#problems details", `range r1 [start, feeder "a): b") range r2 [feeder "a): b", feeder c) Show`)
 }
 
 func TestBrowserRefusesToTurnTextIntoMarkup(t *testing.T) {

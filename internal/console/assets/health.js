@@ -8,6 +8,7 @@ import { link } from "./location.js";
 const POLL_EVERY_MS = 2000;
 const PATIENCE_MS = 5000;
 const PROBLEMS_IN_VIEW = 3;
+const RANGE_AND_BOUNDS = /^range \w+ \[(?:"(?:[^"\\]|\\.)*"|[^")])*\): /;
 
 // watchHealth calls heard with each status.
 export async function watchHealth(heard) {
@@ -50,17 +51,31 @@ function showStatus(s) {
     figure("Points written/s", compact(s.points_written_per_second)),
     figure("Points read/s", compact(s.points_read_per_second)));
 
-  const list = (problems) => html("ul", {}, problems.map(problemItem));
-  const rest = s.problems.slice(PROBLEMS_IN_VIEW);
+  // One silent node troubles many ranges, so each piece of advice is given once.
+  const groups = [...Map.groupBy(s.problems, (text) => text.replace(RANGE_AND_BOUNDS, ""))];
+  const list = (some) => html("ul", {}, some.map(problemItem));
+  const rest = groups.slice(PROBLEMS_IN_VIEW);
   update(byId("problems"), s.problems.length + s.silent_nodes.length > 0 && notice(down > 0 ? "bad" : "warn", "Problems",
-    s.silent_nodes.length > 0 && html("p", {}, html("b", {}, "Silent nodes: "), s.silent_nodes.join(", ")),
-    list(s.problems.slice(0, PROBLEMS_IN_VIEW)),
-    rest.length > 0 && html("details", { open: byId("problems").querySelector("details")?.open ? "" : null },
-      html("summary", {}, `${whole(rest.length)} more${short > s.problems.length ? ", of a sample" : ""}`), list(rest))));
+    s.silent_nodes.length > 0 && html("p", {}, html("b", {}, "Start these nodes, which do not answer: "), s.silent_nodes.join(", ")),
+    list(groups.slice(0, PROBLEMS_IN_VIEW)),
+    rest.length > 0 && folded("more", `${whole(rest.length)} more`, list(rest)),
+    short > s.problems.length && html("p", { class: "muted" }, "These are a sample of the problems.")));
+}
+
+// folded stays open from one status to the next.
+function folded(key, summary, content) {
+  const open = [...byId("problems").querySelectorAll("details[open]")].some((details) => details.dataset.key === key);
+  return html("details", { "data-key": key, open: open ? "" : null }, html("summary", {}, summary), content);
+}
+
+function problemItem([advice, texts]) {
+  if (texts.length === 1) return rangeItem(texts[0]);
+  const ranges = texts.map((text) => rangeItem(text.slice(0, -`: ${advice}`.length)));
+  return html("li", {}, prose(advice), folded(advice, `in ${counted(texts.length, "range")}`, html("ul", {}, ranges)));
 }
 
 // A problem begins with its range's bounds. Where those name plain ids, it links to that part of the tree.
-function problemItem(text) {
+function rangeItem(text) {
   const [, range, directory, feeder, meter] = text.match(/^range (\w+) \[(?:directory meter "([^"\\]+)"|feeder "([^"\\]*)"(?: meter "([^"\\]+)")?)/) ?? [];
   const view = directory ? { meter: directory } : feeder !== undefined && { feeder, meter };
   return html("li", {}, prose(boundText(text)), " ", view && html("a", { href: link("cluster", { ...view, range }) }, "Show"));

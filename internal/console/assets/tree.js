@@ -11,7 +11,7 @@ const MAX_SEAT_ROWS = 16;
 const KEY_LABEL_WIDTH = 104, LABEL_LETTERS = 16;
 
 export const MEASURES = {
-  cores: { label: "Load", of: (load) => load.cores, text: (n) => `${Number((100 * n).toFixed(2))}% core` },
+  cores: { label: "Load", of: (load) => load.cores, text: (n) => `${Number((100 * n).toPrecision(n < 0.001 ? 1 : 3))}% core` },
   read: { label: "Reads", of: (load) => load.points_read_per_second, text: (n) => `${compact(n)}/s` },
   written: { label: "Writes", of: (load) => load.points_written_per_second, text: (n) => `${compact(n)}/s` },
   bytes: { label: "Size", of: (load) => load.bytes, text: bytes },
