@@ -43,7 +43,7 @@ type file struct {
 
 	mu      sync.Mutex
 	handle  vfs.File
-	data    segment.Mapping
+	data    []byte
 	readers int
 	recent  bool
 }
@@ -142,24 +142,27 @@ func (f *file) release() {
 	f.set.onGarbage()
 }
 
-// borrow returns the bytes of a held file, valid until giveBack.
-func (f *file) borrow() (segment.Mapping, error) {
+// borrow returns the bytes of a held file, and its handle. They are valid until giveBack. It opens the file only if it may.
+func (f *file) borrow(mayOpen bool) ([]byte, vfs.File, error) {
 	f.mu.Lock()
 	opening := f.handle == nil
-	if opening {
+	if opening && !mayOpen {
+		f.mu.Unlock()
+		return nil, nil, nil
+	} else if opening {
 		if err := f.mapIn(); err != nil {
 			f.mu.Unlock()
-			return segment.Mapping{}, err
+			return nil, nil, err
 		}
 	}
 	f.readers++
 	f.recent = true
-	data := f.data
+	data, handle := f.data, f.handle
 	f.mu.Unlock()
 	if opening {
 		f.set.admit(f)
 	}
-	return data, nil
+	return data, handle, nil
 }
 
 func (f *file) mapIn() error {
@@ -174,10 +177,7 @@ func (f *file) mapIn() error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	f.handle, f.data = handle, segment.Mapping{Bytes: data}
-	if adviseRandom(handle, data) {
-		f.data.Prefetch = prefetch
-	}
+	f.handle, f.data = handle, data
 	return nil
 }
 
@@ -196,7 +196,7 @@ func (f *file) mapOut() {
 	defer f.mu.Unlock()
 	if f.handle != nil && f.readers == 0 {
 		_ = f.handle.Close() // Nothing was written through it.
-		f.handle, f.data = nil, segment.Mapping{}
+		f.handle, f.data = nil, nil
 	}
 }
 
@@ -217,7 +217,7 @@ func (s *fileSet) admit(f *file) {
 			s.open, oldest.recent = append(s.open, oldest), false
 		} else if oldest.handle != nil {
 			victims = append(victims, oldest.handle)
-			oldest.handle, oldest.data = nil, segment.Mapping{}
+			oldest.handle, oldest.data = nil, nil
 		}
 		oldest.mu.Unlock()
 	}

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/run"
 	"meterline/internal/store/head"
 	"meterline/internal/store/segment"
+	"meterline/internal/vfs"
 )
 
 // errFault reports a failed read whose extent is unknown. The next read will find the damage, if it lasts.
@@ -31,6 +32,8 @@ type reader struct {
 	hoursFirst bool
 	borrowed   []*file
 	segments   []segment.Cursor
+	pagers     []pager // of the segments
+	fetcher    fetcher
 	heads      []*head.Cursor
 	nHeads     int
 	inputs     []run.Cursor
@@ -92,17 +95,32 @@ func (r *reader) explainFault(cause any) error {
 	return errFault
 }
 
+// aheadBytes is how much a read first fetches of its files together. Each gets its share, and at least minAheadBytes.
+const aheadBytes, minAheadBytes = 2 << 20, 64 << 10
+
 func (r *reader) start() error {
-	r.segments = slices.Grow(r.segments, len(r.layers))
+	r.segments, r.pagers = slices.Grow(r.segments, len(r.layers)), slices.Grow(r.pagers[:0], len(r.layers))
+	var total float64
+	for _, l := range r.layers {
+		total += l.bytesBetween(r.sel.From, r.sel.To)
+	}
 	for _, l := range r.layers {
 		sel := r.sel
 		sel.Span = l.restrict(sel.Span)
-		cursor, err := r.open(l, sel)
+		cursor, err := r.open(l, sel, max(int64(aheadBytes*l.bytesBetween(sel.From, sel.To)/max(total, 1)), minAheadBytes))
 		if err != nil {
 			return err
 		}
 		r.inputs = append(r.inputs, run.Clip(cursor, sel.Span))
 	}
+	for i := range r.segments {
+		r.segments[i].WantTables()
+	}
+	r.fetcher.fetch()
+	for i := range r.segments {
+		r.segments[i].WantPages()
+	}
+	r.fetcher.fetch()
 	if len(r.inputs) == 1 {
 		r.runs = r.inputs[0]
 		return nil
@@ -112,7 +130,7 @@ func (r *reader) start() error {
 	return nil
 }
 
-func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
+func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, error) {
 	if l.head != nil {
 		if r.nHeads == len(r.heads) {
 			r.heads = append(r.heads, &head.Cursor{Encode: true})
@@ -122,21 +140,40 @@ func (r *reader) open(l *layer, sel keys.Selection) (run.Cursor, error) {
 		cursor.Reset(l.head, sel)
 		return cursor, nil
 	}
-	data, err := l.file.borrow()
+	data, handle, err := r.borrow(l.file)
 	if lost(err) {
 		return nil, &segment.DamageError{Index: l.file.index, Span: l.file.index.Span}
 	} else if err != nil {
 		return nil, err
 	}
-	if r.skipping {
-		data.Prefetch = nil
+	mapping := segment.Mapping{Bytes: data}
+	if paged, ok := handle.(vfs.Paged); ok {
+		r.pagers = append(r.pagers, pager{&r.fetcher, paged})
+		mapping.Pager = &r.pagers[len(r.pagers)-1]
+	}
+	if !r.skipping {
+		mapping.Ahead = ahead
 	}
 	r.borrowed = append(r.borrowed, l.file)
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
-	cursor.Reset(l.file.index, data, sel)
+	cursor.Reset(l.file.index, mapping, sel)
 	cursor.HoursFirst = r.hoursFirst
 	return cursor, nil
+}
+
+// borrow steps aside if the file has to be opened, which may wait for the disk too.
+func (r *reader) borrow(f *file) ([]byte, vfs.File, error) {
+	if data, handle, _ := f.borrow(false); handle != nil {
+		return data, handle, nil
+	}
+	var opened struct {
+		data   []byte
+		handle vfs.File
+		err    error
+	}
+	r.fetcher.aside(func() { opened.data, opened.handle, opened.err = f.borrow(true) })
+	return opened.data, opened.handle, opened.err
 }
 
 // firstRunEnd returns the last key of l's first readable run that meets sel. The reader must be idle.
@@ -162,6 +199,7 @@ func (r *reader) close() {
 	}
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
+	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}
 	r.engine, r.live, r.runs, r.nHeads = nil, layer{}, nil, 0
 	r.started, r.skipping, r.unpaused, r.hoursFirst = false, false, false, false
 }

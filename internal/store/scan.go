@@ -141,6 +141,9 @@ func (sc *Scan) Current(s *Store) bool {
 	return sc.store == s && sc.through == s.through.Load() && sc.view == s.view.Load()
 }
 
+// SetWaiter has every wait for the disk run through w.
+func (sc *Scan) SetWaiter(w Waiter) { sc.reader.fetcher.waiter = w }
+
 // LimitPieces ends later pieces at the given size, if that is less than usual.
 func (sc *Scan) LimitPieces(bytes int) {
 	sc.pieceBytes = min(sc.reader.engine.options.PieceBytes, bytes)

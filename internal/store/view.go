@@ -81,6 +81,15 @@ func (l *layer) meets(sel *keys.Selection) bool {
 	return l.span.Start.Less(sel.Span.End) && sel.Span.Start.Less(l.span.End)
 }
 
+// bytesBetween estimates a file layer's bytes at the times from <= t < to, which it meets.
+func (l *layer) bytesBetween(from, to int64) float64 {
+	if l.file == nil {
+		return 0
+	}
+	inside := float64(min(l.times.last, to-1)) - float64(max(l.times.first, from))
+	return float64(l.bytes) * (max(inside, 0) + 1) / (float64(l.times.last) - float64(l.times.first) + 1)
+}
+
 // restrict narrows span to l, but only where l leaves out some of its file:
 // a bound inside a series makes a scan look at the times of every block.
 func (l *layer) restrict(span keys.Span) keys.Span {

@@ -13,3 +13,8 @@ func blockBytes(s *unix.Statfs_t) uint64 { return uint64(s.Bsize) }
 // syncData leaves the choice to the runtime, which on macOS also flushes the
 // drive's own cache.
 func syncData(f *os.File) error { return f.Sync() }
+
+func readNoMoreThanAsked(*os.File) {}
+
+// Cached cannot tell, so every read is made in advance.
+func (*diskFile) Cached(_, _ int64) bool { return false }

@@ -9,19 +9,6 @@ import (
 	"meterline/internal/store/prefetch"
 )
 
-// Mapping is a whole file in memory.
-type Mapping struct {
-	Bytes []byte
-	// Prefetch, if set, is told of long stretches of Bytes before they are read.
-	Prefetch func(file []byte, from, to int64)
-}
-
-// Below minPrefetch, the call costs a warm read more than it saves a cold one.
-const (
-	minPrefetch = 12 << 10
-	maxPrefetch = 120 << 10
-)
-
 // Cursor is a run.Cursor over the blocks of one file that meet a selection.
 // It checks every table and page before it uses a byte of it. Blocks are whole,
 // so they may stick out of the selection.
@@ -38,9 +25,13 @@ type Cursor struct {
 	leafBytes      []byte
 	nextLeaf, next int // in the root, and the next page in leaf
 
-	// The leaf tables and the pages below these offsets have been prefetched.
-	leavesAhead, pagesAhead int64
-	fetched                 int // the page that the processor was last asked for
+	// The leaves before the one and the pages below the offset have been fetched. Unless allAhead, pages with hours were left out.
+	leavesAhead int
+	pagesAhead  int64
+	allAhead    bool
+	// leftUnread counts the pages whose hours were given in their place, and readAfterAll those of them that were opened.
+	leftUnread, readAfterAll int
+	fetched                  int // the page that the processor was last asked for
 
 	page    []byte
 	pageSum uint32 // as it was when the page was opened
@@ -152,20 +143,26 @@ func (c *Cursor) wanted(t *table, i int) bool {
 }
 
 func (c *Cursor) nextPage() {
+	if !c.seek() {
+		return
+	}
+	if c.next++; !c.HoursFirst || !c.leaveUnread(c.next-1) {
+		c.openPage(c.next - 1)
+	}
+}
+
+// seek moves c.next to the next wanted page, if there is one.
+func (c *Cursor) seek() bool {
 	for !c.done {
-		i := c.next
-		if i >= c.leaf.len() {
+		if c.next >= c.leaf.len() {
 			c.openLeaf()
-			continue
-		}
-		c.next++
-		if c.done = !c.leaf.before(i, c.sel.Span.End); !c.done && c.wanted(&c.leaf, i) {
-			if !c.HoursFirst || !c.leaveUnread(i) {
-				c.openPage(i)
-			}
-			return
+		} else if c.done = !c.leaf.before(c.next, c.sel.Span.End); !c.done && c.wanted(&c.leaf, c.next) {
+			return true
+		} else {
+			c.next++
 		}
 	}
+	return false
 }
 
 func (c *Cursor) openLeaf() {
@@ -177,7 +174,7 @@ func (c *Cursor) openLeaf() {
 	if !c.wanted(root, i) {
 		return
 	}
-	c.announce(root, i, &c.leavesAhead)
+	c.awaitLeaf(i)
 	encoded := root.extent(i, c.file.Bytes)
 	leaf, ok := parseTable(encoded)
 	if !ok || checksum(encoded) != root.sum(i) {
@@ -190,25 +187,8 @@ func (c *Cursor) openLeaf() {
 	}
 }
 
-// announce tells the system of the wanted extents of t that follow on from extent i.
-func (c *Cursor) announce(t *table, i int, ahead *int64) {
-	from := t.offset(i)
-	if c.file.Prefetch == nil || from < *ahead {
-		return
-	}
-	for i++; i < t.len() && t.offset(i)-from < maxPrefetch && t.before(i, c.sel.Span.End) && c.wanted(t, i); {
-		i++
-	}
-	if *ahead = t.offset(i); from >= 0 && *ahead-from >= minPrefetch && *ahead <= int64(len(c.file.Bytes)) {
-		c.file.Prefetch(c.file.Bytes, from, *ahead)
-	}
-}
-
 func (c *Cursor) openPage(i int) {
-	// Pages with hours are mostly left unread.
-	if !c.HoursFirst || len(c.leaf.hours(i)) == 0 {
-		c.announce(&c.leaf, i, &c.pagesAhead)
-	}
+	c.awaitPage(i)
 	c.unread, c.ahead = 0, nil
 	c.page = c.leaf.extent(i, c.file.Bytes)
 	c.records, c.hours = chunk.NewReader(c.page), c.leaf.hours(i)

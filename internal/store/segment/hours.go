@@ -90,12 +90,16 @@ func (p *pageHours) cut() (hours block.Hours) {
 	return hours
 }
 
+func (t *table) mayGoUnread(i int) bool {
+	return len(t.hours(i)) > 0 && bytes.Equal(t.series(i), t.series(i+1))
+}
+
 // leaveUnread starts on page i without opening it, if it holds one series and all its blocks have hours.
 func (c *Cursor) leaveUnread(i int) bool {
-	hours := c.leaf.hours(i)
-	if len(hours) == 0 || !bytes.Equal(c.leaf.series(i), c.leaf.series(i+1)) {
+	if !c.leaf.mayGoUnread(i) {
 		return false
 	}
+	hours := c.leaf.hours(i)
 	var last int64
 	for rest := hours; len(rest) > 0; {
 		var count int
@@ -106,6 +110,7 @@ func (c *Cursor) leaveUnread(i int) bool {
 	if last != c.leaf.maxTime(i) {
 		return false
 	}
+	c.leftUnread++
 	c.page, c.records, c.hours = nil, chunk.Reader{}, nil
 	c.run.Series, c.ahead, c.unread = c.leaf.series(i), hours, 0
 	c.from, c.to = c.sel.Window(c.run.Series)
@@ -129,6 +134,7 @@ func (s *source) Block() (found block.Block, _ error) {
 	c := (*Cursor)(s)
 	c.reading = true
 	given, i := c.unread, c.next-1
+	c.readAfterAll++
 	c.openPage(i)
 	c.from, c.to = c.sel.Window(c.run.Series)
 	for ; given > 0 && c.err == nil && c.records.Next(); given-- {

@@ -1,0 +1,54 @@
+package store
+
+import "meterline/internal/vfs"
+
+// Waiter runs wait, which blocks on the disk. It lets a caller give up what others need meanwhile.
+type Waiter func(wait func())
+
+// fetcher gathers the reads that a reader's cursors are about to need, and issues them together.
+type fetcher struct {
+	waiter  Waiter // may be nil
+	missing []stretch
+}
+
+type stretch struct {
+	file     vfs.Paged
+	from, to int64
+}
+
+func (f *fetcher) aside(wait func()) {
+	if f.waiter == nil {
+		wait()
+	} else {
+		f.waiter(wait)
+	}
+}
+
+func (f *fetcher) fetch() {
+	if len(f.missing) == 0 {
+		return
+	}
+	f.aside(func() {
+		for _, s := range f.missing {
+			s.file.Request(s.from, s.to)
+		}
+		for _, s := range f.missing {
+			s.file.Await(s.from, s.to) // The read that follows will meet any error.
+		}
+	})
+	f.missing = emptied(f.missing)
+}
+
+// pager is the segment.Pager of one file.
+type pager struct {
+	*fetcher
+	vfs.Paged
+}
+
+func (p *pager) Want(from, to int64) {
+	if !p.Cached(from, to) {
+		p.missing = append(p.missing, stretch{p.Paged, from, to})
+	}
+}
+
+func (p *pager) Fetch() { p.fetch() }

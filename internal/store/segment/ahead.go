@@ -1,0 +1,131 @@
+package segment
+
+// Mapping is a whole file, mapped into memory.
+type Mapping struct {
+	Bytes []byte
+	// Pager, if set, is told of all bytes before they are touched.
+	Pager Pager
+	// Ahead is about how many bytes a cursor first asks for beyond those that it needs at once. A long read asks for more.
+	Ahead int64
+}
+
+// Pager brings parts of a file in from the disk.
+type Pager interface {
+	Cached(from, to int64) bool
+	// Want notes bytes that will be read after the next Fetch.
+	Want(from, to int64)
+	// Fetch reads all that is wanted, of this file and others, at once.
+	Fetch()
+}
+
+const (
+	maxAhead = 4 << 20
+	// Reading across a gap of up to maxGap costs a disk less than another operation does.
+	maxGap = 8 << 10
+)
+
+// wishes joins a cursor's ascending extents into as few as it can.
+type wishes struct {
+	file     *Mapping
+	from, to int64
+	bytes    int64
+}
+
+// add leaves out an extent that is not in the file, since a table is only checked when it is used.
+func (w *wishes) add(from, to int64) {
+	if from < 0 || from >= to || to > int64(len(w.file.Bytes)) {
+		return
+	}
+	if w.bytes += to - from; from < w.to || from > w.to+maxGap || w.from == w.to {
+		w.send()
+		w.from = from
+	}
+	w.to = to
+}
+
+func (w *wishes) send() {
+	if w.from < w.to {
+		w.file.Pager.Want(w.from, w.to)
+	}
+	w.from = w.to
+}
+
+func (w *wishes) enough() bool { return w.bytes > w.file.Ahead }
+
+// grow doubles the reach of a read that has used up its last.
+func (m *Mapping) grow() { m.Ahead = min(2*m.Ahead, maxAhead) }
+
+// WantTables and then WantPages, each followed by a Fetch, spare the first Next its waits. So all files of a scan wait together.
+func (c *Cursor) WantTables() {
+	if c.file.Pager != nil {
+		c.wantLeaves(c.nextLeaf)
+	}
+}
+
+// WantPages reads the file, as Next does.
+func (c *Cursor) WantPages() {
+	c.reading = true
+	if c.file.Pager != nil && c.seek() {
+		c.wantPages(c.next, false)
+	}
+	c.reading = false
+}
+
+func (c *Cursor) wantLeaves(i int) {
+	root, w := &c.index.root, wishes{file: &c.file}
+	for ; i < root.len() && !w.enough() && root.before(i, c.sel.Span.End); i++ {
+		if c.wanted(root, i) {
+			w.add(root.offset(i), root.offset(i+1))
+		}
+	}
+	w.send()
+	c.leavesAhead = i
+}
+
+// wantPages asks for the pages from i of the open leaf on, as far as the leaves are at hand.
+func (c *Cursor) wantPages(i int, needed bool) {
+	root, leaf, w := &c.index.root, c.leaf, wishes{file: &c.file}
+	defer w.send()
+	// A digest that has had to read most of the pages which have hours will read the rest too.
+	all := !c.HoursFirst || c.readAfterAll > 2 && 2*c.readAfterAll > c.leftUnread
+	for next := c.nextLeaf; ; i = 0 {
+		for ; i < leaf.len(); i, needed = i+1, false {
+			if w.enough() || !leaf.before(i, c.sel.Span.End) {
+				return
+			}
+			if needed || c.wanted(&leaf, i) && (all || !leaf.mayGoUnread(i)) {
+				w.add(leaf.offset(i), leaf.offset(i+1))
+				c.pagesAhead = leaf.offset(i + 1)
+			}
+			c.allAhead = all
+		}
+		for next < c.leavesAhead && !c.wanted(root, next) {
+			next++
+		}
+		// A fault in a later leaf would be blamed on this one, so it must be in memory.
+		if next >= c.leavesAhead || root.extent(next, c.file.Bytes) == nil || !c.file.Pager.Cached(root.offset(next), root.offset(next+1)) {
+			return
+		}
+		var ok bool
+		if leaf, ok = parseTable(root.extent(next, c.file.Bytes)); !ok {
+			return
+		}
+		next++
+	}
+}
+
+// awaitLeaf and awaitPage make sure that what is about to be read has been fetched.
+func (c *Cursor) awaitLeaf(i int) {
+	if c.file.Pager != nil && i >= c.leavesAhead {
+		c.wantLeaves(i)
+		c.file.Pager.Fetch()
+	}
+}
+
+func (c *Cursor) awaitPage(i int) {
+	if c.file.Pager != nil && (c.leaf.offset(i) >= c.pagesAhead || !c.allAhead && c.leaf.mayGoUnread(i)) {
+		c.wantPages(i, true)
+		c.file.Pager.Fetch()
+		c.file.grow()
+	}
+}
