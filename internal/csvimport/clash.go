@@ -21,7 +21,7 @@ type clashLimits struct {
 	firstCheck int
 }
 
-var defaultClashLimits = clashLimits{series: 1 << 20, keys: 1 << 19, firstCheck: 1 << 17}
+var defaultClashLimits = clashLimits{series: 1 << 20, keys: 1 << 17, firstCheck: 1 << 17}
 
 // clashGuard keeps a file's points from replacing one another.
 //

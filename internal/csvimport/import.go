@@ -89,12 +89,11 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	r := reader{layout: layout, options: &o}
 	guard := newClashGuard(sink, defaultClashLimits)
 	defer guard.close()
-	r.clock = newLocalClock(&o, layout.newestFirst, func(line int, series keys.Series, at int64, value float64) error {
-		if r.report.Points++; o.LastWins {
-			return sink(series, at, value)
-		}
-		return guard.add(line, series, at, value)
-	})
+	next := guard.add
+	if o.LastWins {
+		next = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+	}
+	r.clock = newLocalClock(&o, layout.newestFirst, next)
 	if err = r.readAll(file.rows(layout.separator)); err == nil {
 		err = guard.release()
 	}
@@ -119,8 +118,12 @@ type reader struct {
 
 // reading is one value of a row.
 type reading struct {
-	series keys.Series
-	value  float64
+	channel string
+	value   float64
+}
+
+func (r reading) of(source *keys.Series) keys.Series {
+	return keys.Series{Feeder: source.Feeder, Meter: source.Meter, Channel: r.channel}
 }
 
 // timedReadings is those of a row's readings that share a time.
@@ -159,8 +162,9 @@ func (r *reader) readAll(rows *rows) error {
 
 func (r *reader) deliver(line int) error {
 	r.report.Rows++
-	for _, m := range r.moments {
-		if err := r.clock.deliver(line, m.at, r.source, m.readings); err != nil {
+	r.report.Points += len(r.readings)
+	for i := range r.moments {
+		if err := r.clock.deliver(line, r.moments[i].at, &r.source, r.moments[i].readings); err != nil {
 			return err
 		}
 	}
@@ -220,9 +224,9 @@ func (r *reader) parse(cells []string) error {
 		return err
 	}
 	r.readings, r.moments = r.readings[:0], r.moments[:0]
-	for _, column := range r.values {
-		before := len(r.readings)
-		err := r.parseValue(cells[column.index], column)
+	for i := range r.values {
+		column, before := &r.values[i], len(r.readings)
+		err := r.parseValue(cells[column.index], column.channel)
 		if err == nil && r.slotted {
 			err = r.placeSlot(cells, column.slot, r.readings[before:])
 		}
@@ -249,7 +253,9 @@ func (r *reader) parseNames(cells []string) error {
 		Meter:   nameIn(cells, r.meterColumn, r.options.Meter),
 		Channel: r.channelText(cells),
 	}
-	if series != r.source || r.report.Rows == 0 {
+	// Most rows change no name, or only go on to another numbered meter.
+	if r.report.Rows == 0 || series.Feeder != r.source.Feeder || series.Channel != r.source.Channel ||
+		series.Meter != r.source.Meter && (len(series.Meter) > keys.MaxIDLength || !isDigits(series.Meter)) {
 		if err := checkNames(series, r.channelColumns != nil && r.values[0].channel == ""); err != nil {
 			return err
 		}
@@ -260,7 +266,7 @@ func (r *reader) parseNames(cells []string) error {
 	return nil
 }
 
-func (r *reader) parseValue(cell string, column valueColumn) error {
+func (r *reader) parseValue(cell, channel string) error {
 	value, present, err := r.numbers.parse(cell)
 	if err != nil {
 		return err
@@ -269,11 +275,10 @@ func (r *reader) parseValue(cell string, column valueColumn) error {
 		r.report.EmptyCells++
 		return nil
 	}
-	series := r.source
-	if series.Channel = joinChannel(column.channel, series.Channel); len(series.Channel) > keys.MaxChannelLength {
-		return checkName("channel", series.Channel, keys.MaxChannelLength)
+	if channel = joinChannel(channel, r.source.Channel); len(channel) > keys.MaxChannelLength {
+		return checkName("channel", channel, keys.MaxChannelLength)
 	}
-	r.readings = append(r.readings, reading{series, value})
+	r.readings = append(r.readings, reading{channel, value})
 	return nil
 }
 

@@ -229,3 +229,15 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+func FuzzPlainClock(f *testing.F) {
+	for _, text := range []string{"00:00:00", "23:59:59Z", "24:00:01", "12:60:00", "1a:00:00", "12:00:00+"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		seconds, plain := plainClock(text)
+		if w, ok := scanClock(text); plain && (!ok || w.clock != time.Duration(seconds)*time.Second || w.zoned != (len(text) > 8)) {
+			t.Errorf("%q is %d s, but scans as %+v", text, seconds, w)
+		}
+	})
+}

@@ -57,9 +57,10 @@ type pass struct {
 }
 
 type heldPoint struct {
-	line int
-	at   int64
-	reading
+	line   int
+	at     int64
+	series keys.Series
+	value  float64
 }
 
 func newLocalClock(o *Options, newestFirst bool, sink lineSink) *localClock {
@@ -68,24 +69,24 @@ func newLocalClock(o *Options, newestFirst bool, sink lineSink) *localClock {
 
 // deliver passes on one row's readings, or holds them. Rows with the same
 // source follow one another in time.
-func (c *localClock) deliver(line int, at moment, source keys.Series, readings []reading) error {
+func (c *localClock) deliver(line int, at moment, source *keys.Series, readings []reading) error {
 	if at.assumedUTC {
-		if err := c.checkUTC(line, at.early, source); err != nil {
+		if err := c.checkUTC(line, at.early, *source); err != nil {
 			return err
 		}
 	}
 	switch {
 	case at.early == at.late || c.options.RepeatedHour == FirstPass:
-		return c.emit(line, at.early+at.length, readings)
+		return c.emit(line, at.early+at.length, source, readings)
 	case c.options.RepeatedHour == SecondPass:
-		return c.emit(line, at.late+at.length, readings)
+		return c.emit(line, at.late+at.length, source, readings)
 	}
 	return c.follow(line, at, source, readings)
 }
 
-func (c *localClock) emit(line int, at int64, readings []reading) error {
+func (c *localClock) emit(line int, at int64, source *keys.Series, readings []reading) error {
 	for _, r := range readings {
-		if err := c.sink(line, r.series, at, r.value); err != nil {
+		if err := c.sink(line, r.of(source), at, r.value); err != nil {
 			return err
 		}
 	}
@@ -113,14 +114,14 @@ func (c *localClock) checkUTC(line int, at int64, series keys.Series) error {
 	return nil
 }
 
-func (c *localClock) follow(line int, at moment, source keys.Series, readings []reading) error {
+func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
 	// In file order, a series meets `now` first and `later` on its second pass.
 	now, later, position := at.early+at.length, at.late+at.length, at.early
 	if c.newestFirst {
 		now, later, position = later, now, -position
 	}
 	change, _ := time.Unix(0, at.late).In(c.options.Zone).ZoneBounds()
-	key := passKey{source, change.Unix()}
+	key := passKey{*source, change.Unix()}
 	if c.options.RepeatedHour == PairedPasses {
 		key.change = at.early
 	}
@@ -128,7 +129,7 @@ func (c *localClock) follow(line int, at moment, source keys.Series, readings []
 	switch {
 	case p == nil:
 		p = &pass{line: line, first: position}
-		c.passes[passKey{detached(source), key.change}] = p
+		c.passes[passKey{detached(*source), key.change}] = p
 	case p.turned && position == p.last && position != p.first:
 		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired", line)
 	case p.turned && position <= p.last:
@@ -144,10 +145,10 @@ func (c *localClock) follow(line int, at moment, source keys.Series, readings []
 	}
 	p.last = position
 	if p.turned {
-		return c.emit(line, later, readings)
+		return c.emit(line, later, source, readings)
 	}
 	for _, r := range readings {
-		p.held = append(p.held, heldPoint{line, now, reading{detached(r.series), r.value}})
+		p.held = append(p.held, heldPoint{line, now, detached(r.of(source)), r.value})
 	}
 	if c.held += len(readings); c.held > maxHeld || len(c.passes) > maxHeld {
 		return fmt.Errorf("line %d: over %d points or series lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)

@@ -70,6 +70,9 @@ func (p *timeParser) parse(text string) (stamp, error) {
 		return parseExcel(text)
 	}
 	if clock, sameDay := strings.CutPrefix(text, p.date); sameDay && p.date != "" {
+		if seconds, ok := plainClock(clock); ok {
+			return stamp{p.midnight + seconds*1e9, len(clock) == len("15:04:05")}, nil
+		}
 		if w, ok := scanClock(clock); ok {
 			return stamp{p.midnight + int64(w.clock-w.offset), !w.zoned}, nil
 		}
@@ -88,6 +91,16 @@ func (p *timeParser) parse(text string) (stamp, error) {
 		return stamp{}, fmt.Errorf("%.40q is not plainly a time; --time-format says what it counts: s, ms, us, ns, or excel for spreadsheet days", text)
 	}
 	return stamp{}, fmt.Errorf("%.40q is not a date and time", text)
+}
+
+// plainClock reads 15:04:05 and 15:04:05Z, the usual forms, as scanClock does but faster.
+func plainClock(text string) (seconds int64, ok bool) {
+	if len(text) != 8 && (len(text) != 9 || text[8] != 'Z') || text[2] != ':' || text[5] != ':' {
+		return 0, false
+	}
+	h1, h2, m1, m2, s1, s2 := text[0]-'0', text[1]-'0', text[3]-'0', text[4]-'0', text[6]-'0', text[7]-'0'
+	ok = h1 < 3 && max(h2, m2, s2) < 10 && max(m1, s1) < 6 && h1*10+h2 < 24
+	return (int64(h1*10+h2)*60+int64(m1*10+m2))*60 + int64(s1*10+s2), ok
 }
 
 func isLikely(nanos int64) bool {
@@ -132,7 +145,14 @@ func numericFormat(cell string) TimeFormat {
 	return ""
 }
 
-func isDigits(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+func isDigits(cell string) bool {
+	for i := range len(cell) {
+		if cell[i]-'0' > 9 {
+			return false
+		}
+	}
+	return cell != ""
+}
 
 // isCompactDate matches YYYYMMDD, with or without hours, minutes and seconds.
 func isCompactDate(cell string) bool {

@@ -109,8 +109,11 @@ func (l *layout) channelText(cells []string) (channel string) {
 }
 
 func joinChannel(a, b string) string {
-	if a == "" || b == "" {
-		return a + b
+	if a == "" {
+		return b
+	}
+	if b == "" {
+		return a
 	}
 	return a + "." + b
 }
