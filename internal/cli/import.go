@@ -43,6 +43,7 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.DurationVar(&o.Period, "period", 0, "the `length` of a day's numbered periods, such as 30m")
 	flags.BoolVar(&o.PeriodsFromZero, "periods-from-zero", false, "a day's first period has the number 0, not 1")
 	choice(cmd, &o.PeriodEdge, "period-edge", "when a period's reading is saved, or none if the file has no periods", csvimport.PeriodStart, csvimport.PeriodEnd, csvimport.NoPeriods)
+	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is, in a column of times of day", csvimport.DayStart, csvimport.DayEnd)
 	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
 	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
 	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where the file has the hour that comes twice only once; paired if its passes alternate",

@@ -43,6 +43,7 @@ type Options struct {
 	Period          time.Duration
 	PeriodsFromZero bool
 	PeriodEdge      PeriodEdge
+	Midnight        Midnight
 	SkipBadRows     bool
 	// LastWins lets a later value for a key replace an earlier one.
 	LastWins bool
@@ -86,14 +87,14 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r := reader{layout: layout, options: &o}
+	r := reader{layout: layout, options: &o, isExport: file.isExport}
 	guard := newClashGuard(sink, defaultClashLimits)
 	defer guard.close()
 	next := guard.add
 	if o.LastWins {
 		next = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
 	}
-	r.clock = newLocalClock(&o, layout.newestFirst, next)
+	r.clock = newLocalClock(&o, layout.order, next)
 	if err = r.readAll(file.rows(layout.separator)); err == nil {
 		err = guard.release()
 	}
@@ -106,14 +107,17 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 // reader turns rows into points.
 type reader struct {
 	*layout
-	options *Options
-	clock   *localClock
+	options  *Options
+	clock    *localClock
+	isExport bool
 	// source is the names that the last row gave, readings its values, and moments their times.
-	source   keys.Series
-	readings []reading
-	moments  []timedReadings
-	report   Report
-	doubted  bool
+	source    keys.Series
+	readings  []reading
+	moments   []timedReadings
+	report    Report
+	midnights midnightWatch
+	// skipped means that the last row was a bad one, and no title seen before.
+	skipped, doubted bool
 }
 
 // reading is one value of a row.
@@ -161,6 +165,7 @@ func (r *reader) readAll(rows *rows) error {
 }
 
 func (r *reader) deliver(line int) error {
+	r.skipped = false
 	r.report.Rows++
 	r.report.Points += len(r.readings)
 	for i := range r.moments {
@@ -178,6 +183,10 @@ func (r *reader) reject(row row, reason error) error {
 	}
 	switch {
 	case r.header != nil && slices.EqualFunc(row.cells, r.header, func(a, b string) bool { return strings.TrimPrefix(a, "\ufeff") == b }): // files joined end to end
+		if r.skipped {
+			return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
+		}
+	case slices.ContainsFunc(r.titles, func(title []string) bool { return slices.Equal(title, row.cells) }):
 	case len(row.cells) > 0 && row.cells[0] == partialMark:
 		return fmt.Errorf("line %d: %w", row.line, errPartialExport)
 	case len(row.cells) > 1 && namesTime(row) && !slices.ContainsFunc(row.cells, looksLikeTime):
@@ -187,6 +196,7 @@ func (r *reader) reject(row row, reason error) error {
 	case !r.options.SkipBadRows:
 		return fmt.Errorf("line %d: %w (--skip-bad-rows leaves such rows out)", row.line, reason)
 	default:
+		r.skipped = true
 		if r.report.BadRows++; r.report.BadRows <= maxBadRowNotes {
 			r.options.notef("skipped line %d: %v", row.line, reason)
 		}
@@ -223,6 +233,11 @@ func (r *reader) parse(cells []string) error {
 	if err := r.parseNames(cells); err != nil {
 		return err
 	}
+	if r.clockColumn != none && r.options.Midnight == "" && r.options.Period == 0 && !r.options.PeriodEdge.chosen() {
+		if err := r.midnights.check(at.wall, r.source, r.order.newestFirst); err != nil {
+			return err
+		}
+	}
 	r.readings, r.moments = r.readings[:0], r.moments[:0]
 	for i := range r.values {
 		column, before := &r.values[i], len(r.readings)
@@ -239,7 +254,7 @@ func (r *reader) parse(cells []string) error {
 	}
 	for i := range r.sides {
 		if side := &r.sides[i]; side.index < len(cells) && (len(r.readings) > 0 || !side.qualifier) {
-			if err := side.check(cells[side.index], r.source.Channel); err != nil {
+			if err := side.check(cells[side.index], r.source); err != nil {
 				return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
 			}
 		}
@@ -248,16 +263,15 @@ func (r *reader) parse(cells []string) error {
 }
 
 func (r *reader) parseNames(cells []string) error {
-	series := keys.Series{
-		Feeder:  nameIn(cells, r.feederColumn, r.options.Feeder),
-		Meter:   nameIn(cells, r.meterColumn, r.options.Meter),
-		Channel: r.channelText(cells),
-	}
+	series := r.sourceOf(cells)
 	// Most rows change no name, or only go on to another numbered meter.
 	if r.report.Rows == 0 || series.Feeder != r.source.Feeder || series.Channel != r.source.Channel ||
 		series.Meter != r.source.Meter && (len(series.Meter) > keys.MaxIDLength || !isDigits(series.Meter)) {
 		if err := checkNames(series, r.channelColumns != nil && r.values[0].channel == ""); err != nil {
 			return err
+		}
+		if !r.isExport && (r.feederColumn != none && isNoID(series.Feeder) || r.meterColumn != none && isNoID(series.Meter)) {
+			return fmt.Errorf("feeder %q, meter %q: one of these is no id", series.Feeder, series.Meter)
 		}
 		r.doubtID("feeder", series.Feeder)
 		r.doubtID("meter", series.Meter)
@@ -293,6 +307,12 @@ func (r *reader) placeSlot(cells []string, slot string, readings []reading) erro
 		return nil
 	}
 	return err
+}
+
+// isNoID matches what a database or a spreadsheet puts where it has no id.
+func isNoID(cell string) bool {
+	return cell != "" && cell[len(cell)-1] > '9' && len(cell) <= 5 &&
+		slices.ContainsFunc([]string{"null", "nan", "n/a", "#n/a", `\N`, "total"}, func(word string) bool { return strings.EqualFold(cell, word) })
 }
 
 // reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"meterline/internal/keys"
 )
 
 // none stands for a column or row that the file does not have.
@@ -23,6 +25,7 @@ type layout struct {
 	minWidth int
 
 	feederColumn, meterColumn int
+	feeder, meter             string
 	// channelColumns name a row's channel, in full if namedByRow, and else after a value column's name.
 	channelColumns []int
 	namedByRow     bool
@@ -34,9 +37,9 @@ type layout struct {
 	slotted bool
 	sides   []sideColumn
 
-	times       timeReader
-	numbers     numberParser
-	newestFirst bool
+	times   timeReader
+	numbers numberParser
+	order   order
 }
 
 func findLayout(f *file, o *Options) (*layout, error) {
@@ -44,7 +47,7 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &layout{table: t}
+	l := &layout{table: t, feeder: o.Feeder, meter: o.Meter}
 	l.nameColumns(o)
 	if err := l.takeGiven(o); err != nil {
 		return nil, err
@@ -193,6 +196,15 @@ func (l *layout) takeGiven(o *Options) (err error) {
 		l.values = append(l.values, valueColumn{index: column})
 	}
 	return err
+}
+
+// sourceOf returns the names that a row gives, or that flags give in their place.
+func (l *layout) sourceOf(cells []string) keys.Series {
+	return keys.Series{
+		Feeder:  nameIn(cells, l.feederColumn, l.feeder),
+		Meter:   nameIn(cells, l.meterColumn, l.meter),
+		Channel: l.channelText(cells),
+	}
 }
 
 func (l *layout) findIDs(o *Options) error {

@@ -28,9 +28,9 @@ const maxHeld = 2 << 20
 // back between two of its rows shows which pass is which. Points of that hour
 // are held until the step is seen. If it never is, the file does not say.
 type localClock struct {
-	options     *Options
-	newestFirst bool
-	sink        lineSink
+	options *Options
+	order
+	sink lineSink
 
 	passes map[passKey]*pass
 	held   int
@@ -63,8 +63,8 @@ type heldPoint struct {
 	value  float64
 }
 
-func newLocalClock(o *Options, newestFirst bool, sink lineSink) *localClock {
-	return &localClock{options: o, newestFirst: newestFirst, sink: sink, passes: map[passKey]*pass{}}
+func newLocalClock(o *Options, rows order, sink lineSink) *localClock {
+	return &localClock{options: o, order: rows, sink: sink, passes: map[passKey]*pass{}}
 }
 
 // deliver passes on one row's readings, or holds them. Rows with the same
@@ -115,6 +115,9 @@ func (c *localClock) checkUTC(line int, at int64, series keys.Series) error {
 }
 
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
+	if c.shuffled {
+		return fmt.Errorf("line %d: this hour came twice in %s, and the rows are in no order that tells which is meant; sort them by time, or write each time with its offset", line, c.options.Zone)
+	}
 	// In file order, a series meets `now` first and `later` on its second pass.
 	now, later, position := at.early+at.length, at.late+at.length, at.early
 	if c.newestFirst {

@@ -209,7 +209,14 @@ const minNumberedSlots = 23
 
 // findSlots sees whether a row is a day, with a column for each part of it.
 func (l *layout) findSlots(o *Options) error {
-	if l.clockColumn != none || !l.mostly(l.timeColumn, isBareDate) || o.PeriodEdge == NoPeriods {
+	if o.PeriodEdge == NoPeriods {
+		return nil
+	}
+	if l.clockColumn != none || !l.mostly(l.timeColumn, isBareDate) {
+		if i := slices.IndexFunc(l.values, func(v valueColumn) bool { return isClock(l.names[v.index]) }); i >= 0 {
+			return fmt.Errorf("%s is named after a time of day, but %s is no plain date such as 2026-01-31; write it so, or pass --period-edge none if they are channels",
+				l.describe(l.values[i].index), l.describe(l.timeColumn))
+		}
 		return nil
 	}
 	clocks, stems := []valueColumn(nil), map[string][]valueColumn{}
@@ -235,8 +242,7 @@ func (l *layout) findSlots(o *Options) error {
 			return fmt.Errorf("%s seems to be named after a time of day; head it with the time alone, as in 02:15, or pass --period-edge none if it is a channel", l.describe(clocks[odd].index))
 		}
 		// Columns that are named after the ends of their periods finish at the next midnight.
-		last := &clocks[len(clocks)-1]
-		if w, ok := scanClock(last.slot); ok && w.clock == 0 && !w.zoned && len(clocks) > 1 {
+		if last := &clocks[len(clocks)-1]; isMidnight(last.slot) && len(clocks) > 1 {
 			last.slot = "24:00"
 		}
 		if err := l.checkSlotOrder(clocks); err != nil {
@@ -259,7 +265,7 @@ func (l *layout) findSlots(o *Options) error {
 		}
 		o.notef("%s holds totals, and was left out", l.describe(v.index))
 	}
-	l.values, l.slotted, l.newestFirst = slots, true, false
+	l.values, l.slotted, l.order = slots, true, order{}
 	return nil
 }
 

@@ -70,6 +70,13 @@ func TestColumnsThatAreNoReadings(t *testing.T) {
 		{"MPAN,time,kw\n1200012345678,2026-01-01,1\n", Options{MeterColumn: "mpan"}, "/1200012345678/kw 2026-01-01T00:00:00 1"},
 		{"meter,channel,time,value,peak\n7,kw,2026-01-01,1,2\n", Options{}, "!--value-column"},
 		{"meter,channel,time,value\n7,time,2026-01-01,1\n7,kw,2026-01-01,2\n", Options{}, "/7/time 2026-01-01T00:00:00 1; /7/kw 2026-01-01T00:00:00 2"},
+		{"time,serial,kw\n2026-01-01,AB1,1\n2026-01-02,AB2,1\n", Options{}, "!--meter-column 2"},
+		{"meter,name,type,time,kw\n7,Mill,CT,2026-01-01,1\n8,Farm,WC,2026-01-01,2\n", Options{}, "/7/kw 2026-01-01T00:00:00 1; /8/kw 2026-01-01T00:00:00 2"},
+		{"time,household\n2026-01-01,300\n", Options{}, "/1/household 2026-01-01T00:00:00 300"},
+		{"serial,kwh\n1767225600,5\n", Options{}, "!no column holds dates"},
+		{"meter,time,kw\nNULL,2026-01-01,1\n", Options{}, "!no id"},
+		{"meter,time,kw\n7,2026-01-01,1\nTotal,2026-01-01,1\n", Options{SkipBadRows: true}, "/7/kw 2026-01-01T00:00:00 1"},
+		{"time,a,b\n2026-01-01,1,<0.5\n", Options{}, `!"<0.5" is not a number`},
 
 		{",time,kw\n0,2026-01-01,5\n1,2026-01-02,6\n", Options{}, "/1/kw 2026-01-01T00:00:00 5; /1/kw 2026-01-02T00:00:00 6"},
 		{"Unnamed: 0,meter,channel,time,value\n0,7,kw,2026-01-01,5\n", Options{}, "/7/kw 2026-01-01T00:00:00 5"},
@@ -94,6 +101,8 @@ func TestColumnsThatAreNoReadings(t *testing.T) {
 		{"meter,time,kw\n\"a,=\",2026-01-01,1\n", Options{}, "/a,=/kw 2026-01-01T00:00:00 1"},
 		{"meter,time,kw\n7\"x,2026-01-01,1\n7,2026-01-02,1\n", Options{}, "!line 2: a quotation mark"},
 		{"time,a,b\n2026-01-01,1,2\ntime,b,a\n2026-01-02,2,1\n", Options{SkipBadRows: true}, "!line 3: another table"},
+		{"Site A\ntime,a\n2026-01-01,1\nSite B\ntime,a\n2026-01-02,2\n", Options{SkipBadRows: true}, "!line 5: another table"},
+		{"Site A\ntime,a\n2026-01-01,1\nSite A\ntime,a\n2026-01-02,2\n", Options{}, "/1/a 2026-01-01T00:00:00 1; /1/a 2026-01-02T00:00:00 2"},
 		{"time,a\n2026-01-01,1\n\ufefftime,a\n2026-01-02,2\n", Options{}, "/1/a 2026-01-01T00:00:00 1; /1/a 2026-01-02T00:00:00 2"},
 	})
 }
@@ -141,6 +150,9 @@ func TestPeriods(t *testing.T) {
 		{"date,period,w\n2026-10-25,48,1\n", halfHours, "!is a long day"},
 		{"date,hour,w\n2026-01-01,0,1\n", hours, "!--periods-from-zero"},
 		{"date,hour,w\n2026-01-01,0,1\n", Options{Period: time.Hour, PeriodEdge: PeriodStart, PeriodsFromZero: true}, "/1/w 2026-01-01T00:00:00 1"},
+		{"date,period,w\n2026-01-01,10h30,1\n", Options{}, "!seems to hold the time of day"},
+		{"date,t,w\n2026-01-01T00:00:00Z,10:30,1\n", Options{}, "!seems to hold the time of day"},
+		{"date,hour,w\n2026-01-01,3,x\n", Options{}, "!part of the time"},
 		{"date,x,w\n2026-01-01,3,1\n", hours, "!--time-column DATE,NUMBER"},
 	})
 }
@@ -158,6 +170,7 @@ func TestAColumnForEachPartOfTheDay(t *testing.T) {
 		{"date,22:00,23:00,00:00,01:00\n2026-01-01,1,2,3,4\n", Options{}, "!its date is in doubt"},
 		{"date,kWh 00:15,kWh 00:30\n2026-01-01,1,2\n", Options{}, "!named after a time of day"},
 		{"date,02:00,2A:00\n2026-10-25,1,2\n", berlin, "!named after a time of day"},
+		{"date,00:15,00:30\n46023,1,2\n", Options{TimeFormat: excelDays}, "!no plain date"},
 		{hourly, Options{}, "!look like a day's periods"},
 		{hourly, Options{Period: time.Hour, PeriodEdge: PeriodStart}, "/1/value 2026-01-01T00:00:00 5; /1/value 2026-01-01T23:00:00 6"},
 		{"2026-01-01" + numbered(",%d", 1, 48) + "\n", Options{}, "!look like a day's periods"},
@@ -168,6 +181,20 @@ func TestAColumnForEachPartOfTheDay(t *testing.T) {
 	})
 }
 
+func TestADayThatEndsAtMidnightUnderItsOwnDate(t *testing.T) {
+	evening := numbered("2026-01-01,%d:00,\n", 10, 22)
+	text := "date,time,w\n" + evening + "2026-01-01,23:00,1\n2026-01-01,00:00,2\n"
+	checkFiles(t, []fileCase{
+		{text, Options{}, "!line 16: 00:00 is next to the late evening"},
+		{text, Options{Midnight: DayEnd}, "/1/w 2026-01-01T23:00:00 1; /1/w 2026-01-02T00:00:00 2"},
+		{text, Options{Midnight: DayStart}, "/1/w 2026-01-01T23:00:00 1; /1/w 2026-01-01T00:00:00 2"},
+		{"date,time,w\n2026-01-01,23:45,1\n2026-01-01,00:00,2\n2026-01-02,00:15,3\n", Options{}, "!--midnight end"},
+		{"date,time,w\n2026-01-01,00:00,1\n2026-01-01,23:45,2\n2026-01-01,23:30,3\n2026-01-01,23:15,3\n", Options{}, "!--midnight end"},
+		{"meter,date,time,w\n7,2026-01-01,23:30,1\n7,2026-01-01,23:45,1\n8,2026-01-01,23:45,1\n7,2026-01-01,00:00,2\n", Options{}, "!--midnight end"},
+		{"meter,date,time,w\n7,2026-01-01,23:45,1\n8,2026-01-01,00:00,2\n", Options{}, "/7/w 2026-01-01T23:45:00 1; /8/w 2026-01-01T00:00:00 2"},
+	})
+}
+
 func TestZonesOutsideTheTimes(t *testing.T) {
 	berlin := zone(t, "Europe/Berlin")
 	const paired = "t,w\n2026-10-25 02:00,1\n2026-10-25 02:00,2\n2026-10-25 02:30,3\n2026-10-25 02:30,3\n"
@@ -175,6 +202,7 @@ func TestZonesOutsideTheTimes(t *testing.T) {
 		{paired, Options{Zone: berlin}, "!--repeated-hour paired"},
 		{paired, Options{Zone: berlin, RepeatedHour: PairedPasses}, "/1/w 2026-10-25T00:00:00 1; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T00:30:00 3; /1/w 2026-10-25T01:30:00 3"},
 		{paired, Options{Zone: berlin, RepeatedHour: FirstPass}, "!lines 2 and 3"},
+		{"t,w\n2026-10-25 09:00,1\n2026-10-25 02:00,2\n2026-10-25 07:00,3\n2026-10-25 02:00,4\n", Options{Zone: berlin}, "!in no order"},
 		{"time,offset,w\n2026-10-25 02:00,+02:00,1\n2026-10-25 02:00,+01:00,2\n", Options{}, "/1/w 2026-10-25T00:00:00 1; /1/w 2026-10-25T01:00:00 2"},
 		{"date,time,half,w\n2026-01-01,1:00,PM,1\n", Options{}, "/1/w 2026-01-01T13:00:00 1"},
 		{"time,z,w\n2026-01-01 13:00,CET,1\n", Options{}, `!column "z" gives the times' zone`},

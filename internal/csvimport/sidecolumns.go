@@ -6,14 +6,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"meterline/internal/keys"
 )
 
 // These match a column's plain name.
 var (
 	// Whole numbers under these names say whose or which a reading is. Short ones do under kindName.
-	idName   = regexp.MustCompile(`^(id|index|row|no|nr|n|line|serial|mpan|mprn|nmi|ean|customer|account|site|device|sensor|household|zähler|zaehler|zählpunkt|(meter|feeder|serial|customer|account|site|device|sensor|household|row|record|reading|zähler|zaehler)(id|no|nr|num|number|nummer|serial|serialnumber))$`)
-	partName = regexp.MustCompile(`^((settlement|trading|time)?(period|interval|slot)(no|nr|num|number|id|index)?|sp|he|hh|halfhour|quarter|quarterhour|hour|hourending|hr|stunde|minute|second|hhmm|uhrzeit)$`)
-	kindName = regexp.MustCompile(`^((register|reg|obis|phase|tariff|tarif|channel|kanal|direction|reading|meter|value)?(id|no|nr|num|number|code|name|type)|register|reg|obis|phase|tariff|tarif|kanal|direction|kind|flow)$`)
+	idName = regexp.MustCompile(`^(id|index|row|no|nr|serial|mpan|mprn|nmi|ean|customer|account|zählpunkt|(meter|feeder|serial|customer|account|site|device|sensor|household|row|record|reading|zähler|zaehler)(id|no|nr|num|number|nummer|serial|serialnumber))$`)
+	// These could also head a channel of whole watts.
+	ownerName = regexp.MustCompile(`^(line|site|device|sensor|household|zähler|zaehler)$`)
+	partName  = regexp.MustCompile(`^((settlement|trading|time)?(period|interval|slot)(no|nr|num|number|id|index)?|sp|he|hh|halfhour|quarter|quarterhour|hour|hourending|hr|stunde|minute|second|hhmm|clock|timeofday|uhrzeit)$`)
+	kindName  = regexp.MustCompile(`^((register|reg|obis|phase|tariff|tarif|channel|kanal)(id|no|nr|num|number|code|name|type)|(reading|value|energy)?type|register|reg|obis|phase|tariff|tarif|kanal|direction|kind|flow)$`)
 
 	qualityName = regexp.MustCompile(`quality|qualität|estimated$|^(is)?valid(ity)?$`)
 	statusName  = regexp.MustCompile(`status|flags?$`)
@@ -39,22 +43,26 @@ var (
 // sideColumn is left out, but watched for a cell that must not be.
 type sideColumn struct {
 	index int
-	// A qualifier bears on what the values mean, so it must say the same for all of a channel.
-	qualifier, quality bool
-	said               map[string]string
+	// A qualifier bears on what the values mean, so it must say the same for all of a channel or,
+	// if meters may differ in it, for all of a series.
+	qualifier, quality, byMeter bool
+	said                        map[keys.Series]string
 }
 
-// maxQualified bounds the channels whose qualifiers are remembered.
+// maxQualified bounds the channels or series whose qualifiers are remembered.
 const maxQualified = 1 << 18
 
-func (s *sideColumn) check(cell, channel string) error {
+func (s *sideColumn) check(cell string, source keys.Series) error {
 	if !s.qualifier {
 		if cell != "" && (cell[0] <= '9' || cell[0] >= 0x80) && hasDigit(cell) && isNumber(cell) {
 			return fmt.Errorf("had no numbers at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %d", cell, s.index+1)
 		}
 		return nil
 	}
-	said, known := s.said[channel]
+	if !s.byMeter {
+		source.Feeder, source.Meter = "", ""
+	}
+	said, known := s.said[source]
 	if known && said == cell {
 		return nil
 	}
@@ -65,12 +73,12 @@ func (s *sideColumn) check(cell, channel string) error {
 	case known && (!isGood(said) || !isGood(cell)):
 		problem = fmt.Sprintf("changes from %.40q to %.40q, and so may what the values mean", said, cell)
 	case len(s.said) == maxQualified:
-		problem = fmt.Sprintf("cannot be checked for over %d channels", maxQualified)
+		problem = fmt.Sprintf("cannot be checked for over %d series", maxQualified)
 	default:
-		s.said[strings.Clone(channel)] = strings.Clone(cell)
+		s.said[detached(source)] = strings.Clone(cell)
 		return nil
 	}
-	return fmt.Errorf("%s; --channel-column %d keeps each kind in a channel of its own, and --ignore-column %[2]d saves all alike", problem, s.index+1)
+	return fmt.Errorf("%s; --channel-column %d or --meter-column %[2]d keeps the kinds apart, and --ignore-column %[2]d saves all alike", problem, s.index+1)
 }
 
 func (l *layout) all(column int, fits func(string) bool) bool {
@@ -88,24 +96,28 @@ func (l *layout) holdsText(column int) bool {
 func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	name, text := plainName(l.names[column]), l.holdsText(column)
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
-	side = sideColumn{index: column, said: map[string]string{}}
+	side = sideColumn{index: column, said: map[keys.Series]string{}}
 	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.all(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
-	side.qualifier = side.quality || wordsOrNothing && unitName.MatchString(name) || text && (kindName.MatchString(name) || l.mostly(column, unitText.MatchString))
-	if scaleName.MatchString(name) {
-		side.qualifier = true
-	}
+	side.byMeter = text && (kindName.MatchString(name) || l.meterColumn == none && (idName.MatchString(name) || ownerName.MatchString(name)))
+	side.qualifier = side.quality || side.byMeter || scaleName.MatchString(name) || wordsOrNothing && unitName.MatchString(name) || text && l.mostly(column, unitText.MatchString)
 	return side, text || side.qualifier
 }
 
 // leaveOut refuses to drop a column without which rows would replace one another.
 func (l *layout) leaveOut(side sideColumn, o *Options) error {
-	type key struct{ feeder, meter, channel, time string }
+	type key struct {
+		source keys.Series
+		time   string
+	}
 	column, seen := side.index, map[key]row{}
+	if l.mayHoldTimeOfDay(column) {
+		return fmt.Errorf("%s seems to hold the time of day, in a form that is not read; write it as 13:00 beside a plain date, or pass --ignore-column %d", l.describe(column), column+1)
+	}
 	for _, r := range l.sample {
 		if len(r.cells) < max(l.minWidth, column+1) || o.LastWins {
 			continue
 		}
-		k := key{nameIn(r.cells, l.feederColumn, ""), nameIn(r.cells, l.meterColumn, ""), l.channelText(r.cells), l.timeText(r.cells)}
+		k := key{l.sourceOf(r.cells), l.timeText(r.cells)}
 		earlier, ok := seen[k]
 		if at, err := l.times.read(k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
 			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %d, --meter-column %[4]d or --ignore-column %[4]d",
@@ -125,6 +137,17 @@ func (l *layout) leaveOut(side sideColumn, o *Options) error {
 	}
 	l.sides = append(l.sides, side)
 	return nil
+}
+
+// mayHoldTimeOfDay reports whether a column seems to have what the time column, which has only midnights, lacks.
+func (l *layout) mayHoldTimeOfDay(column int) bool {
+	name := l.names[column]
+	return l.clockColumn == none && l.mostly(column, hasDigit) &&
+		(partName.MatchString(plainName(name)) || isTimeName(name) || l.mostly(column, isClock)) &&
+		l.all(l.timeColumn, func(cell string) bool {
+			w, ok := scanWritten(cell)
+			return ok && w.clock == 0
+		})
 }
 
 // countsRows reports whether the first column has no name and counts up from 0 or 1, as data frames write it.
@@ -147,13 +170,16 @@ func (l *layout) countsRows(column int) bool {
 // checkIsReading refuses a column of numbers that is likelier to say whose, which or when a reading is.
 func (l *layout) checkIsReading(column int) error {
 	name := plainName(l.names[column])
-	whole := l.all(column, isDigits)
+	whole, cells := l.all(column, isDigits), l.cellsOf(column)
 	isCode := func(cell string) bool { return len(cell) <= 3 && isDigits(cell) }
 	var advice string
 	switch {
-	case whole && partName.MatchString(name):
+	case partName.MatchString(name) && (whole || l.mayHoldTimeOfDay(column)):
 		advice = fmt.Sprintf("part of the time; for a day's numbered periods pass their length, as in --period 30m --time-column %d,%d", l.timeColumn+1, column+1)
-	case whole && (idName.MatchString(name) || column < l.timeColumn && blankName.MatchString(l.names[column])):
+	case len(l.values) == 1:
+		return nil
+	case whole && (idName.MatchString(name) || column < l.timeColumn && blankName.MatchString(l.names[column]) ||
+		ownerName.MatchString(name) && (column < l.timeColumn || len(slices.Compact(cells)) == 1)):
 		advice = fmt.Sprintf("an id or a row number; pass --meter-column %d", column+1)
 	case kindName.MatchString(name) && l.all(column, isCode):
 		advice = fmt.Sprintf("the kind of each reading; pass --channel-column %d", column+1)

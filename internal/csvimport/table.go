@@ -13,6 +13,8 @@ type table struct {
 	// header is nil if there is none.
 	header                []string
 	headerLine, firstLine int
+	// titles is the rows above the table that were left out.
+	titles [][]string
 	// sample is the data rows in the file's head.
 	sample []row
 }
@@ -40,6 +42,7 @@ func findTable(f *file, o *Options) (table, error) {
 			// A first row with a bad time is an error to report, not a title to drop.
 			t.firstLine = min(t.firstLine, r.line)
 		case !strings.HasPrefix(r.cells[0], "sep="):
+			t.titles = append(t.titles, r.cells)
 			o.notef("line %d is above the table, and was left out", r.line)
 		}
 	}

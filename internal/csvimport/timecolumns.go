@@ -1,7 +1,6 @@
 package csvimport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -26,7 +25,9 @@ func isTimeName(name string) bool {
 
 func (l *layout) timeText(cells []string) string {
 	text := cells[l.timeColumn]
-	if l.clockColumn != none {
+	if l.clockColumn != none && l.times.options.Midnight == DayEnd && isMidnight(cells[l.clockColumn]) {
+		text += " 24:00"
+	} else if l.clockColumn != none {
 		text += " " + cells[l.clockColumn]
 	}
 	if l.suffixColumn != none {
@@ -79,6 +80,9 @@ func (l *layout) findTimes(f *file, o *Options) (err error) {
 			return err
 		}
 	}
+	if o.Midnight == DayEnd && l.clockColumn == none {
+		return errors.New("--midnight end is for a file whose time of day has a column of its own")
+	}
 	if err := l.findTimeFormat(f, o); err != nil {
 		return err
 	}
@@ -94,7 +98,7 @@ func (l *layout) findTimes(f *file, o *Options) (err error) {
 			o.notef("%s is a second time, and was left out", l.describe(i))
 		}
 	}
-	l.newestFirst = l.runsBackward()
+	l.order = l.findOrder()
 	return nil
 }
 
@@ -108,7 +112,7 @@ func (l *layout) chooseTimeColumns(o *Options) (others []int, err error) {
 			written = append(written, i)
 		case isTimeName(l.names[i]) && l.mostly(i, hasDigit):
 			named = append(named, i)
-		case l.mostly(i, looksLikeTime):
+		case l.mostly(i, looksLikeTime) && !idName.MatchString(plainName(l.names[i])):
 			unnamed = append(unnamed, i)
 		}
 	}
@@ -251,18 +255,4 @@ func (l *layout) checkAgreement(others []int) error {
 		l.taken[other] = true
 	}
 	return nil
-}
-
-func (l *layout) runsBackward() bool {
-	var previous int64
-	trend := 0
-	for _, text := range l.sampleTimes() {
-		if stamp, err := l.times.parser.parse(periodStart(text)); err == nil {
-			if previous != 0 {
-				trend += cmp.Compare(stamp.nanos, previous)
-			}
-			previous = stamp.nanos
-		}
-	}
-	return trend < 0
 }

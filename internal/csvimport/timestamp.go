@@ -176,6 +176,11 @@ func isBareDate(cell string) bool {
 	return ok && w.clock == 0 && !w.zoned
 }
 
+func isMidnight(cell string) bool {
+	w, ok := scanClock(cell)
+	return ok && w.clock == 0 && !w.zoned
+}
+
 func isClock(cell string) bool {
 	_, ok := scanClock(periodStart(cell))
 	return ok

@@ -44,7 +44,7 @@ func (l *layout) findValues(o *Options) error {
 		}
 	}
 	for _, v := range l.values {
-		if o.ValueColumns == nil && len(l.values) > 1 {
+		if o.ValueColumns == nil {
 			if err := l.checkIsReading(v.index); err != nil {
 				return err
 			}

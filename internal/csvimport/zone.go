@@ -11,6 +11,8 @@ const day = int64(24 * time.Hour)
 // moment is a time in Unix nanoseconds. Early and late differ only in the hour that comes twice.
 type moment struct {
 	early, late int64
+	// wall is the time as it was written.
+	wall int64
 	// length is added once the pass is known, to give the end of a period.
 	length int64
 	// assumedUTC marks a time with no zone, when the user named none either.
@@ -27,17 +29,17 @@ type zoneTable struct {
 func (z *zoneTable) place(s stamp) (moment, error) {
 	zone := z.zone
 	if !s.local || zone == nil {
-		return moment{early: s.nanos, late: s.nanos, assumedUTC: s.local}, nil
+		return moment{early: s.nanos, late: s.nanos, wall: s.nanos, assumedUTC: s.local}, nil
 	}
 	if s.nanos >= z.steadyFrom && s.nanos < z.steadyTo {
-		return moment{early: s.nanos - z.offset, late: s.nanos - z.offset}, nil
+		return moment{early: s.nanos - z.offset, late: s.nanos - z.offset, wall: s.nanos}, nil
 	}
 	offsetAt := func(nanos int64) int64 {
 		_, seconds := time.Unix(0, nanos).In(zone).Zone()
 		return int64(seconds) * 1e9
 	}
 	before, after := offsetAt(s.nanos-day), offsetAt(s.nanos+day)
-	at := moment{early: math.MaxInt64, late: math.MinInt64}
+	at := moment{early: math.MaxInt64, late: math.MinInt64, wall: s.nanos}
 	for _, offset := range []int64{before, after} {
 		if instant := s.nanos - offset; offsetAt(instant) == offset {
 			at.early, at.late = min(at.early, instant), max(at.late, instant)
