@@ -29,6 +29,8 @@ var defaultClashLimits = clashLimits{series: 1 << 20, keys: 1 << 17, firstCheck:
 // on. That is every point of most files. Any other waits on disk until it has been compared with
 // a log of all points. Comparisons grow rarer as the log grows, so their cost stays in proportion.
 //
+// A point with no feeder corrects its meter's reading on any feeder, so it clashes with those too.
+//
 // Series are known by a hash. If two shared one, a sound file could be refused, but no clash be missed.
 type clashGuard struct {
 	sink   Sink
@@ -39,16 +41,18 @@ type clashGuard struct {
 	above        [maxColumnsAbove]knownSeries
 	line, column int
 
-	log, waiting      spool
-	points, nextCheck int
+	log, waiting           spool
+	points, nextCheck      int
+	feederless, withFeeder bool
 }
 
 const maxColumnsAbove = 64
 
 type knownSeries struct {
 	keys.Series
-	hash uint64
-	span *span
+	hash   uint64
+	feeder uint32
+	span   *span
 }
 
 // span is the times of one series' points, and of those among them that wait.
@@ -72,7 +76,12 @@ func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
 	}
 	known := &g.above[g.column]
 	if known.span == nil || known.Series != *series {
-		known.Series, known.hash = *series, maphash.Comparable(g.seed, *series)
+		if series.Feeder == "" {
+			known.feeder, g.feederless = 0, true
+		} else if series.Feeder != known.Feeder {
+			known.feeder, g.withFeeder = uint32(maphash.String(g.seed, series.Feeder))|1, true
+		}
+		known.Series, known.hash = *series, maphash.Comparable(g.seed, [2]string{series.Meter, series.Channel})
 		if known.span = g.spans[known.hash]; known.span == nil && len(g.spans) < g.limits.series {
 			known.span = &span{emptyInterval, emptyInterval}
 			g.spans[known.hash] = known.span
@@ -89,7 +98,7 @@ func (g *clashGuard) add(line int, series keys.Series, at int64, value float64) 
 			return err
 		}
 	}
-	e := entry{known.hash, at, math.Float64bits(value), line}
+	e := entry{known.hash, known.feeder, at, math.Float64bits(value), line}
 	g.log.add(e)
 	if s := known.span; s != nil {
 		if !s.all.holds(at) {
@@ -141,7 +150,11 @@ func (g *clashGuard) release() error {
 type pointKey struct {
 	series uint64
 	time   int64
+	feeder uint32
 }
+
+// someFeeder is no feeder's hash, as those are odd.
+const someFeeder = 2
 
 var errTooManyKeys = errors.New("too many keys for memory")
 
@@ -149,20 +162,33 @@ var errTooManyKeys = errors.New("too many keys for memory")
 // do not fit in seen, it deals them out by key, and compares each part.
 func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted func(entry) bool) error {
 	clear(seen)
+	// One reading on very many feeders cannot be dealt out.
+	first, divisible := pointKey{}, false
+	// meet compares an entry with the one under a feeder, and files it under another.
+	meet := func(e entry, compared, filed uint32) error {
+		if earlier, ok := seen[pointKey{e.series, e.time, compared}]; ok && earlier.bits != e.bits {
+			return &clash{earlier: earlier, later: e}
+		}
+		seen[pointKey{e.series, e.time, filed}] = e
+		return nil
+	}
 	err := entries.each(nil, func(e entry) error {
 		if !wanted(e) {
 			return nil
 		}
-		key := pointKey{e.series, e.time}
-		switch earlier, ok := seen[key]; {
-		case ok && earlier.bits != e.bits:
-			return &clash{earlier: earlier, later: e}
-		case !ok && len(seen) == g.limits.keys:
+		if key := (pointKey{e.series, e.time, 0}); len(seen) == 0 {
+			first = key
+		} else if divisible = divisible || key != first; divisible && len(seen) >= g.limits.keys {
 			return errTooManyKeys
-		case !ok:
-			seen[key] = e
 		}
-		return nil
+		err := meet(e, e.feeder, e.feeder)
+		switch {
+		case err != nil || !g.feederless || !g.withFeeder:
+			return err
+		case e.feeder == 0:
+			return meet(e, someFeeder, 0)
+		}
+		return meet(e, 0, someFeeder)
 	})
 	if !errors.Is(err, errTooManyKeys) {
 		return err
@@ -170,7 +196,7 @@ func (g *clashGuard) compare(entries *spool, seen map[pointKey]entry, wanted fun
 	parts, seed := make([]spool, 64), maphash.MakeSeed()
 	err = entries.each(nil, func(e entry) error {
 		if wanted(e) {
-			parts[maphash.Comparable(seed, pointKey{e.series, e.time})%uint64(len(parts))].add(e)
+			parts[maphash.Comparable(seed, pointKey{e.series, e.time, 0})%uint64(len(parts))].add(e)
 		}
 		return nil
 	})
@@ -198,6 +224,9 @@ func (c *clash) Error() string {
 	lines := fmt.Sprintf("lines %d and %d give", c.earlier.line, c.later.line)
 	if c.earlier.line == c.later.line {
 		lines = fmt.Sprintf("line %d gives", c.later.line)
+	}
+	if c.earlier.feeder != c.later.feeder {
+		lines += ", with and without a feeder,"
 	}
 	return fmt.Sprintf("%s meter %q, channel %q two values at %s: %v and %v; if a column tells them apart, pass it as --channel-column or --meter-column; "+
 		"if the clocks went back, check --tz; if later rows correct earlier ones, pass --last-wins",

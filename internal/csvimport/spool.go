@@ -63,20 +63,23 @@ func (s *spool) close() {
 	}
 }
 
-// entry is one point, with a hash in place of its names.
+// entry is one point, with hashes in place of its names.
 type entry struct {
+	// series stands for the meter and the channel. feeder is zero if there is none.
 	series uint64
+	feeder uint32
 	time   int64
 	bits   uint64
 	line   int
 }
 
-const entryBytes = 32
+const entryBytes = 36
 
 // add appends an entry and, after it, any names.
 func (s *spool) add(e entry, names ...string) {
 	order := binary.LittleEndian
 	s.recent = order.AppendUint64(order.AppendUint64(order.AppendUint64(order.AppendUint64(s.recent, e.series), uint64(e.time)), e.bits), uint64(e.line))
+	s.recent = order.AppendUint32(s.recent, e.feeder)
 	for _, name := range names {
 		s.recent = append(append(s.recent, name...), 0) // which no name holds
 	}
@@ -99,7 +102,7 @@ func (s *spool) each(names []string, visit func(entry) error) error {
 		} else if err != nil {
 			return failed(err)
 		}
-		e := entry{order.Uint64(b), int64(order.Uint64(b[8:])), order.Uint64(b[16:]), int(order.Uint64(b[24:]))}
+		e := entry{order.Uint64(b), order.Uint32(b[32:]), int64(order.Uint64(b[8:])), order.Uint64(b[16:]), int(order.Uint64(b[24:]))}
 		_, _ = in.Discard(entryBytes) // they are in the buffer
 		for i := range names {
 			name, err := in.ReadSlice(0)
