@@ -76,13 +76,13 @@ power,meter=007,phase=a kw=4 1767225600
 	const first, second = "9,8812,power.kw,2026-01-01T00:00:00Z,1.25\n", "10,8812,power.kw,2026-01-01T00:00:10Z,2\n"
 	const third = ",007,\"power.kw,phase=a\",2026-01-01T00:00:00Z,4\n"
 	for selection, want := range map[string]string{
-		"meter=8812":                           first + second,
-		"feeder=9..10&from=2026-01-01":         first + second,
-		"meter=8812&feeder=10":                 second,
-		"meter=8812&to=2026-01-01T00:00:10Z":   first,
-		"meter=7":                              "",
-		`feeder=""&channel=power.kw,phase=a`:   third,
-		"meter=007,8812&feeder=&channel=other": "",
+		"meter=8812":                         first + second,
+		"feeder=9..10&from=2026-01-01":       first + second,
+		"meter=8812&feeder=10":               second,
+		"meter=8812&to=2026-01-01T00:00:10Z": first,
+		"meter=7":                            "",
+		`feeder=""&channel=power.kw,phase=a`: third,
+		"meter=007,8812&channel=other":       "",
 	} {
 		args := []string{"query", "--format=csv"}
 		for pair := range strings.SplitSeq(selection, "&") {

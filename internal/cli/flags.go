@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -60,6 +61,34 @@ func choice[T ~string](cmd *cobra.Command, target *T, name, usage string, words 
 		return fmt.Errorf("choose one of %s", strings.Join(names, ", "))
 	})
 	_ = cmd.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)) // the flag exists
+}
+
+// strictValue refuses what would silently change an answer: an empty value, as from a
+// variable that is not set, and a second value in place of the first.
+type strictValue struct {
+	pflag.Value
+	given bool
+}
+
+func (v *strictValue) Set(text string) error {
+	_, isList := v.Value.(pflag.SliceValue)
+	switch {
+	case text == "":
+		return errors.New("it is empty; give it a value, or leave it out")
+	case v.given && !isList:
+		return errors.New("it is given twice")
+	}
+	v.given = true
+	return v.Value.Set(text)
+}
+
+// strict makes every flag so far a strictValue.
+func strict(flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Value = (&strictValue{Value: flag.Value}); flag.DefValue == "[]" {
+			flag.DefValue = "" // help no longer knows it for an empty list
+		}
+	})
 }
 
 // completeNoFiles keeps the shell from offering files for any flag but the named ones.

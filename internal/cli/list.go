@@ -34,6 +34,7 @@ func listCommand() *cobra.Command {
 	flags.IntVar(&limit, "limit", 0, "stop after this `many` (default all)")
 	choice(cmd, &format, "format", "the format (default table)", export.TextFormats...)
 	flags.BoolVar(&partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
+	strict(flags)
 	return connected(cmd, 3*time.Second, func(c *client.Client, args []string) error {
 		query, err := selection.List(client.Level(args[0]), limit)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,7 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
 	flags.BoolVar(&o.explain, "explain", false, "print hops, ranges and times to standard error")
+	strict(flags)
 	return connected(cmd, 3*time.Second, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
 }
 
@@ -62,10 +64,8 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	}
 	query.Partial = o.partial
 	toFile := o.output != "" && o.output != "-"
-	if o.format == "" {
-		if o.format, err = export.ParseFormat(strings.TrimPrefix(filepath.Ext(o.output), "."), export.Formats...); err != nil {
-			o.format = export.Table
-		}
+	if o.format, err = outputFormat(o.format, o.output); err != nil {
+		return err
 	}
 	stdout := cmd.OutOrStdout()
 	if !toFile && isTerminal(stdout) {
@@ -105,6 +105,24 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		return errors.New("interrupted before the answer was complete")
 	}
 	return err
+}
+
+// outputFormat refuses a file whose name promises what it would not hold.
+func outputFormat(given export.Format, path string) (export.Format, error) {
+	extension := strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))
+	switch {
+	case slices.Contains([]string{"gz", "tgz", "zst", "bz2", "xz", "lz4", "zip", "7z", "xlsx", "xls"}, extension):
+		return "", usagef("--output: .%s files cannot be written; use .csv or .parquet, which is compressed, or pipe the answer to another program", extension)
+	case given != "":
+		return given, nil
+	case extension == "" || extension == "txt":
+		return export.Table, nil
+	}
+	format, err := export.ParseFormat(extension, export.Formats...)
+	if err != nil {
+		return "", usagef("--output: .%.32s is not a known format; use .csv, .json, .arrow, .parquet or .txt, or give --format", extension)
+	}
+	return format, nil
 }
 
 // answer is what points and summaries have in common.

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -37,5 +40,33 @@ func TestSelectionsMeanWhatTheySay(t *testing.T) {
 	if got := u.both("/v1/points", "meter=2", "last=5m"); strings.Count(got, "\n") != 2 || !strings.HasSuffix(got, ",2\n") {
 		t.Errorf("the last five minutes are %s", got)
 	}
+	u.run(0, "feeder,meter,channel,time,value\n14,\"{1,2}\",\"a,b\",2026-01-01T00:00:00Z,4\n", "import", "-")
+	u.equal(u.both("/v1/points", `meter=\{1\,2\}`, `channel="a,b"`), csvHeader+`14,"{1,2}","a,b",2026-01-01T00:00:00Z,4`+"\n")
 	u.equal(u.both("/v1/points", "all=true"), u.both("/v1/points", "feeder=14,north"))
+
+	for _, query := range []string{
+		"meter=8812..8815", "meter={1,2}", "meter=[1,2]", "meter=(1|2)", "meter=1 2", "meter=1\n2", "meter=88*", "meter=$meter", `meter="1"`, "meter='1','2'",
+		"feeder=14&meter=", "meter=1&feeder=", "feeder=14...20", "feeder=F1..F10", "feeder=*", "meter=1&all=true",
+		"meter=1&channel=a,b", "meter=1&channel=a,x=1,b", "meter=1&channel=e.*", "meter=1&channel=", "meter=1&chanel=a",
+		"meter=1&from=", "meter=1&tz=", "meter=1&from=2026-01-01&from=2026-01-02", "meter=1&format=csv&format=json", "meter=1&from=1767225600",
+		"meter=1&from=2026-03-08T02:30&tz=America/New_York", "meter=1&from=2026-01-01&to=2026-01-01",
+	} {
+		args, values := []string{"query"}, url.Values{}
+		for pair := range strings.SplitSeq(query, "&") {
+			name, value, _ := strings.Cut(pair, "=")
+			values.Add(name, value)
+			args = append(args, "--"+pair)
+		}
+		u.run(exitUsage, "", args...)
+		u.request(400, "GET", "/v1/points?"+values.Encode(), "")
+	}
+	u.run(exitUsage, "", "list", "meters", "--feeder", "")
+	u.request(400, "GET", "/v1/meters?feeder=", "")
+	dir := t.TempDir()
+	for _, flags := range []string{"o.csv.gz", "o.csv.gz --format csv", "o.xlsx", "o.tsv"} {
+		u.run(exitUsage, "", strings.Fields("query --meter 1 --output "+filepath.Join(dir, flags))...)
+	}
+	if files, _ := os.ReadDir(dir); len(files) > 0 {
+		t.Errorf("%v was written", files)
+	}
 }

@@ -22,7 +22,7 @@ var (
 // form is the parameters of a read.
 type form struct{ url.Values }
 
-// parseForm refuses unknown names, since a misspelt bound would silently widen the answer.
+// parseForm refuses unknown names and empty values, since either would silently widen the answer.
 func parseForm(rawQuery string, lists []string, singles ...string) (form, error) {
 	values, err := url.ParseQuery(rawQuery)
 	if err != nil {
@@ -30,10 +30,12 @@ func parseForm(rawQuery string, lists []string, singles ...string) (form, error)
 	}
 	for name, given := range values {
 		switch {
-		case slices.Contains(lists, name), slices.Contains(loginParameters, name):
-		case !slices.Contains(singles, name):
+		case slices.Contains(loginParameters, name):
+		case !slices.Contains(singles, name) && !slices.Contains(lists, name):
 			return form{}, fmt.Errorf("unknown parameter %.32q; the parameters are %s", name, slices.Concat(lists, singles))
-		case len(given) > 1:
+		case slices.Contains(given, ""):
+			return form{}, fmt.Errorf("%s is empty; give it a value, or leave it out", name)
+		case len(given) > 1 && !slices.Contains(lists, name):
 			return form{}, fmt.Errorf("%s is given twice", name)
 		}
 	}

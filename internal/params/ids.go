@@ -1,7 +1,9 @@
 package params
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"meterline/client"
@@ -13,6 +15,9 @@ const emptyID = `""`
 
 func meterList(lists []string) (meters []string, err error) {
 	for _, item := range items(lists) {
+		if len(split(item, "..")) > 1 {
+			return nil, fmt.Errorf(`%.64q is a span, which only feeders take; list the meters, or write \. if the dots are part of the id`, item)
+		}
 		id, err := parseID(item)
 		if err != nil {
 			return nil, err
@@ -25,7 +30,7 @@ func meterList(lists []string) (meters []string, err error) {
 func feederList(lists []string) (spans []client.FeederSpan, err error) {
 	for _, item := range items(lists) {
 		ends := split(item, "..")
-		if len(ends) > 2 || len(ends) == 2 && (ends[0] == "" || ends[1] == "") {
+		if len(ends) > 2 || len(ends) == 2 && (ends[0] == "" || ends[1] == "" || ends[1][0] == '.') {
 			return nil, fmt.Errorf("%.64q is not a span such as 14..20", item)
 		}
 		var span client.FeederSpan
@@ -38,16 +43,43 @@ func feederList(lists []string) (spans []client.FeederSpan, err error) {
 		if keys.CompareIDs(span.First, span.Last) > 0 {
 			return nil, fmt.Errorf("the span %q runs backward", item)
 		}
+		if first, last := numbered.FindStringSubmatch(span.First), numbered.FindStringSubmatch(span.Last); first != nil && last != nil &&
+			first[1] == last[1] && len(first[2]) != len(last[2]) {
+			return nil, fmt.Errorf("%q would miss some feeders, since these ids sort as text and so %s10 comes before %[2]s9; list them", item, first[1])
+		}
 		spans = append(spans, span)
 	}
 	return spans, nil
 }
 
+var (
+	numbered = regexp.MustCompile(`^(.*\D)(\d+)$`)
+	// escaped matches a backslash and the space or punctuation mark that it makes part of an id.
+	escaped = regexp.MustCompile(`\\[[:punct:][:space:]]`)
+	// The lists, patterns and unfilled variables of other programs would otherwise name something that has no points.
+	foreignID      = regexp.MustCompile(`[{}[\]*?|;%\t\r\n]|^[("'$]|\d +\d`)
+	foreignChannel = regexp.MustCompile(`,[^=,]*(,|$)|[{}*|;\r\n]|^[$'"]`)
+)
+
+// channelList takes channels as answers spell them, since they hold commas and backslashes of their own.
+func channelList(given []string) (channels []string, err error) {
+	for _, channel := range given {
+		switch n := len(channel); {
+		case n >= 2 && channel[0] == '"' && channel[n-1] == '"':
+			channel = channel[1 : n-1]
+		case n == 0:
+			return nil, errors.New("it is empty; leave it out to read every channel")
+		case foreignChannel.MatchString(escaped.ReplaceAllString(channel, "x")):
+			return nil, fmt.Errorf(`%.64q looks like a list or a pattern; repeat the parameter for each channel, or put a name that really is so in double quotes`, channel)
+		}
+		channels = append(channels, channel)
+	}
+	return channels, nil
+}
+
 func items(lists []string) (all []string) {
 	for _, list := range lists {
-		if list != "" {
-			all = append(all, split(list, ",")...)
-		}
+		all = append(all, split(list, ",")...)
 	}
 	return all
 }
@@ -71,19 +103,22 @@ func split(text, separator string) (parts []string) {
 func parseID(item string) (string, error) {
 	item = strings.TrimLeft(item, " ")
 	if item == "" {
-		return "", fmt.Errorf("the list has an empty item; the empty feeder is written %s", emptyID)
+		return "", fmt.Errorf("an id is empty; the empty feeder is written %s", emptyID)
 	}
 	if item == emptyID {
 		return "", nil
 	}
+	if foreignID.MatchString(escaped.ReplaceAllString(item, "x")) {
+		return "", fmt.Errorf(`%.64q looks like a list or a pattern; write ids as in 8812,8813, or a backslash before each space or punctuation mark that is part of one`, item)
+	}
 	var id []byte
 	kept := 0
 	for i := 0; i < len(item); i++ {
-		escaped := item[i] == '\\' && i+1 < len(item) && strings.IndexByte(`\,." `, item[i+1]) >= 0
-		if escaped {
+		literal := item[i] == '\\' && escaped.MatchString(item[i:min(i+2, len(item))])
+		if literal {
 			i++
 		}
-		if id = append(id, item[i]); escaped || item[i] != ' ' {
+		if id = append(id, item[i]); literal || item[i] != ' ' {
 			kept = len(id)
 		}
 	}

@@ -32,12 +32,10 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	if q.All = s.All; !q.All && len(q.Meters)+len(q.Feeders) == 0 {
 		return q, errors.New("give a meter or a feeder, or ask for all")
 	}
-	// Channels hold commas and backslashes of their own, so they are taken as they are.
-	for _, channel := range s.Channels {
-		if channel != "" {
-			q.Channels = append(q.Channels, channel)
-		}
+	if q.Channels, err = channelList(s.Channels); err != nil {
+		return q, fmt.Errorf("channel: %w", err)
 	}
+	q.TrustTimes = true // text has no unit to mistake
 	if q.From, q.To, err = s.Window(now); err != nil {
 		return q, err
 	}

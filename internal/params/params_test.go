@@ -2,11 +2,13 @@ package params
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/keys"
 )
 
 func TestSelection(t *testing.T) {
@@ -17,14 +19,18 @@ func TestSelection(t *testing.T) {
 		selection Selection
 		want      string
 	}{
-		{Selection{Meters: []string{"8812, 007", `a\,b,c\d\ `, ""}}, `["8812" "007" "a,b" "c\\d "]`},
+		{Selection{Meters: []string{"8812, 007", `a\,b,c\d\ `}}, `["8812" "007" "a,b" "c\\d "]`},
 		{Selection{Feeders: []string{`9..10,"",a\..b`}}, `[{"9" "10"} {"" ""} {"a..b" "a..b"}]`},
-		{Selection{Meters: one, Feeders: []string{""}, Channels: []string{"p.kw,phase=a", ""}}, `["1"] [] ["p.kw,phase=a"]`},
+		{Selection{Meters: one, Channels: []string{"p.kw,phase=a", `p.a\,b`, `"a,b"`, `""`, "Power (kW)"}}, `["1"] [] ["p.kw,phase=a" "p.a\\,b" "a,b" "" "Power (kW)"]`},
+		{Selection{Meters: []string{`\{1\,2\},1\.\.2,1\ 2,St John's (north),12-4`}}, `["{1,2}" "1..2" "1 2" "St John's (north)" "12-4"]`},
+		{Selection{Meters: one, Feeders: []string{""}}, "feeder: an id is empty"},
+		{Selection{Meters: one, Channels: []string{""}}, "channel: it is empty"},
+		{Selection{Meters: one, From: "1970-01-01T00:00:01Z"}, "1970-01-01T00:00:01Z to"},
 		{Selection{Meters: one, From: "2026-01-01", To: "2026-01-01T03:00:00.5 01:00"}, "2026-01-01T00:00:00Z to 2026-01-01T02:00:00.5Z"},
 		{Selection{Meters: one, From: "now-90d", To: "now 1h"}, "2026-01-01T12:00:00Z to 2026-04-01T13:00:00Z"},
 		{Selection{Meters: one, Last: "1w1d12h", To: "2026-01-10 12:00Z"}, "2026-01-02T00:00:00Z to"},
 		{Selection{}, "give a meter or a feeder"},
-		{Selection{Meters: []string{"1,"}}, "meter: the list has an empty item"},
+		{Selection{Meters: []string{"1,"}}, "meter: an id is empty"},
 		{Selection{Feeders: []string{"10..9"}}, "feeder: the span"},
 		{Selection{Feeders: []string{"10.."}}, "is not a span"},
 		{Selection{Meters: one, From: "2026-01-01T02:00:00", To: "2026-01-01 03:00"}, "2026-01-01T02:00:00Z to 2026-01-01T03:00:00Z"},
@@ -56,6 +62,23 @@ func TestSelection(t *testing.T) {
 			t.Errorf("%+v: got %s, want %s", c.selection, got, c.want)
 		}
 	}
+}
+
+// Whatever an id or a channel holds, there is a way to name it.
+func FuzzEveryNameIsReachable(f *testing.F) {
+	for _, seed := range []string{`{1,2}`, `a..b`, ` 1 2 `, `"`, `""`, "a\\\n", `F9`} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		if name == "" || keys.CheckName("id", name, keys.MaxIDLength) != nil {
+			return
+		}
+		list := []string{regexp.MustCompile(`[[:punct:][:space:]]`).ReplaceAllString(name, `\$0`)}
+		q, err := Selection{Meters: list, Feeders: list, Channels: []string{`"` + name + `"`}}.Query(time.Time{})
+		if got, want := fmt.Sprintf("%q", []any{q.Meters, q.Feeders, q.Channels}), fmt.Sprintf("[[%q] [{%[1]q %[1]q}] [%[1]q]]", name); err != nil || got != want {
+			t.Errorf("got %s and %v, want %s", got, err, want)
+		}
+	})
 }
 
 func TestBytes(t *testing.T) {

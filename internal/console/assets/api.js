@@ -37,7 +37,7 @@ export async function get(path, parameters, signal, patience = PATIENCE_MS) {
 export const read = (path, parameters, signal) => get(path, { ...parameters, format: "json", partial: true }, signal);
 
 // literal keeps an id from being read as a list or a span.
-export const literal = (id) => (id === "" ? '""' : id.replace(/[\\,." ]/g, "\\$&"));
+export const literal = (id) => (id === "" ? '""' : id.replace(/[\t-\r -/:-@[-`{-~]/g, "\\$&"));
 
 // Latest runs one task at a time, so that a slow answer never replaces a newer one.
 export class Latest {

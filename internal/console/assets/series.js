@@ -16,7 +16,7 @@ const LEAST_BUCKET = { meter: "1s", feeder: "10s" };
 const FULL_ENOUGH = 0.8;
 const PACE_SAMPLE = 3;
 
-export const selection = (subject, channel, window) => ({ ...idsOf(subject), channel, ...bounds(window) });
+export const selection = (subject, channel, window) => ({ ...idsOf(subject), channel: `"${channel}"`, ...bounds(window) });
 
 // Summaries come first even when zoomed in: their counts tell whether the raw
 // points are few enough, whatever the meter's pace.
