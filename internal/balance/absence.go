@@ -71,7 +71,10 @@ func (b *Balancer) noteSilences() {
 
 // NoteRestart tells the balancer that its own machine has just been stopped.
 // Its partners hold back their copies after that, and it must too.
-func (b *Balancer) NoteRestart(now time.Duration) { b.extend(now, shakenFor) }
+func (b *Balancer) NoteRestart(now time.Duration) {
+	b.extend(now, shakenFor)
+	b.share.doubt(now)
+}
 
 // NotePause does the same for a pause, if it was long enough for them to notice.
 func (b *Balancer) NotePause(now, lasted time.Duration) {

@@ -66,3 +66,18 @@ func TestFlappingPartnerDoesNotStopAJoinerFilling(t *testing.T) {
 		w.require(t, w.fillOf(joiner) >= 0.7, "a fair share")
 	})
 }
+
+// Ranges never merge, and the mean that sets their size is too low while ranges are down.
+func TestRangesThatAreDownMakeNoOthersSplit(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := quiet(seed)
+		ranges := len(w.ranges)
+		for _, w.unreported = range []float64{0.8, 0} {
+			w.run(4 * time.Second)
+		}
+		w.require(t, len(w.ranges) == ranges, "no split in a dip that is too short to be flagged")
+		w.unreported, w.flagged = 0.8, true
+		w.run(30 * time.Second)
+		w.require(t, len(w.ranges) == ranges, "no split while ranges are down")
+	})
+}

@@ -77,6 +77,8 @@ type Surroundings struct {
 	Nodes               int
 	MeanBytes           int64
 	MeanLoad, MeanSeats float64
+	// Undercounted means that MeanBytes lacks a good part of the ranges, since they are down or yet to report.
+	Undercounted bool
 }
 
 // Balancer is one machine's planner.
@@ -88,6 +90,7 @@ type Balancer struct {
 	now    time.Duration
 	around *Surroundings
 	scale  scale
+	share  share
 
 	histories map[cluster.RangeID]*history
 	// promised is the effect of this leader's moves that reports may not show yet.
@@ -126,6 +129,7 @@ func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings) {
 	b.now, b.around = now, around
 	b.scale = b.measure()
+	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })

@@ -67,6 +67,8 @@ type model struct {
 	lent    Surroundings // for its memory
 	// unreported is the share of the bytes that the summary misses.
 	unreported float64
+	// flagged means that the summary says so.
+	flagged bool
 	// changes counts by kind what the balancers have begun.
 	changes map[string]int
 }
@@ -205,7 +207,7 @@ func (w *model) summarize() {
 		sum.MeanBytes += int64(float64(r.sum.bytes*cluster.Copies) * (1 - w.unreported))
 	}
 	n := len(reports)
-	w.summary = Surroundings{Nodes: n, MeanBytes: sum.MeanBytes / int64(n), MeanLoad: sum.MeanLoad / float64(n), MeanSeats: sum.MeanSeats / float64(n)}
+	w.summary = Surroundings{Nodes: n, MeanBytes: sum.MeanBytes / int64(n), MeanLoad: sum.MeanLoad / float64(n), MeanSeats: sum.MeanSeats / float64(n), Undercounted: w.flagged}
 	w.light = w.light[:0]
 	for _, measure := range []func(*cluster.Machine) float64{
 		func(m *cluster.Machine) float64 { return float64(m.Bytes) / float64(m.Capacity) },

@@ -57,14 +57,14 @@ func (b *Balancer) roomy() bool {
 
 func (b *Balancer) splitLarge(r *Range) bool {
 	limit := b.policy.SplitBytes
-	if r.Stats.Bytes > b.policy.MinSplitBytes {
+	if r.Stats.Bytes > b.policy.MinSplitBytes && b.now >= b.share.doubtUntil {
 		// A machine far above the mean should first give away what it has already cut.
 		level := 1.0
 		for i := range r.Members {
 			level = max(level, b.level(&r.Members[i].Machine, bytesHeld)/2)
 		}
 		cut := max(fineCut*min(manySeats/b.scale.means[seatsHeld], 1), coarseCut)
-		limit = min(limit, max(int64(level*b.scale.means[bytesHeld]/cut), b.policy.MinSplitBytes))
+		limit = min(limit, max(int64(max(level*b.scale.means[bytesHeld], float64(b.share.peak))/cut), b.policy.MinSplitBytes))
 	}
 	lumpy := b.tooLumpy(r) && r.Stats.Bytes > 2*limit
 	if !r.Settled || r.Stats.Bytes <= limit || b.now < r.cutAt {

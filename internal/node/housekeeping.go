@@ -203,7 +203,8 @@ func (n *Node) describe() {
 func (n *Node) surroundings() *balance.Surroundings {
 	around := &balance.Surroundings{Self: n.machine}
 	_, around.MeanLoad, around.MeanSeats = n.index.Mean()
-	if status, ok := n.index.Status(); ok {
+	status, ok := n.index.Status()
+	if around.Undercounted = !ok || status.RangesUnavailable > status.Ranges/20; ok {
 		around.Nodes, around.MeanBytes = status.Nodes, status.Bytes*cluster.Copies/int64(max(status.Nodes, 1))
 	}
 	for _, name := range n.peers.Missing() {

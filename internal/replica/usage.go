@@ -144,9 +144,11 @@ func (r *LedRange) Undivided(at keys.Key) WriteWork {
 // Its heads take several times more, and counting that would make every flush
 // look like a change of balance.
 func (u *usage) size(status *store.Status) int64 {
-	if status.Flushed != u.flushed {
-		u.flushed, u.unflushed = status.Flushed, 0
+	// At the first look, the points so far are those that were replayed from the log.
+	if u.flushed != 0 && status.Flushed != u.flushed {
+		u.unflushed = 0
 	}
+	u.flushed = status.Flushed
 	return status.Bytes + min(status.HeadBytes, u.unflushed*pointBytes+min(u.unflushed, int64(status.Series))*seriesBytes)
 }
 
