@@ -22,6 +22,9 @@ With that step switched off, `TestNoAnswerLooksWholeWhileALossIsBeingAccepted` f
 A scan opens its files some time after its read check. A hole could be written off in between, and the scan would then have neither the hole
 nor the mark. So a grant records the holes of a keeper that has any, and the scan is refused if they have changed.
 
+A wrong guess: that the other keepers need only fill their holes from the salvager. One that had lost a newer layer kept its older ones, and gave
+565 points where the others gave 455. Now every other keeper drops its store at a salvage and copies the salvager's, and so does one that returns later.
+
 ## How narrow
 
 | | mark | why no narrower |

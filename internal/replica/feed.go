@@ -75,6 +75,7 @@ func (s *seat) feed(budget int) {
 	if s.store == nil {
 		s.attachStore()
 	}
+	s.dropWrittenOff()
 	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
 		s.meta.FedIn = epoch
 		s.saveMeta()

@@ -107,23 +107,47 @@ func (s *seat) salvage() {
 			return // it is not yet known to be down
 		}
 	}
-	var fullest *rangestate.Change
-	bytes := int64(-1)
+	var fullest cluster.Seat
+	var best *Report
 	for _, other := range s.state.Descriptor.Seats {
 		report := s.reportOf(other)
 		switch {
 		case report == nil && !s.isGone(other.ID):
 			return // it may hold the history
 		case report == nil || !other.Keeper:
-		case report.Lacks == nil || other.ID == s.state.Salvager && s.marks(*report.Lacks):
+		case report.Lacks == nil || other.ID == s.state.Salvager && s.marks(report.Lacks.Span):
 			return
-		case report.Bytes > bytes:
-			fullest, bytes = &rangestate.Change{Action: rangestate.Salvage, Seat: other, Span: *report.Lacks}, report.Bytes
+		case best == nil || report.fuller(best):
+			fullest, best = other, report
 		}
 	}
-	if fullest != nil && s.proposeChange(fullest) {
-		s.logger.Warn("writing off history that no keeper holds", "keys", fullest.Span.String())
+	if best != nil && s.proposeChange(&rangestate.Change{Action: rangestate.Salvage, Seat: fullest, Span: best.Lacks.Span}) {
+		s.logger.Warn("writing off history that no keeper holds", "keys", best.Lacks.Span.String())
 	}
+}
+
+// fuller compares two keepers with holes. Sizes are the last resort, since a copy may be larger than its source.
+func (r *Report) fuller(other *Report) bool {
+	switch mine, theirs := r.Lacks, other.Lacks; {
+	case mine.Span == theirs.Span && mine.Since != theirs.Since:
+		return mine.Since > theirs.Since
+	case theirs.Span.Covers(mine.Span) != mine.Span.Covers(theirs.Span):
+		return theirs.Span.Covers(mine.Span)
+	}
+	return r.Bytes > other.Bytes
+}
+
+// dropWrittenOff empties a store from before an accepted loss, once others hold what the range has gone on with.
+// It may have points that they lack, and a query would then find those only now and then.
+func (s *seat) dropWrittenOff() {
+	state := s.state
+	if s.fed >= state.LossAccepted || state.Floor < state.LossAccepted && (state.Salvager == 0 || state.Salvager == s.id) {
+		return
+	}
+	s.host.Stores.Drop(s.rangeID)
+	s.store = s.host.Stores.Create(s.rangeID, state.Descriptor.Span)
+	s.store.Skip(state.LossAccepted, state.Descriptor.Span)
+	s.fed = state.LossAccepted
 }
 
 // liveFormer returns the former keepers that answer, and so may still supply history.
@@ -143,16 +167,16 @@ func (s *seat) marks(span keys.Span) bool {
 	return span.Empty() || s.state.Lost.Covers(span)
 }
 
-// lacking returns the hull of the holes within a span, or nil if there are no holes.
-func lacking(holes []store.Hole, within keys.Span) *keys.Span {
+// lacking sums up the holes within a span. It returns nil if there are no holes.
+func lacking(holes []store.Hole, within keys.Span) *Lack {
 	if len(holes) == 0 {
 		return nil
 	}
-	var hull keys.Span
+	lack := &Lack{Since: holes[0].Since}
 	for _, hole := range holes {
-		hull = hull.Hull(hole.Span.Intersect(within))
+		lack.Span, lack.Since = lack.Span.Hull(hole.Span.Intersect(within)), min(lack.Since, hole.Since)
 	}
-	return &hull
+	return lack
 }
 
 // Losses returns the marks that this machine's seats have applied.

@@ -4,7 +4,6 @@ package replica
 
 import (
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -483,6 +482,52 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Lack) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Since)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lack) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Span.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lack) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 16
@@ -784,11 +829,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lacks == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Lacks.MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Lacks.Span.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lacks")
+			err = msgp.WrapError(err, "Lacks", "Span")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Lacks.Since)
 	}
 	return
 }
@@ -833,11 +881,26 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Lacks = nil
 	} else {
 		if z.Lacks == nil {
-			z.Lacks = new(keys.Span)
+			z.Lacks = new(Lack)
 		}
-		bts, err = z.Lacks.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lacks")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		bts, err = z.Lacks.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacks", "Span")
+			return
+		}
+		z.Lacks.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacks", "Since")
 			return
 		}
 	}
@@ -851,7 +914,7 @@ func (z *Report) Msgsize() (s int) {
 	if z.Lacks == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Lacks.Msgsize()
+		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
