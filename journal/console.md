@@ -40,3 +40,40 @@ half hour. It always fetches summaries first, and fetches the points if the coun
 or fewer. That is a second request when zoomed in, and no answer is ever large. From a change of
 view to the drawn chart took 35 to 71 ms for a meter's 90 days (772,000 readings), and 54 to 73 ms
 for its last hour (five runs each).
+
+## Times are read by the node
+
+The first page read its address with `Date.parse`, and fell back to the last 24 hours on anything
+it did not like. `2026-11-31` became 1 December, and a `+` in an offset, which arrives as a space,
+became "the last 24 hours". Each was a plausible chart of the wrong time.
+
+| option | |
+|---|---|
+| Copy the command line's rules into JavaScript | Not built. Two parsers drift apart, and the browser's zone tables are not the node's. |
+| Pass the texts on to `/v1/summary` | Not built. The page needs the window's length before it can choose a bucket. |
+| Ask the node first, at `/console/window` | Chosen. One more request a view, which touches no range. |
+
+The answer carries the zone's offsets too, so the page's clock is plain addition. That replaced
+uPlot's time axis, which gives both autumn hours the same labels. The fields are text and not the
+browser's date picker, which cannot hold a bad date from a link for its reader to mend, nor an offset.
+
+## Unfinished buckets
+
+Twenty meters at a steady 1 kW showed "Lowest total 5". Dropping the first and last bucket is not enough:
+
+- Meters that report every 15 minutes, in turn, take 15 minutes to come in. At 10-second buckets that is a ramp of 90.
+- Dropping every ramp at the chart's edge would hide an outage that began in the last minutes of the window.
+
+So the page takes the meters' pace from three of them, and asks for a window that is wider by that
+much. It trims a ramp only next to time in which no meter reported, and never at the present. The cost is one more
+small request. A first rule called a run ended only two buckets before now, which left the cliff in place for one
+bucket after a feeder stopped. Trimming every run would draw nothing for a new user's first reading,
+so a run with no finished bucket is drawn, and called unfinished.
+
+Whether a channel adds up is taken from its name. Values cannot tell: a voltage and a steady load look alike, and so do a
+register and a load on a rising morning. A name that says nothing opens as a spread, which is never wrong.
+
+Checked on five nodes that shared two cores of a busy machine with `meterlab bench` (5,000 meters, 100 queries a second).
+For 60 s a browser opened random windows of 10 minutes to 3 days on such a feeder, while one node was paused, then three, and
+then one was killed. Of 788 views, 786 showed a total of exactly 20 in every figure, and 2 were stamped partial. The
+whole ones took 47 ms at the median and 105 ms at the 99th percentile. That was one run, with buckets of at least 10 s.

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -38,7 +39,12 @@ func (f fleet) readings() (points []client.Point) {
 // autumn is the first 02:00 of the night on which Berlin's clocks go back.
 var autumn = time.Date(2025, 10, 26, 0, 0, 0, 0, time.UTC)
 
-func loadViews(t *testing.T, c *client.Client) {
+// live has reported from three hours before now until this moment.
+func live(now time.Time) fleet {
+	return fleet{"live", 0, 20, now.Add(-3 * time.Hour), time.Now(), time.Minute}
+}
+
+func loadViews(t *testing.T, c *client.Client, now time.Time) {
 	// Each reading of meter "night" is the number of whole hours since autumn.
 	var points []client.Point
 	for minute := -180; minute < 300; minute++ {
@@ -50,9 +56,10 @@ func loadViews(t *testing.T, c *client.Client) {
 		client.Point{Feeder: "3", Meter: "stray", Channel: "w", Time: autumn.UnixNano(), Value: 5},
 		client.Point{Feeder: "3", Meter: "stray", Channel: "w", Time: autumn.AddDate(70, 0, 0).UnixNano(), Value: 6},
 		client.Point{Feeder: "new", Meter: "new", Channel: "power.kw", Time: time.Now().UnixNano(), Value: 3})
-	now, noon := time.Now(), time.Date(2025, 3, 3, 12, 0, 7, 0, time.UTC)
+	noon := time.Date(2025, 3, 3, 12, 0, 7, 0, time.UTC)
 	for _, f := range []fleet{
-		{"live", 0, 20, now.Add(-3 * time.Hour), now, time.Minute},
+		live(now),
+		{"stopped", 0, 20, now.Add(-3 * time.Hour), now.Add(-5 * time.Second).Truncate(15 * time.Minute).Add(-7 * time.Minute), time.Minute},
 		{"slow", 0, 20, noon, noon.Add(9 * time.Hour), 15 * time.Minute},
 		{"half", 0, 10, noon, noon.Add(3 * time.Hour), time.Minute},
 		{"half", 10, 10, noon, noon.Add(2 * time.Hour), time.Minute},
@@ -86,7 +93,8 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
 	s := startSecured(t)
-	loadViews(t, s.client)
+	now := time.Now()
+	loadViews(t, s.client, now)
 	b := s.openConsole(t, chromium)
 	b.evaluate(`void (uPlot = new Proxy(uPlot, {construct: (plot, given) => (window.drawn = given[1], new plot(...given))}))`)
 	// visit starts from an empty page, so that nothing seen is left from the view before.
@@ -206,13 +214,28 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	})
 
 	b.run("a steady load is flat to both ends", func(b tab) {
-		for _, view := range []string{"feeder=live", "feeder=live&last=7d"} {
+		must(b.t, s.client.Write(t.Context(), live(now).readings()))
+		for _, view := range []string{
+			"feeder=live", "feeder=live&last=15m", "feeder=live&last=1h", "feeder=live&last=7d", "feeder=stopped&last=7d", "feeder=slow",
+			"feeder=slow&from=2025-03-03T20:30&to=2025-03-03T22:00&tz=UTC", "feeder=slow&from=2025-03-03T11:50&to=2025-03-03T12:30&tz=UTC",
+			"feeder=slow&from=2025-03-03T14:00&to=2025-03-03T14:02&tz=UTC", "feeder=slow&from=2025-03-01&to=2025-03-20&tz=UTC",
+			"feeder=slow&from=2025-03-03&to=2025-03-04&tz=UTC", "feeder=slow&from=2025-03-03T14:00:03&to=2025-03-03T15:00:03&tz=UTC",
+		} {
 			visit(b, view)
 			b.see("#figures", "Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")
 			if drawn := b.drawnRange(); drawn != "20 to 20" {
 				b.t.Errorf("%s draws %s", view, drawn)
 			}
 		}
+	})
+
+	b.run("meters that go dark do show", func(b tab) {
+		for _, to := range []string{"14:06", "14:30", "18:00"} {
+			visit(b, fmt.Sprintf("feeder=half&from=2025-03-03T13:00&to=2025-03-03T%s&tz=UTC", to))
+			b.see("#figures", "Latest total 10 Lowest total 10")
+			b.see("#caution", "10 of 20 meters")
+		}
+		b.see("#caution", "The readings stop at about 2025-03-03 15:0")
 	})
 
 	b.run("a first reading shows, as unfinished", func(b tab) {

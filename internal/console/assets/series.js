@@ -11,8 +11,6 @@ import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, median } from "./win
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
-// A feeder's total counts only the meters that report in a bucket, so buckets must not be too short.
-const LEAST_BUCKET = { meter: "1s", feeder: "10s" };
 const FULL_ENOUGH = 0.8;
 const PACE_SAMPLE = 3;
 
@@ -23,7 +21,7 @@ export const selection = (subject, channel, window) => ({ ...idsOf(subject), cha
 export async function fetchSeries(question, signal) {
   const { subject, channel, window } = question;
   const chosen = selection(subject, channel, window);
-  const every = bucketFor(window, MAX_BUCKETS, LEAST_BUCKET[subject.kind]);
+  const every = bucketFor(window, MAX_BUCKETS);
   const summary = { ...chosen, every, tz: window.clock.zone };
   if (subject.kind === "feeder") return fetchFeederSeries(question, summary, signal);
 
@@ -126,7 +124,7 @@ function feederSeries(runs, { window, measure, meters }, each, slack) {
     ].filter(Boolean),
     legend: spread
       ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
-      : [["line", `sum of the meters' ${each} means`]],
+      : [["line", `${each} mean of the meters' total`]],
     headings: [...(spread ? [] : ["Total"]), "Average meter", "Lowest meter", "Highest meter", "Meters reporting"],
     rows: steps.map((s) => ({
       time: s.time, drawn: s.drawn, value: value(s), ...(spread && { min: s.min, max: s.max }),

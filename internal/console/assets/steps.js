@@ -2,6 +2,9 @@
 //
 // A step is {time, count}. The pace is how often the meters report, and is at least a bucket.
 
+// A window's now is rounded up, so the present step may not have begun yet.
+const NOW_SLACK_MS = 2000;
+
 // Meters take a pace to come in one by one, or to drop out, and that need not begin on a bucket's edge.
 const rampOf = (bucket, pace) => pace + 2 * bucket;
 
@@ -30,7 +33,7 @@ export function judgeSteps(steps, { from, to, now }, bucket, pace) {
   const ramp = rampOf(bucket, pace);
   return runsOf(steps, pace).map((run) => {
     // Meters that drop out of a run which reaches the present are news, and must show.
-    const ended = run.at(-1).time + 2 * bucket <= now;
+    const ended = run.at(-1).time + bucket + NOW_SLACK_MS <= now;
     const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), ramp) : [])]);
     const finished = (step) => !ends.has(step) && from <= step.time && step.time + bucket <= Math.min(to, now);
     const inside = run.filter((step) => from < step.time + bucket && step.time < to), anyFinished = inside.some(finished);

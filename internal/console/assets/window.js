@@ -35,6 +35,5 @@ export const moved = ({ from, to }, share) => fixed(from + (to - from) * share, 
 
 export const median = (lengths) => lengths.toSorted((a, b) => a - b)[lengths.length >> 1];
 
-// bucketFor is the shortest bucket, of at least `least`, of which at most `most` fill the window.
-export const bucketFor = ({ from, to }, most, least) =>
-  BUCKETS.find((bucket) => lengthOf(bucket) >= Math.max((to - from) / most, lengthOf(least))) ?? BUCKETS.at(-1);
+// bucketFor is the shortest bucket of which at most `most` fill the window.
+export const bucketFor = ({ from, to }, most) => BUCKETS.find((bucket) => lengthOf(bucket) >= (to - from) / most) ?? BUCKETS.at(-1);
