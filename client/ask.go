@@ -32,7 +32,7 @@ const (
 func (c *Client) ask(ctx context.Context, addr string, wait time.Duration, method protocol.Method, request msgp.Marshaler, reply msgp.Unmarshaler) error {
 	callCtx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	err := c.call(callCtx, addr, method, request, reply)
+	err := c.pool.Ask(callCtx, addr, method, request, reply)
 	switch {
 	case err == nil:
 	case c.closed.Err() != nil:
@@ -48,28 +48,6 @@ func (c *Client) ask(ctx context.Context, addr string, wait time.Duration, metho
 	}
 	c.router.Reached(c.now(), addr, err == nil)
 	return err
-}
-
-func (c *Client) call(ctx context.Context, addr string, method protocol.Method, request msgp.Marshaler, reply msgp.Unmarshaler) (err error) {
-	var body []byte
-	if request != nil {
-		if body, err = request.MarshalMsg(nil); err != nil {
-			return err
-		}
-	}
-	stream, err := c.pool.Call(ctx, addr, method, body)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	frame, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	if _, err = reply.UnmarshalMsg(frame); err != nil {
-		return fmt.Errorf("node %s: bad reply: %w", addr, err)
-	}
-	return nil
 }
 
 // unavailable is ErrUnavailable in other words.

@@ -3,183 +3,82 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
 
-	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/transport"
 )
 
-// framesAhead is how many frames of a reply are read before the caller has finished with the first.
-const framesAhead = 4
-
 // driver runs one route.Operation over real connections. The operation is
-// stepped on its caller's goroutine. A brief call's reply is read by its shared
-// connection, and any other call has a goroutine that reads its frames.
+// stepped on its caller's goroutine, and sessions' readers post its replies.
 type driver struct {
 	client *Client
 	ctx    context.Context
 	timer  *time.Timer
-	// unpushed has the connections on which this step has queued calls.
-	unpushed []*transport.Shared
-	// bundled has the streams that went to depots. Some may have closed.
-	bundled []*stream
-	spare   []event
+	// unflushed has the sessions on which this step has queued calls.
+	unflushed []transport.Flusher
+	spare     []event
 
 	// news is signalled when events stops being empty.
 	news chan struct{}
 	mu   sync.Mutex
-	// events has at most framesAhead frames and an error for each call, so adding to it never waits.
+	// events is bounded by the bytes that the operation has asked for, so adding to it never waits.
 	events []event
 }
 
 // event is a frame of a call, or the error that ends it.
 type event struct {
-	stream *stream
-	at     time.Duration
-	frame  []byte
-	err    error
+	call  *route.Call
+	at    time.Duration
+	frame []byte
+	err   error
 }
 
 func (c *Client) newDriver(ctx context.Context) *driver {
 	return &driver{client: c, ctx: ctx, news: make(chan struct{}, 1)}
 }
 
-// stream is one call, as the operation sees it.
-type stream struct {
-	driver *driver
-	call   *route.Call
-	closed bool
-	// cancel is nil unless the call has a goroutine.
-	cancel context.CancelFunc
-	// lent has an element for each frame that is not yet released. It is nil for a call with one reply frame.
-	lent chan struct{}
-	bundling
-}
+// Open implements route.Network.
+func (d *driver) Open(call *route.Call) route.Stream { return &stream{driver: d, call: call} }
 
-// Start implements route.Network.
-func (d *driver) Start(call *route.Call) route.Stream {
-	s := &stream{driver: d, call: call}
-	if call.Wide() && len(call.Request) <= maxBundledBytes {
-		d.bundle(s)
-		return s
-	}
-	var shared *transport.Shared
-	if call.Brief {
-		shared = d.client.pool.QueueBrief(call.Addr, call.Method, call.Request, s)
-	}
-	if shared == nil {
-		s.open()
-	} else if !slices.Contains(d.unpushed, shared) {
-		d.unpushed = append(d.unpushed, shared)
-	}
-	return s
-}
-
-func (s *stream) Close() {
-	if s.closed = true; s.cancel != nil {
-		s.cancel()
-	} else if s.depot != nil {
-		s.depot.withdraw(s)
+// Wake implements route.Network.
+func (d *driver) Wake() {
+	select {
+	case d.news <- struct{}{}:
+	default:
 	}
 }
 
-func (s *stream) Release(frame []byte) {
-	if s.depot == nil { // a bundle's replies are copies
-		transport.Release(frame)
-	}
-	if s.lent != nil {
-		<-s.lent
+func (d *driver) flushLater(session transport.Flusher) {
+	if !slices.Contains(d.unflushed, session) {
+		d.unflushed = append(d.unflushed, session)
 	}
 }
 
-var errDeclined = errors.New("the brief call was declined")
-
-// Answered implements transport.BriefCaller.
-func (s *stream) Answered(frame []byte) { s.post(frame, nil) }
-
-// Declined implements transport.BriefCaller.
-func (s *stream) Declined() { s.post(nil, errDeclined) }
-
-// open makes the call on a connection of its own.
-func (s *stream) open() {
-	ctx, cancel := context.WithCancel(s.driver.ctx)
-	if s.cancel = cancel; s.call.Method == protocol.MethodScan {
-		s.lent = make(chan struct{}, framesAhead)
-	}
-	// If the client has closed, step ends the operation.
-	s.driver.client.spawn(func() {
-		if err := s.read(ctx); err != nil {
-			s.post(nil, err)
-		}
-	})
-}
-
-func (s *stream) read(ctx context.Context) error {
-	client := s.driver.client
-	reply, err := client.pool.Call(ctx, s.call.Addr, s.call.Method, s.call.Request)
-	if err != nil {
-		return err
-	}
-	defer reply.Close()
-	for {
-		frame, err := reply.Take()
-		if err != nil {
-			return err
-		}
-		if s.lent == nil {
-			reply.Close() // so that the next call finds the connection free
-			s.post(frame, nil)
-			return nil
-		}
-		select {
-		case s.lent <- struct{}{}:
-			s.post(frame, nil)
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-client.closed.Done():
-			return ErrClosed
-		}
-	}
-}
-
-func (s *stream) post(frame []byte, err error) {
-	d := s.driver
-	e := event{stream: s, at: d.client.now(), frame: frame, err: err}
+func (d *driver) post(e event) {
 	d.mu.Lock()
 	d.events = append(d.events, e)
 	first := len(d.events) == 1
 	d.mu.Unlock()
 	if first {
-		select {
-		case d.news <- struct{}{}:
-		default:
-		}
+		d.Wake()
 	}
 }
 
-var errCutShort = errors.New("the reply was cut short")
-
 func (e event) deliver() {
-	call := e.stream.call
 	switch {
 	case e.err == nil:
-		call.Deliver(e.at, e.frame)
-	case errors.Is(e.err, errDeclined):
-		if !e.stream.closed {
-			e.stream.open()
-		}
+		e.call.Deliver(e.at, e.frame)
 	case errors.Is(e.err, transport.ErrDenied):
-		call.Fail(route.Denied, e.err)
+		e.call.Fail(route.Denied, e.err)
+	case errors.Is(e.err, transport.ErrOverloaded):
+		e.call.Fail(route.Busy, e.err)
 	case errors.Is(e.err, transport.ErrNotSent):
-		call.Fail(route.NotSent, e.err)
-	case errors.Is(e.err, io.EOF):
-		call.Fail(route.Broken, errCutShort)
+		e.call.Fail(route.NotSent, e.err)
 	default:
-		call.Fail(route.Broken, e.err)
+		e.call.Fail(route.Broken, e.err)
 	}
 }
 
@@ -204,10 +103,10 @@ func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
 	}
 	d.deliverEvents()
 	op.Step(d.client.now())
-	for _, shared := range d.unpushed {
-		shared.Push()
+	for _, session := range d.unflushed {
+		session.Flush()
 	}
-	d.unpushed = d.unpushed[:0]
+	d.unflushed = d.unflushed[:0]
 }
 
 func (d *driver) deliverEvents() {

@@ -52,11 +52,6 @@ func newFake(t testing.TB, nodes int, security transport.Security) *fake {
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{
 			Security: security,
-			Briefs: func(calls []transport.BriefCall) {
-				for _, c := range calls {
-					go f.answerBrief(call{t.Context(), node, c.Method, slices.Clone(c.Request)}, c.Reply)
-				}
-			},
 			Calls: func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
 				frames, err := (*f.handler.Load())(call{ctx, node, method, request})
 				for i, frame := range frames {
@@ -82,16 +77,6 @@ func newFake(t testing.TB, nodes int, security transport.Security) *fake {
 		}
 	})
 	return f
-}
-
-func (f *fake) answerBrief(c call, reply transport.BriefReply) {
-	switch frames, err := (*f.handler.Load())(c); {
-	case len(frames) > 0:
-		reply.Answer(routetest.Brief(frames))
-	case !errors.Is(err, errStall):
-		reply.Decline()
-	}
-	reply.Flush()
 }
 
 // errStall makes a node fall silent until its caller hangs up.

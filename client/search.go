@@ -79,10 +79,12 @@ type hopRecorder struct {
 	heard  []cluster.Route
 }
 
-func (r *hopRecorder) Start(call *route.Call) route.Stream {
+func (r *hopRecorder) Open(call *route.Call) route.Stream {
 	r.hops = append(r.hops, Hop{Node: Node{Addr: call.Addr}})
-	return &recordedStream{Stream: r.driver.Start(call), recorder: r, hop: len(r.hops) - 1, began: r.driver.client.now()}
+	return &recordedStream{Stream: r.driver.Open(call), recorder: r, hop: len(r.hops) - 1, began: r.driver.client.now()}
 }
+
+func (r *hopRecorder) Wake() { r.driver.Wake() }
 
 type recordedStream struct {
 	route.Stream

@@ -21,9 +21,10 @@ type Gate struct {
 	epoch   time.Time
 	refused [flow.Classes]atomic.Int64
 
-	mu      sync.Mutex
-	queue   flow.Queue[waiter]
-	running int
+	mu    sync.Mutex
+	queue flow.Queue[waiter]
+	// running counts the turns, and starting those of them that have yet to look at the queue.
+	running, starting int
 }
 
 // waiter is a job, or a goroutine that waits to be told that it has a core.
@@ -42,21 +43,27 @@ type JobFunc func(*Turn)
 func (f JobFunc) Run(t *Turn) { f(t) }
 
 // NewGate returns a gate for all the cores that the process may use.
-func NewGate() *Gate { return &Gate{cores: runtime.GOMAXPROCS(0), epoch: time.Now()} }
+func NewGate() *Gate { return &Gate{cores: runtime.GOMAXPROCS(0), epoch: time.Now().Add(-time.Second)} }
 
 func (g *Gate) now() time.Duration { return time.Since(g.epoch) }
 
 // Busy is the door: it returns zero if new work may come in, and otherwise when to try again.
 // Ask before spending anything on a request. Work that has come in is never turned out.
 func (g *Gate) Busy(class flow.Class) (retryAfter time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.queue.Len() > 0 {
-		if retryAfter = g.queue.Busy(g.now(), class); retryAfter > 0 {
-			g.Refuse(class)
-		}
+	if retryAfter = g.Load(class).RetryAfter; retryAfter > 0 {
+		g.Refuse(class)
 	}
 	return retryAfter
+}
+
+// Load returns how far behind a class is.
+func (g *Gate) Load(class flow.Class) flow.Load {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.queue.Len() == 0 {
+		return flow.Load{}
+	}
+	return g.queue.Load(g.now(), class)
 }
 
 // Refuse counts work that was turned away for another reason.
@@ -71,9 +78,9 @@ func (g *Gate) Go(class flow.Class, job Job) {
 	g.queue.Push(g.now(), class, waiter{job: job})
 	// Short jobs that come together share one goroutine, and so one write to each client.
 	const smallBatch = 16
-	start := g.running < g.cores && (g.running == 0 || class != flow.Small || g.queue.Len() > smallBatch*g.running)
+	start := g.running < g.cores && (class != flow.Small || g.queue.Len() > smallBatch*g.starting)
 	if start {
-		g.running++
+		g.running, g.starting = g.running+1, g.starting+1
 	}
 	g.mu.Unlock()
 	if start {
@@ -164,6 +171,8 @@ func (t *Turn) next() (Job, flow.Class, bool) {
 	defer g.mu.Unlock()
 	if t.began > 0 {
 		g.queue.Charge(t.class, g.now()-t.began)
+	} else {
+		g.starting--
 	}
 	w, class, ok := g.queue.Pop()
 	if !ok {

@@ -54,7 +54,7 @@ func TestTheDoorShutsOnlyForTheClassThatWaits(t *testing.T) {
 	g.cores = 1
 	turn, ran := g.Enter(flow.Write), make(chan struct{})
 	g.Go(flow.Scan, JobFunc(func(*Turn) { close(ran) }))
-	time.Sleep(2 * flow.QueueTarget)
+	time.Sleep(3 * flow.QueueTarget)
 	if g.Busy(flow.Scan) == 0 || g.Busy(flow.Write) != 0 || g.Refused(flow.Scan) != 1 {
 		t.Error("want only scans refused")
 	}

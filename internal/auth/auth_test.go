@@ -88,7 +88,6 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodScan:   "read admin node",
 		protocol.MethodStatus: "read admin node",
 		protocol.MethodWrite:  "write admin node",
-		protocol.MethodBundle: "write admin node",
 		protocol.MethodInit:   "admin node",
 		protocol.MethodLeave:  "admin node",
 		protocol.MethodForget: "admin node",

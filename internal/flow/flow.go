@@ -37,8 +37,8 @@ func (c Class) String() string { return classNames[c] }
 var shares = [Classes]time.Duration{Write: 8, Small: 8, Scan: 4, Bulk: 1, Handshake: 2}
 
 const (
-	// QueueTarget is how long work may wait for a core before more of its class is turned away.
-	QueueTarget = 40 * time.Millisecond
+	// QueueTarget is how long work may wait for a core before its clients are asked to slow down. At twice that, more is refused.
+	QueueTarget = 25 * time.Millisecond
 	// Late is a wait that only a queue explains.
 	Late = 100 * time.Millisecond
 	// Silence is how long a node may leave calls unanswered before a client acts without regard to its Budget.
@@ -55,6 +55,14 @@ const (
 	// minBacklog is the bytes of writes that a node takes on however slow they are.
 	minBacklog = 1 << 20
 )
+
+// Report comes with each answer.
+type Report struct {
+	// Explained is the part of the wait that was spent in the node, or on purpose. The rest is distance, and queues on the way.
+	Explained time.Duration
+	// Congested is from the node's Load.
+	Congested bool
+}
 
 // Backoff returns the pause after so many failures. It doubles from base, and
 // chance, in [0, 1), spreads it over its upper half.

@@ -34,7 +34,8 @@ func TestOnlyAClassWhoseQueueStandsIsBusy(t *testing.T) {
 	for i := range 1000 {
 		q.Push(0, Scan, i)
 	}
-	if q.Busy(QueueTarget, Scan) != 0 || q.Busy(2*QueueTarget, Scan) != 2*QueueTarget || q.Busy(2*QueueTarget, Write) != 0 {
+	if q.Load(QueueTarget, Scan) != (Load{}) || q.Load(2*QueueTarget, Scan) != (Load{Congested: true}) ||
+		q.Load(3*QueueTarget, Scan).RetryAfter != 3*QueueTarget || q.Load(3*QueueTarget, Write) != (Load{}) {
 		t.Error("want only scans refused, and only after the target")
 	}
 	for i := range 1000 {
@@ -42,7 +43,7 @@ func TestOnlyAClassWhoseQueueStandsIsBusy(t *testing.T) {
 			t.Fatalf("got %d in place %d", work, i)
 		}
 	}
-	if _, _, ok := q.Pop(); ok || q.Busy(time.Hour, Scan) != 0 {
+	if _, _, ok := q.Pop(); ok || q.Load(time.Hour, Scan).Congested {
 		t.Error("an empty queue is busy")
 	}
 }
@@ -52,7 +53,7 @@ func TestAStuckRangeDoesNotMakeItsNodeBusy(t *testing.T) {
 	b.Begin(10 * minBacklog)
 	b.Begin(100)
 	b.End(time.Second, time.Second-ms, 100, true)
-	if b.Busy(time.Second+ms) != 0 || b.Busy(2*time.Second) == 0 {
+	if b.Load(time.Second+ms).Congested || b.Load(2*time.Second).RetryAfter == 0 {
 		t.Error("want it busy only once no write is prompt")
 	}
 }
@@ -88,8 +89,7 @@ func TestPercentileSettles(t *testing.T) {
 // link is a window in front of something that does one call a millisecond.
 type link struct {
 	Window
-	now    time.Duration
-	random *rand.Rand
+	now time.Duration
 	// out is in order of service, and all in order of arrival.
 	out, all []*trip
 }
@@ -102,7 +102,7 @@ type trip struct {
 
 func (l *link) begin() {
 	trip := &trip{began: l.now}
-	trip.Ticket = Ticket{Deadline: l.now + 3*time.Second, Luck: l.random.Float64(), Wake: func() {
+	trip.Ticket = Ticket{Deadline: l.now + 3*time.Second, Fate: new(Fate), Wake: func() {
 		trip.sent, l.out = l.now, append(l.out, trip)
 	}}
 	if l.all = append(l.all, trip); !l.Enter(l.now, &trip.Ticket) {
@@ -123,7 +123,7 @@ func (l *link) run(length time.Duration, perMs float64) (begun []*trip) {
 		if len(l.out) > 0 {
 			trip := l.out[0]
 			l.out, trip.ended = l.out[1:], l.now
-			l.Answered(l.now, trip.sent, l.now-trip.sent)
+			l.Answered(l.now, trip.sent, l.now-trip.sent, false)
 			if l.Leave(l.now, &trip.Ticket); perMs == 0 {
 				l.begin()
 			}
@@ -138,7 +138,7 @@ func (l *link) run(length time.Duration, perMs float64) (begun []*trip) {
 	return l.all[first:]
 }
 
-func newLink() *link { return &link{now: time.Minute, random: rand.New(rand.NewPCG(1, 2))} }
+func newLink() *link { return &link{now: time.Minute} }
 
 func within(trips []*trip, limit time.Duration) int {
 	return len(slices.DeleteFunc(slices.Clone(trips), func(t *trip) bool { return t.ended == 0 || t.ended-t.began > limit }))

@@ -25,12 +25,27 @@ type job[T any] struct {
 	since time.Duration
 }
 
-// Busy returns zero if new work of the class should be taken on, and otherwise when to try again.
-func (q *Queue[T]) Busy(now time.Duration, c Class) (retryAfter time.Duration) {
-	if k := &q.classes[c]; k.first < len(k.jobs) && now-k.jobs[k.first].since > QueueTarget {
-		return min(now-k.jobs[k.first].since, MaxPause)
+// Load returns how far behind a class is.
+func (q *Queue[T]) Load(now time.Duration, c Class) Load {
+	if k := &q.classes[c]; k.first < len(k.jobs) {
+		return loadOf(now-k.jobs[k.first].since, QueueTarget)
 	}
-	return 0
+	return Load{}
+}
+
+// Load is what a node tells its clients of one class of work.
+type Load struct {
+	// Congested goes with each answer, so that windows narrow before anything need be refused.
+	Congested bool
+	// RetryAfter, unless zero, means that new work is refused at the door.
+	RetryAfter time.Duration
+}
+
+func loadOf(wait, target time.Duration) Load {
+	if wait > 2*target {
+		return Load{true, min(wait, MaxPause)}
+	}
+	return Load{Congested: wait > target}
 }
 
 // Push adds work that has been taken on.
@@ -63,7 +78,7 @@ func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
 
 // Charge notes time that a class has had a core.
 func (q *Queue[T]) Charge(c Class, took time.Duration) {
-	q.classes[c].used += min(took, QueueTarget) / shares[c] // more is a pause of the process
+	q.classes[c].used += min(took, Late) / shares[c] // more is a pause of the process
 }
 
 // Len returns how much work is waiting.
@@ -77,13 +92,12 @@ type Backlog struct {
 	promptAt time.Duration
 }
 
-// Busy returns zero if another write should be taken on, and otherwise when to try again.
-// While any write is prompt, the slow ones wait for a range of their own and not for this node.
-func (b *Backlog) Busy(now time.Duration) (retryAfter time.Duration) {
-	if wait := b.done.timeFor(float64(b.bytes)); b.bytes > minBacklog && wait > Late && now-b.promptAt > Late {
-		return min(wait, MaxPause)
+// Load returns how far behind writes are. While any is prompt, the slow ones wait for a range of their own and not for this node.
+func (b *Backlog) Load(now time.Duration) Load {
+	if b.bytes <= minBacklog || now-b.promptAt <= Late {
+		return Load{}
 	}
-	return 0
+	return loadOf(b.done.timeFor(float64(b.bytes)), Late)
 }
 
 // Begin notes a write that has been taken on.

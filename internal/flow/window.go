@@ -3,7 +3,7 @@ package flow
 import "time"
 
 // Window bounds the calls that a client has out, as TCP's congestion window does: prompt
-// answers widen it by a step, and a busy node or late answers narrow it by a share (AIMD).
+// answers widen it by a step, and a congested node or late answers narrow it by a share (AIMD).
 // The rest wait in line, first come first served. The zero value is ready to use.
 //
 // If more comes than can ever be served, that line would make every call as late as its
@@ -11,34 +11,48 @@ import "time"
 // go by a short express line, and the old one gets what room they leave (adaptive LIFO).
 type Window struct {
 	// width is zero until the first use.
-	width         float64
-	open          int
-	express, line list
-	answers       meter
+	width float64
+	// out has the tickets that hold places, oldest first.
+	out, express, line list
+	answers            meter
 	// oldUntil is a while after the line was last seen to have used a third of its time.
 	oldUntil time.Duration
 
-	// The latest answer, the latest that was prompt, and the latest narrowing.
-	heardAt, promptAt, narrowedAt time.Duration
+	heardAt, narrowedAt, congestedUntil time.Duration
+	// Calls that left before overtakenFrom have been passed by a prompt answer.
+	overtakenFrom time.Duration
+	// lateShare is that of recent answers.
+	lateShare float64
 }
 
 // Ticket is one place in a Window, or in its line.
 type Ticket struct {
 	// Deadline is when its holder gives up.
 	Deadline time.Duration
-	// Luck, in [0, 1), decides who goes by the express line. All calls of one
-	// operation have the same, so that they are served or passed over together.
-	Luck float64
+	// Fate belongs to the operation, and is shared by all its tickets.
+	Fate *Fate
 	// Wake is called when a ticket that had to wait is granted.
 	Wake func()
 
+	// since is when it joined its list.
 	since      time.Duration
 	granted    bool
 	list       *list
 	prev, next *Ticket
 }
 
-// Granted reports whether the ticket has its place.
+// Fate is how an operation fared at the first overloaded Window that it met. The others
+// follow that, so that little is spent on operations which will not be served whole.
+type Fate uint8
+
+// The fates.
+const (
+	Undecided Fate = iota
+	Favoured
+	PassedOver
+)
+
+// Granted reports whether the ticket has had its place.
 func (t *Ticket) Granted() bool { return t.granted }
 
 // Enter gives the ticket a place, or puts it in line, and then it must Leave.
@@ -47,7 +61,7 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	if w.width == 0 {
 		w.width = firstWidth
 	}
-	if w.open == 0 {
+	if w.out.size == 0 && w.Waiting() == 0 {
 		w.heardAt = now // nothing was owed
 	}
 	// With no answers at all, this is an outage or a client too far behind to hear any.
@@ -55,20 +69,24 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	if silent && now-w.narrowedAt > Late {
 		w.narrow(now)
 	}
+	w.Advance(now)
 	t.since = now
 	if oldest := w.line.first; oldest != nil && now-oldest.since > (oldest.Deadline-oldest.since)/3 {
 		w.oldUntil = now + Memory
 	}
 	switch {
-	case float64(w.open) < w.width:
-		w.open, t.granted = w.open+1, true
+	case float64(w.out.size) < w.width:
+		w.place(now, t)
 	case w.line.size == 0 || now >= w.oldUntil:
 		w.line.push(t)
-	case float64(w.express.size) < w.width*(1-t.Luck/2)/2:
+	case *t.Fate == Undecided && w.express.size < int(w.width)/2, *t.Fate == Favoured && w.express.size < 2*int(w.width):
+		*t.Fate = Favoured
 		w.express.push(t)
 	case !silent && now+w.answers.timeFor(float64(w.Waiting())) > t.Deadline:
+		*t.Fate = PassedOver
 		return false
 	default:
+		*t.Fate = PassedOver
 		w.line.push(t)
 	}
 	return true
@@ -76,17 +94,27 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
+	if t.list == &w.out {
+		w.answers.add(now, 1)
+	}
 	if t.list != nil {
 		t.list.remove(t)
-	} else if t.granted {
-		w.open, t.granted = w.open-1, false
-		w.answers.add(now, 1)
-		w.grant(now)
+		w.Advance(now)
 	}
 }
 
-func (w *Window) grant(now time.Duration) {
-	for float64(w.open) < w.width {
+func (w *Window) place(now time.Duration, t *Ticket) {
+	t.granted, t.since = true, now
+	w.out.push(t)
+}
+
+// Advance grants the places that are free. Those who wait should call it now and then, since a call loses its
+// place when it has been silent for longer than others are: one that waits for a dead range must not keep others out.
+func (w *Window) Advance(now time.Duration) {
+	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > Silence && t.since < w.overtakenFrom); t = w.out.first {
+		w.out.remove(t)
+	}
+	for float64(w.out.size) < w.width {
 		t := w.express.first
 		if t == nil {
 			t = w.line.first
@@ -96,45 +124,51 @@ func (w *Window) grant(now time.Duration) {
 		}
 		// One that is nearly out of time would only waste its place, so it waits for its end.
 		if t.list.remove(t); t.Deadline-now > min(Late, (t.Deadline-t.since)/3) {
-			w.open, t.granted = w.open+1, true
+			if w.place(now, t); *t.Fate == PassedOver {
+				*t.Fate = Favoured
+			}
 			t.Wake()
 		}
 	}
 }
 
-// Answered notes the answer to a call that was sent at sentAt, and was held up for delay by queues.
-func (w *Window) Answered(now, sentAt, delay time.Duration) {
-	if w.heardAt = now; delay > Late {
-		// Any prompt answer shows that the late ones share no queue with the rest.
-		if now-w.promptAt > Late && sentAt > w.narrowedAt {
+// Answered notes the answer to a call that was sent at sentAt, and was held up for delay on its way.
+// congested is the node's word that it will soon be busy, as with TCP's explicit congestion notification.
+func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
+	if w.heardAt = now; congested {
+		w.congestedUntil = now + Memory
+	}
+	if congested || delay > Late {
+		// While some answers are prompt, the late ones share no queue with the rest.
+		if w.lateShare += (1 - w.lateShare) / 16; (congested || w.lateShare > 0.8) && sentAt > w.narrowedAt {
 			w.narrow(now)
 		}
 		return
 	}
-	if w.promptAt = now; 2*float64(w.open) < w.width {
+	w.lateShare, w.overtakenFrom = w.lateShare*15/16, max(w.overtakenFrom, sentAt+1)
+	if 2*float64(w.out.size) < w.width {
 		return // a window that is hardly used proves nothing about a wider one
 	}
-	if delay < Late/4 && (w.narrowedAt == 0 || now-w.narrowedAt > Memory) {
+	if delay < Late/4 && now >= w.congestedUntil {
 		w.width++
 	} else {
-		w.width += minWidth / w.width
+		w.width += 2 / w.width
 	}
-	w.grant(now)
+	w.Advance(now)
 }
 
-// Refused notes that a call sent at sentAt found its node busy.
-func (w *Window) Refused(now, sentAt time.Duration) {
-	if w.heardAt = now; sentAt > w.narrowedAt {
-		w.narrow(now)
+// Refused notes that a call sent at sentAt found its node busy. Its ticket keeps its place.
+func (w *Window) Refused(now, sentAt time.Duration, t *Ticket) {
+	if t.list == &w.out {
+		w.out.remove(t)
+		w.place(now, t)
 	}
+	w.Answered(now, sentAt, 0, true)
 }
 
 func (w *Window) narrow(now time.Duration) {
-	w.width, w.narrowedAt = max(min(w.width, float64(w.open))*3/4, minWidth), now
+	w.width, w.narrowedAt = max(min(w.width, float64(w.out.size))*3/4, minWidth), now
 }
-
-// Open returns how many places are taken.
-func (w *Window) Open() int { return w.open }
 
 // Waiting returns how many tickets are in line.
 func (w *Window) Waiting() int { return w.express.size + w.line.size }

@@ -23,9 +23,9 @@ func StartMending(repair *replica.Repair) *Mending {
 	return &Mending{hole: repair.Hole, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
 }
 
-// Request returns the encoded protocol.CopyRequest for the source.
+// Request returns the encoded protocol.CopyRequest for what is left.
 func (m *Mending) Request() []byte {
-	request := protocol.CopyRequest{Span: m.hole.Span, Since: m.hole.Since, Through: m.hole.Through}
+	request := protocol.CopyRequest{Span: keys.Span{Start: m.next, End: m.hole.Span.End}, Since: m.hole.Since, Through: m.hole.Through}
 	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
 	return encoded
 }
@@ -49,6 +49,9 @@ func (m *Mending) Take(data []byte) (last bool, err error) {
 	m.next = frame.Covered.End
 	return frame.Last, nil
 }
+
+// Filled reports whether the whole hole has been.
+func (m *Mending) Filled() bool { return m.next == m.hole.Span.End }
 
 // Progressed reports whether any of the hole has been filled.
 func (m *Mending) Progressed() bool { return m.next != m.hole.Span.Start }

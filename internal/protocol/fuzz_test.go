@@ -25,7 +25,6 @@ func samples() []message {
 		&ScanRequest{Digest: &digest.Spec{}}, &CopyRequest{}, &ScanFrame{Route: &routes[0]},
 		&InitRequest{}, &StatusReply{Status: Status{Problems: []string{"a"}}}, &LeaveReply{},
 		&ForgetRequest{Seats: make([]ForgottenSeat, 1)}, &InspectRequest{}, &InspectReply{Near: routes},
-		&BundleRequest{Writes: []BundledWrite{{Request: []byte{1}}}}, &BundleReply{Replies: [][]byte{{1}}},
 	}
 }
 

@@ -26,7 +26,6 @@ const (
 	MethodLeave                     // nothing: LeaveReply
 	MethodForget                    // ForgetRequest: Fault
 	MethodInspect                   // InspectRequest: InspectReply
-	MethodBundle                    // BundleRequest: BundleReply
 	MethodRoster                    // RosterRequest: RosterReply
 	MethodResent                    // ResentRequest: Fault
 )

@@ -10,8 +10,15 @@ import (
 //msgp:tuple ScanRequest CopyRequest ScanFrame
 //msgp:limit arrays:65536
 
-// ScanRequest asks a keeper for the selected points of one range. The range
-// must hold Selection.Span.Start; the reply stops where the range ends.
+// A reply ends with the frame that takes it past the size asked for, and the caller asks again for any keys that are left.
+const (
+	// SmallReplyBytes is the most for a scan of class flow.Small. A meter's day is about a fifth of it.
+	SmallReplyBytes = 56 << 10
+	MaxReplyBytes   = 1 << 20
+)
+
+// ScanRequest asks a keeper for the selected points of one range. The range must
+// hold Selection.Span.Start; the reply stops where the range ends, if not before.
 type ScanRequest struct {
 	Range cluster.RangeID
 	// Generation is that of the sender's route.
@@ -19,6 +26,8 @@ type ScanRequest struct {
 	Selection  keys.Selection
 	// Digest, if set, asks for frames that hold a digest of exactly their Covered keys, and no chunk.
 	Digest *digest.Spec
+	// Bytes bounds the reply. Zero is MaxReplyBytes.
+	Bytes uint32
 }
 
 // CopyRequest asks a present or former keeper for history, without a read

@@ -15,6 +15,9 @@ const (
 	MaxRequestBytes = 8 << 20
 )
 
+// WideNodes is how many nodes a write must be waiting on to count as wide.
+const WideNodes = 8
+
 // WriteRequest carries the pieces of one write that one node is thought to lead.
 //
 // A writer is a random id with one write outstanding. Each range remembers the
@@ -23,7 +26,11 @@ const (
 // a split is cut at the new boundary and keeps its Sequence.
 type WriteRequest struct {
 	Writer, Sequence uint64
-	Pieces           []WritePiece
+	// Nodes is how many nodes the whole write is waiting on.
+	Nodes uint32
+	// Relay asks a seat that does not lead to pass its pieces to the leader, which the sender cannot reach.
+	Relay  bool
+	Pieces []WritePiece
 }
 
 // WritePiece is the part of a write that falls in one range. It is saved whole or not at all.
@@ -59,4 +66,6 @@ type WriteResult struct {
 	// Unregistered lists the series that need a directory entry, by their
 	// position among the batch's series.
 	Unregistered []uint32
+	// Relayed says that this is the leader's answer, and that the node which gave it does not lead.
+	Relayed bool
 }

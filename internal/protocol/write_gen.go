@@ -167,10 +167,12 @@ func (z *WriteReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint32(o, z.Nodes)
+	o = msgp.AppendBool(o, z.Relay)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
 	for za0001 := range z.Pieces {
 		o, err = z.Pieces[za0001].MarshalMsg(o)
@@ -190,8 +192,8 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
@@ -202,6 +204,16 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	z.Nodes, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nodes")
+		return
+	}
+	z.Relay, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Relay")
 		return
 	}
 	var zb0002 uint32
@@ -232,7 +244,7 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Pieces {
 		s += z.Pieces[za0001].Msgsize()
 	}
@@ -242,8 +254,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -254,6 +266,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unregistered {
 		o = msgp.AppendUint32(o, z.Unregistered[za0001])
 	}
+	o = msgp.AppendBool(o, z.Relayed)
 	return
 }
 
@@ -265,8 +278,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -301,12 +314,17 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Relayed, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Relayed")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size))
+	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }

@@ -91,9 +91,6 @@ func TestWideWritesHaveASlowerWaveThatOthersDoNotWaitFor(t *testing.T) {
 	if _, now := h.NeedsSync(); !now {
 		t.Error("the sync still waits, and so do reads")
 	}
-	if linger := h.Linger(); linger <= 0 || h.now+linger > began+maxWidePace*3/4 {
-		t.Errorf("a client that lingers for %v may miss the wave", linger)
-	}
 	large := []Write{{Nodes: 100, Write: rangestate.Write{Batch: make([]byte, smallPieceBytes)}}}
 	if !h.mayPropose(&seat{host: h}, append(wide, narrow...)) || !h.mayPropose(&seat{host: h}, large) {
 		t.Error("a narrow write or a large piece waits")

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"time"
 
+	"meterline/internal/flow"
 	"meterline/internal/protocol"
 )
 
@@ -38,17 +39,24 @@ type Operation interface {
 
 // Network carries the calls of one operation.
 type Network interface {
-	// Start sends a call without waiting. Its outcome arrives later, never from
-	// inside Start, through Call.Deliver and Call.Fail.
-	Start(*Call) Stream
+	// Open prepares a call, and sends nothing. Its outcome arrives through Call.Deliver and
+	// Call.Fail, never from inside a method of the Network or the Stream.
+	Open(*Call) Stream
+	// Wake asks for a step soon. Any goroutine may call it, and it must not block.
+	Wake()
 }
 
 // Stream is the network's side of a call.
 type Stream interface {
-	// Release gives back a delivered frame, perhaps after Close. A network
-	// bounds memory by delivering only a few frames ahead of those released.
+	// Send sends the request by the end of this step.
+	Send()
+	// SendAfter is for a call that had to wait, or goes again. Any goroutine may call it.
+	SendAfter(pause time.Duration)
+	// Withdraw stops the request from being sent, and reports whether no node has it.
+	Withdraw() (unsent bool)
+	// Release gives back a delivered frame, perhaps after Close.
 	Release(frame []byte)
-	// Close says that no more frames are wanted.
+	// Close says that nothing more is to be sent, and no more frames are wanted.
 	Close()
 }
 
@@ -63,6 +71,8 @@ const (
 	NotSent
 	// Denied: the node turned down the credentials, and did not act.
 	Denied
+	// Busy: the node, or the line for it, had no room in time. It did not act.
+	Busy
 )
 
 // Call is one request and what has come of it so far.
@@ -71,28 +81,21 @@ type Call struct {
 	Method protocol.Method
 	// Request is never changed or reused.
 	Request []byte
-	// Brief marks a scan that is likely to be small. The network may ask for its first frame alone.
-	Brief bool
-	// Nodes is how many nodes a write is calling. The network may bundle those of wide writes.
-	Nodes int
+	Class   flow.Class
+	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
+	Unhurried bool
 
+	env     *env
 	stream  Stream
 	started time.Duration
-	// latency is the wait for the first frame, once answered.
-	latency  time.Duration
-	answered bool
-	// silent means that the call counts in its node's window.
-	silent bool
-	// backlogged means that it counts in the client's backlog.
-	backlogged bool
+	paced
+	// answeredAt is when the first frame came, or zero.
+	answeredAt time.Duration
 	closed     bool
 	frames     [][]byte
 	err        error
 	failure    Failure
 }
-
-// Wide reports whether the call is one of many that a write makes.
-func (c *Call) Wide() bool { return c.Nodes >= protocol.WideNodes }
 
 // Deliver hands over the next reply frame, which must stay intact until released.
 func (c *Call) Deliver(now time.Duration, frame []byte) {
@@ -100,8 +103,9 @@ func (c *Call) Deliver(now time.Duration, frame []byte) {
 		c.stream.Release(frame)
 		return
 	}
-	if !c.answered {
-		c.answered, c.latency = true, now-c.started
+	if c.answeredAt == 0 {
+		c.answeredAt = now
+		c.Heard(now, flow.Report{})
 	}
 	c.frames = append(c.frames, frame)
 }
@@ -126,18 +130,21 @@ func (c *Call) take() ([]byte, bool) {
 // ended reports whether a call with one reply frame has its outcome.
 func (c *Call) ended() bool { return len(c.frames) > 0 || c.err != nil }
 
-// reaskAfter is when a node that is silent on a read may be asked again, in
-// case it is only the connection that has died.
+// reaskAfter is when a node that is silent on a read may be asked again, in case it has lost the call.
 const reaskAfter = 750 * time.Millisecond
 
-// awaited reports whether the call went to addr less than limit ago.
+// awaited reports whether the call is for addr, and has yet to leave or left less than limit ago.
 func (c *Call) awaited(addr string, now, limit time.Duration) bool {
-	return c.Addr == addr && now < c.started+limit
+	if c.Addr != addr || now < c.started+limit {
+		return c.Addr == addr
+	}
+	sentAt, _ := c.env.router.progress(c)
+	return sentAt == 0 || now < sentAt+limit
 }
 
 // blamesNode reports whether the call failed, and not by the caller's own doing.
 func (c *Call) blamesNode() bool {
-	return c.err != nil && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
+	return c.err != nil && c.failure != Busy && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
 }
 
 type decoder interface {

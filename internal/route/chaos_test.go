@@ -142,6 +142,7 @@ func (c *chaos) damaged(call *route.Call) reply {
 
 func runChaos(t *testing.T, seed uint64) (calls int, outcomes map[error]int) {
 	c := &chaos{world: newWorld(t, seed, 8)}
+	c.cluster.Relays = true
 	c.restartClient(route.Config{MaxRoutes: []int{6, 1000}[seed%2], Seeds: c.addrs[:3]})
 	c.serve = c.unreliable
 	c.delay = func(string) time.Duration { return time.Duration(c.rand.ExpFloat64() * float64(ms)) }

@@ -8,16 +8,11 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
-	"meterline/internal/protocol"
 )
 
 // maxSleep bounds the time between steps, so that a longer one must be a pause
 // of this process and is not held against the cluster.
 const maxSleep = 250 * time.Millisecond
-
-// maxRetryPause bounds the wait between rounds in which every node has failed. In an
-// outage all queries retry, and their calls must not take the CPU that recovery needs.
-const maxRetryPause = 500 * time.Millisecond
 
 // env is what all parts of one operation share.
 type env struct {
@@ -29,9 +24,13 @@ type env struct {
 	// that a slow reader never makes a range look stuck.
 	waited  time.Duration
 	waiting bool
-	// slowness is added to the waits before another node is asked, which would otherwise swamp a slow cluster or client.
-	slowness time.Duration
-	trace    Trace
+	// deadline is the last time for a write to send. A query has patience in its place.
+	deadline time.Duration
+	entrance entrance
+	admitted bool
+	// legs counts those stepped in this step, and legsBefore in the last.
+	legs, legsBefore int
+	trace            Trace
 	// draining means that the blocks in frames are not wanted.
 	draining bool
 	// The latest brief scan of points went to briefTo, at briefAt.
@@ -71,6 +70,7 @@ func (e *env) begin(now time.Duration) {
 		e.waited += min(now-e.now, 2*maxSleep)
 	}
 	e.now, e.wake, e.waiting = now, now+maxSleep, true
+	e.legs, e.legsBefore = 0, e.legs
 }
 
 // due reports whether t has come, and if not asks to be stepped then.
@@ -89,18 +89,15 @@ func (e *env) impatient(since time.Duration) bool {
 	return e.due(e.now + since + e.router.patience - e.waited)
 }
 
-func (e *env) start(addr string, method protocol.Method, request msgp.Marshaler) *Call {
-	return e.send(&Call{Addr: addr, Method: method}, request)
-}
-
 func (e *env) send(call *Call, request msgp.Marshaler) *Call {
 	body, err := request.MarshalMsg(nil)
 	if err != nil {
 		panic(fmt.Sprintf("route: encoding %T: %v", request, err))
 	}
-	call.Request, call.started = body, e.now
-	e.router.callStarted(call)
-	call.stream = e.net.Start(call)
+	call.Request, call.started, call.env = body, e.now, e
+	if call.stream = e.net.Open(call); e.enter(call) {
+		call.stream.Send()
+	}
 	return call
 }
 
@@ -113,10 +110,4 @@ func (e *env) end(call *Call) {
 	call.frames, call.closed = nil, true
 	call.stream.Close()
 	e.router.callEnded(e.now, call)
-}
-
-// backoff returns a jittered pause that doubles with each failure, from base up to limit.
-func (e *env) backoff(base, limit time.Duration, failures int) time.Duration {
-	pause := min(base<<min(failures, 16), limit)
-	return pause/2 + e.router.jitter(pause/2)
 }

@@ -1,11 +1,11 @@
 package route
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"meterline/internal/flow"
 	"meterline/internal/protocol"
 )
 
@@ -31,8 +31,6 @@ type health struct {
 	probes []string
 	// probesDue says, without the lock, that probes is not empty.
 	probesDue atomic.Bool
-	// windowsUntil is when the last window ends.
-	windowsUntil published
 }
 
 type node struct {
@@ -45,9 +43,11 @@ type node struct {
 	strikes  int
 	probeAt  time.Duration
 	probeGap time.Duration
-	window   window
-	// wroteAt is when it last said that it had saved a piece.
-	wroteAt time.Duration
+	windows  [flow.Handshake]flow.Window
+	// distance is the least time that a call has spent on its way.
+	distance time.Duration
+	// heardAt is when it last said anything, and wroteAt that it had saved a piece.
+	heardAt, wroteAt time.Duration
 }
 
 func (h *health) node(addr string) *node {
@@ -99,8 +99,7 @@ func (n *node) cost(now time.Duration) time.Duration {
 }
 
 // pick chooses among one or more addresses, which it reorders. It takes one at
-// random unless a second looks twice as good. Those whose windows are full come
-// after the rest, and a suspect is taken only if all are.
+// random unless a second looks twice as good. A suspect is taken only if all are.
 func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -119,14 +118,6 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 	if sound == 0 {
 		return addrs[r.rand.IntN(len(addrs))], true
 	}
-	roomy := 0
-	for i, addr := range addrs[:sound] {
-		if !h.node(addr).window.full(now, 1) {
-			addrs[roomy], addrs[i] = addrs[i], addrs[roomy]
-			roomy++
-		}
-	}
-	sound = cmp.Or(roomy, sound)
 	i := r.rand.IntN(sound)
 	if sound > 1 {
 		j := (i + 1 + r.rand.IntN(sound-1)) % sound
@@ -135,6 +126,12 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 		}
 	}
 	return addrs[i], false
+}
+
+// avoids reports whether a node is a suspect.
+func (r *Router) avoids(now time.Duration, addr string) bool {
+	_, suspect := r.pick(now, []string{addr})
+	return suspect
 }
 
 // Probes returns the avoided nodes that are due a Hello. The driver sends it
@@ -163,28 +160,16 @@ func (r *Router) Reached(now time.Duration, addr string, answered bool) {
 	}
 }
 
-func (r *Router) callStarted(call *Call) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.backlog.add(call); call.Method == protocol.MethodScan {
-		n := r.health.node(call.Addr)
-		n.scans, n.window.silent, call.silent = n.scans+1, n.window.silent+1, true
-		r.hedging.earn()
-	}
-}
-
 func (r *Router) callEnded(now time.Duration, call *Call) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.backlog.settle(now, call)
-	n := r.health.node(call.Addr)
-	if call.Method == protocol.MethodScan {
-		n.scans = max(0, n.scans-1)
-		n.window.settle(call)
+	defer r.unlock(now)
+	n := call.node
+	if call.settle(now); call.Method == protocol.MethodScan {
+		n.scans--
 	}
 	if call.blamesNode() {
 		n.strike(now, suspectStrikes)
-	} else if call.answered {
+	} else if call.answeredAt > 0 {
 		n.strikes = min(n.strikes, suspectStrikes-1)
 	}
 }
@@ -193,21 +178,20 @@ func (r *Router) callEnded(now time.Duration, call *Call) {
 func (r *Router) served(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n := r.health.node(call.Addr)
+	n := call.node
 	n.strikes, n.probeGap = 0, 0
-	r.health.answered(now, &n.window, call)
-	r.backlog.settle(now, call)
-	n.measure(now, call.latency)
-	r.hedging.observe(call.latency)
+	n.measure(now, call.answeredAt-call.started)
+	r.slowRead.observe(call.answeredAt - call.sentAt)
 }
 
-// overtaken notes a call that was still silent when a later one answered.
+// overtaken notes a call that was still silent when a later one answered. One that its node has refused, or has yet to get, proves nothing.
 func (r *Router) overtaken(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n := r.health.node(call.Addr)
-	n.strike(now, 1)
-	if call.Method == protocol.MethodScan && !call.answered {
-		n.measure(now, now-call.started)
+	if call.refusals == 0 && (call.sentAt > 0 || now-call.node.heardAt > flow.Silence) {
+		call.node.strike(now, 1)
+	}
+	if call.Method == protocol.MethodScan && call.answeredAt == 0 {
+		call.node.measure(now, now-call.started)
 	}
 }

@@ -8,13 +8,16 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/digest"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
 const (
-	// maxHeldFrames stops a leg from making new calls while this many frames are unread.
-	maxHeldFrames = 4
+	// queryBytes is about the most that a query has asked for or holds unread. Its legs share that.
+	queryBytes = 4 << 20
+	// A query that has made more than bulkAfter calls gives way to shorter ones.
+	bulkAfter = 16
 	// maxOpenScans bounds the silent calls of one leg.
 	maxOpenScans = 8
 	// In one of witnessEvery rounds in which all keepers have failed, the witnesses are asked too.
@@ -22,8 +25,6 @@ const (
 	witnessEvery = 8
 	// shunTime is how long a keeper that could not serve a range is asked last for it.
 	shunTime = time.Second
-	// maxOverloads is how many keepers may refuse a new query for overload.
-	maxOverloads = 2
 )
 
 // leg fetches one stretch of a scan, as far as the cache knows from one range.
@@ -38,6 +39,8 @@ type leg struct {
 	digest    *digest.Spec
 	// brief says that the rest is likely to fit one small frame.
 	brief bool
+	// long says that a reply of the usual size has not been enough.
+	long bool
 	// follows is set for the directory.
 	follows bool
 	// start is where the leg began.
@@ -57,11 +60,12 @@ type trouble struct {
 	// quiet is when the newest call began to owe a frame.
 	quiet time.Duration
 	// held means that the reader was behind at the last step, which excuses silence.
-	held       bool
-	route      *cluster.Route
-	tried      []string
-	rounds     int
-	overloads  int
+	held   bool
+	route  *cluster.Route
+	tried  []string
+	rounds int
+	// crowded counts the keepers that had no room for it.
+	crowded    int
 	retryAt    time.Duration
 	search     *search
 	complaints complaints
@@ -90,7 +94,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	if l.fetched() {
 		return rest, nil
 	}
-	if !l.begun {
+	if l.env.legs++; !l.begun {
 		l.begun, l.since = true, l.env.waited
 	}
 	if err := errors.Join(l.receive(), l.search.collect()); err != nil || l.fetched() {
@@ -98,7 +102,7 @@ func (l *leg) step() (rest keys.Span, err error) {
 	}
 	if l.held || len(l.frames) > 0 {
 		l.held, l.quiet, l.since = len(l.frames) > 0, l.env.now, l.env.waited
-		if l.held && len(l.calls) > 0 || len(l.frames) >= maxHeldFrames {
+		if l.held && len(l.calls) > 0 || 2*l.heldBytes() > l.replyBytes() {
 			return rest, nil
 		}
 	}
@@ -123,8 +127,8 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.tried, l.retryAt = nil, 0
 	}
 	l.route = at.route
-	// Asking an overloaded range again adds to its load, so a query with nothing to lose ends at once.
-	if l.env.impatient(l.since) || l.overloads >= maxOverloads && len(l.calls) == 0 && l.env.trace.Points == 0 {
+	// A query that has returned points waits on, so that they were not read for nothing.
+	if l.env.impatient(l.since) || l.crowded >= cluster.Copies && len(l.calls) == 0 && l.env.trace.Points == 0 {
 		l.giveUp()
 	} else {
 		l.call(at)
@@ -133,6 +137,30 @@ func (l *leg) step() (rest keys.Span, err error) {
 		err = l.complaints.denial()
 	}
 	return rest, err
+}
+
+func (l *leg) heldBytes() (bytes int) {
+	for i := range l.frames {
+		bytes += len(l.frames[i].raw)
+	}
+	return bytes
+}
+
+func (l *leg) replyBytes() int {
+	if l.brief {
+		return protocol.SmallReplyBytes
+	}
+	return min(max(queryBytes/max(l.env.legs, l.env.legsBefore), protocol.SmallReplyBytes), protocol.MaxReplyBytes)
+}
+
+func (l *leg) class() flow.Class {
+	switch {
+	case l.long || l.env.trace.Scans-l.env.trace.Hedges-l.env.trace.Retries > bulkAfter:
+		return flow.Bulk
+	case l.brief:
+		return flow.Small
+	}
+	return flow.Scan
 }
 
 func sameVersion(a, b *cluster.Route) bool {
@@ -152,35 +180,33 @@ func (l *leg) call(at place) {
 	keepers := l.untried(at, buffer[:0])
 	if len(keepers) == 0 {
 		// The route may be stale, so look for a better one while waiting.
-		if len(l.calls) == 0 || l.env.due(l.quiet+maxHedgeDelay/2+l.env.slowness) {
+		if len(l.calls) == 0 || l.env.due(l.quiet+l.env.router.silence()/2) && l.unheard() {
 			l.locate()
 		}
 		if l.retryAt == 0 {
-			l.retryAt = l.env.now + l.env.backoff(10*time.Millisecond, maxRetryPause, l.rounds)
+			l.retryAt = l.env.now + l.env.pause(l.rounds, flow.MaxPause)
 			l.rounds++
 			l.env.due(l.retryAt)
 		}
 		return
 	}
 	if len(l.calls) > 0 {
-		if !l.hedgeDue(keepers) {
+		if !l.hedgeDue() {
 			return
 		}
 		l.env.trace.Hedges++
 		if len(l.calls) == maxOpenScans {
 			l.dismiss(0, "no answer")
 		}
-	} else if l.env.trace.Points == 0 && l.env.router.crowded(l.env.now, keepers, admittedSlack) {
-		l.complaints.note(keepers[0], crowdedText)
-		l.giveUp()
-		return
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
 	addr := l.choose(keepers)
 	l.env.trace.Scans++
 	l.tried, l.quiet = append(l.tried, addr), l.env.now
-	call := l.env.send(&Call{Addr: addr, Method: protocol.MethodScan, Brief: l.brief}, &protocol.ScanRequest{Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest})
+	call := l.env.send(&Call{Addr: addr, Method: protocol.MethodScan, Class: l.class()}, &protocol.ScanRequest{
+		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest, Bytes: uint32(l.replyBytes()),
+	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.quiet + l.hedgeDelay())
 }
@@ -201,7 +227,7 @@ func (l *leg) choose(keepers []string) string {
 func (l *leg) untried(at place, keepers []string) []string {
 	for _, seat := range at.route.Seats {
 		addr := seat.Node.Addr
-		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reaskAfter+l.env.slowness) })
+		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, max(reaskAfter, 2*l.env.router.silence())) })
 		if (seat.Keeper || l.rounds%witnessEvery == witnessEvery/2) && !open && !slices.Contains(l.tried, addr) {
 			keepers = append(keepers, addr)
 		}
@@ -213,19 +239,29 @@ func (l *leg) untried(at place, keepers []string) []string {
 }
 
 func (l *leg) hedgeDelay() time.Duration {
-	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), maxHedgeDelay)
+	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
 
-func (l *leg) hedgeDue(keepers []string) bool {
+// hedgeDue goes by the budget while the node is answering others, since racing every scan that is only queued would multiply the queues.
+func (l *leg) hedgeDue() bool {
 	r := l.env.router
 	if !l.env.due(l.quiet + l.hedgeDelay()) {
 		return false
 	}
-	// Racing every scan that is only queued would multiply the queues.
-	if l.env.due(l.quiet+maxHedgeDelay+l.env.slowness) && !r.queueing(l.env.now, l.calls[len(l.calls)-1].Addr) {
+	sentAt, heardAt := r.progress(l.calls[len(l.calls)-1].Call)
+	switch {
+	case l.env.due(max(l.quiet, heardAt) + r.silence()):
 		return true
+	case sentAt == 0:
+		return false
 	}
-	return !r.crowded(l.env.now, keepers, 1) && r.affordHedge()
+	return l.env.due(max(l.quiet, sentAt)+reaskAfter) || r.afford()
+}
+
+// unheard reports whether the newest call's node has said nothing since it was made.
+func (l *leg) unheard() bool {
+	_, heardAt := l.env.router.progress(l.calls[len(l.calls)-1].Call)
+	return heardAt <= l.quiet
 }
 
 func (l *leg) locate() {
@@ -244,7 +280,9 @@ func (l *leg) receive() error {
 			if call.err == nil {
 				i++
 			} else {
-				l.complaints.failed(call.Call)
+				if l.complaints.failed(call.Call); call.failure == Busy {
+					l.crowded++
+				}
 				l.drop(i)
 			}
 			continue
@@ -293,7 +331,9 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		f.noteLoss(head.Lost, call.route)
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End
-		l.brief = l.brief && head.Route != nil // else any keys that are left did not fit
+		if head.Last && head.Route == nil { // any keys that are left did not fit
+			l.brief, l.long = false, !l.brief
+		}
 		l.env.trace.Bytes += int64(len(f.raw))
 		l.win(i)
 		i = 0
@@ -323,7 +363,7 @@ func (l *leg) win(winner int) {
 		l.env.router.served(l.env.now, call.Call)
 		if trace := &l.env.trace; len(trace.Visits) < maxVisits {
 			seat, _ := seatAt(call.route, call.Addr)
-			trace.Visits = append(trace.Visits, Visit{Range: call.route.ID, Node: seat.Node.Name, Asked: call.asked, Wait: call.latency})
+			trace.Visits = append(trace.Visits, Visit{Range: call.route.ID, Node: seat.Node.Name, Asked: call.asked, Wait: call.answeredAt - call.started})
 		}
 	}
 	l.calls = append(l.calls[:0], call)
@@ -337,12 +377,7 @@ func (l *leg) refused(i int, fault protocol.Fault) error {
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault))
 	}
 	l.env.router.learn(call.Addr, fault.Routes...)
-	if fault.Code == protocol.Overloaded {
-		l.overloads++
-		l.env.router.overloaded(l.env.now, call.Addr)
-	} else {
-		l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
-	}
+	l.env.router.update(call.route, func(e *entry) { e.shunned, e.shunnedUntil = call.Addr, l.env.now+shunTime })
 	call.err = nil
 	l.dismiss(i, FaultText(fault))
 	return nil

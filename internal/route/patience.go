@@ -1,60 +1,50 @@
 package route
 
-import "time"
+import (
+	"time"
+
+	"meterline/internal/flow"
+)
 
 // A piece whose leader is silent goes to the other seats, to ask who leads. That
 // is right if the leader has died, and multiplies the load if it is only slow. So
 // a leader is doubted only when it has answered none of this client's writes for
 // much longer than writes now take, and one seat's word for it is enough for a while.
 const (
-	// leaderPatience is how long a leader may be silent before other seats are asked who leads.
-	leaderPatience = 300 * time.Millisecond
-	// maxLeaderPatience is that in a slow cluster, where writes must still resume within 2 s.
-	maxLeaderPatience = time.Second
-	// seatPatience is the longest pause between rounds in which every seat has refused.
-	seatPatience = leaderPatience / 2
-	// The question is the piece itself, which also wakes a sleeping range. Big
-	// pieces are given longer, or asking would swamp a cluster that is merely slow.
-	patiencePerByte = 400 * time.Nanosecond
-	// minResendAfter is when a silent node is sent the piece again, in case the connection has died unnoticed.
-	minResendAfter = 2 * time.Second
-	// slowFactor times the usual wait is what counts as silence.
+	// slowFactor times the usual wait, and at least as many times flow.Late, counts as silence.
 	slowFactor = 3
+	// seatPatience is the longest pause between rounds in which every seat has refused.
+	seatPatience = slowFactor * flow.Late / 2
+	// Big pieces are given longer, or asking would swamp a cluster that is merely slow.
+	patiencePerByte = 400 * time.Nanosecond
 )
 
-// wrote notes a call that saved a piece. The usual wait rises four times as fast
-// as it falls, and by steps, so that the few answers of one paused node hardly move it.
+// wrote notes a call that saved a piece.
 func (r *Router) wrote(call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n := r.health.node(call.Addr)
-	n.wroteAt = max(n.wroteAt, call.started+call.latency)
-	usual := max(r.usualWrite.get(), leaderPatience/slowFactor)
-	if call.latency > usual {
-		usual += usual / 8
-	} else {
-		usual -= usual / 32
-	}
-	r.usualWrite.set(usual)
+	call.node.wroteAt = max(call.node.wroteAt, call.answeredAt)
+	r.usualWrite.observe(call.answeredAt - call.sentAt)
 }
 
-func (r *Router) lastWrote(addr string) time.Duration {
+// lastSignOfLife returns when the node of a write call last saved a piece or, if the call is being held back, said anything.
+func (r *Router) lastSignOfLife(call *Call) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.health.node(addr).wroteAt
+	if call.sentAt == 0 || call.refusals > 0 {
+		return max(call.node.heardAt, call.sentAt)
+	}
+	return call.node.wroteAt
 }
 
-// SlowWrite returns the wait beyond which a write call stands out from the rest.
-func (r *Router) SlowWrite() time.Duration { return max(slowFactor*r.usualWrite.get(), leaderPatience) }
+// slowWrite returns the wait beyond which a write call stands out from the rest.
+func (r *Router) slowWrite() time.Duration { return slowFactor * r.usualWrite.get() }
 
-func (r *Router) leaderPatience() time.Duration { return min(r.SlowWrite(), maxLeaderPatience) }
+// leaderPatience is bounded, since even in a slow cluster writes must resume within 2 s.
+func (r *Router) leaderPatience() time.Duration { return min(r.slowWrite(), flow.Memory) }
 
-func (r *Router) resendAfter() time.Duration { return max(r.SlowWrite(), minResendAfter) }
-
-// slowness is how much longer than in a sound cluster a write call now takes. It is usually zero.
-func (r *Router) slowness() time.Duration {
-	return min((r.SlowWrite()-leaderPatience)/slowFactor, maxLeaderPatience)
-}
+// resendAfter is when a silent node is sent a piece again, in case it has lost the first.
+func (r *Router) resendAfter() time.Duration { return max(r.slowWrite(), 2*flow.Memory) }
 
 // patienceAfter returns how long a piece waits once it has so many attempts out.
 // Two silent seats may have died together. More than that are probably just slow.
@@ -65,5 +55,5 @@ func (r *Router) patienceAfter(open int) time.Duration {
 	case 2:
 		return r.leaderPatience() / 2
 	}
-	return r.SlowWrite() / 2
+	return r.slowWrite() / 2
 }

@@ -40,12 +40,14 @@ type piece struct {
 
 	route *cluster.Route
 	// tried lists the nodes that have refused the piece since the last pause.
-	tried      []string
-	forgiveAt  time.Duration
-	failures   int
-	nextAt     time.Duration
-	search     *search
-	complaints complaints
+	tried []string
+	// vouched means that a seat has named a leader which this client does not reach, and relayed that one has since been asked to relay.
+	vouched, relayed bool
+	forgiveAt        time.Duration
+	failures         int
+	nextAt           time.Duration
+	search           *search
+	complaints       complaints
 }
 
 // maybeSaved reports whether any attempt so far could have taken effect, or still can.
@@ -56,70 +58,89 @@ func (p *piece) maybeSaved() bool {
 // inDoubt reports whether an attempt that has ended could have taken effect.
 func (p *piece) inDoubt() bool { return p != nil && (p.doubt || p.whole.inDoubt()) }
 
-// target returns the seat to send the piece to now, if there is one.
-func (p *piece) target(e *env, route *cluster.Route) (string, bool) {
+// target is a seat to send a piece to, which may be asked to relay it to the leader.
+type target struct {
+	addr  string
+	relay bool
+}
+
+// target returns where to send the piece now, if anywhere.
+func (p *piece) target(e *env, route *cluster.Route) (target, bool) {
 	if !sameVersion(route, p.route) {
-		p.tried, p.nextAt = nil, 0
+		p.tried, p.nextAt, p.vouched, p.relayed = nil, 0, false, false
 	} else if route.Leader != p.route.Leader {
 		// Two stale hints can point at each other, so refusals are forgiven only so often.
 		if e.now >= p.forgiveAt {
 			p.tried, p.forgiveAt = nil, e.now+seatPatience
 		}
-		p.nextAt = 0
+		p.nextAt, p.vouched = 0, false
 	}
 	p.route = route
 	if !e.due(p.nextAt) || p.leaderIsBusy(e) {
-		return "", false
+		return target{}, false
 	}
-	var buffer [2][cluster.Voters + 1]string
-	keepers, witnesses := buffer[0][:0], buffer[1][:0]
+	var buffer [3][cluster.Voters + 1]string
+	leader, keepers, witnesses := buffer[0][:0], buffer[1][:0], buffer[2][:0]
 	for _, seat := range route.Seats {
 		switch addr := seat.Node.Addr; {
-		case slices.Contains(p.tried, addr) || p.awaits(e, addr):
+		case slices.Contains(p.tried, addr) || p.awaiting(e, addr) != nil:
 		case seat.ID == route.Leader:
-			return addr, true
+			leader = append(leader, addr)
 		case seat.Keeper:
 			keepers = append(keepers, addr)
 		default:
 			witnesses = append(witnesses, addr)
 		}
 	}
+	// A witness relays, since a keeper might win an election meanwhile, and be kept from answering.
+	if !p.relayed && len(witnesses) > 0 && (p.vouched || len(leader) > 0 && e.router.avoids(e.now, leader[0])) {
+		if addr, suspect := e.router.pick(e.now, witnesses); !suspect {
+			p.relayed = true
+			return target{addr, true}, true
+		}
+	}
+	if len(leader) > 0 {
+		return target{addr: leader[0]}, true
+	}
 	if len(keepers) > 0 {
 		if addr, suspect := e.router.pick(e.now, keepers); !suspect {
-			return addr, true
+			relay := p.vouched && !p.relayed
+			p.relayed = p.relayed || relay
+			return target{addr, relay}, true
 		}
 	}
 	if rest := append(keepers, witnesses...); len(rest) > 0 {
 		addr, _ := e.router.pick(e.now, rest)
-		return addr, true
+		return target{addr: addr}, true
 	}
-	p.pause(e, 10*time.Millisecond, seatPatience)
+	p.pause(e, seatPatience)
 	// No seat took it, so the route itself may be stale.
 	p.locate(e)
-	return "", false
+	return target{}, false
 }
 
-func (p *piece) awaits(e *env, addr string) bool {
-	return slices.ContainsFunc(p.open, func(call *Call) bool { return call.awaited(addr, e.now, e.router.resendAfter()) })
+// awaiting returns the attempt that addr has, or will get, and may yet answer.
+func (p *piece) awaiting(e *env, addr string) *Call {
+	for _, call := range p.open {
+		if call.awaited(addr, e.now, e.router.resendAfter()) {
+			return call
+		}
+	}
+	return nil
 }
 
-// awaitedLeader returns the address of the route's leader, if that has the piece and has yet to answer.
-func (p *piece) awaitedLeader(e *env, route *cluster.Route) (string, bool) {
-	seat, ok := route.Seat(route.Leader)
-	return seat.Node.Addr, ok && p.awaits(e, seat.Node.Addr)
-}
-
-// leaderIsBusy puts off the next attempt while the leader that has the piece is saving others.
+// leaderIsBusy puts off the next attempt while the leader that has the piece is dealing with others.
 func (p *piece) leaderIsBusy(e *env) bool {
-	addr, ok := p.awaitedLeader(e, p.route)
-	if !ok {
+	leader, _ := p.route.Seat(p.route.Leader)
+	call := p.awaiting(e, leader.Node.Addr)
+	if call == nil {
 		return false
 	}
-	wroteAt := e.router.lastWrote(addr)
-	if wroteAt == 0 {
+	aliveAt := e.router.lastSignOfLife(call)
+	if aliveAt == 0 {
 		return false
 	}
-	p.nextAt = wroteAt + e.router.leaderPatience()
+	p.nextAt = aliveAt + e.router.leaderPatience()
 	return !e.due(p.nextAt)
 }
 
@@ -128,13 +149,15 @@ func (p *piece) referred(e *env, named []cluster.Route) {
 	if len(named) == 0 || !sameVersion(&named[0], p.route) {
 		return
 	}
-	if _, ok := p.awaitedLeader(e, &named[0]); ok {
+	leader, ok := named[0].Seat(named[0].Leader)
+	awaited := p.awaiting(e, leader.Node.Addr) != nil
+	if p.vouched = ok && (awaited || slices.Contains(p.tried, leader.Node.Addr) && e.router.avoids(e.now, leader.Node.Addr)); awaited {
 		p.nextAt = e.now + e.router.leaderPatience() + time.Duration(len(p.batch))*patiencePerByte
 	}
 }
 
-func (p *piece) pause(e *env, base, limit time.Duration) {
-	p.tried, p.nextAt = nil, e.now+e.backoff(base, limit, p.failures)
+func (p *piece) pause(e *env, longest time.Duration) {
+	p.tried, p.relayed, p.nextAt = nil, false, e.now+e.pause(p.failures, longest)
 	p.failures++
 	e.due(p.nextAt)
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,13 +53,10 @@ type Query struct {
 	reads  []*meterRead
 	meters []string
 
-	columns  Columns
-	gaps     []Gap
-	admitted bool
-	// holds counts the times that it has waited to be admitted.
-	holds int
-	done  bool
-	err   error
+	columns Columns
+	gaps    []Gap
+	done    bool
+	err     error
 }
 
 // Query prepares a query. Nothing is sent before the first Step.
@@ -119,15 +117,12 @@ func (q *Query) Step(now time.Duration) {
 	if q.done {
 		return
 	}
-	q.slowness = q.router.backlog.slowness.get()
-	if q.begin(now); !q.admitted {
-		if q.admitted = q.awaitRoom(); !q.admitted {
-			return
+	q.begin(now)
+	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience); !admitted {
+		if refused {
+			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
 		}
-		if q.admit(); q.err != nil {
-			q.Close(q.err)
-			return
-		}
+		return
 	}
 	if q.census != nil {
 		q.census.step()
@@ -150,7 +145,7 @@ func (q *Query) Step(now time.Duration) {
 
 // Next moves to the next run of points, if one has arrived.
 func (q *Query) Next() bool {
-	if q.done || q.holds > 0 && !q.admitted {
+	if q.done || !q.admitted {
 		return false
 	}
 	state := q.read()
@@ -226,6 +221,9 @@ func (q *Query) Columns() *Columns { return &q.columns }
 // Digested returns the current run of a digest, whose rows are valid until Next.
 func (q *Query) Digested() *Digested { return &q.reduction.out }
 
+// Begun reports whether the query has been let in, or has ended.
+func (q *Query) Begun() bool { return q.admitted || q.done }
+
 // Done reports whether the answer has ended, in full or with an error.
 func (q *Query) Done() bool { return q.done }
 
@@ -241,7 +239,7 @@ func (q *Query) Close(cause error) {
 		return
 	}
 	q.done, q.err, q.columns = true, cause, Columns{}
-	if q.census != nil {
+	if q.leave(); q.census != nil {
 		q.census.scan.close()
 	}
 	if q.all != nil {

@@ -20,7 +20,7 @@ func (r *rounds) register() {
 		}
 		for _, p := range r.registering {
 			p.unregistered, p.registered = nil, true
-			p.tried, p.nextAt = nil, 0
+			p.tried, p.nextAt, p.relayed = nil, 0, false
 		}
 		r.registration.close()
 		r.registration, r.registering = nil, nil

@@ -2,12 +2,14 @@ package route
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
@@ -17,6 +19,8 @@ const (
 	firstPieceBytes = protocol.MaxPieceBytes * 3 / 4
 	// maxOpenAttempts bounds the calls of one write.
 	maxOpenAttempts = 4096
+	// A request of over maxUnhurriedBytes is worth packets of its own.
+	maxUnhurriedBytes = 64 << 10
 	// reviewEvery is how often a write looks for new routes for the pieces that are out. Each
 	// reply brings a step, so looking at every step would cost the square of the write's width.
 	reviewEvery = 50 * time.Millisecond
@@ -74,8 +78,13 @@ func (r *rounds) maybeSaved() bool {
 
 func (r *rounds) fail(err error) { r.failure = cmp.Or(r.failure, err) }
 
+var errNeverSent = errors.New("busy or out of reach, so the points were never sent")
+
 func (r *rounds) step(maySend bool) {
 	r.attempts = slices.DeleteFunc(r.attempts, func(a *attempt) bool {
+		if !maySend && !a.call.ended() && a.call.stream.Withdraw() {
+			a.call.Fail(Busy, errNeverSent)
+		}
 		ended := a.call.ended()
 		if ended {
 			r.receive(a)
@@ -97,7 +106,7 @@ func (r *rounds) step(maySend bool) {
 // send makes the attempts that are due, in one call for each node.
 func (r *rounds) send() {
 	var due []*attempt
-	filling := map[string]*attempt{}
+	filling := map[target]*attempt{}
 	review := len(r.pieces) < protocol.WideNodes || r.env.now >= r.reviewAt
 	if review {
 		r.reviewAt = r.env.now + reviewEvery
@@ -111,20 +120,20 @@ func (r *rounds) send() {
 			continue
 		}
 		p := r.pieces[i]
-		addr, ok := p.target(r.env, at.route)
+		to, ok := p.target(r.env, at.route)
 		if !ok {
 			if p.failures > 0 && len(p.open) == 0 {
 				r.fail(p.complaints.denial())
 			}
 			continue
 		}
-		a, redirected := filling[addr], p.sized && len(p.open) == 0
+		a, redirected := filling[to], p.sized && len(p.open) == 0
 		if a == nil && len(r.attempts)+len(due) >= maxOpenAttempts || !r.encode(p) {
 			continue
 		}
 		if a == nil || a.bytes+len(p.batch) > protocol.MaxRequestBytes/2 {
-			a = &attempt{addr: addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence}}
-			filling[addr], due = a, append(due, a)
+			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence, Relay: to.relay}}
+			filling[to], due = a, append(due, a)
 		}
 		a.redirects = a.redirects || redirected
 		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable))
@@ -132,12 +141,13 @@ func (r *rounds) send() {
 	}
 	r.width = max(r.width, len(r.attempts)+len(due))
 	for _, a := range due {
-		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Nodes: r.width}
-		if a.redirects && r.env.slowness == 0 {
-			call.Nodes = len(due) // a few pieces that have waited for one wave should not wait for another
+		nodes := r.width
+		if a.redirects && r.env.router.usualWrite.get() == flow.Late {
+			nodes = len(due) // a few pieces that have waited for one wave should not wait for another
 		}
+		a.request.Nodes = uint32(nodes)
+		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
 		a.call = r.env.send(call, &a.request)
-		r.env.router.writeCallStarted(call)
 		for _, p := range a.pieces {
 			p.sent(r.env, a.call)
 		}
@@ -221,7 +231,7 @@ func (r *rounds) receive(a *attempt) {
 	if call.decode(&reply) && len(reply.Results) != len(a.pieces) {
 		call.err = fmt.Errorf("bad reply: %d results for %d pieces", len(reply.Results), len(a.pieces))
 	}
-	r.end(call)
+	r.env.end(call)
 	if call.err == nil && slices.ContainsFunc(reply.Results, func(result protocol.WriteResult) bool { return result.Fault.Code == protocol.OK }) {
 		r.env.router.wrote(call)
 	}
@@ -230,22 +240,20 @@ func (r *rounds) receive(a *attempt) {
 		if call.err == nil {
 			p.doubt = p.doubt || !savedNothing(reply.Results[i].Fault.Code)
 		} else {
-			p.doubt = p.doubt || call.failure != NotSent && call.failure != Denied
+			p.doubt = p.doubt || call.failure == Broken
 		}
 		switch {
 		case p.settled:
 		case call.err == nil:
 			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
+		case call.failure == Busy:
+			p.complaints.failed(call)
+			p.pause(r.env, flow.MaxPause)
 		default:
 			p.complaints.failed(call)
 			p.passOver(a.addr)
 		}
 	}
-}
-
-func (r *rounds) end(call *Call) {
-	r.env.router.writeCallEnded(r.env.now, call)
-	r.env.end(call)
 }
 
 // savedNothing reports whether a code shows that the attempt it answers had no effect.
@@ -262,9 +270,13 @@ func savedNothing(code protocol.Code) bool {
 func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
 	fault := result.Fault
 	r.env.router.learn(addr, fault.Routes...)
+	leader := addr
+	if result.Relayed {
+		leader = ""
+	}
 	switch fault.Code {
 	case protocol.OK:
-		r.env.router.heardFromLeader(route, addr, result.Index)
+		r.env.router.heardFromLeader(route, leader, result.Index)
 		for _, call := range p.open {
 			if call.started+r.env.router.leaderPatience() <= r.env.now {
 				r.env.router.overtaken(r.env.now, call)
@@ -273,14 +285,14 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		p.search.close()
 		r.saved, p.settled = true, true
 	case protocol.Unregistered:
-		r.env.router.heardFromLeader(route, addr, 0)
+		r.env.router.heardFromLeader(route, leader, 0)
 		if p.registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.unregistered == nil {
 			p.unregistered = result.Unregistered
 		}
 	case protocol.Forgotten:
-		r.env.router.heardFromLeader(route, addr, result.Index)
+		r.env.router.heardFromLeader(route, leader, result.Index)
 		if p.evicted = true; p.inDoubt() && !r.repeatable {
 			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))
 		} else if (!p.maybeSaved() || r.repeatable) && result.Index > p.since {
@@ -292,7 +304,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		r.fail(fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault)))
 	case protocol.Overloaded:
 		p.complaints.note(addr, FaultText(fault))
-		p.pause(r.env, 20*time.Millisecond, 500*time.Millisecond)
+		p.pause(r.env, flow.MaxPause)
 	case protocol.NotLeader:
 		p.failed(addr, FaultText(fault))
 		p.referred(r.env, fault.Routes)
@@ -332,7 +344,7 @@ func (r *rounds) explain(cause error) error {
 // hangUp ends all that was under way for this round.
 func (r *rounds) hangUp() {
 	for _, a := range r.attempts {
-		r.end(a.call)
+		r.env.end(a.call)
 	}
 	for _, p := range r.pieces {
 		p.search.close()

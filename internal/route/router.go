@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 )
 
@@ -32,8 +33,8 @@ type Router struct {
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
-	// usualWrite is about the 80th percentile of the wait for a write call.
-	usualWrite published
+	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
+	slowRead, usualWrite wait
 
 	// routesMu may be taken while mu is held.
 	routesMu sync.Mutex
@@ -41,12 +42,16 @@ type Router struct {
 	// searching counts the searches under way in each hole of the cache, by the hole's start.
 	searching map[keys.Key]int
 
-	mu           sync.Mutex
-	rand         *rand.Rand
-	health       health
-	hedging      hedging
-	backlog      backlog
-	writeBacklog writeBacklog
+	mu     sync.Mutex
+	rand   *rand.Rand
+	health health
+	budget flow.Budget
+	// nearest is the least distance of any node.
+	nearest time.Duration
+	// The gates hold back whole queries and writes.
+	queryGate, writeGate flow.Window
+	// granted has the calls that must be sent when mu is released.
+	granted []*Call
 	// writers is a stack, so that the next write fences one just abandoned.
 	writers []*writer
 }
@@ -65,10 +70,10 @@ func New(config Config) *Router {
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
-		hedging:   hedging{credit: maxHedgeCredit},
 		searching: map[keys.Key]int{},
 	}
-	r.hedging.slow.set(firstSlow)
+	r.slowRead.init(flow.Percentile{OneIn: 20, Value: 5 * time.Millisecond, Least: time.Millisecond, Most: flow.MaxPause})
+	r.usualWrite.init(flow.Percentile{OneIn: 5, Value: flow.Late, Least: flow.Late, Most: time.Minute})
 	return r
 }
 
@@ -112,12 +117,6 @@ func (r *Router) update(route *cluster.Route, change func(*entry)) {
 	if i, found := r.cache.find(route.Span.Start); found && r.cache.entries[i].route.ID == route.ID {
 		change(r.cache.entries[i])
 	}
-}
-
-func (r *Router) jitter(limit time.Duration) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Duration(r.rand.Int64N(int64(limit) + 1))
 }
 
 // Contacts lists up to limit addresses for a call that any node can answer:

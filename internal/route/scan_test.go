@@ -11,6 +11,7 @@ import (
 	"meterline/internal/block"
 	"meterline/internal/chunk"
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -247,8 +248,8 @@ func TestBriefScansShareANodeAndGoOnInFullIfCut(t *testing.T) {
 	w.cluster.FrameBytes = 60
 	w.serve = func(call *route.Call) reply {
 		r := w.honest(call)
-		if call.Brief {
-			r.frames = [][]byte{routetest.Brief(r.frames)}
+		if call.Method == protocol.MethodScan && call.Class == flow.Small {
+			r.frames = [][]byte{routetest.AsLast(r.frames[0])}
 		}
 		return r
 	}
@@ -258,7 +259,7 @@ func TestBriefScansShareANodeAndGoOnInFullIfCut(t *testing.T) {
 	for range 20 {
 		w.calls = nil
 		w.expect(request)
-		if c := w.calls; len(c) != 3 || !c[0].Brief || !c[1].Brief || c[0].Addr != c[1].Addr || c[2].Brief {
+		if c := w.calls; len(c) != 3 || c[0].Class != flow.Small || c[1].Class != flow.Small || c[0].Addr != c[1].Addr || c[2].Class != flow.Scan {
 			t.Fatalf("%d calls, beginning %+v and %+v", len(c), c[0], c[1])
 		}
 	}
@@ -302,22 +303,35 @@ func TestMeterOnTooManyFeedersIsAnError(t *testing.T) {
 }
 
 func TestSlowReaderHoldsBoundedMemoryAndIsNoFault(t *testing.T) {
-	w := newWorld(t, 1, 10)
-	w.load(100)
-	w.expect(feeders(0, 99))
-	w.mostHeld = 0
-	k := w.startQuery(feeders(0, 99))
-	busy := false
-	k.read = func() bool {
-		if !busy && k.query().Next() {
-			k.rows, busy = routetest.AppendRows(k.rows, k.query().Columns()), true
-			w.after(10*time.Second, func() { busy = false; k.step() })
+	// Many small ranges are bounded by how many are read ahead, and large ones by bytes.
+	for _, test := range []struct{ feeders, points, most int }{{100, 0, 8 * 4 * 200}, {12, 400_000, 8 << 20}} {
+		w := newWorld(t, 1, 10)
+		w.load(test.feeders)
+		if test.points > 0 {
+			w.cluster.BlockPoints, w.cluster.FrameBytes = 4096, 200<<10
+			times, values := make([]int64, test.points), make([]float64, test.points)
+			for i := range times {
+				times[i], values[i] = int64(i), w.rand.Float64()
+			}
+			for f := range test.feeders {
+				w.cluster.Load(keys.Series{Feeder: fmt.Sprint(f), Meter: "big"}, times, values)
+			}
 		}
-		return !busy
-	}
-	w.run()
-	if k.check(w.cluster.Rows()); w.mostHeld > 8*4 || k.query().Trace().Hedges > 0 {
-		t.Errorf("held %d frames, and hedged %d times", w.mostHeld, k.query().Trace().Hedges)
+		w.expect(route.Request{Spans: feeders(0, 99).Spans, From: -2, To: -1})
+		w.mostHeld = 0
+		k := w.startQuery(feeders(0, 99))
+		busy := false
+		k.read = func() bool {
+			if !busy && k.query().Next() {
+				k.rows, busy = routetest.AppendRows(k.rows, k.query().Columns()), true
+				w.after(10*time.Second, func() { busy = false; k.step() })
+			}
+			return !busy
+		}
+		w.run()
+		if k.check(w.cluster.Rows()); w.mostHeld > test.most || k.query().Trace().Hedges > 0 {
+			t.Errorf("held %d bytes, and hedged %d times", w.mostHeld, k.query().Trace().Hedges)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
@@ -16,12 +17,9 @@ const (
 	// maxOpenHops bounds the silent nodes that one search is waiting for.
 	maxOpenHops = 6
 	maxLeads    = 32
-	// ownerPause slows a search that has reached its range and is only watching for change.
-	ownerPause = 50 * time.Millisecond
 	// At most maxSearchesInHole searches start in one hole of the cache. The rest
-	// watch the cache for up to maxQueueTime, since the first may fill it for them.
+	// watch the cache for a while, since the first may fill it for them.
 	maxSearchesInHole = 2
-	maxQueueTime      = 20 * time.Millisecond
 )
 
 // search walks the tree towards a key and caches what it hears. It never ends
@@ -36,7 +34,8 @@ type search struct {
 	leads  [][]string
 	asked  []string
 	rounds int
-	nextAt time.Duration
+	// nextAt is when the next hop is due. It equals raceAt while the last has had no answer.
+	nextAt, raceAt time.Duration
 	// hole is set while this search counts among those in a hole of the cache.
 	hole *keys.Key
 	// owner is the newest route that a seat of the key's range gave for it.
@@ -91,7 +90,7 @@ func (s *search) follow(addr string, reply *protocol.LocateReply) {
 		if s.owner == nil || s.owner.Generation() <= best.Generation() {
 			s.owner = best
 		}
-		s.nextAt = s.env.now + ownerPause + s.env.slowness
+		s.nextAt = s.env.now + s.env.router.silence()/4 // it is only watching for change now
 	} else {
 		s.complaints.note(addr, fmt.Sprintf("points to range %s", best.ID))
 	}
@@ -116,13 +115,17 @@ func (s *search) ask() {
 	if !s.env.due(s.nextAt) || s.queued() {
 		return
 	}
+	// A hop that races a silent one is a hedge.
+	if n := len(s.calls); n > 0 && s.raceAt == s.nextAt && !s.env.due(s.calls[n-1].started+s.env.router.silence()) && !s.env.router.afford() {
+		return
+	}
 	if len(s.asked) == 0 {
 		s.leads = append(s.leads, s.env.router.approaches(s.key)...)
 	}
 	addr, ok := s.choose()
 	if !ok {
 		s.leads, s.asked = nil, nil
-		s.nextAt = s.env.now + s.env.backoff(20*time.Millisecond, maxRetryPause, s.rounds)
+		s.nextAt = s.env.now + s.env.pause(s.rounds+1, flow.MaxPause)
 		s.rounds++
 		s.env.due(s.nextAt)
 		return
@@ -133,11 +136,12 @@ func (s *search) ask() {
 		s.env.end(s.calls[0])
 		s.calls = s.calls[1:]
 	}
-	s.nextAt = s.env.now + min(s.env.router.hedgeDelay()<<(len(s.calls)+1), maxHedgeDelay) + s.env.slowness
+	s.nextAt = s.env.now + min(s.env.router.hedgeDelay()<<(len(s.calls)+1), s.env.router.silence())
+	s.raceAt = s.nextAt
 	s.env.due(s.nextAt)
 	s.env.trace.Hops++
 	s.asked = append(s.asked, addr)
-	s.calls = append(s.calls, s.env.start(addr, protocol.MethodLocate, &protocol.LocateRequest{Key: s.key}))
+	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key}))
 }
 
 // choose prefers a sound node of a worse lead to a suspect of a better one,
@@ -174,7 +178,7 @@ func (s *search) choose() (string, bool) {
 
 // queued reports whether to leave the first hop to other searches for now.
 func (s *search) queued() bool {
-	if len(s.asked) > 0 || s.rounds > 0 || s.env.now >= s.began+maxQueueTime+s.env.slowness {
+	if len(s.asked) > 0 || s.rounds > 0 || s.env.now >= s.began+2*s.env.router.hedgeDelay() {
 		return false
 	}
 	r := s.env.router
@@ -185,7 +189,7 @@ func (s *search) queued() bool {
 		return false
 	}
 	if r.searching[at.span.Start] >= maxSearchesInHole {
-		s.env.due(s.env.now + time.Millisecond + s.env.slowness/8)
+		s.env.due(s.env.now + max(time.Millisecond, s.env.router.hedgeDelay()/8))
 		return true
 	}
 	r.searching[at.span.Start]++

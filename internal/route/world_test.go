@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -33,15 +34,18 @@ type world struct {
 	// delay is one network leg.
 	delay func(addr string) time.Duration
 	calls []*route.Call
-	// open counts unclosed calls, and held unreleased frames.
-	open, held, mostHeld int
-	running              int
+	// open counts unclosed calls, and held unreleased frames. mostHeld is the most that heldBytes has been.
+	open, held, heldBytes, mostHeld int
+	running                         int
 }
 
 type reply struct {
 	frames [][]byte
 	// cut breaks the connection after the frames.
 	cut bool
+	// busy, unless zero, refuses the call for so long.
+	busy   time.Duration
+	report flow.Report
 }
 
 type event struct {
@@ -157,19 +161,27 @@ func (k *task) step() {
 	})
 }
 
-// stream delivers a reply no more than four frames ahead of the reader.
+// stream delivers a reply whole, whatever its reader is doing.
 type stream struct {
 	task *task
 	call *route.Call
 	reply
-	lent   int
-	closed bool
+	sent, withdrawn, closed bool
 }
 
-func (k *task) Start(call *route.Call) route.Stream {
-	s := &stream{task: k, call: call}
-	k.calls = append(k.calls, call)
+func (k *task) Open(call *route.Call) route.Stream {
 	k.open++
+	return &stream{task: k, call: call}
+}
+
+func (k *task) Wake() { k.after(0, k.step) }
+
+func (s *stream) Send() {
+	k, call := s.task, s.call
+	if s.withdrawn {
+		return
+	}
+	s.sent, k.calls = true, append(k.calls, call)
 	k.after(k.delay(call.Addr), func() {
 		switch {
 		case k.dead[call.Addr]:
@@ -184,18 +196,32 @@ func (k *task) Start(call *route.Call) route.Stream {
 		}
 		k.after(k.delay(call.Addr), s.deliver)
 	})
-	return s
+}
+
+func (s *stream) SendAfter(pause time.Duration) {
+	s.sent = false
+	s.task.after(pause, s.Send)
+}
+
+func (s *stream) Withdraw() (unsent bool) {
+	s.withdrawn = true
+	return !s.sent
 }
 
 func (s *stream) deliver() {
 	k := s.task
 	switch {
-	case s.closed || s.lent == 4:
+	case s.closed:
 		return
+	case s.busy > 0:
+		if s.call.Busy(k.now, s.busy) {
+			return
+		}
+		s.call.Fail(route.Busy, errors.New("busy"))
 	case len(s.frames) > 0:
-		s.lent++
-		k.held++
-		k.mostHeld = max(k.mostHeld, k.held)
+		k.held, k.heldBytes = k.held+1, k.heldBytes+len(s.frames[0])
+		k.mostHeld = max(k.mostHeld, k.heldBytes)
+		s.call.Heard(k.now, s.report)
 		s.call.Deliver(k.now, slices.Clone(s.frames[0]))
 		s.frames = s.frames[1:]
 		k.after(10*time.Microsecond, s.deliver)
@@ -210,16 +236,14 @@ func (s *stream) deliver() {
 
 func (s *stream) Release(frame []byte) {
 	clear(frame) // so that any later use shows
-	s.lent--
-	s.task.held--
-	s.task.after(10*time.Microsecond, s.deliver)
+	s.task.held, s.task.heldBytes = s.task.held-1, s.task.heldBytes-len(frame)
 }
 
 func (s *stream) Close() {
 	if s.closed {
 		s.task.t.Error("a call was closed twice")
 	}
-	s.closed = true
+	s.closed, s.withdrawn = true, true
 	s.task.open--
 }
 

@@ -20,13 +20,13 @@ var ErrTimeout = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
 // Write saves a batch of points, each at most once.
 type Write struct {
 	env
+	points *batch.Builder
+	// rounds is begun once the write is let in, so that one which is not costs nothing.
 	rounds  rounds
 	timeout time.Duration
 	begun   bool
-	// admitted means that the client's backlog has left room for it.
-	admitted bool
-	// Nothing is sent after lastCall, and the write ends at end.
-	lastCall, end time.Duration
+	// end is when it stops waiting for verdicts.
+	end time.Duration
 	// stopped says why nothing more is sent.
 	stopped error
 	done    bool
@@ -37,9 +37,7 @@ type Write struct {
 // done. It gives up about timeout after its first Step, which is also the
 // deadline that the driver should put on its calls.
 func (r *Router) Write(net Network, points *batch.Builder, timeout time.Duration) *Write {
-	w := &Write{env: env{router: r, net: net}, timeout: timeout}
-	w.rounds.init(&w.env, points)
-	return w
+	return &Write{env: env{router: r, net: net}, points: points, timeout: timeout}
 }
 
 // Step takes in replies and makes the calls that are due.
@@ -48,24 +46,26 @@ func (w *Write) Step(now time.Duration) {
 		return
 	}
 	w.begin(now)
-	w.slowness = max(w.router.slowness(), w.router.backlog.slowness.get())
 	if !w.begun {
 		// An attempt made at the last moment could only turn "refused" into "unknown".
-		w.lastCall = now + w.timeout - min(w.timeout/10, verdictTime)
+		w.deadline = now + w.timeout - min(w.timeout/10, verdictTime)
 		w.begun, w.end = true, now+w.timeout+verdictTime
 	}
 	if w.stopped != nil {
 		w.end = min(w.end, now+verdictTime)
 	}
-	late := w.due(w.lastCall)
-	if w.admitted = w.admitted || w.router.hasRoomForWrite(now, w.lastCall-now); !w.admitted {
-		w.due(now + reviewEvery)
+	admitted, refused := w.admit(&w.router.writeGate, w.deadline)
+	late := refused || w.due(w.deadline)
+	if admitted && w.rounds.writer == nil {
+		w.rounds.init(&w.env, w.points)
 	}
-	w.rounds.step(w.admitted && !late && w.stopped == nil)
+	if admitted {
+		w.rounds.step(!late && w.stopped == nil)
+	}
 	if w.rounds.failure != nil && w.stopped == nil {
 		w.Stop(w.rounds.failure)
 	}
-	if w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 || w.due(w.end) {
+	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 || w.due(w.end) {
 		w.Close(cmp.Or(w.stopped, ErrTimeout))
 	}
 }
@@ -89,20 +89,19 @@ func (w *Write) Close(cause error) {
 	if w.done {
 		return
 	}
-	w.done = true
+	w.done, cause = true, cmp.Or(cause, errors.New("abandoned"))
+	if w.leave(); !w.admitted {
+		if w.err = fmt.Errorf("%w: %w", ErrRefused, cause); w.begun {
+			w.err = fmt.Errorf("%w: the cluster is behind with this client's earlier writes", w.err)
+		}
+		return
+	}
 	if !w.rounds.complete() {
 		outcome := ErrRefused
 		if w.rounds.maybeSaved() {
 			outcome = ErrUnknown
 		}
-		if cause == nil {
-			cause = errors.New("abandoned")
-		}
-		if w.begun && !w.admitted {
-			w.err = fmt.Errorf("%w: %w: the cluster is behind with this client's earlier writes", outcome, cause)
-		} else {
-			w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
-		}
+		w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
 	}
 	w.rounds.close()
 }

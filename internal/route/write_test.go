@@ -300,3 +300,22 @@ func TestWriteSearchesOnWhileItsOldSeatsAreGoneOrPaused(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesGoByAnotherSeatWhileOnlyTheClientIsCutOffFromTheLeader(t *testing.T) {
+	for _, alsoCut := range []int{6, 8} {
+		w := warmWorld(t)
+		w.cluster.Relays, w.paused[w.addrs[5]], w.paused[w.addrs[alsoCut]] = true, true, true
+		var took time.Duration
+		for i := range 10 {
+			point := row(2, 20, 1, float64(101+i))
+			k := w.write(point)
+			if k.wantSavedOnce(point); k.took > 2*time.Second {
+				t.Errorf("write %d took %s", i, k.took)
+			}
+			took = k.took
+		}
+		if took > ms {
+			t.Errorf("the tenth write took %s", took)
+		}
+	}
+}

@@ -11,29 +11,18 @@ import (
 	"meterline/internal/transport"
 )
 
-// handle answers one call of a client or a peer.
+// handle answers the calls that the intake leaves.
 func (s *server) handle(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
 	r := s.current.Load()
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped
 	}
 	defer r.calls.RUnlock()
-	switch method {
-	case protocol.MethodScan:
-		return r.scan(ctx, request, reply)
-	case protocol.MethodCopy:
-		return r.copy(request, reply)
-	case protocol.MethodWrite:
-		return r.write(ctx, request, reply)
-	case protocol.MethodBundle:
-		return r.writeBundle(ctx, request, reply)
-	default:
-		answer, err := r.control(ctx, method, request)
-		if err != nil {
-			return err
-		}
-		return finish(reply, answer)
+	answer, err := r.control(ctx, method, request)
+	if err != nil {
+		return err
 	}
+	return finish(reply, answer)
 }
 
 func finish(reply *transport.Reply, answer msgp.Marshaler) error {
@@ -54,10 +43,6 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) {
 			deliver(&protocol.HelloReply{Node: n.Self, Settings: n.Settings(), Version: r.Version, Unjoined: n.Unjoined()})
 		}
-	case protocol.MethodLocate:
-		r.metrics.searches.Inc()
-		locate := new(protocol.LocateRequest)
-		request, run = locate, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Locate(locate.Key))) }
 	case protocol.MethodStatus:
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Status())) }
 	case protocol.MethodInspect:

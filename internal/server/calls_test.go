@@ -15,7 +15,6 @@ import (
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
 	"meterline/internal/transport"
 )
 
@@ -53,7 +52,6 @@ func FuzzCalls(f *testing.F) {
 	}
 	write := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: pointRange, End: keys.Everything.End, Registered: true, Batch: onePoint()}}}
 	add(protocol.MethodWrite, write)
-	add(protocol.MethodBundle, &protocol.BundleRequest{Writes: []protocol.BundledWrite{{Nodes: 100, Request: routetest.Encode(write)}}})
 	add(protocol.MethodCopy, &protocol.CopyRequest{Span: span, Through: 1})
 	add(protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start})
 	add(protocol.MethodInspect, &protocol.InspectRequest{Range: pointRange, Start: span.Start})

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
+	"meterline/internal/transport"
 )
 
 const (
@@ -72,7 +73,13 @@ func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rat
 	err := errors.New("no keeper is alive")
 	for _, source := range repair.Sources {
 		mend := node.StartMending(repair)
-		err = errors.Join(r.copyFrom(ctx, source, mend, throttle), mend.Close())
+		for err = nil; err == nil && !mend.Filled(); {
+			err = r.copyFrom(ctx, source, mend, throttle)
+			if busy, ok := errors.AsType[transport.BusyError](err); ok && sleep(ctx, busy.RetryAfter) {
+				err = nil
+			}
+		}
+		err = errors.Join(err, mend.Close())
 		if mend.Progressed() {
 			r.Logger.Info("copied history", "range", repair.Range.String(), "bytes", mend.Received(), "from", source.Name, "whole", err == nil)
 			break // the hole has changed
@@ -81,6 +88,7 @@ func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rat
 	return err
 }
 
+// copyFrom takes one bounded reply.
 func (r *runner) copyFrom(ctx context.Context, source cluster.Node, mend *node.Mending, throttle *rate.Limiter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

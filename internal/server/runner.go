@@ -27,11 +27,9 @@ type runner struct {
 	epoch time.Time
 	*loop
 	// calls is held for reading by each call, which must end before the files are closed.
-	calls   sync.RWMutex
-	ready   atomic.Bool
-	shedder shedder
-	// briefs counts the brief scans in progress.
-	briefs atomic.Int64
+	calls  sync.RWMutex
+	ready  atomic.Bool
+	writes writeBacklog
 
 	syncWanted chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.

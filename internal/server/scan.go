@@ -1,104 +1,101 @@
 package server
 
 import (
-	"context"
-	"sync/atomic"
 	"time"
 
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/transport"
 )
 
-const (
-	// maxScans bounds the scans in progress, and so the memory that they hold.
-	maxScans = 2048
-	// With up to idleScans in progress, a node spends CPU to save time.
-	idleScans = 2
-	// A scan that takes longer than noPause over a frame may have had its pages dropped from memory.
-	noPause = 2 * time.Millisecond
-)
+// scan makes its read check first, since many share one at little cost, and then waits for a core.
+type scan struct {
+	runner  *runner
+	reply   *transport.Reply
+	request protocol.ScanRequest
+	grant   replica.ReadGrant
+}
 
-func (r *runner) scan(ctx context.Context, data []byte, reply *transport.Reply) error {
-	var request protocol.ScanRequest
-	if _, err := request.UnmarshalMsg(data); err != nil {
-		return err
+func newScan(r *runner, reply *transport.Reply) (*scan, error) {
+	s := &scan{runner: r, reply: reply}
+	_, err := s.request.UnmarshalMsg(reply.Request)
+	if reply.Class == flow.Small && (s.request.Digest != nil || s.request.Bytes > protocol.SmallReplyBytes) {
+		reply.Class = flow.Scan
 	}
-	select {
-	case r.scans <- struct{}{}:
-		defer func() { <-r.scans }()
-	default:
-		return finish(reply, r.refusal(tooManyScans))
-	}
-	if !r.shedder.admit(r.clock()) {
-		return finish(reply, r.refusal(noCPU))
-	}
-	var ready atomic.Int64
-	checked := begin(r, func(now time.Duration, deliver func(replica.ReadGrant)) {
-		r.node.Seats.Read(now, request.Range, request.Selection.Span.Start, func(grant replica.ReadGrant) {
-			ready.Store(int64(r.clock()))
-			deliver(grant)
-		})
+	return s, err
+}
+
+func (s *scan) begin(now time.Duration) {
+	r := s.runner
+	r.node.Seats.Read(now, s.request.Range, s.request.Selection.Span.Start, func(grant replica.ReadGrant) {
+		s.grant, r.followUps.scans = grant, append(r.followUps.scans, s)
 	})
+}
+
+// Run implements admission.Job.
+func (s *scan) Run(turn *admission.Turn) {
+	r := s.runner
+	r.stream(turn, s, s.reply, func(frames *node.Frames) error {
+		frames.Open(&s.request, &s.grant)
+		return nil
+	})
+}
+
+// copying answers another keeper's request for history.
+type copying struct {
+	runner *runner
+	reply  *transport.Reply
+}
+
+// Run implements admission.Job.
+func (c *copying) Run(turn *admission.Turn) {
+	c.runner.stream(turn, c, c.reply, func(frames *node.Frames) error {
+		var request protocol.CopyRequest
+		_, err := request.UnmarshalMsg(c.reply.Request)
+		if err == nil {
+			frames.OpenCopy(&request)
+		}
+		return err
+	})
+}
+
+// stream sends the frames that open prepares. If the client is behind with earlier replies, job is run again later.
+func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transport.Reply, open func(*node.Frames) error) {
+	if reply.DeferIfFull(func() { r.gate.Go(reply.Class, job) }) {
+		return
+	}
+	defer turn.FlushSoon(reply.Flusher())
+	if reply.DropIfExpired() {
+		return
+	}
+	if !r.calls.TryRLock() {
+		reply.End(errStopped)
+		return
+	}
+	defer r.calls.RUnlock()
+	reply.Congested = r.gate.Load(reply.Class).Congested
 	frames := r.node.NewFrames()
 	defer frames.Close()
-	made := r.clock()
-	if len(r.scans) <= idleScans {
-		frames.HeadStart(&request)
+	err := open(frames)
+	// Nobody tells a node that a caller has gone, so a reply is bounded in time as well as in size.
+	for began, last := r.clock(), false; err == nil && !last; {
+		made := r.clock()
+		var parts [][]byte
+		parts, last = frames.Next(made-began > flow.Silence)
+		if err = reply.Queue(last, parts...); !last {
+			reply.Flusher().Flush()
+			// After a pause, the scan's pages may have been dropped from memory.
+			const noPause = 2 * time.Millisecond
+			if turn.Yield(); r.clock()-made < noPause {
+				frames.Unpaused()
+			}
+		}
 	}
-	grant, err := collect(ctx, r, checked)
-	if r.shedder.started(time.Duration(ready.Load()), r.clock()); err != nil {
-		return err
-	}
-	frames.Open(&request, &grant)
-	err = r.stream(frames, made, reply)
-	r.metrics.scans.Inc()
-	r.metrics.pointsRead.Add(float64(frames.Points()))
-	return err
-}
-
-// The reasons to refuse a scan.
-const (
-	tooManyScans = "is running too many scans"
-	noCPU        = "is overloaded: it has no CPU for more queries"
-)
-
-func (r *runner) refusal(why string) *protocol.ScanFrame {
-	r.metrics.scansRefused.Inc()
-	fault := protocol.Fault{Code: protocol.Overloaded, Message: "node " + r.node.Self.Name + " " + why}
-	return &protocol.ScanFrame{Last: true, Fault: fault}
-}
-
-func (r *runner) copy(data []byte, reply *transport.Reply) error {
-	var request protocol.CopyRequest
-	if _, err := request.UnmarshalMsg(data); err != nil {
-		return err
-	}
-	frames := r.node.OpenCopy(&request)
-	defer frames.Close()
-	return r.stream(frames, r.clock(), reply)
-}
-
-// stream sends the frames, of which the first was begun no sooner than made.
-func (r *runner) stream(frames *node.Frames, made time.Duration, reply *transport.Reply) error {
-	for {
-		parts, last := frames.Next()
-		if last {
-			return reply.Finish(parts...)
-		}
-		if err := reply.Send(parts...); err != nil {
-			return err
-		}
-		select {
-		case <-r.stopped:
-			return errStopped
-		default:
-		}
-		now := r.clock()
-		if now-made < noPause {
-			frames.Unpaused()
-		}
-		made = now
+	if reply.End(err); reply.Method == protocol.MethodScan {
+		r.metrics.scans.Inc()
+		r.metrics.pointsRead.Add(float64(frames.Points()))
 	}
 }

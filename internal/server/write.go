@@ -1,10 +1,9 @@
 package server
 
 import (
-	"context"
-	"fmt"
 	"time"
 
+	"meterline/internal/admission"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
@@ -13,73 +12,63 @@ import (
 // writePatience bounds a write whose caller gave no deadline.
 const writePatience = 10 * time.Second
 
-func (r *runner) write(ctx context.Context, data []byte, reply *transport.Reply) error {
-	call, err := r.prepareWrite(ctx, protocol.BundledWrite{Request: data})
-	if err != nil {
-		return err
-	}
-	answer, err := awaitAs(ctx, r, node.Calls, len(data), call.Submit)
-	if err != nil {
-		return err
-	}
-	r.metrics.pointsWritten.Add(float64(call.Saved()))
-	return finish(reply, answer)
+// write is checked when it has a core, and then goes to the loop.
+type write struct {
+	runner          *runner
+	reply           *transport.Reply
+	request         protocol.WriteRequest
+	began, deadline time.Duration
+	// cost counts a call as a kilobyte more than its points.
+	cost int
 }
 
-func (r *runner) writeBundle(ctx context.Context, data []byte, reply *transport.Reply) error {
-	var request protocol.BundleRequest
-	_, err := request.UnmarshalMsg(data)
-	if err != nil {
+func newWrite(r *runner, reply *transport.Reply) *write {
+	w := &write{runner: r, reply: reply, began: r.clock(), cost: len(reply.Request) + 1<<10}
+	w.deadline = w.began + writePatience
+	if at, ok := reply.Deadline(); ok {
+		w.deadline = min(w.deadline, at.Sub(r.epoch))
+	}
+	r.writes.begin(w.cost)
+	return w
+}
+
+// Run implements admission.Job.
+func (w *write) Run(turn *admission.Turn) {
+	if w.reply.DropIfExpired() {
+		w.drop(turn, nil)
+	} else if err := w.submit(); err != nil {
+		w.drop(turn, err)
+	}
+}
+
+func (w *write) drop(turn *admission.Turn, err error) {
+	w.runner.writes.end(w.runner.clock(), w.began, w.cost, false)
+	w.reply.End(err)
+	turn.FlushSoon(w.reply.Flusher())
+}
+
+func (w *write) submit() error {
+	r := w.runner
+	if !r.calls.TryRLock() {
+		return errStopped
+	}
+	defer r.calls.RUnlock()
+	_, err := w.request.UnmarshalMsg(w.reply.Request)
+	if transport.Release(w.reply.Request); err != nil {
 		return err
 	}
-	if len(request.Writes) > protocol.MaxBundledWrites {
-		return fmt.Errorf("a bundle of %d writes, where the limit is %d", len(request.Writes), protocol.MaxBundledWrites)
-	}
-	calls := make([]*node.WriteCall, len(request.Writes))
-	for i, write := range request.Writes {
-		if calls[i], err = r.prepareWrite(ctx, write); err != nil {
-			return err
-		}
-	}
-	answers := make([]*protocol.WriteReply, len(calls))
-	linger, err := awaitAs(ctx, r, node.Calls, len(data), func(now time.Duration, deliver func(time.Duration)) {
-		waiting := len(calls) + 1
-		settle := func() {
-			if waiting--; waiting == 0 {
-				deliver(r.node.Seats.Linger())
+	call := r.node.PrepareWrite(&w.request, w.deadline)
+	r.postAs(node.Calls, w.cost, func(now time.Duration) {
+		call.Submit(now, func(answer *protocol.WriteReply) {
+			r.metrics.pointsWritten.Add(float64(call.Saved()))
+			r.writes.end(r.clock(), w.began, w.cost, call.Saved() > 0)
+			if w.reply.Congested = r.writes.load(r.clock()).Congested; w.request.Relay {
+				go w.relay(answer)
+			} else {
+				frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
+				r.followUps.answer(w.reply, frame)
 			}
-		}
-		for i, call := range calls {
-			call.Submit(now, func(answer *protocol.WriteReply) {
-				answers[i] = answer
-				settle()
-			})
-		}
-		settle()
+		})
 	})
-	if err != nil {
-		return err
-	}
-	answer := protocol.BundleReply{Replies: make([][]byte, len(calls)), Linger: linger}
-	for i, call := range calls {
-		r.metrics.pointsWritten.Add(float64(call.Saved()))
-		if answer.Replies[i], err = answers[i].MarshalMsg(nil); err != nil {
-			return err
-		}
-	}
-	return finish(reply, &answer)
-}
-
-func (r *runner) prepareWrite(ctx context.Context, write protocol.BundledWrite) (*node.WriteCall, error) {
-	var request protocol.WriteRequest
-	if _, err := request.UnmarshalMsg(write.Request); err != nil {
-		return nil, err
-	}
-	deadline := r.clock() + writePatience
-	if at, ok := ctx.Deadline(); ok {
-		deadline = min(deadline, at.Sub(r.epoch)-max(write.Sooner, 0))
-	}
-	call := r.node.PrepareWrite(&request, deadline)
-	call.Nodes = int(write.Nodes)
-	return call, nil
+	return nil
 }

@@ -116,6 +116,7 @@ func TestCancellingReachesTheHandlerAndKeepsTheConnection(t *testing.T) {
 			stream := startWaiting(ctx, t, pool, n.addr)
 			if byContext {
 				cancel()
+				_, _ = stream.Recv()
 			} else {
 				stream.Close()
 			}
@@ -126,7 +127,6 @@ func TestCancellingReachesTheHandlerAndKeepsTheConnection(t *testing.T) {
 				t.Fatalf("the caller saw %v", err)
 			}
 			cancel()
-			eventually(t, "the connection's return", func() bool { return idleConns(pool, n.addr) == 1 })
 			mustEcho(t, pool, n.addr, write)
 		}
 		if got := len(n.conns()); got != 1 {
@@ -184,8 +184,8 @@ func rawCall(t *testing.T, addr string, security Security, deadline time.Duratio
 	conn, _, err := security.dial(t.Context(), addr, callsPath)
 	must(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	must(t, conn.writeFrame(header{kind: kindCall, method: write, clock: deadline}, []byte(request)))
-	frames := newFrameReader(conn, readBufferBytes)
+	must(t, conn.writeJoined(append(header{length: len(request), kind: kindCall, method: write, clock: deadline}.append(nil), request...)))
+	frames := newFrameReader(conn)
 	return &frames
 }
 
@@ -226,7 +226,7 @@ func TestAWriteIsNeverSentTwice(t *testing.T) {
 	n := startNode(t, ServerConfig{Calls: func(_ context.Context, _ uint8, request []byte, reply *Reply) error {
 		if string(request) == "crash" {
 			runs.Add(1)
-			return reply.wire.Close()
+			return reply.session.out.wire.Close()
 		}
 		return reply.Finish(request)
 	}})
@@ -289,20 +289,6 @@ func TestMemoryFaultFailsOnlyItsCall(t *testing.T) {
 			mustEcho(t, pool, n.addr, read)
 		}
 	})
-}
-
-// A call that is cancelled while dialling leaves such a connection behind.
-func TestANeverUsedConnectionSurvivesARestart(t *testing.T) {
-	config := ServerConfig{Calls: echo}
-	n, pool := startNode(t, config), newPool(t, Security{})
-	conn, err := pool.get(t.Context(), n.addr)
-	must(t, err)
-	pool.mu.Lock()
-	pool.offer(conn)
-	pool.mu.Unlock()
-	n.stop()
-	startNodeAt(t, n.addr, config)
-	mustEcho(t, pool, n.addr, read)
 }
 
 func TestHandlerPanicEndsTheProcess(t *testing.T) {

@@ -12,12 +12,15 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestVersionOneHeader(t *testing.T) {
-	h := header{length: 0x0102, kind: kindCall, method: 4, clock: 0x0a0b0c0d0e}
-	if got := hex.EncodeToString(h.append(nil)); got != "02010000"+"01"+"04"+"0e0d0c0b0a000000" {
+func TestHeaderBytes(t *testing.T) {
+	h := header{length: 0x0102, kind: kindCall, method: 4, class: 2, congested: true, id: 7, wait: 5 * time.Microsecond, clock: 0x0a0b0c0d0e}
+	if got := hex.EncodeToString(h.append(nil)); got != "02010000"+"01040202"+"07000000"+"05000000"+"0e0d0c0b0a000000" {
 		t.Error(got)
 	}
-	if kindPing != 3 || kindData != 16 || kindExpired != 23 || kindBrief != 4 || kindDeclined != 24 {
+	if parsed, err := parseHeader(h.append(nil)); parsed != h || err != nil {
+		t.Errorf("parsed as %+v, %v", parsed, err)
+	}
+	if kindPing != 3 || kindData != 16 || kindExpired != 23 || kindStale != 24 {
 		t.Error("the kinds were renumbered")
 	}
 }
@@ -71,13 +74,13 @@ func FuzzServeCalls(f *testing.F) {
 	f.Add(header{kind: kindCancel}.append(header{kind: kindPing}.append(nil)))
 	f.Add(header{length: MaxFrameBytes + 1, kind: kindCall, clock: -1}.append(nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		server := NewServer(ServerConfig{Calls: echo, MaxRequestMemory: 1 << 16})
+		server := NewServer(ServerConfig{Calls: echo, MaxCallMemory: 1 << 16})
 		conn := &scriptedConn{in: bytes.NewReader(input)}
 		serveCalls(context.Background(), server, newWire(&socket{Conn: conn}), fullAccess{})
-		if held := server.requestMemory.Load(); held != 0 {
+		if held := server.memory.Load(); held != 0 {
 			t.Errorf("%d bytes are still reserved", held)
 		}
-		for replies := newFrameReader(&conn.out, readBufferBytes); conn.out.Len()+replies.in.Buffered() > 0; must(t, replies.skip()) {
+		for replies := newFrameReader(&conn.out); conn.out.Len()+replies.in.Buffered() > replies.unread; {
 			if h, err := replies.next(); err != nil || h.kind < kindData {
 				t.Fatalf("the server wrote %v, %v", h, err)
 			}

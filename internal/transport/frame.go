@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
+
+	"meterline/internal/flow"
 )
 
 type kind uint8
@@ -16,8 +19,6 @@ const (
 	kindCall kind = iota + 1
 	kindCancel
 	kindPing
-	// kindBrief makes the connection a shared one, which carries no other kind from the client.
-	kindBrief
 )
 
 // From the server. Every kind but kindData ends the call.
@@ -29,38 +30,58 @@ const (
 	kindTimedOut
 	// The handler did not run.
 	kindDenied
-	kindOverloaded
+	kindBusy
 	kindExpired
-	// kindDeclined answers only kindBrief.
-	kindDeclined
+	// kindStale asks for the call to be made again on a new connection.
+	kindStale
 )
 
 const (
-	headerBytes        = 14
+	headerBytes        = 24
 	messageHeaderBytes = 4
 
 	noDeadline time.Duration = 0
 )
 
-// header begins each frame of a call connection.
+// header begins each frame of a session.
 type header struct {
 	length int
 	kind   kind
 	method uint8
-	// clock is on the server's monotonic clock: a call's deadline, or when a reply was sent.
+	class  flow.Class
+	// unhurried is a request's flag, and congested a reply's.
+	unhurried, congested bool
+	// id tells apart the calls of a session.
+	id uint32
+	// wait is how long the node has had the call or, with kindBusy, when to try again.
+	wait time.Duration
+	// clock is on the server's monotonic clock: a call's deadline, or when a reply was made.
 	clock time.Duration
 }
 
-// callID tells apart the calls of a shared connection. It travels in place of the clock.
-type callID int64
-
-func (id callID) header(k kind) header { return header{kind: k, clock: time.Duration(id)} }
-func (h header) callID() callID        { return callID(h.clock) }
-
 func (h header) append(dst []byte) []byte {
+	var flags byte
+	if h.unhurried {
+		flags |= 1
+	}
+	if h.congested {
+		flags |= 2
+	}
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.length))
-	dst = append(dst, byte(h.kind), h.method)
+	dst = append(dst, byte(h.kind), h.method, byte(h.class), flags)
+	dst = binary.LittleEndian.AppendUint32(dst, h.id)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(min(h.wait.Microseconds(), math.MaxUint32)))
 	return binary.LittleEndian.AppendUint64(dst, uint64(h.clock))
+}
+
+func parseHeader(b []byte) (header, error) {
+	length, err := parseLength(b)
+	return header{
+		length: length, kind: kind(b[4]), method: b[5], class: min(flow.Class(b[6]), flow.Bulk), unhurried: b[7]&1 != 0, congested: b[7]&2 != 0,
+		id:    binary.LittleEndian.Uint32(b[8:]),
+		wait:  time.Duration(binary.LittleEndian.Uint32(b[12:])) * time.Microsecond,
+		clock: time.Duration(binary.LittleEndian.Uint64(b[16:])),
+	}, err
 }
 
 func checkLength(n int) error {
@@ -75,80 +96,46 @@ func parseLength(b []byte) (int, error) {
 	return n, checkLength(n)
 }
 
-// readBufferBytes is all that an idle call connection holds. Frames that fit are used in place.
+// readBufferBytes is all that an idle session holds at each end.
 const readBufferBytes = 4 << 10
 
-// frameReader keeps its place when a read times out, so a call that was
-// interrupted in mid-frame can be drained and its connection used again.
+// frameReader reads a session's frames: a header, and then its body if that is wanted.
 type frameReader struct {
 	in     *bufio.Reader
 	unread int // of the current frame's body
 }
 
-func newFrameReader(r io.Reader, bufferBytes int) frameReader {
-	return frameReader{in: bufio.NewReaderSize(r, bufferBytes)}
-}
-
-// skip discards what is left of the current frame.
-func (r *frameReader) skip() error {
-	n, err := r.in.Discard(r.unread)
-	r.unread -= n
-	return unexpectedEOF(err)
+func newFrameReader(r io.Reader) frameReader {
+	return frameReader{in: bufio.NewReaderSize(r, readBufferBytes)}
 }
 
 func (r *frameReader) next() (header, error) {
-	if err := r.skip(); err != nil {
-		return header{}, err
+	if _, err := r.in.Discard(r.unread); err != nil {
+		return header{}, unexpectedEOF(err)
 	}
 	b, err := r.in.Peek(headerBytes)
 	if err != nil {
 		return header{}, unexpectedEOF(err)
 	}
-	length, err := parseLength(b)
-	if err != nil {
-		return header{}, err
-	}
-	h := header{length, kind(b[4]), b[5], time.Duration(binary.LittleEndian.Uint64(b[6:]))}
-	r.unread = length
+	h, err := parseHeader(b)
+	r.unread = h.length
 	_, _ = r.in.Discard(headerBytes) // peeked
-	return h, nil
+	return h, err
 }
 
-// body returns the current frame's body, valid until the next read and until
-// loan, which may be nil, is released.
-func (r *frameReader) body() (body []byte, loan *buffer, err error) {
-	if r.unread <= readBufferBytes {
-		if body, err = r.in.Peek(r.unread); err != nil {
-			return nil, nil, unexpectedEOF(err)
-		}
-		return body[:len(body):len(body)], nil, r.skip()
-	}
-	return r.ownedBody()
-}
+// more reports whether another frame has begun to arrive.
+func (r *frameReader) more() bool { return r.in.Buffered() > r.unread }
 
-// ownedBody is like body, but later reads leave the result alone.
-func (r *frameReader) ownedBody() (body []byte, loan *buffer, err error) {
-	loan = borrow(r.unread)
-	n, err := io.ReadFull(r.in, loan.bytes)
-	r.unread -= n
-	if err != nil {
-		loan.release()
-		return nil, nil, unexpectedEOF(err)
-	}
-	return loan.bytes[:n:n], loan, nil
-}
-
-// takeBody is like body, but the result is the caller's until it passes it to Release.
-func (r *frameReader) takeBody() ([]byte, error) {
+// body returns the current frame's body, which is the caller's until it passes it to Release.
+func (r *frameReader) body() (body []byte, err error) {
 	if r.unread <= smallestBuffer {
-		body, _, err := r.body()
-		return append(make([]byte, 0, len(body)), body...), err
+		body = make([]byte, r.unread)
+	} else {
+		body = borrow(r.unread).bytes
 	}
-	_, loan, err := r.ownedBody()
-	if err != nil {
-		return nil, err
-	}
-	return loan.bytes, nil
+	r.unread = 0
+	_, err = io.ReadFull(r.in, body)
+	return body, unexpectedEOF(err)
 }
 
 // unexpectedEOF keeps a closed connection from passing for the end of a reply.

@@ -129,12 +129,6 @@ const (
 	write = protocol.MethodWrite
 )
 
-func idleConns(pool *Pool, addr string) int {
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	return len(pool.hosts[addr].idle)
-}
-
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -32,7 +32,7 @@ func TestFrameLimit(t *testing.T) {
 }
 
 func TestRequestMemoryLimit(t *testing.T) {
-	n := startNode(t, ServerConfig{MaxRequestMemory: 1 << 20, Calls: func(ctx context.Context, method uint8, request []byte, reply *Reply) error {
+	n := startNode(t, ServerConfig{MaxCallMemory: 3 << 19, Calls: func(ctx context.Context, method uint8, request []byte, reply *Reply) error {
 		err := reply.Send(request)
 		if method == write {
 			<-ctx.Done()
@@ -50,7 +50,7 @@ func TestRequestMemoryLimit(t *testing.T) {
 	}
 	mustEcho(t, pool, n.addr, read)
 	holder.Close()
-	eventually(t, "the memory's return", func() bool { return n.requestMemory.Load() == 0 })
+	eventually(t, "the memory's return", func() bool { return n.memory.Load() == 0 })
 	_, err = call(t.Context(), pool, n.addr, read, large)
 	must(t, err)
 }
@@ -58,9 +58,10 @@ func TestRequestMemoryLimit(t *testing.T) {
 func TestConnectionLimitSparesPeers(t *testing.T) {
 	messages := make(chan []byte, 1)
 	n := startNode(t, ServerConfig{MaxConnections: 3, Calls: echo, Messages: func(m []byte) { messages <- m }, HTTP: http.NotFoundHandler()})
-	hog := newPool(t, Security{})
-	for range 3 {
-		startWaiting(t.Context(), t, hog, n.addr)
+	var hogs []*Pool
+	for i := range 3 {
+		hogs = append(hogs, newPool(t, Security{}))
+		startWaiting(t.Context(), t, hogs[i], n.addr)
 	}
 	pool := newPool(t, Security{})
 	if _, err := call(t.Context(), pool, n.addr, read, nil); !errors.Is(err, ErrOverloaded) || !errors.Is(err, ErrNotSent) {
@@ -75,7 +76,9 @@ func TestConnectionLimitSparesPeers(t *testing.T) {
 	newMesh(t, Security{}, nil).Send(n.addr, LaneControl, nil)
 	receive(t, messages)
 
-	hog.Close()
+	for _, hog := range hogs {
+		hog.Close()
+	}
 	eventually(t, "connections to close", func() bool { return n.connections.Load() == 1 })
 	mustEcho(t, pool, n.addr, read)
 }
@@ -83,11 +86,13 @@ func TestConnectionLimitSparesPeers(t *testing.T) {
 func TestIdleConnectionsAreSwept(t *testing.T) {
 	n, pool := startNode(t, ServerConfig{Calls: echo}), newPool(t, Security{})
 	mustEcho(t, pool, n.addr, read)
-	pool.sweep(now())
+	pool.watch(now() + idleTimeout)
 	eventually(t, "the connection to close", func() bool { return n.connections.Load() == 0 })
-	if len(pool.hosts) != 0 {
-		t.Error("the host is still listed")
-	}
+	eventually(t, "the host to be forgotten", func() bool {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		return len(pool.hosts) == 0
+	})
 	mustEcho(t, pool, n.addr, read)
 }
 

@@ -24,7 +24,7 @@ func TestPromisesHoldUnderLoadAndFaults(t *testing.T) {
 			id := binary.LittleEndian.Uint32(request)
 			runs[id].Add(1)
 			if id%50 == 0 {
-				time.Sleep(2 * watchAfter)
+				time.Sleep(50 * time.Millisecond)
 			}
 			body := replyFor(id)
 			if err := reply.Send(body[:len(body)/2]); err != nil {

@@ -7,44 +7,45 @@ import (
 )
 
 const (
-	// maxOutboxBytes is the queue length from which an outbox takes no more bodies.
-	maxOutboxBytes = 1 << 20
-	// outboxStallTimeout is how long the other end may read nothing.
+	// fullOutboxBytes is the backlog from which no new reply is begun for a session.
+	fullOutboxBytes = 1 << 20
+	// outboxStallTimeout is how long the other end may take to read a backlog.
 	outboxStallTimeout = 10 * time.Second
-	// maxLaggards bounds the outboxes of a process that wait for their readers, and so their memory.
-	maxLaggards = 64
 )
 
-var laggards atomic.Int64
-
-// outbox is the sending side of a shared connection. Any goroutine may add
-// frames and flush them, and none ever waits for the reader at the other end.
-// If writing fails the connection is closed, which its own reader then sees.
+// outbox is the sending side of a session. Any goroutine may add frames and
+// flush them, and none ever waits for the reader at the other end. If writing
+// fails the connection is closed, which its own reader then sees.
 type outbox struct {
 	wire *wire
+	// total counts the backlogs of all the outboxes that share it.
+	total *atomic.Int64
 
-	mu      sync.Mutex
-	queued  *buffer // nil if empty
+	mu     sync.Mutex
+	queued *buffer // nil if empty
+	// backlog is the bytes that are queued or being written.
+	backlog int
+	waiters []func()
 	writing bool
 	closed  bool
 	// catchingUp has a goroutine while the socket is full.
 	catchingUp sync.WaitGroup
 }
 
-// add queues a frame, unless the outbox is full or closed or a part faults.
-func (o *outbox) add(h header, parts ...[]byte) (added bool) {
+// add queues a frame. The parts may be mapped from files, and a memory fault leaves the frame out.
+func (o *outbox) add(h header, parts ...[]byte) error {
 	h.length = totalBytes(parts)
+	if err := checkLength(h.length); err != nil {
+		return err
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.closed {
+		return ErrClosed
+	}
 	if o.queued == nil {
-		o.queued = borrow(0)
-	}
-	length, limit := len(o.queued.bytes), maxOutboxBytes
-	if h.length == 0 {
-		limit *= 2 // room to say that a body was left out
-	}
-	if o.closed || length >= limit || checkLength(h.length) != nil {
-		return false
+		o.queued = borrow(headerBytes + h.length)
+		o.queued.bytes = o.queued.bytes[:0]
 	}
 	o.queued = o.queued.withRoom(headerBytes + h.length)
 	return guardFaults(func() error {
@@ -53,70 +54,107 @@ func (o *outbox) add(h header, parts ...[]byte) (added bool) {
 			frames = append(frames, part...)
 		}
 		o.queued.bytes = frames
+		o.count(headerBytes + h.length)
 		return nil
-	}) == nil
+	})
 }
 
-// flush writes what is queued, or leaves it to whoever is writing already.
-func (o *outbox) flush() {
+func (o *outbox) count(bytes int) {
+	o.backlog += bytes
+	o.total.Add(int64(bytes))
+}
+
+// deferIfFull reports whether the outbox is full, and if so calls then once it is not. then must not block.
+func (o *outbox) deferIfFull(then func()) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	full := o.backlog >= fullOutboxBytes && !o.closed
+	if full {
+		o.waiters = append(o.waiters, then)
+	}
+	return full
+}
+
+// Flush writes what is queued, or leaves it to whoever is writing already.
+func (o *outbox) Flush() {
 	o.mu.Lock()
 	busy := o.writing
 	o.writing = true
 	o.mu.Unlock()
-	if busy {
-		return
+	if !busy {
+		o.write(0)
 	}
-	for frames := o.take(); frames != nil; frames = o.take() {
+}
+
+// write has the turn at writing, in which so many bytes have just gone.
+func (o *outbox) write(written int) {
+	for frames := o.take(written); frames != nil; frames = o.take(written) {
 		socket := o.wire.socket
 		socket.setHasty(true)
 		err := o.wire.writeJoined(frames.bytes)
 		socket.setHasty(false)
+		written = len(frames.bytes)
 		frames.release()
 		if err != nil {
 			_ = o.wire.Close()
 		} else if socket.behind() {
-			o.startCatchingUp()
+			o.startCatchingUp(written)
 			return
 		}
 	}
 }
 
 // take returns the queue, or nil and ends the turn at writing.
-func (o *outbox) take() *buffer {
+func (o *outbox) take(written int) *buffer {
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	frames := o.queued
 	o.queued, o.writing = nil, frames != nil
+	var woken []func()
+	if !o.closed {
+		if o.count(-written); o.backlog < fullOutboxBytes {
+			woken, o.waiters = o.waiters, nil
+		}
+	}
+	o.mu.Unlock()
+	for _, wake := range woken {
+		wake()
+	}
 	return frames
 }
 
-func (o *outbox) startCatchingUp() {
+func (o *outbox) startCatchingUp(bytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.closed {
-		o.catchingUp.Go(o.catchUp)
-	}
-}
-
-func (o *outbox) catchUp() {
-	defer laggards.Add(-1)
-	_ = o.wire.SetWriteDeadline(time.Now().Add(outboxStallTimeout))
-	if laggards.Add(1) > maxLaggards || o.wire.socket.catchUp() != nil {
-		_ = o.wire.Close()
+	if o.closed {
 		return
 	}
-	_ = o.wire.SetWriteDeadline(time.Time{})
-	o.mu.Lock()
-	o.writing = false
-	o.mu.Unlock()
-	o.flush()
+	o.catchingUp.Go(func() {
+		_ = o.wire.SetWriteDeadline(time.Now().Add(outboxStallTimeout))
+		if o.wire.socket.catchUp() != nil {
+			_ = o.wire.Close()
+			return
+		}
+		_ = o.wire.SetWriteDeadline(time.Time{})
+		o.write(bytes)
+	})
 }
 
 // close closes the connection, and waits for the outbox's goroutine.
 func (o *outbox) close() {
 	o.mu.Lock()
-	o.closed = true
+	o.count(-o.backlog)
+	woken := o.waiters
+	o.closed, o.queued, o.waiters = true, nil, nil
 	o.mu.Unlock()
 	_ = o.wire.Close()
+	for _, wake := range woken {
+		wake()
+	}
 	o.catchingUp.Wait()
+}
+
+func (o *outbox) length() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.backlog
 }

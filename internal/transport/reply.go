@@ -1,65 +1,129 @@
 package transport
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"time"
-)
 
-const (
-	// replyStallTimeout bounds how long one frame may wait for a reader, since a scan pins files meanwhile.
-	replyStallTimeout = 2 * time.Minute
-	// deadlineGrace lets a frame that was begun in time be completed, which saves the connection.
-	deadlineGrace = time.Second
+	"meterline/internal/flow"
 )
 
 var errReplyEnded = errors.New("the reply has already ended")
 
-// Reply sends a call's frames, from one goroutine at a time. Its methods block
-// while the caller is not reading, and keep no part once they return. Parts may
-// be mapped from files: a memory fault fails this call alone.
+// Reply is one call on the server, for one goroutine at a time. Its methods keep no part
+// once they return. Parts may be mapped from files: a memory fault fails this call alone.
+//
+// A Handler uses Send and Finish. An Intake, which may not wait, uses Queue and End,
+// and then the Flusher. The client takes in a whole reply at once, so keep it to a few MiB.
 type Reply struct {
-	wire   *wire
-	call   *callContext
-	ended  bool
-	broken error
+	Method uint8
+	Class  flow.Class
+	// Request may be passed to Release by an Intake that has done with it.
+	Request []byte
+	// Congested asks the client to slow down.
+	Congested bool
+
+	session   *callServer
+	ctx       context.Context // only for a Handler
+	id        uint32
+	unhurried bool
+	reserved  int64
+	// arrived is put off by any time that the call has waited for its client to read.
+	arrived, deadline time.Duration
+	ended             bool
+	broken            error
 }
 
-// Send sends the parts, joined, as one frame.
-func (r *Reply) Send(parts ...[]byte) error { return r.send(kindData, parts) }
-
-// Finish is like Send, and ends the stream in the same write. The handler
-// should return soon after, as the connection's next call waits for that.
-func (r *Reply) Finish(parts ...[]byte) error { return r.send(kindLast, parts) }
-
-func (r *Reply) send(k kind, parts [][]byte) error {
-	if r.broken != nil {
-		return r.broken
+// Send sends the parts, joined, as one frame. It waits while the client is not reading.
+func (r *Reply) Send(parts ...[]byte) error {
+	room := make(chan struct{})
+	if r.DeferIfFull(func() { close(room) }) {
+		<-room
 	}
-	if r.ended {
-		return errReplyEnded
-	}
-	if err := checkLength(totalBytes(parts)); err != nil {
+	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	// A last frame goes out regardless: it may tell a caller what became of its write.
-	if k != kindLast {
-		if r.wire.socket.readable() { // only a cancellation or a close can arrive now
-			r.call.cancel(nil)
-		}
-		if err := r.call.Err(); err != nil {
-			return err
-		}
+	defer r.Flusher().Flush()
+	return r.Queue(false, parts...)
+}
+
+// Finish sends a last frame. It goes out even after a cancellation, as it may tell a caller what became of its write.
+func (r *Reply) Finish(parts ...[]byte) error {
+	defer r.Flusher().Flush()
+	return r.Queue(true, parts...)
+}
+
+// Queue adds a frame to those that the Flusher will send. After an error, End must follow.
+func (r *Reply) Queue(last bool, parts ...[]byte) error {
+	if r.ended || r.broken != nil {
+		return cmp.Or(r.broken, errReplyEnded)
 	}
-	clock := now()
-	patience := replyStallTimeout
-	if r.call.deadline != noDeadline {
-		patience = min(patience, max(r.call.deadline-clock, 0)+deadlineGrace)
+	k := kindData
+	if last {
+		k = kindLast
 	}
-	_ = r.wire.SetWriteDeadline(processStart.Add(clock + patience))
-	if r.broken = r.wire.writeFrame(header{kind: k, clock: clock}, parts...); r.broken != nil {
-		r.call.cancel(nil)
-		_ = r.wire.Close()
-	}
-	r.ended = k == kindLast
+	r.broken = r.add(k, parts...)
 	return r.broken
 }
+
+// End ends a reply that has had no last frame. The caller is shown the error's text.
+func (r *Reply) End(err error) {
+	const maxMessageBytes = 2 << 10
+	switch err = cmp.Or(r.broken, err); {
+	case r.ended:
+	case err == nil:
+		_ = r.add(kindEnd)
+	case errors.Is(err, context.DeadlineExceeded):
+		_ = r.add(kindTimedOut)
+	default:
+		message := err.Error()
+		_ = r.add(kindFailed, []byte(message[:min(len(message), maxMessageBytes)]))
+	}
+}
+
+// DropIfExpired ends a call that nothing has been done for, if its caller has given up by now.
+func (r *Reply) DropIfExpired() bool {
+	expired := r.deadline != noDeadline && r.deadline <= now()
+	if expired {
+		_ = r.add(kindExpired)
+	}
+	return expired
+}
+
+func (r *Reply) add(k kind, parts ...[]byte) error {
+	clock := now()
+	err := r.session.out.add(header{kind: k, id: r.id, congested: r.Congested, wait: clock - r.arrived, clock: clock}, parts...)
+	if k != kindData && (err == nil || k != kindLast) {
+		r.ended = true
+		r.session.release(r)
+	}
+	return err
+}
+
+// Deadline returns when the caller gives up, if it has said.
+func (r *Reply) Deadline() (time.Time, bool) {
+	return processStart.Add(r.deadline), r.deadline != noDeadline
+}
+
+// DeferIfFull reports whether the client is behind with its reading, and if so calls then,
+// which must not block, once it has caught up or gone. The wait is not put down to this node.
+func (r *Reply) DeferIfFull(then func()) bool {
+	began := now()
+	return r.session.out.deferIfFull(func() {
+		r.arrived += now() - began
+		then()
+	})
+}
+
+// Flusher returns what sends the queued frames. Those of one session's calls are equal.
+func (r *Reply) Flusher() Flusher {
+	if r.unhurried {
+		return (*unhurriedFlusher)(r.session)
+	}
+	return &r.session.out
+}
+
+type unhurriedFlusher callServer
+
+func (f *unhurriedFlusher) Flush() { (*callServer)(f).flushUnhurried() }

@@ -82,13 +82,19 @@ func TestPooledConnectionsSurviveAPowerLoss(t *testing.T) {
 			pool := newPool(t, security)
 			mustEcho(t, pool, n.addr, method)
 			conns := n.conns()
-			old, stale := conns[len(conns)-1], pool.hosts[n.addr].idle[0]
+			old, stale := conns[len(conns)-1], pool.hosts[n.addr].main.out.wire
 			// The client misses the reset that closing sends.
 			drop := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 			stale.socket.control(func(fd int) { must(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, drop)) })
 			must(t, errors.Join(old.(*net.TCPConn).SetLinger(0), old.Close()))
-			time.Sleep(pingAfter)
+			time.Sleep(250 * time.Millisecond)
 			stale.socket.control(func(fd int) { must(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) })
+			// Nobody can tell whether the write ran, so it is left to its caller, who has the retry table.
+			if method == write {
+				if _, err := call(t.Context(), pool, n.addr, method, nil); err == nil || errors.Is(err, ErrNotSent) {
+					t.Errorf("a write on the old connection ended with %v", err)
+				}
+			}
 			mustEcho(t, pool, n.addr, method)
 			if len(n.conns()) != len(conns)+1 {
 				t.Error("the old connection was not replaced")

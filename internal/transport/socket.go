@@ -171,14 +171,8 @@ func (s *socket) readable() bool {
 
 // giveUpAfter has the kernel break the connection once the other machine has
 // acknowledged nothing for this long. Left alone, TCP backs off for minutes,
-// and stays silent long after a network has healed. With probe it also checks
-// each second while there is nothing to send.
-func (s *socket) giveUpAfter(silence time.Duration, probe bool) {
-	if tcp, ok := s.Conn.(*net.TCPConn); ok && probe {
-		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{
-			Enable: true, Idle: time.Second, Interval: time.Second, Count: int(silence/time.Second) - 1,
-		})
-	}
+// and stays silent long after a network has healed.
+func (s *socket) giveUpAfter(silence time.Duration) {
 	// Without the option the connection still works, and only recovers more slowly.
 	s.control(func(fd int) { _ = setSilenceLimit(fd, silence) })
 }

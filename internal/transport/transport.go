@@ -1,17 +1,17 @@
 // Package transport carries calls, peer messages and HTTP on one port.
 //
 // Calls and messages use connections that begin as an HTTP Upgrade and go on
-// as frames; docs/formats/wire.md has the bytes. An ordinary call has a pooled
-// connection to itself while it runs, and each lane to a peer has its own. So
-// TCP does the flow control, a large reply never stands in front of a small one,
-// and one goroutine reads a request, handles it and replies. Only brief calls,
-// whose replies are small, share a connection, and with it their system calls.
+// as frames; docs/formats/wire.md has the bytes. All of a client's calls to one
+// node share a session, and large ones a few more, so that no load makes
+// handshakes. A reply is bounded and is read at once, whatever its caller is
+// doing, so no call can hold up another and sessions need no flow control.
 package transport
 
 import (
 	"crypto/tls"
 	"errors"
 	"net/http"
+	"time"
 )
 
 // MaxFrameBytes bounds a request, one frame of a reply, and a peer message.
@@ -22,7 +22,7 @@ var (
 	ErrNotSent = errors.New("request not sent")
 	// ErrDenied marks credentials that one side did not accept. It implies ErrNotSent.
 	ErrDenied = errors.New("access denied")
-	// ErrOverloaded marks a refusal at a bound on connections or memory. It implies ErrNotSent.
+	// ErrOverloaded marks a node that is busy. It implies ErrNotSent.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrClosed marks the use of something that was closed.
 	ErrClosed = errors.New("transport closed")
@@ -51,6 +51,12 @@ type fullAccess struct{}
 
 func (fullAccess) MayCall(uint8) error    { return nil }
 func (fullAccess) MaySendMessages() error { return nil }
+
+// BusyError is ErrOverloaded, with the time after which to try again.
+type BusyError struct{ RetryAfter time.Duration }
+
+func (BusyError) Error() string   { return "busy" }
+func (BusyError) Unwrap() []error { return []error{ErrOverloaded, ErrNotSent} }
 
 // notSent adds ErrNotSent to an error without lengthening its text.
 type notSent struct{ error }

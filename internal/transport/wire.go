@@ -45,11 +45,6 @@ func totalBytes(parts [][]byte) (n int) {
 	return n
 }
 
-func (w *wire) writeFrame(h header, parts ...[]byte) error {
-	h.length = totalBytes(parts)
-	return w.write(h.append(w.header[:0]), parts)
-}
-
 // write sends head and then parts. They may be mapped from a file that has
 // been truncated or cannot be read: the kernel then returns EFAULT, and a fault
 // in our own copying is an error too.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/route"
 )
@@ -77,10 +78,10 @@ func (c *client) restartIfStranded() (restarted bool) {
 	return true
 }
 
-// Start implements route.Network.
-func (c *client) Start(call *route.Call) route.Stream {
+// Open implements route.Network.
+func (c *client) Open(call *route.Call) route.Stream {
 	w, op := c.w, c.op
-	x := &exchange{w: w, method: call.Method, request: call.Request, brief: call.Brief, deadline: c.deadline}
+	x := &exchange{w: w, method: call.Method, request: call.Request, brief: call.Class == flow.Small, deadline: c.deadline}
 	x.deliver = func(frame []byte) {
 		c.noteAddresses(frame)
 		call.Deliver(w.now, frame)
@@ -90,9 +91,41 @@ func (c *client) Start(call *route.Call) route.Stream {
 		call.Fail(failure, errConnection)
 		c.step(op)
 	}
-	w.call(call.Addr, x)
-	return x
+	return &stream{exchange: x, call: call}
 }
+
+// Wake implements route.Network.
+func (c *client) Wake() {
+	op := c.op
+	c.w.after(0, func() { c.step(op) })
+}
+
+// stream is a client's side of an exchange.
+type stream struct {
+	*exchange
+	call            *route.Call
+	sent, withdrawn bool
+}
+
+func (s *stream) Send() {
+	if !s.withdrawn {
+		s.sent = true
+		s.w.call(s.call.Addr, s.exchange)
+	}
+}
+
+func (s *stream) SendAfter(pause time.Duration) {
+	s.sent = false
+	s.w.after(pause, s.Send)
+}
+
+func (s *stream) Withdraw() (unsent bool) {
+	s.withdrawn = true
+	return !s.sent
+}
+
+func (s *stream) Release([]byte) {}
+func (s *stream) Close()         { s.closed, s.withdrawn = true, true }
 
 // run drives an operation. poll is called after each step; done when it has ended.
 func (c *client) run(op route.Operation, limit time.Duration, poll, done func()) {

@@ -81,7 +81,7 @@ type exchange struct {
 	w       *world
 	method  protocol.Method
 	request []byte
-	// brief asks for one frame, as on a shared connection.
+	// brief asks for one frame.
 	brief bool
 	// deadline is when the caller gives up, on the world's clock.
 	deadline time.Duration
@@ -91,9 +91,6 @@ type exchange struct {
 	// arrives keeps the frames in order.
 	arrives time.Duration
 }
-
-func (x *exchange) Release([]byte) {}
-func (x *exchange) Close()         { x.closed = true }
 
 func (x *exchange) later(then func()) {
 	x.arrives = max(x.arrives, x.w.now+x.w.latency())
@@ -168,20 +165,22 @@ func (m *machine) serve(x *exchange) {
 		var request protocol.ScanRequest
 		decode(&request)
 		frames := n.NewFrames()
-		if !x.brief && w.chance(0.7) {
-			frames.HeadStart(&request)
-		}
 		granted := func(grant replica.ReadGrant) {
 			m.after(w.upTo(time.Millisecond), func() {
 				frames.Open(&request, &grant)
-				m.scan(x, frames)
+				if x.brief {
+					w.counts["brief scans"]++
+				}
+				m.stream(x, frames, 5*time.Millisecond)
 			})
 		}
 		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest
 		decode(&request)
-		m.stream(x, n.OpenCopy(&request), w.shape.slowFlush/4)
+		frames := n.NewFrames()
+		frames.OpenCopy(&request)
+		m.stream(x, frames, w.shape.slowFlush/4)
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))
 	}
@@ -203,19 +202,9 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 	}
 }
 
-func (m *machine) scan(x *exchange, frames *node.Frames) {
-	if !x.brief {
-		m.stream(x, frames, 5*time.Millisecond)
-		return
-	}
-	defer frames.Close()
-	m.w.counts["brief scans"]++
-	m.sendFrame(x, frames.Brief(), func() {})
-}
-
 // stream sends frames with pauses, during which the store may split, compact or be dropped.
 func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) {
-	parts, last := frames.Next()
+	parts, last := frames.Next(x.brief || m.w.chance(0.02))
 	m.sendFrame(x, parts, func() {
 		if last || x.closed {
 			frames.Close()
@@ -273,8 +262,11 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 			if ended {
 				return
 			}
-			if last, err := mending.Take(frame); last || err != nil {
+			if last, err := mending.Take(frame); err != nil || last && mending.Filled() {
 				end()
+			} else if last {
+				x.request = mending.Request()
+				w.call(source, x)
 			}
 		})
 	}

@@ -49,10 +49,6 @@ var plantedBugs = []plantedBug{
 		new: "s.reads.count++\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}",
 	},
 	{
-		name: "keep a head start although the store has changed", file: "store/scan.go", old: "func (sc *Scan) Current(s *Store) bool {",
-		new: "func (sc *Scan) Current(s *Store) bool {\nif BUG {\nreturn sc.store == s\n}",
-	},
-	{
 		name: "keep an excerpt although a write has landed in it", file: "store/excerpt.go", old: "if !xs.inUse.Load() {",
 		new: "if BUG || !xs.inUse.Load() {",
 	},

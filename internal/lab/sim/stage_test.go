@@ -173,7 +173,7 @@ func (w *world) drain(frames *node.Frames, span keys.Span) (points []string) {
 	for next, last := span.Start, false; !last; {
 		var parts [][]byte
 		var frame protocol.ScanFrame
-		parts, last = frames.Next()
+		parts, last = frames.Next(false)
 		body, err := frame.UnmarshalMsg(bytes.Join(parts, nil))
 		if err != nil || frame.Fault.Code != protocol.OK || frame.Covered.Start != next || last && frame.Covered.End != span.End {
 			w.failf("a scan broke off at %s: %v %+v", next, err, frame)

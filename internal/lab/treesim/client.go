@@ -28,14 +28,21 @@ func (w *world) newClient(seeds ...*machine) *client {
 	return &client{world: w, router: route.New(config)}
 }
 
-func (c *client) Start(call *route.Call) route.Stream {
-	c.calls = append(c.calls, call)
-	return c
+func (c *client) Open(call *route.Call) route.Stream { return stream{c, call} }
+
+func (c *client) Wake() {}
+
+// stream is a call that is answered at the next step.
+type stream struct {
+	client *client
+	call   *route.Call
 }
 
-func (c *client) Release([]byte) {}
-
-func (c *client) Close() {}
+func (s stream) Send()                   { s.client.calls = append(s.client.calls, s.call) }
+func (s stream) SendAfter(time.Duration) { s.Send() }
+func (stream) Withdraw() bool            { return false }
+func (stream) Release([]byte)            {}
+func (stream) Close()                    {}
 
 // find searches for a key in s, and reports whether a seat of s answered for it.
 // Every call is a hop: the first, the last, and those to machines that are off.

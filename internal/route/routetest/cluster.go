@@ -22,6 +22,8 @@ import (
 type Cluster struct {
 	// BlockPoints and FrameBytes shape scan replies. Set them before the first call.
 	BlockPoints, FrameBytes int
+	// Relays means that the seats reach their leaders, even those that clients do not.
+	Relays bool
 
 	mu     sync.Mutex
 	rand   *rand.Rand
@@ -177,28 +179,33 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
-	case protocol.MethodBundle:
-		var reply protocol.BundleReply
-		for _, write := range Decode[protocol.BundleRequest](request).Writes {
-			reply.Replies = append(reply.Replies, Encode(c.write(addr, Decode[protocol.WriteRequest](write.Request))))
-		}
-		return [][]byte{Encode(&reply)}
 	case protocol.MethodScan:
 		scan := Decode[protocol.ScanRequest](request)
 		if scan.Digest != nil {
-			return digestFrames(scan, c.scan(addr, scan))
+			return bounded(digestFrames(scan, c.scan(addr, scan)), scan)
 		}
-		return c.scan(addr, scan)
+		return bounded(c.scan(addr, scan), scan)
 	}
 	panic(fmt.Sprint("routetest: no model of method ", method))
 }
 
-// Brief returns what a node sends in place of a scan's frames if the call is brief.
-func Brief(frames [][]byte) []byte {
+// bounded ends a reply with the frame that takes it past the size that was asked for.
+func bounded(frames [][]byte, request *protocol.ScanRequest) [][]byte {
+	room := int(cmp.Or(request.Bytes, protocol.MaxReplyBytes))
+	for i, frame := range frames {
+		if room -= len(frame); room <= 0 {
+			return append(frames[:i], AsLast(frame))
+		}
+	}
+	return frames
+}
+
+// AsLast returns a scan's frame, marked as the end of its reply.
+func AsLast(frame []byte) []byte {
 	var head protocol.ScanFrame
-	body, err := head.UnmarshalMsg(frames[0])
+	body, err := head.UnmarshalMsg(frame)
 	if err != nil {
-		return frames[0]
+		return frame
 	}
 	head.Last = true
 	return append(Encode(&head), body...)

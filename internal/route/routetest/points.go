@@ -79,7 +79,14 @@ func (c *Cluster) Rows() []Row {
 func (c *Cluster) write(addr string, request *protocol.WriteRequest) *protocol.WriteReply {
 	reply := new(protocol.WriteReply)
 	for _, piece := range request.Pieces {
-		reply.Results = append(reply.Results, c.writePiece(addr, request, piece))
+		result := c.writePiece(addr, request, piece)
+		if c.Relays && request.Relay && result.Fault.Code == protocol.NotLeader {
+			if leader, ok := result.Fault.Routes[0].Seat(result.Fault.Routes[0].Leader); ok {
+				result = c.writePiece(leader.Node.Addr, request, piece)
+				result.Relayed = true
+			}
+		}
+		reply.Results = append(reply.Results, result)
 	}
 	return reply
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/batch"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
@@ -48,20 +48,17 @@ func (f *fake) wantSaves(t *testing.T, write, saves int) {
 	}
 }
 
-func TestBundledWritesAreSavedOnceThoughRepliesAreLost(t *testing.T) {
+func TestWideWritesAreSavedOnceThoughRepliesAreLost(t *testing.T) {
 	f, c := startWide(t)
-	var bundles, shared atomic.Int64
-	f.on(protocol.MethodBundle, func(c call) ([][]byte, error) {
-		if len(routetest.Decode[protocol.BundleRequest](c.request).Writes) > 1 {
-			shared.Add(1)
-		}
+	var calls atomic.Int64
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
 		time.Sleep(5 * time.Millisecond)
 		frames, err := f.honest(c)
-		switch bundles.Add(1) % 7 {
+		switch calls.Add(1) % 7 {
 		case 0:
 			return nil, errors.New("lost")
 		case 1:
-			return answer(&protocol.BundleReply{})
+			return answer(&protocol.WriteReply{})
 		}
 		return frames, err
 	})
@@ -80,68 +77,55 @@ func TestBundledWritesAreSavedOnceThoughRepliesAreLost(t *testing.T) {
 	for write := range writers * each {
 		f.wantSaves(t, 1+write, 1)
 	}
-	if shared.Load() == 0 {
-		t.Error("no two writes shared a call")
-	}
 }
 
-func TestWriteThatEndsBeforeItsBundleLeavesIsRefused(t *testing.T) {
-	for write := 1; write < 40; write += 3 {
-		f, c := startWide(t)
-		f.on(protocol.MethodBundle, func(c call) ([][]byte, error) {
-			frames, _ := f.honest(c)
-			reply := routetest.Decode[protocol.BundleReply](frames[0])
-			reply.Linger = time.Hour
-			return answer(reply)
-		})
-		must(t, c.Write(t.Context(), widePoints(write)))
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
-		err := c.Write(ctx, widePoints(write+1))
-		cancel()
-		must(t, c.Write(t.Context(), widePoints(write+2)))
-		if errors.Is(err, client.ErrRefused) {
-			f.wantSaves(t, write+1, 0)
-			return
-		}
-		// This process was held up for so long that the bundles had left.
-	}
-	t.Error("no write was refused")
-}
-
-func TestStuckBundleHoldsUpNoOtherAndEndsWithItsWrites(t *testing.T) {
-	f, c := startWide(t)
-	arrived, cancelled := make(chan struct{}), make(chan struct{})
-	var stuck atomic.Bool
-	f.handle(func(c call) ([][]byte, error) {
-		if c.node == 0 && c.method == protocol.MethodBundle && stuck.CompareAndSwap(false, true) {
-			close(arrived)
-			<-c.ctx.Done()
-			close(cancelled)
-			return nil, errStall
-		}
-		if c.node == 0 && c.method == protocol.MethodWrite { // so that only a bundle can save the second write
+// hold starts a write whose first call to each node is never answered.
+func hold(t *testing.T, f *fake, c *client.Client, write int) (cancel func() error) {
+	var held [wideNodes]atomic.Bool
+	arrived := make(chan struct{}, wideNodes)
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		if held[c.node].CompareAndSwap(false, true) {
+			arrived <- struct{}{}
 			return nil, errStall
 		}
 		return f.honest(c)
 	})
-	ctx, cancel := context.WithCancel(t.Context())
-	first := make(chan error)
-	go func() { first <- c.Write(ctx, widePoints(1)) }()
-	<-arrived
-	must(t, c.Write(t.Context(), widePoints(2)))
-	cancel()
-	wantError(t, <-first, client.ErrUnknown, context.Canceled)
-	<-cancelled
+	ctx, stop := context.WithCancel(t.Context())
+	outcome := make(chan error, 1)
+	go func() { outcome <- c.Write(ctx, widePoints(write)) }()
+	for range wideNodes {
+		<-arrived
+	}
+	return func() error {
+		stop()
+		return <-outcome
+	}
 }
 
-func TestEachBundledWriteKeepsItsDeadline(t *testing.T) {
+func TestWriteThatEndsBeforeItsCallsLeaveIsRefused(t *testing.T) {
+	for write := 1; write < 40; write += 3 {
+		f, c := startWide(t)
+		cancelHeld := hold(t, f, c, write)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+		err := c.Write(ctx, widePoints(write+1))
+		cancel()
+		wantError(t, cancelHeld(), client.ErrUnknown, context.Canceled)
+		must(t, c.Write(t.Context(), widePoints(write+2))) // stuck calls hold up no later write
+		if errors.Is(err, client.ErrRefused) {
+			f.wantSaves(t, write+1, 0)
+			return
+		}
+		// This process was held up for so long that the calls had left.
+	}
+	t.Error("no write was refused")
+}
+
+func TestEachWideWriteKeepsItsDeadline(t *testing.T) {
 	f, c := startWide(t)
-	var sooner atomic.Int64
-	f.on(protocol.MethodBundle, func(c call) ([][]byte, error) {
-		writes := routetest.Decode[protocol.BundleRequest](c.request).Writes
-		deadline, _ := c.ctx.Deadline()
-		if slices.ContainsFunc(writes, func(w protocol.BundledWrite) bool { return w.Sooner > 50*time.Minute }) && time.Until(deadline) > time.Hour {
-			sooner.Add(1)
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		first, _ := batch.Batch(routetest.Decode[protocol.WriteRequest](c.request).Pieces[0].Batch).Bounds()
+		if deadline, _ := c.ctx.Deadline(); time.Until(deadline) > time.Minute != (first.Time%2 == 1) {
+			t.Errorf("write %d has %s left", first.Time, time.Until(deadline))
 		}
 		time.Sleep(5 * time.Millisecond)
 		return f.honest(c)
@@ -151,22 +135,18 @@ func TestEachBundledWriteKeepsItsDeadline(t *testing.T) {
 		all.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Duration(writer%2)*time.Hour)
 			defer cancel()
-			for i := 0; i < 200 && sooner.Load() == 0; i++ {
-				if err := c.Write(ctx, widePoints(1)); err != nil {
+			for range 10 {
+				if err := c.Write(ctx, widePoints(writer)); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
-	if all.Wait(); sooner.Load() == 0 {
-		t.Error("no bundle told its node of the earlier deadline")
-	}
+	all.Wait()
 }
 
 func TestWideWritesOfEverySize(t *testing.T) {
 	f, c := startWide(t)
-	var plain atomic.Int64
-	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) { plain.Add(1); return f.honest(c) })
 	for _, each := range []int{10, 2000, 20_000} {
 		var points []client.Point
 		for _, point := range widePoints(each) {
@@ -175,10 +155,8 @@ func TestWideWritesOfEverySize(t *testing.T) {
 				points = append(points, point)
 			}
 		}
-		plain.Store(0)
-		must(t, c.Write(t.Context(), points))
-		if large := each == 20_000; large != (plain.Load() > 0) {
-			t.Errorf("%d points a node took %d calls outside bundles", each, plain.Load())
+		if must(t, c.Write(t.Context(), points)); len(f.Rows()) != len(points) {
+			t.Errorf("%d of %d points were saved", len(f.Rows()), len(points))
 		}
 	}
 }

@@ -3,17 +3,17 @@ package route_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"meterline/internal/flow"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
 )
 
 // queues gives each node one core, on which a scan takes 1 ms and a refusal
-// half of that. If shed is set, a node refuses while 32 scans are waiting.
+// half of that. If shed is set, a node owns up to its queue, and refuses while that is long.
 func (w *world) queues(shed bool) {
 	freeAt, hop := map[string]time.Duration{}, 100*time.Microsecond
 	var queued time.Duration
@@ -26,9 +26,10 @@ func (w *world) queues(shed bool) {
 		if call.Method != protocol.MethodScan {
 			return answer
 		}
-		if shed && freeAt[call.Addr]-w.now > 32*ms {
-			frame, _ := (&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Overloaded}}).MarshalMsg(nil)
-			answer, cost = reply{frames: [][]byte{frame}}, ms/2
+		if wait := freeAt[call.Addr] - w.now; shed && wait > 2*flow.QueueTarget {
+			answer, cost = reply{busy: wait}, ms/2
+		} else if shed {
+			answer.report = flow.Report{Explained: max(wait, 0) + cost, Congested: wait > flow.QueueTarget}
 		}
 		freeAt[call.Addr] = max(freeAt[call.Addr], w.now) + cost
 		queued = freeAt[call.Addr] - w.now
@@ -61,26 +62,28 @@ func overloadedWorld(t *testing.T) (w *world, byMeter func(int) route.Request) {
 	return w, byMeter
 }
 
-func TestOverloadIsRefusedAtOnceAndTheRestServed(t *testing.T) {
+func TestOverloadWaitsInTheClientAndTheNodesServeAllTheyCan(t *testing.T) {
+	const length = 8 * time.Second
 	for _, times := range []int{2, 6} {
 		w, byMeter := overloadedWorld(t)
 		w.queues(true)
-		began, served := w.now, 0
-		var refusals []time.Duration
-		for i, k := range w.offer(1500*times, 3*time.Second, byMeter) {
+		began, served, prompt := w.now, 0, 0
+		for i, k := range w.offer(1500*times, length, byMeter) {
 			switch err := k.op.Err(); {
 			case err == nil:
 				k.check(routetest.Answer(w.cluster.Rows(), byMeter(i)))
-				served++
-			case errors.Is(err, route.ErrUnavailable):
-				refusals = append(refusals, k.took)
-			default:
+				if k.began+k.took < began+length {
+					served++
+				}
+				if k.began > began+length/2 && k.took < 500*ms {
+					prompt++
+				}
+			case !errors.Is(err, route.ErrUnavailable):
 				t.Fatal(err)
 			}
 		}
-		slices.Sort(refusals)
-		if rate := float64(served) / (w.now - began).Seconds(); rate < 0.9*1500 || refusals[len(refusals)*9/10] > ms {
-			t.Errorf("at %d times capacity, %.0f a second were served, and a tenth of the refusals took over %v", times, rate, refusals[len(refusals)*9/10])
+		if served < 0.9*1500*8 || prompt < 0.9*1500*4 {
+			t.Errorf("at %d times capacity, %d were served in 8 s, and %d promptly in the last 4 s", times, served, prompt)
 		}
 	}
 }

@@ -1,0 +1,209 @@
+package route
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"meterline/internal/flow"
+	"meterline/internal/protocol"
+)
+
+// A client has a flow.Window for each node and class of call, and one in front of all
+// of those for its queries and another for its writes. The first kind keeps a busy node's
+// excess here. The second holds back whole operations when everything is late, as when
+// this client is itself short of CPU or bandwidth.
+//
+// A place is freed when the answer arrives, and the next call leaves then. Neither waits
+// for an operation to be stepped, or a caller who reads slowly would hold up the rest.
+
+var errInLine = errors.New("busy, and this client's earlier calls to it would use up the time")
+
+// paced is a call's part in that. Router.mu guards it.
+type paced struct {
+	node   *node
+	ticket flow.Ticket
+	// sentAt is when it last left, or is due to. It is zero while the call is in line.
+	sentAt   time.Duration
+	refusals int
+	heard    bool
+}
+
+// entrance is an operation's part. Router.mu guards it.
+type entrance struct {
+	gate   *flow.Window
+	ticket flow.Ticket
+	fate   flow.Fate
+	// unheard counts its calls that have had no answer.
+	unheard int
+}
+
+// unlock releases mu, and then sends the calls that have been given places meanwhile.
+func (r *Router) unlock(now time.Duration) {
+	granted := r.granted
+	r.granted = nil
+	for _, call := range granted {
+		call.sentAt = now
+	}
+	r.mu.Unlock()
+	for _, call := range granted {
+		call.stream.SendAfter(0)
+	}
+}
+
+// admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
+func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refused bool) {
+	r, in := e.router, &e.entrance
+	if e.admitted {
+		return true, false
+	}
+	r.mu.Lock()
+	defer r.unlock(e.now)
+	if gate.Advance(e.now); in.gate == nil {
+		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Fate: new(flow.Fate), Wake: e.net.Wake}
+		refused = !gate.Enter(e.now, &in.ticket)
+	}
+	e.admitted = in.ticket.Granted()
+	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
+}
+
+// leave follows the end of the operation.
+func (e *env) leave() {
+	if in := &e.entrance; in.gate != nil {
+		e.router.mu.Lock()
+		defer e.router.unlock(e.now)
+		in.gate.Leave(e.now, &in.ticket)
+	}
+}
+
+// enter reports whether a new call may leave at once. If not, it has failed or is in line.
+func (e *env) enter(call *Call) bool {
+	r := e.router
+	r.mu.Lock()
+	defer r.unlock(e.now)
+	call.node = r.health.node(call.Addr)
+	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Fate: &e.entrance.fate, Wake: func() { r.granted = append(r.granted, call) }}
+	if e.entrance.unheard++; call.Method == protocol.MethodScan {
+		call.node.scans++
+	}
+	if e.trace.Points > 0 {
+		e.entrance.fate = flow.Favoured // what it has cost must not be thrown away
+	}
+	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
+		r.budget.Earn()
+	}
+	if !call.window().Enter(e.now, &call.ticket) {
+		call.Fail(Busy, errInLine)
+		e.stepAgain()
+	} else if call.ticket.Granted() {
+		call.sentAt = e.now
+	}
+	return call.ticket.Granted()
+}
+
+func (c *Call) window() *flow.Window { return &c.node.windows[c.Class] }
+
+// Heard says that the first frame has arrived. Any goroutine may call it; Deliver does if the network has not.
+func (c *Call) Heard(now time.Duration, report flow.Report) {
+	r := c.env.router
+	r.mu.Lock()
+	defer r.unlock(now)
+	if c.heard {
+		return
+	}
+	// The least wait ever seen is distance, and the rest is queues.
+	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
+	r.nearest = min(cmp.Or(r.nearest, flow.MaxPause), wait)
+	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
+	c.window().Answered(now, c.sentAt, wait-n.distance, report.Congested)
+	if gate := c.env.entrance.gate; gate != nil && c.Class != flow.Bulk {
+		gate.Answered(now, c.started, wait-n.distance+c.sentAt-c.started, false)
+	}
+	c.settle(now)
+}
+
+// Busy says that the node has refused the call at its door. Any goroutine may call it. The call
+// keeps its place and is sent again, unless that would be too late: then the network must fail it.
+func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
+	r := c.env.router
+	r.mu.Lock()
+	c.window().Refused(now, c.sentAt, &c.ticket)
+	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
+	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
+	again = !c.heard && c.sentAt < c.ticket.Deadline
+	r.mu.Unlock()
+	if again {
+		c.stream.SendAfter(pause)
+	}
+	return again
+}
+
+// Ended says that the call has failed. Any goroutine may call it.
+func (c *Call) Ended(now time.Duration) {
+	r := c.env.router
+	r.mu.Lock()
+	defer r.unlock(now)
+	c.settle(now)
+}
+
+// settle gives up the call's place, and its operation's if no other call of that is unanswered.
+func (c *Call) settle(now time.Duration) {
+	if c.heard {
+		return
+	}
+	c.heard = true
+	c.window().Leave(now, &c.ticket)
+	in := &c.env.entrance
+	if in.unheard--; in.unheard == 0 && in.gate != nil {
+		in.gate.Leave(now, &in.ticket)
+	}
+}
+
+// progress returns when a call last left, or zero if it is in line, and when its node last said anything.
+func (r *Router) progress(call *Call) (sentAt, heardAt time.Duration) {
+	r.mu.Lock()
+	defer r.unlock(call.env.now)
+	call.window().Advance(call.env.now)
+	return call.sentAt, call.node.heardAt
+}
+
+// afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.
+func (r *Router) afford() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.budget.Spend()
+}
+
+// pause returns the wait before another round of tries. With no budget left it is the longest.
+func (e *env) pause(rounds int, longest time.Duration) time.Duration {
+	const firstPause = 10 * time.Millisecond
+	r := e.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if firstPause<<min(rounds, 16) >= longest || !r.budget.Spend() {
+		return flow.Backoff(longest, 0, r.rand.Float64())
+	}
+	return flow.Backoff(firstPause, rounds, r.rand.Float64())
+}
+
+// hedgeDelay is how long a read may be silent before it stands out from the rest.
+func (r *Router) hedgeDelay() time.Duration { return 2 * r.slowRead.get() }
+
+// silence is how long a node may be silent before others are asked whatever the budget.
+func (r *Router) silence() time.Duration { return max(r.hedgeDelay(), flow.Silence) }
+
+// wait is a flow.Percentile that is changed under Router.mu, and may be read without it.
+type wait struct {
+	flow.Percentile
+	published
+}
+
+func (w *wait) init(p flow.Percentile) {
+	w.Percentile = p
+	w.set(p.Value)
+}
+
+func (w *wait) observe(took time.Duration) {
+	w.Observe(took)
+	w.set(w.Value)
+}
