@@ -80,7 +80,9 @@ func (w *world) jamEverySeat() *target {
 			r = w.aimAt(pointsRange)
 			return r != nil && !slices.Contains(jammed, r.leader)
 		})
-		w.runFor(time.Second) // for the reports
+		if w.runFor(time.Second); !r.leader.leads(r) { // for the reports
+			continue // the balancer has moved the lead, and this machine has yet to be jammed
+		}
 		w.jamUntilItResigns(r)
 		clear(w.weather.jammed)
 		jammed = append(jammed, r.leader)
