@@ -115,7 +115,7 @@ func DiskBytes(dirs []string) (total int64, err error) {
 }
 
 // Evict drops the folders' files from the page cache, and no others. Pages that
-// a process has mapped stay, so their server must be stopped, or Unmap come first.
+// a process has mapped stay, so their server must be stopped, or Unmap come first. So do unsynced ones.
 func Evict(dirs []string) error {
 	return eachFile(dirs, func(path string, _ fs.DirEntry) error {
 		file, err := os.Open(path)
@@ -123,9 +123,6 @@ func Evict(dirs []string) error {
 			return err
 		}
 		defer file.Close()
-		if err := file.Sync(); err != nil { // Dirty pages would stay too.
-			return err
-		}
 		return evict(file)
 	})
 }
