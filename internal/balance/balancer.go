@@ -144,10 +144,11 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 			repairs++
 			continue
 		}
-		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) || !r.healthy() {
+		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) {
 			continue
 		}
-		if !b.relieveHot(r) {
+		// A split needs no witness.
+		if r.Settled && r.count(whole) >= cluster.Copies && !b.relieveHot(r) && r.healthy() {
 			b.spread(r)
 		}
 	}

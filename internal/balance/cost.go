@@ -140,12 +140,16 @@ func soften(level float64) float64 {
 
 // workPrice returns the cores that a range's machines really use for each one that they count.
 func (r *Range) workPrice() float64 {
-	used, counted := 0.0, 1e-9
+	// Most of what an idle machine uses is not for its ranges.
+	used, counted, most := 0.0, 1e-9, 2.0
 	for i := range r.Members {
 		m := &r.Members[i].Machine
 		used, counted = used+m.Load*float64(m.Cores), counted+m.Work
+		if m.Load > busyLoad {
+			most = math.Inf(1)
+		}
 	}
-	return min(max(used/counted, 0.125), 2)
+	return min(max(used/counted, 0.125), most)
 }
 
 func (r *Range) readWork() float64 {

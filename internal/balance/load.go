@@ -36,3 +36,25 @@ func (f *LoadFilter) Update(now, cpu time.Duration, work float64) float64 {
 	// Overpriced work is scaled down. Subtracting would leave a busy machine looking idle after an import.
 	return work*(1-f.unspent/max(f.counted, 1e-9)) + f.uncounted/f.weight
 }
+
+// Pressure is how full a machine is, where its CPU time does not tell: the one loop
+// may be the limit, or its cores be shared, and work that is refused costs nothing.
+// The zero value is ready to use.
+type Pressure struct {
+	at, looped time.Duration
+	refused    int64
+	last       float64
+}
+
+// Update takes the time that the loop has been busy so far and the calls refused, and
+// returns a least load for the machine. It ignores what does not last two samples.
+func (p *Pressure) Update(now, looped time.Duration, refused int64) float64 {
+	busy := float64(looped-p.looped) / float64(max(now-p.at, 1))
+	sample := min(max((busy-busyLoad)/idleGap, 0), 1)
+	if refused > p.refused {
+		sample = 1
+	}
+	lasting := min(sample, p.last)
+	*p = Pressure{now, looped, refused, sample}
+	return lasting
+}

@@ -233,7 +233,8 @@ func (b *Balancer) vacate(r *Range) bool {
 // reads has left. The choice is made afresh, so any leader can finish a move, and
 // a machine that others have relieved meanwhile is not emptied.
 func (b *Balancer) trimKeepers(r *Range) bool {
-	if r.count(whole) <= cluster.Copies || b.needsKeepers(r) {
+	// A new leader has yet to hear of the reads, and of keepers that are behind.
+	if r.count(whole) <= cluster.Copies || b.now-r.since < reportsIn || b.needsKeepers(r) {
 		return false
 	}
 	// The move's own promises are set aside. They show the old keeper as relieved

@@ -148,7 +148,7 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	case ok && r.Stats.Bytes >= floor && b.roomy() && b.hot(r, r.Do.Undivided(at)):
 		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
 	}
-	return b.addReader(r)
+	return r.healthy() && b.addReader(r)
 }
 
 // betweenMeters moves a cut out of a meter, to one of its ends.
@@ -182,9 +182,7 @@ func (b *Balancer) readShare(r *Range, keepers int) float64 {
 }
 
 func (b *Balancer) needsKeepers(r *Range) bool {
-	// A new leader has yet to hear of the reads.
-	return b.now-r.since < reportsIn && r.count(ails) > 0 ||
-		b.readShare(r, r.count(whole)-1) >= keepShare || r.readAcross() && b.machineShare(r, r.count(whole)-1) >= restShare
+	return b.readShare(r, r.count(whole)-1) >= keepShare || r.readAcross() && b.machineShare(r, r.count(whole)-1) >= restShare
 }
 
 func (b *Balancer) addReader(r *Range) bool {

@@ -27,6 +27,9 @@ type Gauges struct {
 	// CPU is the time that the process has used so far, on its Cores.
 	CPU   time.Duration
 	Cores int
+	// Looped is how long the loop has had work so far, and Refused how many calls were turned away as too many.
+	Looped  time.Duration
+	Refused int64
 	// Free and Total are the disk's bytes.
 	Free, Total int64
 	// Stalled means that a sync of the log is long overdue.
@@ -41,9 +44,10 @@ type housekeeping struct {
 	wasSeated     bool
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
+	pressure      balance.Pressure
 	silent        []string // partners whose silence has been logged
 
-	describeAt, balanceAt, twinsAt time.Duration
+	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
 	// neededAt is when a leaving node was last found to be of use.
 	neededAt, refusedLeaveAt time.Duration
 }
@@ -62,7 +66,7 @@ func (n *Node) SetGauges(g Gauges) {
 	if full != n.full || g.Stalled != n.gauges.Stalled {
 		n.describeAt = 0
 	}
-	n.gauges, n.full, n.room = g, full, max(g.Free-reserve, 0)
+	n.gauges, n.gaugedAt, n.full, n.room = g, n.now, full, max(g.Free-reserve, 0)
 	if g.Total == 0 {
 		n.room = unknownRoom
 	}
@@ -137,7 +141,7 @@ func (n *Node) keepHouse() {
 
 func (n *Node) logSilences() {
 	silent := slices.DeleteFunc(n.peers.Missing(), func(name string) bool {
-		return n.peers.Incarnation(name) == 0 || n.peers.Silence(name) == 0
+		return !n.peers.Met(name) || n.peers.Silence(name) == 0
 	})
 	for _, name := range silent {
 		if !slices.Contains(n.silent, name) {
@@ -194,6 +198,7 @@ func (n *Node) describe() {
 	}
 	m.Capacity, m.Ties = m.Bytes+n.room, cluster.TiesTo(fellows)
 	m.Load = min(n.load.Update(n.now, n.gauges.CPU, m.Work)/float64(m.Cores), 1)
+	m.Load = max(m.Load, n.pressure.Update(n.gaugedAt, n.gauges.Looped, n.gauges.Refused+n.Seats.Refused()))
 	n.machine = m
 	n.peers.SetSelf(m, n.gauges.Stalled)
 	n.index.SetMachine(m)

@@ -18,11 +18,13 @@ type Header struct {
 	Incarnation Incarnation
 	// To is the incarnation that the contents are meant for, or zero if none is known.
 	To Incarnation
-	// Sent is a reading of the sender's clock. Echo returns the last Sent heard
-	// from incarnation EchoOf. Each side only ever compares its own readings.
-	Sent   time.Duration
-	Echo   time.Duration
-	EchoOf Incarnation
+	// Sent is a reading of the sender's clock. Echo returns the last Sent heard from
+	// incarnation EchoOf, which was Held ago. Each side only ever compares its own readings.
+	Sent       time.Duration
+	Echo, Held time.Duration
+	EchoOf     Incarnation
+	// Trip is the sender's usual round trip to its peers.
+	Trip time.Duration
 	// Watching asks for heartbeats in return.
 	Watching bool
 	// Stalled says that the sender's disk is not keeping up, so it should not lead.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -22,7 +22,9 @@ func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.To))
 	o = msgp.AppendDuration(o, z.Sent)
 	o = msgp.AppendDuration(o, z.Echo)
+	o = msgp.AppendDuration(o, z.Held)
 	o = msgp.AppendUint64(o, uint64(z.EchoOf))
+	o = msgp.AppendDuration(o, z.Trip)
 	o = msgp.AppendBool(o, z.Watching)
 	o = msgp.AppendBool(o, z.Stalled)
 	if z.Machine == nil {
@@ -45,8 +47,8 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -82,6 +84,11 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Echo")
 		return
 	}
+	z.Held, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
 	{
 		var zb0004 uint64
 		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
@@ -90,6 +97,11 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		z.EchoOf = Incarnation(zb0004)
+	}
+	z.Trip, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Trip")
+		return
 	}
 	z.Watching, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -123,7 +135,7 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Header) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	if z.Machine == nil {
 		s += msgp.NilSize
 	} else {

@@ -52,7 +52,7 @@ func (s *seat) raiseCommit(at cluster.Position) {
 func (s *seat) applyCommitted() {
 	commit := s.log.HardState().Commit
 	for s.state != nil && !s.retired && s.state.Applied.Index < commit {
-		for _, e := range s.entries(s.state.Applied.Index+1, commit+1, feedBudget) {
+		for _, e := range s.entries(s.state.Applied.Index+1, commit+1, s.host.Tuning.MessageBytes) {
 			if s.apply(e); s.retired {
 				return
 			}
@@ -106,7 +106,7 @@ func (s *seat) descriptorChanged() {
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
 	// The store must split now: the right half's seat would otherwise make an empty one.
-	s.feed(unlimited)
+	s.feedAll()
 	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}
 	h.Index.Split(cluster.Route{Descriptor: s.state.Descriptor, Floor: s.state.Floor}, route)
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,14 +10,13 @@ import (
 	"meterline/internal/cluster"
 )
 
-// maxBackoff is how often the wait between elections may double.
-const maxBackoff = 1
-
 // follower is what a seat knows of its leader.
 type follower struct {
 	loyalty
-	// campaignAt is zero while the leader is trusted.
+	// The seat stands at campaignAt, plus an election's two round trips for each
+	// turn before its own. campaignAt is zero while the leader is trusted.
 	campaignAt time.Duration
+	turn       int
 	// elections counts those that the seat has taken part in since it last had a leader.
 	elections int
 	// ledAt is when the seat last had a live leader.
@@ -69,24 +69,40 @@ func (s *seat) hasLiveMajority() bool {
 	return s.known().Majority(func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
 }
 
+// roundTrip returns that to the nearest majority. Timeouts allow for it, so that
+// a slow network or busy machines slow things down and stop nothing.
+func (s *seat) roundTrip() time.Duration {
+	trips := make([]time.Duration, 0, cluster.Voters+1)
+	for _, other := range s.known().Seats {
+		if s.host.Peers.Alive(other.Node.Name) {
+			trips = append(trips, s.host.Peers.Trip(other.Node.Name))
+		}
+	}
+	if slices.Sort(trips); len(trips) < cluster.Quorum {
+		return 0
+	}
+	return trips[cluster.Quorum-1]
+}
+
 func (s *seat) tickFollower() {
 	now := s.host.now
 	switch {
 	case s.hasLiveLeader():
 		s.campaignAt = 0
 	case s.campaignAt == 0:
-		s.campaignAt = now + s.campaignDelay()
+		s.turn = s.drawTurn()
+		s.campaignAt = now + time.Duration(s.turn)*2*TickInterval + 1
 		s.host.Index.Changed(s.rangeID)
 	case len(s.held) > 0 && s.elections > 0:
 		s.postponeCampaign() // votes are still on their way to the disk, here and so perhaps elsewhere
-	case now >= s.campaignAt:
+	case now >= s.campaignAt+time.Duration(min(s.turn, cluster.Copies))*2*s.roundTrip():
 		s.campaign()
 	}
 }
 
-// campaignDelay staggers the seats so that votes rarely split, keepers first.
+// drawTurn staggers the seats so that votes rarely split, keepers first.
 // Witnesses stand too, since one may be alone in holding the newest entries.
-func (s *seat) campaignDelay() time.Duration {
+func (s *seat) drawTurn() int {
 	h := s.host
 	turn := 0
 	if !s.isKeeper() || s.shunsLead() || h.Peers.Stalled(h.Self.Name) {
@@ -97,15 +113,17 @@ func (s *seat) campaignDelay() time.Duration {
 			turn++
 		}
 	}
-	return time.Duration(turn)*2*TickInterval + 1
+	return turn
 }
 
-func (s *seat) shunsLead() bool { return s.host.draining || s.host.now < s.host.jammedUntil }
+func (s *seat) shunsLead() bool {
+	return s.host.draining || s.host.now < s.host.jammedUntil || s.host.Peers.Slow()
+}
 
 func (s *seat) postponeCampaign() {
 	// A vote waits for a sync, so on slow disks an election needs longer.
-	wait := resendAfter << min(max(s.elections-1, 0), maxBackoff)
-	s.campaignAt = s.host.now + wait + time.Duration(s.host.Rand.Int64N(int64(2*wait)))
+	wait := resendAfter << min(max(s.elections-1, 0), 1)
+	s.campaignAt, s.turn = s.host.now+wait+time.Duration(s.host.Rand.Int64N(int64(2*wait))), 1+s.host.Rand.IntN(cluster.Copies)
 }
 
 func (s *seat) campaign() {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"meterline/internal/batch"
@@ -11,8 +10,6 @@ import (
 	"meterline/internal/store"
 	"meterline/internal/wal"
 )
-
-const unlimited = math.MaxInt
 
 // keeper feeds applied entries to the range's store. The feed runs behind the
 // state, so that a witness which becomes a keeper can start from its log's base
@@ -66,35 +63,51 @@ func (s *seat) behindOnFeed() bool {
 	return s.isKeeper() && (s.store == nil || s.fed < s.state.Applied.Index)
 }
 
-// feed gives the store about budget bytes of the applied entries that it lacks.
-func (s *seat) feed(budget int) {
+// feed gives the store a message's worth of the applied entries that it lacks, and reports whether it did.
+func (s *seat) feed() bool {
+	if !s.attachStore() || s.fed >= s.state.Applied.Index {
+		return false
+	}
+	entries := s.fetch(s.fed+1, s.state.Applied.Index+1, func() { s.feed() })
+	s.feedEntries(entries)
+	return len(entries) > 0
+}
+
+// feedAll gives it all of them, even if that means waiting for the disk.
+func (s *seat) feedAll() {
+	for s.attachStore() && s.fed < s.state.Applied.Index {
+		s.feedEntries(s.entries(s.fed+1, s.state.Applied.Index+1, s.host.Tuning.MessageBytes))
+	}
+}
+
+func (s *seat) feedEntries(entries []wal.Entry) {
+	for _, e := range entries {
+		s.feedEntry(e)
+		s.fed = e.Index
+		s.host.turn.fed += len(e.Data)
+	}
+}
+
+// attachStore makes sure that a keeper has a store and a witness has none, and reports which the seat is.
+func (s *seat) attachStore() bool {
 	if !s.isKeeper() {
 		s.store = nil
-		return
+		return false
 	}
 	if s.store == nil {
-		s.attachStore()
+		s.openStore()
 	}
 	s.dropWrittenOff()
 	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
 		s.meta.FedIn = epoch
 		s.saveMeta()
 	}
-	for applied := s.state.Applied.Index; s.fed < applied && budget > 0; {
-		for _, e := range s.entries(s.fed+1, applied+1, min(budget, feedBudget)) {
-			s.feedEntry(e)
-			s.fed, budget = e.Index, budget-len(e.Data)
-			s.host.fedBytes += len(e.Data)
-		}
-	}
+	return true
 }
 
-// FedBytes counts the log that has gone into the stores.
-func (h *Host) FedBytes() int { return h.fedBytes }
-
-// attachStore takes up whatever files the node has of the range, and marks
+// openStore takes up whatever files the node has of the range, and marks
 // what lies between them and the log as a hole.
-func (s *seat) attachStore() {
+func (s *seat) openStore() {
 	stores := s.host.Stores
 	if s.meta.FedAs != s.id {
 		if s.known().Epoch > s.meta.FedIn && stores.Store(s.rangeID) != nil {

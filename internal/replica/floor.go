@@ -123,7 +123,7 @@ func (s *seat) trim() {
 // When memory runs short it flushes the largest heads at once: that must not
 // wait for an entry, since a machine that is short of memory takes none.
 func (h *Host) relievePressure() {
-	pinning := h.Log.Maintain()
+	pinning := h.Log.Maintain(h.relog)
 	var fed []*seat
 	for _, s := range h.ordered {
 		s.pressed = slices.Contains(pinning, s.rangeID) || h.diskFull

@@ -52,7 +52,7 @@ func (s *seat) stats() cluster.RangeStats {
 	stats := cluster.RangeStats{Bytes: s.reported.Bytes, WriteRate: s.usage.writeRate, Load: s.usage.writeWork().total()}
 	// A node that has just been given a seat has yet to be met.
 	silent := slices.DeleteFunc(s.silentSeats(), func(other cluster.Seat) bool {
-		return s.host.Peers.Incarnation(other.Node.Name) == 0 && s.host.Peers.Silence(other.Node.Name) < reportGrace
+		return !s.host.Peers.Met(other.Node.Name) && s.host.Peers.Silence(other.Node.Name) < reportGrace
 	})
 	for _, other := range silent {
 		stats.Silent = append(stats.Silent, other.Node.Name)

@@ -26,7 +26,13 @@ func (l raftLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= l.s.log.Base().Index {
 		return nil, raft.ErrCompacted
 	}
-	stored := l.s.entries(lo, hi, int(min(maxSize, math.MaxInt32)))
+	var stored []wal.Entry
+	if lo > l.s.state.Applied.Index {
+		stored = l.s.entries(lo, hi, int(min(maxSize, math.MaxInt32)))
+	} else {
+		// Only a leader asks for what it has applied. Given nothing, it sends the follower nothing.
+		stored = l.s.fetch(lo, hi, func() { l.s.resumeAppends(lo) })
+	}
 	entries := make([]*pb.Entry, len(stored))
 	for i, e := range stored {
 		entries[i] = &pb.Entry{Term: new(e.Term), Index: new(e.Index), Type: pb.EntryType(e.Kind).Enum(), Data: e.Data}
@@ -54,13 +60,10 @@ func (l raftLog) Snapshot() (*pb.Snapshot, error) {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &base.Term, Index: &base.Index}}, nil
 }
 
-// entries returns at least one of the entries lo to hi-1.
+// entries returns at least one of the entries lo to hi-1. It may wait for the
+// disk, so a running seat uses it only for unapplied ones, which stay in memory.
 func (s *seat) entries(lo, hi uint64, maxBytes int) []wal.Entry {
-	entries, err := s.log.Entries(lo, hi, maxBytes)
-	if err != nil {
-		panic(DiskError{err})
-	}
-	return entries
+	return mustRead(s.log.Entries(lo, hi, maxBytes))
 }
 
 // holds reports whether the log has the entry at a position.

@@ -54,7 +54,8 @@ func (s *seat) successor() (best cluster.Seat) {
 	for _, other := range s.state.Descriptor.Seats {
 		fitness := s.fitness(other)
 		// In a partial partition, only a seat that reaches both sides can serve both.
-		if fitness >= outgoing && s.canSync(other) && s.reportOf(other).Hears > s.reported.Hears && s.host.now-s.leader.linksChangedAt > linksSettle {
+		if fitness >= outgoing && s.canSync(other) && s.reportOf(other).Hears > max(s.reported.Hears, s.liveSeats()) &&
+			s.host.now-s.leader.linksChangedAt > linksSettle+s.roundTrip() {
 			fitness += wholeKeeper
 		}
 		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {

@@ -13,7 +13,7 @@ type Tuning struct {
 	MaxHeadBytes int64
 	// MaxUnsyncedBytes bounds the log that waits for a machine's disk.
 	MaxUnsyncedBytes int64
-	// MessageBytes is the size at which entries and messages stop being merged.
+	// MessageBytes is the size at which entries and messages stop being merged. A turn of the loop takes about as much.
 	MessageBytes int
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
@@ -31,6 +31,10 @@ func DefaultTuning() Tuning {
 		RetryWriters:     8192,
 	}
 }
+
+// window bounds a range's points that are proposed and not yet applied, and those in
+// flight to a follower. Twice as many may wait to be proposed.
+func (t *Tuning) window() int { return 16 * max(t.MessageBytes, 1<<10) }
 
 // TickInterval is how often the caller should call Tick.
 const TickInterval = 50 * time.Millisecond
@@ -58,13 +62,6 @@ const (
 	// learnerPatience bounds a move whose target makes no progress.
 	learnerPatience = 10 * time.Second
 
-	// maxQueuedBytes bounds the writes that wait at a leader for one range.
-	maxQueuedBytes = 16 << 20
-	// maxUncommittedBytes bounds what a leader has proposed and not committed.
-	maxUncommittedBytes = 8 << 20
 	// maxWaitingReads bounds the reads that wait for one range's check.
 	maxWaitingReads = 8192
-	// feedBudget bounds the log fed to one store in one step, so that a new
-	// keeper's backlog does not hold up the other seats.
-	feedBudget = 4 << 20
 )

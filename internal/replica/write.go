@@ -35,7 +35,8 @@ type writeQueue struct {
 	queued      []Write
 	queuedBytes int
 	// proposed holds the entries that are not yet applied, oldest first.
-	proposed []proposal
+	proposed      []proposal
+	proposedBytes int
 }
 
 type proposal struct {
@@ -90,13 +91,17 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.log.Bytes() > h.Tuning.MaxLogBytes:
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
-	case s.leader.queuedBytes > maxQueuedBytes || h.backlogged():
-		return refuse(protocol.Overloaded, "writes are arriving faster than the disk takes them")
+	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
+		h.refused++
+		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
 	case len(w.Unregistered) > 0:
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: w.Unregistered}, true
 	}
 	return protocol.WriteResult{}, false
 }
+
+// Refused counts the writes that came faster than they could be taken.
+func (h *Host) Refused() int64 { return h.refused }
 
 func (s *seat) hasRoom(other cluster.Seat) bool {
 	machine, _ := s.host.Peers.Machine(other.Node.Name)
@@ -131,7 +136,8 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
-	for len(q.queued) > 0 && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
+	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
+	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
 		s.dropLateWrites()
 		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
 		bytes := 0
@@ -141,13 +147,13 @@ func (s *seat) proposeWrites() {
 			}
 			command.Writes, bytes = append(command.Writes, w.Write), bytes+len(w.Batch)
 		}
-		// Raft declines during a transfer of the lead, or with too much uncommitted.
+		// Raft declines during a transfer of the lead.
 		if bytes == 0 || s.raft.Propose(command.Encode()) != nil {
 			return
 		}
 		taken := len(command.Writes)
 		q.proposed = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: q.queued[:taken:taken]})
-		q.queued, q.queuedBytes = q.queued[taken:], q.queuedBytes-bytes
+		q.queued, q.queuedBytes, q.proposedBytes = q.queued[taken:], q.queuedBytes-bytes, q.proposedBytes+bytes
 	}
 }
 
@@ -171,6 +177,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	}
 	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
 	for i, w := range q.proposed[at].writes {
+		q.proposedBytes -= len(w.Batch)
 		w.Done(s.result(&w, verdicts[i]))
 	}
 	clear(q.proposed[at].writes)

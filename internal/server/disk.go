@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/node"
+	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
 
@@ -57,6 +59,14 @@ func (r *runner) syncLog(ctx context.Context) error {
 		r.syncBegan.Store(0)
 		r.metrics.syncSeconds.Observe((r.clock() - began).Seconds())
 		r.post(func(now time.Duration) { r.node.Seats.Synced(now, ticket) })
+	}
+}
+
+func (r *runner) readLog(read replica.LogRead) {
+	if r.calls.TryRLock() {
+		read.Read()
+		r.calls.RUnlock()
+		r.postAs(node.Entries, read.Bytes(), func(time.Duration) { read.Done() })
 	}
 }
 

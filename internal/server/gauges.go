@@ -31,7 +31,10 @@ func (r *runner) gauge(ctx context.Context) error {
 		began := time.Duration(r.syncBegan.Load())
 		gauges.Stalled = began != 0 && now-began > stalledAfter
 		measured := gauges
-		r.post(func(time.Duration) { r.node.SetGauges(measured) })
+		r.post(func(time.Duration) {
+			measured.Looped = r.looped
+			r.node.SetGauges(measured)
+		})
 		return nil
 	}
 	return r.every(ctx, gaugeEvery, measure)

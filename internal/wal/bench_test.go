@@ -31,7 +31,7 @@ func BenchmarkCommit(b *testing.B) {
 					}
 				}
 				if l.end()-l.maintained > 16<<20 {
-					l.Maintain()
+					l.Maintain(relogAtOnce)
 				}
 				commit(b, l)
 			}
@@ -71,7 +71,7 @@ func BenchmarkIdle(b *testing.B) {
 	}
 	commit(b, l)
 	for b.Loop() {
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 	}
 	b.ReportMetric(float64(liveHeap()-before), "heap-B")
 	b.ReportMetric(float64(l.DiskBytes()), "disk-B")
@@ -116,7 +116,7 @@ func longestRelog(b *testing.B, size int) (longest time.Duration) {
 			l.Group(id).Trim(l.Group(id).Last(), nil)
 		}
 		start := time.Now()
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		longest = max(longest, time.Since(start))
 		commit(b, l)
 	}

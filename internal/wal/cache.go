@@ -49,8 +49,15 @@ func (c *cache) age() {
 
 func (c *cache) evict() {
 	a := c.arrivals[0]
-	a.group.uncacheThrough(a.last)
+	a.group.evicted = a.last
+	a.group.Retain(a.group.retained)
 	c.arrivals, c.bytes = c.arrivals[1:], c.bytes-a.bytes
+}
+
+// Retain keeps the entries from an index on in memory, beyond the cache's bound. Zero keeps none.
+func (g *Group) Retain(from uint64) {
+	g.retained = from
+	g.uncacheThrough(min(g.evicted, from-1))
 }
 
 // cachedBelow counts the recent entries whose index is less than the one given.
@@ -72,5 +79,5 @@ func (g *Group) uncacheThrough(index uint64) {
 func (g *Group) uncacheFrom(index uint64) {
 	n := g.cachedBelow(index)
 	clear(g.recent[n:])
-	g.recent = g.recent[:n]
+	g.recent, g.evicted = g.recent[:n], min(g.evicted, index-1)
 }

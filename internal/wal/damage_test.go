@@ -30,7 +30,7 @@ func TestEveryCorruptByteGivesAnOldState(t *testing.T) {
 		if g := l.Group(3); round%3 == 2 {
 			g.Trim(g.Last(), []byte{byte(round)})
 		}
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		commit(t, l)
 		past = append(past, readBack(t, l))
 	}
@@ -107,7 +107,7 @@ func TestReopeningDropsWhatAReadFoundCorrupt(t *testing.T) {
 				l.Group(2).Trim(l.Group(2).Last(), nil)
 				commit(t, l)
 			}
-			l.Maintain()
+			l.Maintain(relogAtOnce)
 			commit(t, l)
 		},
 	}

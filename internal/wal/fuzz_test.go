@@ -57,7 +57,7 @@ func checkOpensTwice(t *testing.T, disk *vfs.Memory) {
 	must(t, err)
 	for range 3 {
 		l.Group(7).SetMeta(append([]byte{1}, l.Group(7).Meta()...))
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		commit(t, l)
 	}
 	want := readBack(t, l)

@@ -28,6 +28,8 @@ type Group struct {
 	snapshot []byte
 	index    index
 	recent   []Entry // the cached end of the log
+	// The cache has let go of the entries through evicted, and recent has those from retained on all the same.
+	evicted, retained uint64
 
 	stored bool             // all facts have been, or are about to be, logged
 	dirty  [factCount]bool  // to be logged at the next Seal

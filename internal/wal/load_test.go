@@ -128,7 +128,7 @@ func runLoad(t *testing.T, dir string) {
 				g.Trim(cluster.Position{Term: 1, Index: round - loadWindow}, nil)
 			}
 		}
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		l.Seal()
 		sealed <- struct{}{}
 		g := l.Group(cluster.RangeID(round % loadGroups))

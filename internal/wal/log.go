@@ -10,7 +10,7 @@
 // fact. docs/formats/log.md has the bytes and the recovery rules.
 //
 // The package starts no goroutines and reads no clock. One goroutine, the loop,
-// makes all calls but Sync, Clean and Audit, and never waits for a disk write.
+// makes all calls but Sync, Clean, Audit and Fetch.Read, and never waits for a disk write.
 package wal
 
 import (
@@ -70,6 +70,7 @@ type Log struct {
 	keep        int64  // no live record lies below this position
 	maintained  int64  // the end of the log after the last Maintain
 	relogTicket uint64 // of the last unit to which Maintain added copies
+	relogs      int    // the fetches that Maintain waits for
 
 	unsettled           leftovers
 	damaged, readFailed bool

@@ -111,7 +111,7 @@ func (r *run) step() {
 	case n < 115:
 		r.read()
 	case n < 135:
-		r.log.Maintain()
+		r.log.Maintain(relogAtOnce)
 	case n < 160:
 		r.seal()
 	case n < 180:
@@ -232,7 +232,7 @@ func (r *run) fillDisk() {
 	r.disk.SetCapacity(r.log.DiskBytes() + r.rng.Int64N(200))
 	for range 4 {
 		r.change()
-		r.log.Maintain()
+		r.log.Maintain(relogAtOnce)
 		r.seal()
 		r.sync()
 	}

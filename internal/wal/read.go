@@ -17,6 +17,22 @@ const (
 // at least one. The slice is the caller's. Wrong or missing bytes give
 // ErrCorrupt; any other error is the disk's own.
 func (g *Group) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
+	f := g.Fetch(lo, hi, maxBytes)
+	f.read(g.log.readAt)
+	return f.Entries()
+}
+
+// Fetch is a read of entries that another goroutine makes, so that the loop need not wait for the disk.
+type Fetch struct {
+	group   *Group
+	entries []Entry
+	// stored has the places of the first entries, which are not in memory.
+	stored []location
+	err    error
+}
+
+// Fetch prepares to read what Entries would return.
+func (g *Group) Fetch(lo, hi uint64, maxBytes int) Fetch {
 	x := &g.index
 	if lo <= x.base.Index || lo > hi {
 		panic(g.outOfRange("read", lo))
@@ -31,73 +47,95 @@ func (g *Group) Entries(lo, hi uint64, maxBytes int) ([]Entry, error) {
 		}
 		count++
 	}
-	entries := make([]Entry, count)
+	f := Fetch{group: g, entries: make([]Entry, 0, count)}
 	cached := g.recent[g.cachedBelow(lo):g.cachedBelow(lo+uint64(count))]
-	uncached := entries[:count-len(cached)]
-	copy(entries[len(uncached):], cached)
-	for i := range uncached {
-		uncached[i].Index = lo + uint64(i)
+	for i := range count - len(cached) {
+		f.want(lo + uint64(i))
 	}
-	if err := g.load(uncached); err != nil {
-		return nil, err
-	}
-	return entries, nil
+	f.entries = append(f.entries, cached...)
+	return f
 }
 
-// load fills in entries that have only their Index.
-func (g *Group) load(entries []Entry) error {
+func (f *Fetch) want(index uint64) {
+	x := &f.group.index
+	term, _ := x.term(index)
+	f.entries, f.stored = append(f.entries, Entry{Term: term, Index: index}), append(f.stored, x.locations[x.offset(index)])
+}
+
+// Bytes returns how much there is to Read. If it is zero, the Entries are ready.
+func (f *Fetch) Bytes() (bytes int) {
+	for _, at := range f.stored {
+		bytes += int(at.size())
+	}
+	return bytes
+}
+
+// Read may be called by any goroutine, once the log has been sealed.
+func (f *Fetch) Read() { f.read(f.group.log.stream.readAt) }
+
+func (f *Fetch) read(readAt func([]byte, int64) (int, error)) {
 	var window []byte // the log from position start on
 	var start int64
-	for i := range entries {
-		e := &entries[i]
-		at := g.locationOf(e)
+	for i, at := range f.stored {
+		e := &f.entries[i]
+		var err error
 		if at.position < start || at.end() > start+int64(len(window)) {
-			span := g.readSpan(entries[i:])
+			span, n := readSpan(f.stored[i:]), 0
 			start, window = at.position, slices.Grow(window[:0], span)[:span]
-			n, err := g.log.readAt(window, start)
-			if window = window[:n]; int64(n) < at.size() {
-				if errors.Is(err, io.EOF) {
-					err = fmt.Errorf("%w: file is cut short", ErrCorrupt)
-				}
-				return g.unreadable(e, err)
+			n, err = readAt(window, start)
+			if window = window[:n]; int64(n) >= at.size() {
+				err = nil
+			} else if errors.Is(err, io.EOF) {
+				err = fmt.Errorf("%w: file is cut short", ErrCorrupt)
 			}
 		}
-		payload := window[at.position-start : at.end()-start]
-		if checksum(payload) != at.checksum {
-			return g.unreadable(e, fmt.Errorf("%w: wrong checksum", ErrCorrupt))
+		var payload []byte
+		if err == nil {
+			if payload = window[at.position-start : at.end()-start]; checksum(payload) != at.checksum {
+				err = fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+			}
+		}
+		if err != nil {
+			f.err = fmt.Errorf("entry %d of %v at log position %#x: %w", e.Index, f.group.id, at.position, err)
+			return
 		}
 		if len(payload) == len(window) {
 			window = nil // A lone entry keeps the buffer.
 		} else {
 			payload = slices.Clone(payload)
 		}
-		e.Term, _ = g.index.term(e.Index)
 		if e.Kind = payload[0]; at.dataSize > 0 {
 			e.Data = slices.Clip(payload[1:])
 		}
 	}
-	return nil
 }
 
-func (g *Group) locationOf(e *Entry) location { return g.index.locations[g.index.offset(e.Index)] }
-
 // readSpan returns how many bytes to read from the start of the first entry.
-func (g *Group) readSpan(entries []Entry) int {
-	first := g.locationOf(&entries[0])
-	end := first.end()
-	for i := 1; i < len(entries); i++ {
-		next := g.locationOf(&entries[i])
-		if next.position < end || next.position > end+maxReadGap || next.end() > first.position+maxReadSpan {
+func readSpan(stored []location) int {
+	start, end := stored[0].position, stored[0].end()
+	for _, next := range stored[1:] {
+		if next.position < end || next.position > end+maxReadGap || next.end() > start+maxReadSpan {
 			break
 		}
 		end = next.end()
 	}
-	return int(end - first.position)
+	return int(end - start)
 }
 
-func (g *Group) unreadable(e *Entry, err error) error {
-	g.log.readFailed = true
-	return fmt.Errorf("entry %d of %v at log position %#x: %w", e.Index, g.id, g.locationOf(e).position, err)
+// Entries returns what was read, or nothing if the log has since dropped, replaced or moved any of it.
+func (f *Fetch) Entries() ([]Entry, error) {
+	x := &f.group.index
+	for i, e := range f.entries {
+		term, held := x.term(e.Index)
+		if !held || e.Index == x.base.Index || term != e.Term || i < len(f.stored) && x.locations[x.offset(e.Index)] != f.stored[i] {
+			return nil, nil
+		}
+	}
+	if f.err != nil {
+		f.group.log.readFailed = true
+		return nil, f.err
+	}
+	return f.entries, nil
 }
 
 // readAt reads from one unit or file. A short read comes with an error.

@@ -26,7 +26,7 @@ func (a *allowance) spend(cost int64) bool {
 }
 
 func (l *Log) allowance() allowance {
-	if l.stream.syncedTicket() < l.relogTicket {
+	if l.relogs > 0 || l.stream.syncedTicket() < l.relogTicket {
 		return allowance{} // The last step's copies still wait in memory: the disk is slow, or full.
 	}
 	least := l.options.RelogBytes
@@ -34,14 +34,15 @@ func (l *Log) allowance() allowance {
 }
 
 // Maintain takes one bounded step towards freeing the oldest files, by logging
-// their live records again. The next Seal, Sync and Clean complete it. Call it
-// about once a second.
+// their live records again. For entries it calls fetch, whose Fetch must be Read
+// and then given to Relog. The next Maintain, Seal, Sync and Clean complete the
+// step. Call it about once a second.
 //
 // A file that is still well used is left until the log is twice the size of its
 // live records, so that copying at most doubles the bytes written. Somewhat
 // before that, Maintain starts to return the large groups with entries in the
 // oldest file, since trimming them would save the copy.
-func (l *Log) Maintain() (pinning []cluster.RangeID) {
+func (l *Log) Maintain(fetch func(*Fetch)) (pinning []cluster.RangeID) {
 	l.cache.age()
 	budget := l.allowance()
 	granted := budget
@@ -51,28 +52,44 @@ func (l *Log) Maintain() (pinning []cluster.RangeID) {
 		live += g.index.cost() + g.factCostBelow(l.end())
 	}
 
-	keep := l.keep
-	for {
-		boundary, ok := l.stream.boundaryAfter(keep)
+	costBelow := func(boundary int64) (cost int64) {
+		for _, g := range groups {
+			cost += g.index.costBelow(boundary) + g.factCostBelow(boundary)
+		}
+		return cost
+	}
+
+	// The files below keep are free already, and those below goal are worth freeing.
+	keep, goal := l.keep, l.keep
+	for copied := int64(0); copied < budget.bytes || copied == 0; {
+		boundary, ok := l.stream.boundaryAfter(goal)
 		if !ok {
 			break
 		}
-		var pinned int64
-		for _, g := range groups {
-			pinned += g.index.costBelow(boundary) + g.factCostBelow(boundary)
-		}
-		waste := l.end() - keep - live - l.options.SegmentBytes
-		costly := pinned > (boundary-keep)/cheapShare
+		pinned := costBelow(boundary) - copied
+		waste := l.end() + copied - goal - live - l.options.SegmentBytes
+		costly := pinned > (boundary-goal)/cheapShare
 		if costly && waste > live/2 && pinning == nil {
 			pinning = l.largeGroupsBelow(groups, boundary)
 		}
-		if costly && waste <= live || !l.relogBelow(groups, boundary, &budget) {
+		if costly && waste <= live {
 			break
 		}
-		keep = boundary
+		if goal, copied = boundary, copied+pinned; copied == 0 {
+			keep = goal
+		}
+	}
+	for _, g := range groups {
+		if goal > keep {
+			g.relogFacts(goal, &budget)
+			g.relogEntries(goal, &budget, fetch)
+		}
 	}
 	if budget != granted {
 		l.relogTicket = l.ticket + 1
+	}
+	if goal > keep && costBelow(goal) == 0 {
+		keep = goal
 	}
 	l.raiseKeep(keep)
 	l.maintained = l.end()
@@ -95,16 +112,6 @@ func (l *Log) largeGroupsBelow(groups []*Group, boundary int64) (ids []cluster.R
 	return ids
 }
 
-// relogBelow reports whether it left no live record below boundary.
-func (l *Log) relogBelow(groups []*Group, boundary int64, budget *allowance) bool {
-	for _, g := range groups {
-		if !g.relogFacts(boundary, budget) || !g.relogEntries(boundary, budget) {
-			return false
-		}
-	}
-	return true
-}
-
 // factCost estimates the bytes of logging a fact again, if it is below boundary.
 func (g *Group) factCost(fact recordType, boundary int64) int64 {
 	if !g.stored || g.dirty[fact] || g.factAt[fact] >= boundary {
@@ -120,37 +127,38 @@ func (g *Group) factCostBelow(boundary int64) (cost int64) {
 	return cost
 }
 
-func (g *Group) relogFacts(boundary int64, budget *allowance) bool {
+func (g *Group) relogFacts(boundary int64, budget *allowance) {
 	for fact := range factCount {
-		if cost := g.factCost(fact, boundary); cost > 0 {
-			if !budget.spend(cost) {
-				return false
-			}
+		if cost := g.factCost(fact, boundary); cost > 0 && budget.spend(cost) {
 			g.touch(fact)
 		}
 	}
-	return true
 }
 
-func (g *Group) relogEntries(boundary int64, budget *allowance) bool {
-	x := &g.index
-	left, unspent := x.costBelow(boundary), *budget
-	var entries []Entry
-	for i := 0; left > 0; i++ {
+func (g *Group) relogEntries(boundary int64, budget *allowance, fetch func(*Fetch)) {
+	x, f := &g.index, Fetch{group: g}
+	for i, left := 0, x.costBelow(boundary); left > 0; i++ {
 		if at := x.locations[i]; at.position < boundary {
 			if !budget.spend(at.cost()) {
 				break
 			}
-			entries = append(entries, Entry{Index: x.base.Index + 1 + uint64(i)})
+			f.want(x.base.Index + 1 + uint64(i))
 			left -= at.cost()
 		}
 	}
-	if g.load(entries) != nil {
-		*budget = unspent
-		return false // ReadFailed tells the caller.
+	if len(f.entries) > 0 {
+		g.log.relogs++
+		fetch(&f)
 	}
+}
+
+// Relog logs again the entries that Maintain asked for.
+func (f *Fetch) Relog() {
+	g := f.group
+	entries, _ := f.Entries() // ReadFailed tells the caller
 	for _, e := range entries {
-		x.move(e.Index, g.writeEntry(recordMoved, e))
+		g.index.move(e.Index, g.writeEntry(recordMoved, e))
+		g.log.relogTicket = g.log.ticket + 1
 	}
-	return left == 0
+	g.log.relogs--
 }

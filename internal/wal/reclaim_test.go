@@ -26,7 +26,7 @@ func TestStuckAndIdleGroupsPinBoundedDisk(t *testing.T) {
 		push(busy, busyBytes)
 		busy.Trim(busy.Last(), nil)
 		before := l.Unsynced()
-		asked = slices.Compact(append(asked, l.Maintain()...))
+		asked = slices.Compact(append(asked, l.Maintain(relogAtOnce)...))
 		if step := l.Unsynced() - before; step > smallSizes.RelogBytes+1200 {
 			t.Fatalf("one Maintain copied %d bytes", step)
 		}
@@ -50,7 +50,7 @@ func TestLogShrinksAndRestsAfterABurst(t *testing.T) {
 	l := open(t, disk, smallSizes)
 	for i := range 2000 {
 		push(l.Group(cluster.RangeID(i%10)), 1000)
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		commit(t, l)
 	}
 	if files := len(disk.Files()); files > 50 {
@@ -61,7 +61,7 @@ func TestLogShrinksAndRestsAfterABurst(t *testing.T) {
 	}
 	var tickets []uint64
 	for range 2 * cacheRounds {
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		commit(t, l)
 		tickets = append(tickets, l.Seal())
 	}
@@ -85,11 +85,16 @@ func TestMemoryStaysBoundedWhileTheDiskIsStalled(t *testing.T) {
 	busy.Trim(busy.Last(), nil)
 	files := l.DiskBytes()
 	for range 100 {
-		l.Maintain()
+		l.Maintain(relogAtOnce)
 		l.Seal()
 		must(t, l.Clean())
 	}
 	if n := l.Unsynced(); n == 0 || n > (maxRelogGrowth+1)*smallSizes.RelogBytes || l.DiskBytes() != files {
 		t.Errorf("%d bytes wait for Sync, and the files went from %d to %d", n, files, l.DiskBytes())
 	}
+}
+
+func relogAtOnce(f *Fetch) {
+	f.read(f.group.log.readAt)
+	f.Relog()
 }

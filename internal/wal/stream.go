@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"io/fs"
 	"sort"
 	"sync"
 )
@@ -72,8 +73,8 @@ func (s *stream) boundaryAfter(position int64) (int64, bool) {
 	return 0, false
 }
 
-// readAt reads from the unit or file that holds a live position. No file with
-// such a position is ever deleted, so clean cannot close it meanwhile.
+// readAt reads from the unit or file that holds a position. If that is no
+// longer live, clean may have deleted the file, or may close it meanwhile.
 func (s *stream) readAt(p []byte, position int64) (int, error) {
 	s.mu.Lock()
 	if position >= s.synced {
@@ -82,6 +83,10 @@ func (s *stream) readAt(p []byte, position int64) (int, error) {
 		return s.queue[i].readAt(p, position)
 	}
 	next, end := s.segmentAfter(position), s.synced
+	if next == 0 {
+		s.mu.Unlock()
+		return 0, fs.ErrNotExist
+	}
 	if next < len(s.segments) {
 		end = s.segments[next].start
 	}

@@ -20,6 +20,7 @@ var allFaults = []func(*world){
 	takeImage, oldDisk, rollBackNewest, corruptSegment, corruptLog, fillDisk, stallDisk,
 	join, leave, destroy, stirRanges, stirRanges, newClient,
 	jamLinks, loseNarrowCommit, dieInChange, replaceAbsentKeeper, forgetByMistake,
+	slowMachine, steadyDelay, overload,
 }
 
 // victim returns a running machine, often a leader, or nil.

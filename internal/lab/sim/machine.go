@@ -249,6 +249,12 @@ func (m *machine) dispatch(packets []node.Packet) {
 	for _, packet := range packets {
 		w.carry(m, packet)
 	}
+	for _, read := range m.node.Seats.LogReads() {
+		m.after(m.diskDelay(time.Millisecond), func() {
+			read.Read()
+			m.after(w.upTo(time.Millisecond), func() { m.post(node.Entries, read.Bytes(), read.Done) })
+		})
+	}
 	if at, wanted := m.node.Seats.WakeAt(); wanted && (at != m.wakeAt || at <= m.clock()) {
 		m.wakeAt = at
 		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})
@@ -315,7 +321,7 @@ func (m *machine) tick() {
 		return
 	}
 	free, total, _ := m.disk.Space()
-	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
+	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Looped: m.looped, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
 	if m.leaving && n.Leave().Done {
 		w.note("left", m)
 		m.gone = true

@@ -33,6 +33,8 @@ type processor struct {
 	looping, working bool
 	// owing is the cost of the running task so far, and used that of all before it.
 	owing, used time.Duration
+	// looped is how long the loop had work before loopingSince.
+	looped, loopingSince time.Duration
 	// effects happen once the running task is paid for.
 	effects []func()
 }
@@ -58,7 +60,7 @@ func (m *machine) post(class node.Class, bytes int, work func()) {
 
 func (m *machine) wantTurn() {
 	if !m.looping && !m.schedule.Empty() {
-		m.looping, m.tasks = true, append(m.tasks, m.takeTurn)
+		m.looping, m.loopingSince, m.tasks = true, m.clock(), append(m.tasks, m.takeTurn)
 	}
 }
 
@@ -112,7 +114,7 @@ func (m *machine) takeTurn() {
 	}
 	p.effects = append(p.effects, func() {
 		m.dispatch(packets)
-		p.looping = false
+		p.looping, p.looped = false, p.looped+m.clock()-p.loopingSince
 		m.wantTurn()
 	})
 }

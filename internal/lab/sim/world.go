@@ -62,6 +62,8 @@ type world struct {
 	lull bool
 	// orderedUntil is when the last of an operator's orders arrives. Until then that fault has not ended.
 	orderedUntil time.Duration
+	// floodTime is the time of the latest readings that any flood has written.
+	floodTime int64
 	// heals counts the times that all faults were ended.
 	heals int
 	// lossAccepted lifts the checks that need three copies.

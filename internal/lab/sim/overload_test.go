@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+var strainSeeds = flag.Uint64("strain-seeds", 3, "seeds for each story of overload")
+
+// strain runs a story on machines for which points are so dear that a few hundred
+// writes a second fill one. Messages cost what they really do, and sizes shrink to match.
+func strain(t *testing.T, machines int, story func(*world, *flood)) {
+	t.Helper()
+	t.Parallel()
+	for seed := uint64(1); seed <= *strainSeeds; seed++ {
+		playSeed(t, seed, func(w *world) {
+			s := &w.shape
+			s.machines, s.zones, s.slowDisk, s.slowFlush = machines, 0, 4*time.Millisecond, 20*time.Millisecond
+			s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 128<<10
+			s.tuning.CheckpointBytes, s.tuning.CheckpointAge, s.tuning.MaxLogBytes = 256<<10, time.Hour, 1<<30
+			s.tuning.MaxHeadBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MessageBytes, s.tuning.RetryWriters = 1<<30, 1<<20, 1024, 8192
+			s.log.SegmentBytes, s.log.CacheBytes, s.store.BlockPoints, s.store.PieceBytes, s.store.FillBytes = 64<<10, 16<<10, 4096, 4096, 1<<20
+			w.found()
+			f := &flood{w: w}
+			f.setRate(100) // so that every meter is in the directory
+			w.runFor(3 * time.Second)
+			s.prices.movedByte, s.prices.storedByte = 1500*time.Nanosecond, 15*time.Microsecond
+			f.calls = nil
+			story(w, f)
+		})
+	}
+}
+
+// served counts the calls that began in a period and succeeded within a limit, and all that began in it.
+func (f *flood) served(from, to, limit time.Duration) (served, all int) {
+	for _, call := range f.calls {
+		if call.began >= from && call.began < to {
+			if all++; call.ended != 0 && call.err == nil && call.ended-call.began <= limit {
+				served++
+			}
+		}
+	}
+	return served, all
+}
+
+// runLed runs for a while in which every range must keep a leader, and no machine be taken for dead.
+func (w *world) runLed(length time.Duration) {
+	ledAt := map[cluster.RangeID]time.Duration{}
+	w.runUntil(length, func() bool {
+		for _, m := range w.running() {
+			for _, id := range m.node.Seats.Ranges() {
+				held, _ := m.node.Seats.Held(id)
+				if len(held.Stats.Silent) > 0 {
+					w.failf("%s takes %v for dead", m, held.Stats.Silent)
+				}
+				if held.Leading || ledAt[id] == 0 {
+					ledAt[id] = w.now
+				}
+			}
+		}
+		for id, at := range ledAt {
+			if w.now-at > 500*time.Millisecond { // time enough to pass the lead on
+				w.failf("range %s has no leader", id)
+			}
+		}
+		return false
+	})
+}
+
+// rangeCapacity is the writes a second that one range serves under strain.
+const rangeCapacity = 340
+
+func TestASteadyDelayCostsOnlyTime(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread())) // so that the others need no directory entries
+		w.weather.delay = 700 * time.Millisecond
+		w.runFor(5 * time.Second)
+		for range 5 {
+			w.complain(w.write(w.clients[0], w.spread()))
+		}
+		w.runLed(5 * time.Second)
+		if r := w.aimAt(pointsRange); r.keepers[0].readWithin(2*time.Second, r) == nil {
+			w.failf("a read check did not pass")
+		}
+	})
+}
+
+func TestALeaderIsElectedThroughASteadyDelay(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.settled(pointsRange)
+		w.weather.delay = 700 * time.Millisecond
+		w.runFor(5 * time.Second)
+		r.leader.stop(true)
+		if !w.runUntil(15*time.Second, func() bool { return w.aimAt(pointsRange) != nil }) {
+			w.failf("no leader was elected")
+		}
+	})
+}
+
+func TestAMuchSlowerLeaderHandsOver(t *testing.T) {
+	strain(t, cluster.Voters, func(w *world, f *flood) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		f.setRate(rangeCapacity / 2)
+		r.leader.slowdown = 10
+		w.runFor(failoverLimit + time.Second)
+		from := w.now
+		w.runFor(11 * time.Second)
+		served, all := f.served(from, w.now-time.Second, time.Second/4)
+		if served < all*95/100 {
+			w.failf("%d of %d writes were prompt", served, all)
+		}
+	})
+}
+
+func TestAStallOfItsOwnMakesANodeDoubtNobody(t *testing.T) {
+	script(t, func(w *world) {
+		m := w.settled(pointsRange).leader
+		m.paused = true
+		w.weather.cut.part([]*machine{m}, w.machines) // so that nothing waits to be read when it wakes
+		w.runFor(2 * time.Second)
+		clear(w.weather.cut)
+		m.resume()
+		w.asSoonAs(func() bool {
+			held, _ := m.node.Seats.Held(pointsRange)
+			return len(held.Stats.Silent) > 0
+		}, func() { w.failf("%s takes its peers for dead", m) })
+		w.runFor(2 * time.Second)
+	})
+}
+
+// BenchmarkFailover reports the simulated wait of a write that begins as an idle leader is paused.
+func BenchmarkFailover(b *testing.B) {
+	var waits []time.Duration
+	for seed := uint64(1); b.Loop(); seed++ {
+		_, err := play(seed, nil, func(w *world) {
+			calm(w)
+			w.shape.tuning.MaxLogBytes, w.shape.tuning.RetryWriters, w.shape.policy.RepairAfter = 1<<20, 100, time.Hour
+			w.found()
+			w.requireHealth()
+			w.complain(w.write(w.clients[0], w.spread()))
+			r := w.settled(pointsRange)
+			w.runFor(3 * time.Second)
+			var at time.Duration
+			w.after(w.upTo(2*time.Second), func() {
+				r.leader.paused, at = true, w.now
+				w.clients[0].write(w.spread(), func(error) { waits = append(waits, w.now-at) })
+			})
+			w.runFor(6 * time.Second)
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	slices.Sort(waits)
+	for name, percent := range map[string]int{"p50-ms": 50, "p90-ms": 90, "p99-ms": 99} {
+		b.ReportMetric(waits[len(waits)*percent/100].Seconds()*1000, name)
+	}
+}
