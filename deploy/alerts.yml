@@ -59,3 +59,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A collector sends lines that cannot be stored, and drops them. Its log has the reasons.
+
+      - alert: MeterlineWritesRefused
+        expr: sum by (reason) (increase(meterline_http_writes_refused_total[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Whole writes are refused for their {{ $labels.reason }}, and collectors may be dropping them. Search the nodes' logs for `refusing writes`."

@@ -194,6 +194,9 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
+			for _, bucket := range []string{"one", "another"} { // until an admin lists some, every name passes
+				check(t, c.nodes[0].postTo(bucket, "power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
+			}
 
 			c.add() // on the folder of a node that had left
 			c.awaitHealthy()

@@ -83,18 +83,19 @@ func TestRightsForCalls(t *testing.T) {
 	dir := create(t)
 	addr, _ := startNode(t, filepath.Join(dir, NodeFolder))
 	for method, allowed := range map[uint8]string{
-		protocol.MethodHello:  "read write admin node",
-		protocol.MethodLocate: "read write admin node",
-		protocol.MethodScan:   "read admin node",
-		protocol.MethodStatus: "read admin node",
-		protocol.MethodWrite:  "write admin node",
-		protocol.MethodInit:   "admin node",
-		protocol.MethodLeave:  "admin node",
-		protocol.MethodForget: "admin node",
-		protocol.MethodResent: "admin node",
-		protocol.MethodRoster: "read admin node",
-		protocol.MethodCopy:   "node",
-		200:                   "node",
+		protocol.MethodHello:   "read write admin node",
+		protocol.MethodLocate:  "read write admin node",
+		protocol.MethodScan:    "read admin node",
+		protocol.MethodStatus:  "read admin node",
+		protocol.MethodWrite:   "write admin node",
+		protocol.MethodInit:    "admin node",
+		protocol.MethodLeave:   "admin node",
+		protocol.MethodForget:  "admin node",
+		protocol.MethodResent:  "admin node",
+		protocol.MethodRoster:  "read admin node",
+		protocol.MethodHolders: "write admin node",
+		protocol.MethodCopy:    "node",
+		200:                    "node",
 	} {
 		for _, folder := range []string{"read", "write", "admin", "node"} {
 			err := call(t, client(t, filepath.Join(dir, folder), "", nil), addr, method)
@@ -239,7 +240,7 @@ func FuzzParseDigests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		rights, _ := parseDigests(text)
 		for _, right := range rights {
-			if !slices.Contains(tokenRights, right) {
+			if !slices.Contains(tokenRights, right.Right) {
 				t.Errorf("a token has the %s right", right)
 			}
 		}

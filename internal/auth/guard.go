@@ -3,9 +3,11 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"meterline/internal/transport"
 )
@@ -19,8 +21,20 @@ var (
 // Guard decides who may use a node. A nil or zero Guard is that of a plain
 // node: it gives every right to programs on the same machine.
 type Guard struct {
-	secured bool
-	tokens  map[digest]Right
+	// Logger hears of admin acts and reloads. The default is slog.Default.
+	Logger *slog.Logger
+
+	dir string
+	// current is nil on a plain node.
+	current  atomic.Pointer[credentials]
+	lastPoll atomic.Pointer[poll]
+}
+
+func (g *Guard) logger() *slog.Logger {
+	if g == nil || g.Logger == nil {
+		return slog.Default()
+	}
+	return g.Logger
 }
 
 // Require passes on only those requests that hold the right.
@@ -31,11 +45,13 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")
 		held, err := g.identify(r)
-		if err == nil {
+		if err == nil && right == Admin {
+			err = caller{held, r.RemoteAddr, g}.adminRequest(r)
+		} else if err == nil {
 			err = held.check(right)
 		}
 		// A browser asks for a password again only after a 401.
-		wrongLogin := held != 0 && r.Header.Get("Sec-Fetch-Mode") == "navigate"
+		wrongLogin := held != nil && r.Header.Get("Sec-Fetch-Mode") == "navigate"
 		switch {
 		case err == nil:
 			next.ServeHTTP(w, r)
@@ -48,31 +64,39 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 	})
 }
 
-func (g *Guard) admit(r *http.Request) (transport.Access, error) { return g.identify(r) }
+func (g *Guard) admit(r *http.Request) (transport.Access, error) {
+	held, err := g.identify(r)
+	return caller{held, r.RemoteAddr, g}, err
+}
 
-func (g *Guard) identify(r *http.Request) (Right, error) {
+func (g *Guard) identify(r *http.Request) (*grant, error) {
 	// With credentials too, since a browser adds its saved password to any page's requests.
 	if fromOtherOrigin(r) {
-		return 0, errOtherOrigin
+		return nil, errOtherOrigin
 	}
-	if g == nil || !g.secured {
+	if g == nil || g.current.Load() == nil {
 		// A page whose own name has been pointed at 127.0.0.1 passes for the same origin.
 		if host := (&url.URL{Host: r.Host}).Hostname(); !isLoopback(host) {
-			return 0, fmt.Errorf("a node without credentials answers only to localhost or a loopback address, not to %q", host)
+			return nil, fmt.Errorf("a node without credentials answers only to localhost or a loopback address, not to %q", host)
 		}
-		return Peer, nil
+		return plainGrant, nil
 	}
+	now := g.current.Load()
 	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 && r.TLS.VerifiedChains[0][0].VerifyHostname(NodeName) == nil {
-		return Peer, nil
+		// The handshake may be older than the list of authorities.
+		chain := r.TLS.VerifiedChains[0]
+		if held, ok := now.authorities[digestOf(string(chain[len(chain)-1].Raw))]; ok {
+			return held, nil
+		}
 	}
 	token := tokenOf(r)
 	if token == "" {
-		return 0, errNoToken
+		return nil, errNoToken
 	}
-	if right, ok := g.tokens[digestOf(token)]; ok {
-		return right, nil
+	if held, ok := now.tokens[digestOf(token)]; ok {
+		return held, nil
 	}
-	return 0, errUnknownToken
+	return nil, errUnknownToken
 }
 
 // tokenOf finds a token in any of the places where InfluxDB's clients put one.

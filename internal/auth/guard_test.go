@@ -89,7 +89,8 @@ func FuzzGuard(f *testing.F) {
 	f.Add("Token user:guess", "p=guess", "http://localhost")
 	f.Add("Basic dTpw", "p=%zz", "null")
 	f.Fuzz(func(t *testing.T, authorization, query, origin string) {
-		guard := &Guard{secured: true, tokens: map[digest]Right{digestOf("mtl_" + rand.Text()): Admin}}
+		guard := new(Guard)
+		guard.current.Store(&credentials{tokens: map[digest]*grant{digestOf("mtl_" + rand.Text()): newGrant(holder{Admin, "admin"})}})
 		request := httptest.NewRequest(http.MethodGet, "http://localhost/v1/status", nil)
 		request.URL.RawQuery = query
 		request.Header = http.Header{"Authorization": {authorization}, "Origin": {origin}}

@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,22 +29,17 @@ func ForNode(dir string) (transport.Security, *Guard, error) {
 	if !exists(dir, keyFile) && exists(dir, tokenFile) {
 		return transport.Security{}, nil, fmt.Errorf("%s holds a client's credentials; a node needs the folder named %q", dir, NodeFolder)
 	}
-	dial, err := loadTLS(dir, true)
+	loaded, err := loadCredentials(dir)
 	if err != nil {
 		return transport.Security{}, nil, err
 	}
-	guard, err := loadGuard(filepath.Join(dir, digestsFile))
-	if err != nil {
-		return transport.Security{}, nil, err
-	}
+	guard := &Guard{dir: dir}
+	guard.current.Store(loaded)
 	listen := &tls.Config{
-		MinVersion:                  tls.VersionTLS12,
-		Certificates:                dial.Certificates,
-		ClientCAs:                   dial.RootCAs,
-		ClientAuth:                  tls.VerifyClientCertIfGiven,
-		DynamicRecordSizingDisabled: true,
+		MinVersion:         tls.VersionTLS12,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return guard.current.Load().listen, nil },
 	}
-	return transport.Security{DialTLS: dial, ListenTLS: listen, Admit: guard.admit}, guard, nil
+	return transport.Security{DialTLS: guard.dialTLS(), ListenTLS: listen, Admit: guard.admit}, guard, nil
 }
 
 // ForClient says how a client dials. Every argument is optional, and with none
@@ -107,10 +104,9 @@ func exists(dir, name string) bool {
 
 // loadTLS returns the configuration for dialling a node.
 func loadTLS(dir string, peer bool) (*tls.Config, error) {
-	path := filepath.Join(dir, authorityFile)
-	text, err := os.ReadFile(path)
+	authorities, err := loadAuthorities(dir)
 	if err != nil {
-		return nil, fmt.Errorf("reading credentials: %w", err)
+		return nil, err
 	}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -118,8 +114,8 @@ func loadTLS(dir string, peer bool) (*tls.Config, error) {
 		ServerName:                  NodeName,
 		DynamicRecordSizingDisabled: true,
 	}
-	if !config.RootCAs.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", path)
+	for _, authority := range authorities {
+		config.RootCAs.AddCert(authority)
 	}
 	if !peer {
 		return config, nil
@@ -139,14 +135,20 @@ func loadTLS(dir string, peer bool) (*tls.Config, error) {
 	return config, nil
 }
 
-func loadGuard(path string) (*Guard, error) {
+// loadAuthorities refuses a file in which any certificate is damaged, where x509 would pass over it.
+func loadAuthorities(dir string) (authorities []*x509.Certificate, err error) {
+	path := filepath.Join(dir, authorityFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading credentials: %w", err)
 	}
-	tokens, err := parseDigests(string(text))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+		}
 	}
-	return &Guard{secured: true, tokens: tokens}, nil
+	if len(authorities) == 0 || len(authorities) < bytes.Count(text, []byte("-----BEGIN CERT")) {
+		return nil, fmt.Errorf("%s holds no certificate, or a damaged one", path)
+	}
+	return authorities, nil
 }

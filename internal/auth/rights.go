@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -51,7 +52,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Any)
 	case protocol.MethodScan, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
-	case protocol.MethodWrite:
+	case protocol.MethodWrite, protocol.MethodHolders:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent:
 		return r.check(Admin)
@@ -68,9 +69,9 @@ type digest [sha256.Size]byte
 
 func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
 
-// parseDigests reads lines of the form "RIGHT SHA256 [note]".
-func parseDigests(text string) (map[digest]Right, error) {
-	rights := map[digest]Right{}
+// parseDigests reads lines of the form "RIGHT SHA256 [NAME]". A token with no name goes by the start of its digest.
+func parseDigests(text string) (map[digest]holder, error) {
+	rights := map[digest]holder{}
 	for i, line := range strings.Split(text, "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
@@ -84,7 +85,8 @@ func parseDigests(text string) (map[digest]Right, error) {
 		if err != nil || len(sum) != sha256.Size {
 			return nil, fmt.Errorf("line %d: want a SHA-256 of 64 hex digits", i+1)
 		}
-		rights[digest(sum)] = tokenRights[right]
+		name := cmp.Or(strings.Join(fields[2:], " "), fmt.Sprintf("%s-%x", tokenRights[right], sum[:4]))
+		rights[digest(sum)] = holder{tokenRights[right], name}
 	}
 	return rights, nil
 }

@@ -64,6 +64,11 @@ func (b *Builder) Key(i int) keys.Key {
 	return keys.Key{Series: string(b.series(i)), Time: b.points[i].time}
 }
 
+// Point returns point i. Until Sort, points are in the order of adding.
+func (b *Builder) Point(i int) (series []byte, time int64, value float64) {
+	return b.series(i), b.points[i].time, b.points[i].value
+}
+
 // Search returns the first i with Key(i) >= k, after Sort.
 func (b *Builder) Search(k keys.Key) int {
 	return sort.Search(len(b.points), func(i int) bool {

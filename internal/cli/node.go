@@ -4,6 +4,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +25,7 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one node, or retire one",
 		Long: `Run one node. The same command line serves for the first start and every later one.
 One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
-SIGTERM or Ctrl-C hands over leadership, then stops.`,
+SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens and certificates.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			log := newLogBuffer(cmd.ErrOrStderr())
@@ -36,6 +39,10 @@ SIGTERM or Ctrl-C hands over leadership, then stops.`,
 			}
 			ctx, stop := untilSignal(cmd.Context())
 			defer stop()
+			hangups := make(chan os.Signal, 1)
+			signal.Notify(hangups, syscall.SIGHUP)
+			defer signal.Stop(hangups)
+			config.Reload = hangups
 			go gcpace.Run(ctx)
 			return server.Run(ctx, config)
 		},
@@ -56,7 +63,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops.`,
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
 	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
-	cmd.AddCommand(leaveCommand(), forgetCommand())
+	cmd.AddCommand(nodeListCommand(), leaveCommand(), forgetCommand())
 	return cmd
 }
 

@@ -53,4 +53,6 @@ type Settings struct {
 	ID string
 	// FeederTag and MeterTag name the line-protocol tags that hold the two ids.
 	FeederTag, MeterTag string
+	// GuardsBuckets is false if 0.1.0 founded the cluster, which then accepts every bucket until it is given a list.
+	GuardsBuckets bool
 }

@@ -242,11 +242,11 @@ func (z *RangeStats) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Settings) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "FeederTag"
 	o = append(o, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
@@ -254,6 +254,9 @@ func (z Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MeterTag"
 	o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
 	o = msgp.AppendString(o, z.MeterTag)
+	// string "GuardsBuckets"
+	o = append(o, 0xad, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.GuardsBuckets)
 	return
 }
 
@@ -293,6 +296,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MeterTag")
 				return
 			}
+		case "GuardsBuckets":
+			z.GuardsBuckets, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GuardsBuckets")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,8 +315,8 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Settings) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag)
+func (z *Settings) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 14 + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,7 @@ import (
 	"meterline/internal/auth"
 	"meterline/internal/console"
 	"meterline/internal/export"
+	"meterline/internal/setting"
 )
 
 // Config connects the gateway to its node. Only Guard may be nil.
@@ -41,7 +42,9 @@ type API struct {
 	// Writes and queries have separate pools, so that neither starves the other.
 	writes, queries *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
-	info atomic.Pointer[client.Info]
+	info     atomic.Pointer[client.Info]
+	buckets  *setting.Cache[client.Buckets]
+	refusals *refusals
 
 	// query and save are the client's, except in tests.
 	query func(context.Context, client.Query) export.Rows
@@ -58,6 +61,7 @@ func newAPI(config Config, l limits) *API {
 		queries: &pool{maxRequests: l.queries, maxBytes: l.queryMemory},
 		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:    config.Client.WriteBatch,
+		buckets: setting.NewCache(config.Client.Buckets), refusals: newRefusals(config),
 	}
 	a.metrics = newMetrics(a)
 	const open auth.Right = 0
@@ -74,6 +78,9 @@ func newAPI(config Config, l limits) *API {
 		a.route("/v1/"+string(level), "GET", auth.Read, a.list(level))
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
+	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
+	a.route("/v1/buckets", "GET, PUT", auth.Read, a.getBuckets)
+	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.putBuckets)
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
 	console.Register(config.Client, a.route)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
@@ -98,6 +105,9 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 	if right != 0 {
 		handler = a.config.Guard.Require(right, handler)
 	}
+	if right == auth.Write {
+		handler = a.refusals.watchTokens(handler)
+	}
 	a.mux.Handle(path, a.metrics.observe(path, handler))
 }
 
@@ -113,5 +123,5 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /health and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /health and /metrics")
 }

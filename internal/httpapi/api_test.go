@@ -21,6 +21,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/export"
+	"meterline/internal/setting"
 )
 
 // gateway is an API over a scripted cluster. Package cli tests it over a real one.
@@ -35,6 +36,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g := &gateway{t: t}
 	g.API = newAPI(Config{Ready: func() bool { return false }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, l)
 	g.info.Store(&client.Info{Cluster: "test", FeederTag: "feeder", MeterTag: "meter"})
+	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) { return client.Buckets{Names: []string{"b", "d"}}, nil })
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
 	if script != nil {
 		script(g.API)
@@ -132,6 +134,9 @@ func TestRequests(t *testing.T) {
 		{"POST", "/write?precison=s", "", goodLine, 400, 0, "unknown parameter"},
 		{"POST", "/write?precision=s&precision=ms", "", goodLine, 400, 0, "twice"},
 		{"POST", "/write?db=d;precision=s", "", goodLine, 400, 0, "malformed"},
+		{"POST", "/write?db=staging", "", goodLine, 503, 0, "meterline buckets"},
+		{"POST", "/api/v2/write?bucket=partial+write&db=d", "", goodLine, 503, 0, "partial_write"},
+		{"POST", "/api/v2/write?bucket=&org=", "", goodLine, 204, 1, ""},
 		{"POST", "/write?rp=one_week", "", goodLine, 400, 0, "retention"},
 		{"POST", "/write?rp=autogen&consistency=all&u=a&p=b", "", goodLine, 204, 1, ""},
 		{"POST", "/write?consistency=most", "", goodLine, 400, 0, "consistency"},

@@ -104,6 +104,9 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	_, overLimit := errors.AsType[*http.MaxBytesError](err)
 	_, networkFailed := errors.AsType[net.Error](err)
+	if !networkFailed && !errors.Is(err, errBusy) {
+		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
+	}
 	switch {
 	case overLimit || errors.Is(err, errTooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))

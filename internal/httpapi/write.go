@@ -28,6 +28,7 @@ var spareBatches = sync.Pool{New: func() any { return &client.Batch{TrustTimes: 
 func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	options, err := parseWriteOptions(r.URL.RawQuery)
 	if err != nil {
+		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
@@ -51,7 +52,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	if options.stamp {
 		parser.Now = time.Now()
 	}
-	if err := a.saveLines(r.Context(), &parser, body, lease); err != nil {
+	if err := a.saveLines(r.Context(), &parser, body, options, lease); err != nil {
 		unavailable(w, fmt.Errorf("not all points are saved; %s: %w", parser.RetryAdvice(), err))
 		return
 	}
@@ -76,10 +77,13 @@ func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 	sendJSON(w, http.StatusBadRequest, reply)
 }
 
-func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease) error {
+func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease) error {
 	deadline := time.Now().Add(a.limits.patience)
 	info, err := a.clusterInfo(ctx, deadline)
 	if err != nil {
+		return err
+	}
+	if err := a.admitBuckets(ctx, deadline, options); err != nil {
 		return err
 	}
 	parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
@@ -89,20 +93,42 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	}
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
+	var sink lineproto.Sink = batch
 	for len(text) > 0 {
 		batch.Reset()
-		if text = parser.Parse(text, true, batch, batchBytes); batch.Len() == 0 {
-			continue
-		}
+		rewind := parser.Mark()
+		rest := parser.Parse(text, true, sink, batchBytes)
 		turn, cancel := context.WithDeadline(ctx, deadline)
 		err := a.save(turn, batch)
 		cancel()
+		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
+			// Nothing was saved, so the same text goes again, and this time those lines are named.
+			rewind()
+			sink = unambiguous{sink, ambiguous}
+			continue
+		}
 		if err != nil {
 			return err
 		}
-		deadline = time.Now().Add(a.limits.patience)
+		text, sink, deadline = rest, batch, time.Now().Add(a.limits.patience)
 	}
 	return nil
+}
+
+// unambiguous is a sink that refuses the points which need a feeder.
+type unambiguous struct {
+	lineproto.Sink
+	refused *client.AmbiguousError
+}
+
+func (u unambiguous) AddBytes(feeder, meter, channel []byte, at int64, value float64) error {
+	if len(feeder) == 0 {
+		reading := client.Reading{Meter: string(meter), Channel: string(channel), Time: at}
+		if feeders := u.refused.Feeders[reading]; feeders != nil {
+			return &client.AmbiguousError{Feeders: map[client.Reading][]string{reading: feeders}}
+		}
+	}
+	return u.Sink.AddBytes(feeder, meter, channel, at, value)
 }
 
 func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info, error) {

@@ -8,6 +8,9 @@ const (
 	// SpaceDirectory holds (meter, feeder) entries. Each is an ordinary series
 	// of one point, at time 0 with value 0.
 	SpaceDirectory = 0x10
+	// SpaceSettings holds the cluster's settings. A series is a name, the empty id
+	// and a value, and its times are the versions that have that value.
+	SpaceSettings = 0x18
 	// SpacePoints holds (feeder, meter, channel) series.
 	SpacePoints = 0x20
 
@@ -33,7 +36,7 @@ func (s Series) Key() string {
 // Cut takes a series key apart without decoding it. For points the ids are
 // feeder and meter; for a directory entry they are meter and feeder.
 func Cut[T Text](series T) (first, second, channel T, ok bool) {
-	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory {
+	if len(series) == 0 || series[0] != SpacePoints && series[0] != SpaceDirectory && series[0] != SpaceSettings {
 		return first, second, channel, false
 	}
 	a := 1 + idSize(series[1:])
@@ -96,7 +99,12 @@ func Directory(meter string) Span {
 	return prefixSpan(AppendID([]byte{SpaceDirectory}, meter))
 }
 
-// Space returns the span of SpaceDirectory or SpacePoints.
+// Setting returns the span of a setting's values. Its start is the series less the value.
+func Setting(name string) Span {
+	return prefixSpan(AppendID(AppendID([]byte{SpaceSettings}, name), ""))
+}
+
+// Space returns the span of one of the spaces.
 func Space(space byte) Span { return prefixSpan([]byte{space}) }
 
 // prefixSpan relies on 0xff being neither an id's tag nor a byte of UTF-8.

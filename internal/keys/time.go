@@ -9,6 +9,11 @@ const (
 	year2100 = 4102444800
 )
 
+// TimeText spells a time as answers do.
+func TimeText(nanoseconds int64) string {
+	return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339Nano)
+}
+
 // In1970 reports whether a time falls in the year where every timestamp lands that is read in too small a unit.
 func In1970(nanoseconds int64) bool { return uint64(nanoseconds) < year1971*uint64(time.Second) }
 

@@ -99,6 +99,12 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 	return text
 }
 
+// Mark returns a function that puts the counts back as they are now, for text that is to be parsed again.
+func (p *Parser) Mark() (rewind func()) {
+	points, stamped, refused, linesRead := p.Points, p.Stamped, p.Refused, p.linesRead
+	return func() { p.Points, p.Stamped, p.Refused, p.linesRead = points, stamped, refused, linesRead }
+}
+
 // LinesRead counts the lines that Parse has consumed.
 func (p *Parser) LinesRead() int { return p.linesRead }
 

@@ -26,11 +26,12 @@ const (
 
 // identity ties a folder to one name in one cluster. It is written once, on joining.
 type identity struct {
-	Format    int    `json:"format"`
-	Name      string `json:"name"`
-	Cluster   string `json:"cluster"`
-	FeederTag string `json:"feeder_tag"`
-	MeterTag  string `json:"meter_tag"`
+	Format        int    `json:"format"`
+	Name          string `json:"name"`
+	Cluster       string `json:"cluster"`
+	FeederTag     string `json:"feeder_tag"`
+	MeterTag      string `json:"meter_tag"`
+	GuardsBuckets bool   `json:"guards_buckets,omitzero"`
 }
 
 // loadIdentity settles the node's name: the stored one, else the one given, else its address.
@@ -57,7 +58,7 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
 	}
 	self.Name = id.Name
-	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag}, nil
+	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets}, nil
 }
 
 // checkOwnership refuses data that belongs to no known cluster. Every cluster has the
@@ -73,6 +74,7 @@ func (n *Node) checkOwnership() error {
 func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 	data, err := json.MarshalIndent(identity{
 		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
+		GuardsBuckets: settings.GuardsBuckets,
 	}, "", "  ")
 	if err != nil {
 		return err

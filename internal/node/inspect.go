@@ -31,6 +31,10 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	return protocol.RosterReply{
 		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(),
+		Condition: protocol.Condition{
+			Ready: n.Ready(), Leaving: n.leaving, Full: n.full, Seats: n.machine.Seats,
+			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
+		},
 		Seats: n.Seats.Naming(func(name string) bool {
 			return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
 		}),

@@ -241,7 +241,7 @@ func (n *Node) tickJoining() {
 func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(protocol.Fault)) {
 	n.now = now
 	nodes := append(n.peers.Partners(), n.Self)
-	settings := cluster.Settings{ID: fmt.Sprintf("%016x", n.rand.Uint64()), FeederTag: request.FeederTag, MeterTag: request.MeterTag}
+	settings := cluster.Settings{ID: fmt.Sprintf("%016x", n.rand.Uint64()), FeederTag: request.FeederTag, MeterTag: request.MeterTag, GuardsBuckets: true}
 	if settings.FeederTag == "" {
 		settings.FeederTag = "feeder"
 	}

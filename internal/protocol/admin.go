@@ -78,6 +78,16 @@ type RosterReply struct {
 	Heard, Linked []cluster.Node
 	Seats         []NamedSeat
 	Losses        []Loss
+	Condition     Condition
+}
+
+// Condition is a node's account of itself.
+type Condition struct {
+	Version              string
+	Ready, Leaving, Full bool
+	Seats                int
+	// Stored is the bytes of its points. Free and Total are those of its disk.
+	Stored, Free, Total int64
 }
 
 // NamedSeat is a node's seat in a range. Seat is zero if the node is only a former keeper.

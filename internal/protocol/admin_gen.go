@@ -14,6 +14,121 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 8
+	// string "Version"
+	o = append(o, 0x88, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Version)
+	// string "Ready"
+	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = msgp.AppendBool(o, z.Ready)
+	// string "Leaving"
+	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x76, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Leaving)
+	// string "Full"
+	o = append(o, 0xa4, 0x46, 0x75, 0x6c, 0x6c)
+	o = msgp.AppendBool(o, z.Full)
+	// string "Seats"
+	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = msgp.AppendInt(o, z.Seats)
+	// string "Stored"
+	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendInt64(o, z.Stored)
+	// string "Free"
+	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+	o = msgp.AppendInt64(o, z.Free)
+	// string "Total"
+	o = append(o, 0xa5, 0x54, 0x6f, 0x74, 0x61, 0x6c)
+	o = msgp.AppendInt64(o, z.Total)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Ready":
+			z.Ready, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ready")
+				return
+			}
+		case "Leaving":
+			z.Leaving, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaving")
+				return
+			}
+		case "Full":
+			z.Full, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Full")
+				return
+			}
+		case "Seats":
+			z.Seats, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats")
+				return
+			}
+		case "Stored":
+			z.Stored, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored")
+				return
+			}
+		case "Free":
+			z.Free, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Free")
+				return
+			}
+		case "Total":
+			z.Total, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Total")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Condition) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Version) + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.IntSize + 7 + msgp.Int64Size + 5 + msgp.Int64Size + 6 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -653,9 +768,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Node"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -730,6 +845,13 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Accepted"
 		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
 		o = msgp.AppendUint64(o, z.Losses[za0004].Accepted)
+	}
+	// string "Condition"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
 	}
 	return
 }
@@ -920,6 +1042,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Condition":
+			bts, err = z.Condition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -950,6 +1078,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0004 := range z.Losses {
 		s += 1 + 6 + z.Losses[za0004].Range.Msgsize() + 5 + z.Losses[za0004].Span.Msgsize() + 9 + msgp.Uint64Size
 	}
+	s += 10 + z.Condition.Msgsize()
 	return
 }
 

@@ -28,6 +28,7 @@ const (
 	MethodInspect                   // InspectRequest: InspectReply
 	MethodRoster                    // RosterRequest: RosterReply
 	MethodResent                    // ResentRequest: Fault
+	MethodHolders                   // HoldersRequest: HoldersReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -13,6 +13,9 @@ import (
 
 // handle answers the calls that the intake leaves.
 func (s *server) handle(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+	if method == protocol.MethodHolders {
+		return s.holders(ctx, request, reply)
+	}
 	r := s.current.Load()
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped
@@ -63,7 +66,11 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		}
 	case protocol.MethodRoster:
 		roster := new(protocol.RosterRequest)
-		request, run = roster, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Roster(roster))) }
+		request, run = roster, func(_ time.Duration, deliver func(msgp.Marshaler)) {
+			reply := n.Roster(roster)
+			reply.Condition.Version = r.Version
+			deliver(&reply)
+		}
 	case protocol.MethodResent:
 		resent := new(protocol.ResentRequest)
 		request, run = resent, func(now time.Duration, deliver func(msgp.Marshaler)) {

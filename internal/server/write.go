@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/admission"
+	"meterline/internal/auth"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
@@ -58,6 +59,11 @@ func (w *write) submit() error {
 		return err
 	}
 	call := r.node.PrepareWrite(&w.request, w.deadline)
+	for _, setting := range call.Settings {
+		if err := auth.AdminAct(w.reply.Access(), "set", setting); err != nil {
+			return err
+		}
+	}
 	r.postAs(node.Calls, w.cost, func(now time.Duration) {
 		call.Submit(now, func(answer *protocol.WriteReply) {
 			r.metrics.pointsWritten.Add(float64(call.Saved()))

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+// Reading names a point without its feeder.
+type Reading struct {
+	Meter, Channel string
+	Time           int64
+}
+
+// AmbiguousError refuses a write whose points have no feeder, and could be correcting
+// the readings of several. It matches ErrRefused and ErrInvalid.
+type AmbiguousError struct {
+	// Feeders has each such reading, with the feeders that hold it.
+	Feeders map[Reading][]string
+}
+
+func (e *AmbiguousError) Error() string {
+	r := slices.MinFunc(slices.Collect(maps.Keys(e.Feeders)), func(a, b Reading) int {
+		return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
+	})
+	return fmt.Sprintf("meter %q has no feeder, and the feeders %q each hold its reading of %q at %s; name the feeder to correct",
+		r.Meter, e.Feeders[r], r.Channel, keys.TimeText(r.Time))
+}
+
+// Unwrap returns the errors that it matches.
+func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvalid} }
+
+// place returns a batch's points, with each that has no feeder moved to where its
+// reading is, in the cluster or in the batch. Only a new reading stays on the empty feeder.
+func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
+	var readings []Reading
+	for feeder, r := range b.readings {
+		if feeder == "" {
+			readings = append(readings, r)
+		}
+	}
+	holders, err := c.FeedersOf(ctx, readings)
+	for errors.Is(err, ErrUnavailable) && pause(ctx, err) == nil {
+		holders, err = c.FeedersOf(ctx, readings)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = route.ErrTimeout
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
+	}
+	if len(readings) < b.Len() {
+		b.addOwnFeeders(holders, readings)
+	}
+	if len(holders) == 0 {
+		return &b.points, nil
+	}
+	ambiguous := map[Reading][]string{}
+	for r, feeders := range holders {
+		if named := slices.DeleteFunc(slices.Clone(feeders), func(f string) bool { return f == "" }); len(named) > 1 {
+			ambiguous[r] = named
+		}
+	}
+	if len(ambiguous) > 0 {
+		return nil, &AmbiguousError{ambiguous}
+	}
+	// The batch stays in the order of adding, which says whether a point or its correction is the later.
+	placed, i := new(batch.Builder), 0
+	var moved []byte
+	for feeder, r := range b.readings {
+		series, _, value := b.points.Point(i)
+		if i++; feeder != "" || holders[r] == nil {
+			placed.Add(series, r.Time, value)
+			continue
+		}
+		for _, holder := range holders[r] {
+			moved = keys.AppendSeries(moved[:0], holder, r.Meter, r.Channel)
+			placed.Add(moved, r.Time, value)
+		}
+	}
+	return placed, nil
+}
+
+// readings yields the feeder and the reading of each point.
+func (b *Batch) readings(yield func(string, Reading) bool) {
+	var last []byte
+	var name keys.Series
+	for i := range b.Len() {
+		series, at, _ := b.points.Point(i)
+		if !bytes.Equal(series, last) {
+			last = series
+			name, _ = keys.ParseSeries(series) // checked when it was added
+		}
+		if !yield(name.Feeder, Reading{name.Meter, name.Channel, at}) {
+			return
+		}
+	}
+}
+
+// addOwnFeeders adds the feeders that the batch itself gives for the readings.
+func (b *Batch) addOwnFeeders(holders map[Reading][]string, readings []Reading) {
+	wanted := setOf(readings)
+	for feeder, r := range b.readings {
+		if feeder != "" && wanted[r] && !slices.Contains(holders[r], feeder) {
+			holders[r] = append(holders[r], feeder)
+		}
+	}
+}
+
+func setOf(readings []Reading) map[Reading]bool {
+	set := make(map[Reading]bool, len(readings))
+	for _, r := range readings {
+		set[r] = true
+	}
+	return set
+}

@@ -1,0 +1,88 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
+)
+
+// caller is whoever made a request or a connection.
+type caller struct {
+	*grant
+	addr  string
+	guard *Guard
+}
+
+// Validity implements transport.Revocable.
+func (c caller) Validity() context.Context { return c.valid }
+
+// AdminAct is the one door for all that needs the admin right. It fails unless
+// the caller has that, and logs the act before it is carried out.
+func AdminAct(by transport.Access, act, detail string) error {
+	c, known := by.(caller)
+	if !known {
+		return errors.New("the caller is not known")
+	}
+	if err := c.check(Admin); err != nil {
+		return err
+	}
+	c.guard.logger().Info("admin act", "act", act, "token", c.name, "from", c.addr, "detail", detail[:min(len(detail), maxDetailBytes)])
+	return nil
+}
+
+const maxDetailBytes = 1024
+
+// adminActs names the calls that need the admin right. A test holds it to MayCall.
+var adminActs = map[protocol.Method]string{
+	protocol.MethodInit:   "init",
+	protocol.MethodLeave:  "leave",
+	protocol.MethodForget: "forget",
+	protocol.MethodResent: "resent",
+}
+
+// pollPause is the longest pause between the calls of a client that polls, which make one act.
+const pollPause = 5 * time.Second
+
+// Audit passes every call that needs the admin right through AdminAct.
+func (g *Guard) Audit(next transport.Handler) transport.Handler {
+	return func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method) {
+			var detail strings.Builder
+			_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request), maxDetailBytes)]) // a long request is cut short
+			if err := AdminAct(reply.Access(), act, detail.String()); err != nil {
+				return err
+			}
+		}
+		return next(ctx, method, request, reply)
+	}
+}
+
+// poll is a call that its client repeats until it is done.
+type poll struct {
+	method protocol.Method
+	grant  *grant
+	at     time.Time
+}
+
+func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool {
+	if method != protocol.MethodInit && method != protocol.MethodLeave {
+		return false
+	}
+	c, _ := by.(caller)
+	last := g.lastPoll.Swap(&poll{method, c.grant, time.Now()})
+	return last != nil && last.method == method && last.grant == c.grant && time.Since(last.at) < pollPause
+}
+
+// adminRequest is AdminAct for HTTP. It leaves out the parameter that may hold a token.
+func (c caller) adminRequest(r *http.Request) error {
+	query := r.URL.Query()
+	query.Del("p")
+	return AdminAct(c, r.Method+" "+r.URL.Path, query.Encode())
+}

@@ -1,0 +1,82 @@
+// Package setting keeps the values that an admin changes for the whole cluster
+// while it runs. Each is a short text, stored as entries in a reserved part of
+// the key space, and so replicated like any point.
+package setting
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// Entry is one value that a setting was given. Entries are only ever added.
+type Entry struct {
+	Version int64
+	Value   string
+}
+
+// The versions below those that Set gives.
+const (
+	proposed = iota
+	adopted
+)
+
+// Log holds the entries of one setting. Read returns all that were added before it began.
+type Log interface {
+	Read(context.Context) ([]Entry, error)
+	Add(context.Context, Entry) error
+}
+
+// State is what a setting's entries amount to.
+type State struct {
+	// Value is the current value, if IsSet.
+	Value string
+	IsSet bool
+	// Proposals are the values that were offered as the first.
+	Proposals []string
+
+	version int64
+}
+
+// Get returns a setting's state.
+func Get(ctx context.Context, log Log) (State, error) {
+	entries, err := log.Read(ctx)
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Value, b.Value)) })
+	state := State{version: adopted}
+	for _, e := range entries {
+		if e.Version == proposed {
+			state.Proposals = append(state.Proposals, e.Value)
+		} else {
+			state.Value, state.IsSet, state.version = e.Value, true, e.Version
+		}
+	}
+	return state, err
+}
+
+// Set replaces the value.
+func Set(ctx context.Context, log Log, value string) error {
+	state, err := Get(ctx, log)
+	if err != nil {
+		return err
+	}
+	// The clock only orders this after an earlier attempt that failed, and may yet arrive.
+	return log.Add(ctx, Entry{max(state.version+1, time.Now().UnixNano()), value})
+}
+
+// Propose gives a setting its first value, unless it has one or another has been proposed.
+//
+// Each proposer adds its entry before it reads the others', so at most one value
+// is ever seen alone. Two that cross both lose, and the choice is left to Set.
+func Propose(ctx context.Context, log Log, value string) error {
+	for _, version := range []int64{proposed, adopted} {
+		state, err := Get(ctx, log)
+		if err != nil || state.IsSet || slices.ContainsFunc(state.Proposals, func(other string) bool { return other != value }) {
+			return err
+		}
+		if err := log.Add(ctx, Entry{version, value}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package setting
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// slowLog takes a random time over each step, so that concurrent callers interleave.
+type slowLog struct {
+	mu      sync.Mutex
+	dice    *rand.Rand
+	entries []Entry
+}
+
+func (l *slowLog) step(do func()) {
+	l.mu.Lock()
+	wait := time.Duration(l.dice.IntN(1e6))
+	l.mu.Unlock()
+	time.Sleep(wait)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	do()
+}
+
+func (l *slowLog) Read(context.Context) (entries []Entry, _ error) {
+	l.step(func() { entries = slices.Clone(l.entries) })
+	return entries, nil
+}
+
+func (l *slowLog) Add(_ context.Context, e Entry) error {
+	l.step(func() { l.entries = append(l.entries, e) })
+	return nil
+}
+
+func TestAtMostOneProposalIsEverTheValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes := map[int]int{}
+		for seed := range uint64(500) {
+			log := &slowLog{dice: rand.New(rand.NewPCG(seed, 0))}
+			var proposers sync.WaitGroup
+			for _, value := range []string{"raw", "staging", "raw"} {
+				proposers.Go(func() { _ = Propose(t.Context(), log, value) })
+			}
+			proposers.Wait()
+			winners := map[string]bool{}
+			for _, e := range log.entries {
+				if e.Version == adopted {
+					winners[e.Value] = true
+				}
+			}
+			outcomes[len(winners)]++
+			// An admin's choice beats any proposal, earlier or later.
+			for _, value := range []string{"z", "a"} {
+				err := errors.Join(Set(t.Context(), log, value), Propose(t.Context(), log, "late"))
+				if state, _ := Get(t.Context(), log); err != nil || state.Value != value {
+					t.Fatalf("seed %d: set %q, and got %+v, %v", seed, value, state, err)
+				}
+			}
+		}
+		if outcomes[2] > 0 || outcomes[1] == 0 || outcomes[0] == 0 {
+			t.Errorf("runs by their number of winners: %v", outcomes)
+		}
+	})
+}
+
+func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int64
+		var down atomic.Bool
+		cache := NewCache(func(ctx context.Context) (int64, error) {
+			if down.Load() {
+				<-ctx.Done()
+				return 0, ctx.Err()
+			}
+			time.Sleep(time.Millisecond)
+			return reads.Add(1), nil
+		})
+		down.Store(true)
+		if _, err := cache.Get(t.Context(), time.Second); err == nil {
+			t.Error("a value that was never read")
+		}
+		down.Store(false)
+		var askers sync.WaitGroup
+		for range 100 {
+			askers.Go(func() {
+				for range 100 {
+					if value, err := cache.Get(t.Context(), time.Second); value != reads.Load() || err != nil {
+						t.Errorf("got %d, %v", value, err)
+					}
+					time.Sleep(95 * time.Millisecond)
+				}
+			})
+		}
+		if askers.Wait(); reads.Load() < 9 || reads.Load() > 10 {
+			t.Errorf("%d reads in 9.5 s", reads.Load())
+		}
+		down.Store(true)
+		time.Sleep(time.Second)
+		began := time.Now()
+		for range 100 {
+			if value, err := cache.Get(t.Context(), time.Second); value != reads.Load() || err != nil || time.Since(began) > briefWait {
+				t.Fatalf("in an outage: %d, %v after %v", value, err, time.Since(began))
+			}
+		}
+		time.Sleep(readPatience)
+	})
+}
