@@ -136,7 +136,7 @@ func TestRequests(t *testing.T) {
 		{"POST", "/write?db=d;precision=s", "", goodLine, 400, 0, "malformed"},
 		{"POST", "/write?db=staging", "", goodLine, 503, 0, "meterline buckets"},
 		{"POST", "/api/v2/write?bucket=partial+write&db=d", "", goodLine, 503, 0, "partial_write"},
-		{"POST", "/api/v2/write?bucket=&org=", "", goodLine, 204, 1, ""},
+		{"POST", "/api/v2/write?bucket=&org=&precision=&rp=&consistency=", "", goodLine, 204, 1, ""},
 		{"POST", "/write?rp=one_week", "", goodLine, 400, 0, "retention"},
 		{"POST", "/write?rp=autogen&consistency=all&u=a&p=b", "", goodLine, 204, 1, ""},
 		{"POST", "/write?consistency=most", "", goodLine, 400, 0, "consistency"},

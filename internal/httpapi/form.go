@@ -28,6 +28,10 @@ func parseForm(rawQuery string, lists []string, singles ...string) (form, error)
 	if err != nil {
 		return form{}, fmt.Errorf("the query string is malformed: %w", err)
 	}
+	return checkForm(values, lists, singles...)
+}
+
+func checkForm(values url.Values, lists []string, singles ...string) (form, error) {
 	for name, given := range values {
 		switch {
 		case slices.Contains(loginParameters, name):

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 
 	"meterline/internal/lineproto"
 )
@@ -22,7 +25,13 @@ type writeOptions struct {
 
 // parseWriteOptions refuses whatever asks for something that a write would not do.
 func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
-	f, err := parseForm(rawQuery, nil, "precision", "stamp", "bucket", "db", "org", "orgID", "rp", "consistency")
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return options, fmt.Errorf("the query string is malformed: %w", err)
+	}
+	// Collectors send the settings that they were not given as empty parameters.
+	maps.DeleteFunc(values, func(_ string, given []string) bool { return strings.Join(given, "") == "" })
+	f, err := checkForm(values, nil, "precision", "stamp", "bucket", "db", "org", "orgID", "rp", "consistency")
 	if err != nil {
 		return options, err
 	}
