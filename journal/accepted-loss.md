@@ -19,6 +19,9 @@ nothing was salvaged either, and the range lacked its latest writes with no trac
 marks the loss. If there is none, it has the survivors stop, and the one with the best log appends a Rewind entry, as for Reseat.
 With that step switched off, `TestNoAnswerLooksWholeWhileALossIsBeingAccepted` finds the missing point; it is one of the planted bugs.
 
+Seed 33 of that story found a hole in this. A leader that outlives its majority has the emptied seats' requests to rejoin in its log. Rewind commits
+those too, so each seat was admitted at an entry before the mark, and the three elected a leader of their own. No entry before a loss admits anyone now.
+
 A scan opens its files some time after its read check. A hole could be written off in between, and the scan would then have neither the hole
 nor the mark. So a grant records the holes of a keeper that has any, and the scan is refused if they have changed.
 

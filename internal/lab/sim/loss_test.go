@@ -8,7 +8,9 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/node"
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 	"meterline/internal/route"
 	"meterline/internal/vfs"
 )
@@ -60,6 +62,10 @@ func (w *world) emptyMajority() {
 	clear(w.weather.cut)
 	w.runFor(5 * time.Second)
 	w.requireRefusal("--accept-loss")
+	w.consent()
+}
+
+func (w *world) consent() {
 	order := protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: cluster.RootRange}, {Range: pointsRange}}}
 	for _, m := range w.running() {
 		m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
@@ -189,4 +195,33 @@ func TestStatusNamesAZoneThatCannotBeLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader outlives its majority, and has the emptied seats' requests to rejoin in its log when the loss is accepted.
+func TestAnAcceptedLossAdmitsNoSeatFromBeforeItsMark(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		w.lossAccepted = true
+		for _, m := range append(r.witnesses, r.keepers[0]) {
+			m.stop(true)
+			m.disk, m.lost = vfs.NewMemory(), true
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		// Once a loss is marked, no survey gets the emptied seats anywhere for a while.
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+				return to.lost && m.Kind == replica.KindHolding && slices.ContainsFunc(w.losses(), func(loss protocol.Loss) bool { return loss.Range == m.Range })
+			})
+			return false
+		}
+		w.consent()
+		w.runFor(failoverLimit)
+		w.heal()
+		for _, m := range w.running() {
+			if len(m.node.Seats.Losses()) != len(w.newestRoutes()) {
+				w.failf("%s runs with the marks %v", m, m.node.Seats.Losses())
+			}
+		}
+	})
 }
