@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"meterline/internal/digest"
+	"meterline/internal/keys"
 	"meterline/internal/route"
 )
 
@@ -31,6 +33,12 @@ type SummaryQuery struct {
 	// Sum is the mean load over the bucket, and Count is how many meters reported. Min, Max
 	// and Mean are of the meters while they held. First and Last are NaN.
 	Total bool
+	// ByFeeder gives each feeder's Total, sorted by feeder, channel and time. It cannot go with Meters.
+	ByFeeder bool
+	// Increase treats each series as a register, and gives its growth in each bucket as Sum.
+	// A total adds up the meters' growth. Count is as in a total, but a bucket that lies
+	// wholly between two readings has its share of the step, and does not count the meter.
+	Increase bool
 }
 
 // Validate returns the ErrInvalid that running the query would, if any.
@@ -43,6 +51,9 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	if err := q.check(); err != nil {
 		return route.Request{}, err
 	}
+	if q.Latest {
+		return route.Request{}, errors.New("the latest readings cannot be summarized")
+	}
 	request := q.request()
 	buckets, err := digest.NewBuckets(q.Every, q.Months, cmp.Or(q.Zone, time.UTC), request.From, request.To)
 	if err != nil {
@@ -53,10 +64,23 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}
 	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
-	if q.Total {
-		request.Digest.Kind, request.Digest.Window = digest.Totals, digest.Window{From: request.From, To: request.To, Now: now}
-		request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
+	if !q.Total && !q.ByFeeder && !q.Increase {
+		return request, nil
 	}
+	spec := request.Digest
+	spec.Kind, spec.Increase, spec.Window = digest.Totals, q.Increase, digest.Window{From: request.From, To: request.To, Now: now}
+	if q.Increase {
+		spec.Window.Now = keys.MaxTime // growth is not averaged over time
+	}
+	switch {
+	case q.ByFeeder && len(q.Meters) > 0:
+		return request, errors.New("totals by feeder are of whole feeders, so name no meter")
+	case q.ByFeeder:
+		spec.Group = digest.EachFeeder
+	case !q.Total:
+		spec.Group = digest.EachMeter
+	}
+	request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
 	return request, nil
 }
 

@@ -118,7 +118,7 @@ func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Cli
 	flags.StringVar(&config.Token, "token", "", "a `token`, in place of the folder's")
 	fromEnvironment(flags, "addr", "credentials", "token")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to wait for the cluster")
-	completeNoFiles(cmd, "credentials", "output")
+	completeNoFiles(cmd, "credentials", "output", "meter-file")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if timeout < 0 {
 			return usagef("--timeout is negative")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,10 +20,10 @@ import (
 
 type queryOptions struct {
 	params.Selection
-	summary          params.Summary
-	format           export.Format
-	output           string
-	partial, explain bool
+	summary           params.Summary
+	format            export.Format
+	meterFile, output string
+	partial, explain  bool
 }
 
 func queryCommand() *cobra.Command {
@@ -40,15 +41,19 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&o.Meters, "meter", nil, "meter `ids`, as in 8812,8813")
+	flags.StringVar(&o.meterFile, "meter-file", "", "a `file` of meter ids, one a line; - is standard input")
 	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
 	flags.BoolVar(&o.All, "all", false, "every feeder")
 	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
 	flags.StringVar(&o.From, "from", "", "the first `time`")
 	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
 	flags.StringVar(&o.Last, "last", "", "the `duration` that ends now, or at --to")
+	flags.BoolVar(&o.Latest, "latest", false, "only each series' last reading before --to or now, however old")
 	flags.StringVar(&o.summary.Every, "every", "", "summarize in buckets of this `length`, such as 15m, 1h, 1d or 1mo")
 	flags.StringVar(&o.Zone, "tz", "", "the time `zone` of dates, local times and buckets (default UTC)")
-	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters' means")
+	flags.BoolVar(&o.summary.Total, "total", false, "with --every, add up the meters")
+	flags.BoolVar(&o.summary.ByFeeder, "by-feeder", false, "with --every, add up each feeder's meters")
+	flags.BoolVar(&o.summary.Increase, "increase", false, "with --every, give a register's growth, as the sum")
 	choice(cmd, &o.format, "format", "the format (default by --output's extension, else table)", export.Formats...)
 	flags.StringVarP(&o.output, "output", "o", "", "write to this `file`, which appears only when it is finished")
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
@@ -58,6 +63,11 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 }
 
 func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
+	if o.meterFile != "" {
+		if err := o.readMeterFile(cmd.InOrStdin()); err != nil {
+			return usagef("--meter-file: %w", err)
+		}
+	}
 	query, err := o.Query(time.Now())
 	if err != nil {
 		return usageError{err}
@@ -104,6 +114,20 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete")
 	}
+	return err
+}
+
+func (o *queryOptions) readMeterFile(in io.Reader) error {
+	if o.meterFile != "-" {
+		file, err := os.Open(o.meterFile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		in = file
+	}
+	meters, err := params.MeterLines(in)
+	o.Meters = append(o.Meters, meters...)
 	return err
 }
 

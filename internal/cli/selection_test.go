@@ -62,6 +62,14 @@ func TestSelectionsMeanWhatTheySay(t *testing.T) {
 	}
 	u.run(exitUsage, "", "list", "meters", "--feeder", "")
 	u.request(400, "GET", "/v1/meters?feeder=", "")
+	for _, list := range []string{"", "meter\n", "14,1\n", "1\n\"2\"\n", "1\r2\r", "1\x00\n\x00"} {
+		u.run(exitUsage, list, "query", "--meter-file", "-")
+	}
+	u.request(415, "POST", "/v1/points?feeder=14", "meter=1")
+	u.request(400, "GET", "/v1/points?feeder=14", "1\n")
+	for _, flags := range []string{"--increase", "--by-feeder --every 1h", "--latest --every 1h"} {
+		u.run(exitUsage, "", strings.Fields("query --meter 1 "+flags)...)
+	}
 	dir := t.TempDir()
 	for _, flags := range []string{"o.csv.gz", "o.csv.gz --format csv", "o.xlsx", "o.tsv"} {
 		u.run(exitUsage, "", strings.Fields("query --meter 1 --output "+filepath.Join(dir, flags))...)

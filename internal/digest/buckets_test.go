@@ -134,7 +134,7 @@ func FuzzSpec(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte, at int64) {
 		var spec Spec
-		if _, err := spec.UnmarshalMsg(data); err != nil || spec.Check() != nil || spec.Kind.Lists() || at == keys.MaxTime {
+		if _, err := spec.UnmarshalMsg(data); err != nil || spec.Check() != nil || !spec.Kind.Buckets() || at == keys.MaxTime {
 			return
 		}
 		if start, end := spec.Buckets.Around(at); start > at || end <= at {

@@ -35,6 +35,7 @@ type Builder struct {
 	// start is where this frame's keys begin.
 	start   keys.Key
 	totaler totaler
+	last    lastReading
 	key     []byte
 }
 
@@ -49,6 +50,9 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
 }
+
+// Kind returns what the runs are reduced to.
+func (b *Builder) Kind() Kind { return b.kind }
 
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
@@ -74,7 +78,13 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		}
 		b.series = append(b.series[:0], r.Series...)
 		b.from, b.to = b.selection.Window(r.Series)
-		b.totaler.series.begin(string(r.Series) == b.start.Series && b.start.Time != keys.MinTime)
+		if b.kind == Totals {
+			b.totaler.series.begin(string(r.Series) == b.start.Series && b.start.Time != keys.MinTime)
+		}
+	}
+	if b.kind == Latest {
+		b.work += bytesPerRun + len(r.Block)
+		return nil, b.last.addRun(r, b.from, b.to)
 	}
 	if b.kind == Totals {
 		if b.totaler.overflowed {
@@ -110,8 +120,14 @@ func Name(kind Kind, series []byte) []byte {
 
 // endSeries is told whether the series ends in this frame.
 func (b *Builder) endSeries(ended bool) (err error) {
-	if b.sendRows(); b.kind == Totals && len(b.series) > 0 {
+	switch {
+	case len(b.series) == 0:
+	case b.kind == Totals:
 		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
+	case b.kind == Latest:
+		b.body, err = b.last.endSeries(b.body, b.series)
+	default:
+		b.sendRows()
 	}
 	return err
 }
@@ -137,6 +153,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 // Close gives the builder's memory to the next one.
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
+	b.last = lastReading{decoded: b.last.decoded}
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)
 }

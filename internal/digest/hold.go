@@ -43,14 +43,20 @@ func holdEnd(times []int64, i int) (end int64, followed bool) {
 	return end, false
 }
 
-// Margins returns the times to read, since readings outside the window decide what holds inside it.
-// They cover a meter that reports once in the window's length, or once an hour, up to once a day.
-func (w Window) Margins() (from, to int64) {
-	interval := min(max(uint64(w.To-w.From), uint64(time.Hour)), longestInterval)
-	if from = w.From - int64(reach*interval); from > w.From {
+// Margins returns the times to read for a total, since readings outside the window decide what happens inside it.
+// For a load they cover a meter that reports once in the window's length, or once an hour, up to once a day.
+// A register's step may span an outage, so for an increase they are always the widest, both ways.
+func (s *Spec) Margins() (from, to int64) {
+	w := s.Window
+	later := min(max(uint64(w.To-w.From), uint64(time.Hour)), longestInterval)
+	earlier := reach * later
+	if s.Increase {
+		earlier, later = reach*longestInterval, reach*longestInterval
+	}
+	if from = w.From - int64(earlier); from > w.From {
 		from = keys.MinTime
 	}
-	return from, after(w.To, interval)
+	return from, after(w.To, later)
 }
 
 func after(t int64, length uint64) int64 {

@@ -158,6 +158,15 @@ func (g *Integrator) Add(times []int64, values []float64) {
 
 // integrate adds the recent readings before limit to the shares.
 func (g *Integrator) integrate(limit int) {
+	if g.spec.Increase {
+		g.addGrowth(g.recent, g.done, limit)
+	} else {
+		g.addHolds(limit)
+	}
+	g.done = limit
+}
+
+func (g *Integrator) addHolds(limit int) {
 	times, values := g.recent.Times, g.recent.Values
 	// No usual interval is less than the least gap, so up to safe there is no need for a median.
 	least := longestInterval
@@ -176,7 +185,6 @@ func (g *Integrator) integrate(limit int) {
 			i += g.addSteady(times[i:followed+1], values[i:followed], safe)
 		}
 	}
-	g.done = limit
 }
 
 // addSteady is a faster add for as many readings as hold until the next, in buckets that are known and whole. It returns how many.

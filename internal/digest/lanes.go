@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/keys"
+	"meterline/internal/run"
 )
 
 // Lanes is an Integrator for one channel of an id that is on several feeders. The id may be a meter
@@ -23,17 +24,17 @@ type Lanes struct {
 type lane struct {
 	shares
 	feeder string
-	// times and readings are the latest ones, of which those before done are in shares.
-	times    []int64
+	// recent and readings are the latest ones, of which those before done are in shares.
+	recent   run.Points
 	readings []laneReading
 	done     int
 	count    int
 }
 
 type laneReading struct {
-	value float64
-	// next is the time of the id's next reading, on any feeder.
-	next int64
+	// next and nextValue are of the id's next reading, on any feeder.
+	next      int64
+	nextValue float64
 	// shared says that other feeders have it too, and copied that it counts in one of theirs.
 	shared, copied bool
 }
@@ -53,48 +54,68 @@ func (l *Lanes) Add(feeder string, times []int64, values []float64) {
 			l.add(own, t, values[i])
 		}
 	}
-	if spent := len(own.times) - context; spent > 0 {
-		own.integrate(len(own.times) - lead)
-		own.times, own.readings, own.done = slices.Delete(own.times, 0, spent), slices.Delete(own.readings, 0, spent), reach
+	if spent := len(own.recent.Times) - context; spent > 0 {
+		own.integrate(len(own.recent.Times) - lead)
+		own.recent.Discard(spent)
+		own.readings, own.done = slices.Delete(own.readings, 0, spent), reach
 	}
 }
 
 func (l *Lanes) add(own *lane, t int64, value float64) {
-	reading := laneReading{value: value, next: keys.MaxTime}
+	reading := laneReading{next: keys.MaxTime}
 	for _, other := range l.waiting {
-		last := len(other.times) - 1
+		last := len(other.recent.Times) - 1
 		switch rival := &other.readings[last]; {
-		case other.times[last] < t:
-			rival.next, l.waiting = t, l.waiting[:0]
+		case other.recent.Times[last] < t:
+			rival.next, rival.nextValue, l.waiting = t, value, l.waiting[:0]
 		case own.feeder == "":
 			reading.copied = true
-		case !rival.copied && math.Float64bits(rival.value) == math.Float64bits(value):
+		case !rival.copied && math.Float64bits(other.recent.Values[last]) == math.Float64bits(value):
 			// The feeder with more readings knows the usual interval better.
 			rival.copied = own.count >= other.count
 			reading.copied, reading.shared, rival.shared = !rival.copied, true, true
 		}
 	}
-	own.times, own.readings, own.count = append(own.times, t), append(own.readings, reading), own.count+1
+	own.recent.Times, own.recent.Values = append(own.recent.Times, t), append(own.recent.Values, value)
+	own.readings, own.count = append(own.readings, reading), own.count+1
 	l.waiting = append(l.waiting, own)
 }
 
 func (l *lane) integrate(limit int) {
 	for ; l.done < limit; l.done++ {
-		if r := &l.readings[l.done]; !r.copied {
-			end, followed := holdEnd(l.times, l.done)
-			if r.shared || !followed {
-				end = min(end, r.next)
-			}
-			l.add(l.times[l.done], end, r.value)
+		i, r := l.done, &l.readings[l.done]
+		time, value := l.recent.Times[i], l.recent.Values[i]
+		end, followed := holdEnd(l.recent.Times, i)
+		switch handsOver := r.shared || !followed; {
+		case r.copied:
+		case !l.spec.Increase && handsOver:
+			l.add(time, min(end, r.next), value)
+		case !l.spec.Increase:
+			l.add(time, end, value)
+		case handsOver && l.goesOn(i):
+			l.spread(time, r.next, r.nextValue-value)
+		default:
+			l.addGrowth(l.recent, i, i+1)
 		}
 	}
+}
+
+// goesOn reports whether the id's reading after this lane's reading i is on another feeder, and could be of the same register.
+func (l *lane) goesOn(i int) bool {
+	r := &l.readings[i]
+	if r.next == keys.MaxTime || i+1 < len(l.readings) && r.next == l.recent.Times[i+1] {
+		return false
+	}
+	step := r.nextValue - l.recent.Values[i]
+	expected, _ := expectedGrowth(l.recent, i, r.next)
+	return step >= 0 && (step <= jumpSlack*expected || step*jumpShare <= l.recent.Values[i])
 }
 
 // Finish ends the series, and returns each feeder's shares. A meter that moved within a bucket has reported in it only once.
 func (l *Lanes) Finish() (all [][]Share) {
 	covered, reported := map[int64]float64{}, map[int64]float64{}
 	for _, own := range l.lanes {
-		own.integrate(len(own.times))
+		own.integrate(len(own.recent.Times))
 		for _, share := range own.list {
 			covered[share.Start] += share.Covered
 		}

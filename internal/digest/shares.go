@@ -11,6 +11,7 @@ const MaxRows = 250_000
 type Share struct {
 	Start int64
 	// Area is the sum of each value times the nanoseconds for which it held, and Covered is those nanoseconds.
+	// In an increase, Area is the growth.
 	Area, Covered float64
 	// Length is the nanoseconds of the bucket that lie in the window, and have passed.
 	Length float64
@@ -81,6 +82,19 @@ func (s *shares) add(time, end int64, value float64) {
 			share.Area, share.Covered = share.Area+value*held, share.Covered+held
 			share.Reported = share.Reported || t == time || end >= b.to
 		}
+		t = b.end
+	}
+}
+
+// spread takes a register's growth between two readings, which is taken to be even.
+func (s *shares) spread(time, next int64, growth float64) {
+	w := &s.spec.Window
+	for t, end := max(time, w.From), min(next, w.To); t < end && len(s.list) <= MaxRows; {
+		b := s.bucketOf(t)
+		share := s.of(b)
+		inside := float64(min(end, b.end) - t)
+		share.Area, share.Covered = share.Area+growth*(inside/float64(uint64(next-time))), share.Covered+inside
+		share.Reported = share.Reported || t == time || next <= b.to
 		t = b.end
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"meterline/internal/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -16,26 +18,56 @@ import (
 // Kind says what a scan's points are reduced to.
 type Kind uint8
 
-// The kinds. The last three give the key of one series for each name.
+// The kinds.
 const (
 	// Summaries gives a row for each series and bucket.
 	Summaries Kind = iota + 1
 	// Totals gives a Load for each channel and bucket. A series that a frame covers only in part comes as a Part.
 	Totals
+	// Feeders, Meters and Channels give the key of one series for each name.
 	Feeders
 	Meters
 	Channels
+	// Latest gives the last reading of each series.
+	Latest
 )
 
 // Lists reports whether the kind gives names alone.
-func (k Kind) Lists() bool { return k >= Feeders }
+func (k Kind) Lists() bool { return Feeders <= k && k <= Channels }
+
+// Buckets reports whether the kind cuts time into buckets.
+func (k Kind) Buckets() bool { return k <= Totals }
 
 // Spec is the digest that a scan asks for.
 type Spec struct {
 	Kind    Kind
 	Buckets Buckets
-	// Window is for Totals, whose scan selects its Margins.
+	// The rest is for Totals, whose scan selects the Margins.
 	Window Window
+	Group  Group
+	// Increase adds up the growth of registers, in place of loads.
+	Increase bool
+}
+
+// Group says which series of a channel are added up.
+type Group uint8
+
+// The groups.
+const (
+	AllTogether Group = iota
+	EachFeeder
+	EachMeter
+)
+
+// Of returns the names that tell a series' total from the others.
+func (g Group) Of(series keys.Series) keys.Series {
+	if g < EachMeter {
+		series.Meter = ""
+	}
+	if g < EachFeeder {
+		series.Feeder = ""
+	}
+	return series
 }
 
 // Window is the times From <= t < To that a total describes.
@@ -69,10 +101,12 @@ const (
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
 	switch {
-	case s.Kind < Summaries || s.Kind > Channels:
+	case s.Kind < Summaries || s.Kind > Latest:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
-	case s.Kind.Lists():
+	case !s.Kind.Buckets():
 		return nil
+	case s.Group > EachMeter:
+		return fmt.Errorf("group %d is unknown", s.Group)
 	case s.Window.From > s.Window.To:
 		return errors.New("the window ends before it begins")
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Load is a channel's total in one bucket.
+// Load is a channel's total in one bucket. For an increase, the series' growth takes the place of their means, and each counts as held.
 type Load struct {
 	Start int64
 	// Count is how many series reported.
@@ -34,7 +34,7 @@ type channelTotal struct {
 func (t *Total) Len() int { return t.rows }
 
 // AddShares adds a whole series.
-func (t *Total) AddShares(channel []byte, shares []Share) {
+func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 	c, at := t.channel(channel), -1
 	for i := range shares {
 		s := &shares[i]
@@ -44,7 +44,9 @@ func (t *Total) AddShares(channel []byte, shares []Share) {
 		}
 		mean := s.Area / s.Covered
 		load := Load{Min: mean, Max: mean, Sum: mean, Held: 1}
-		if s.Covered != s.Length {
+		if spec.Increase {
+			load.Min, load.Max, load.Sum = s.Area, s.Area, s.Area
+		} else if s.Covered != s.Length {
 			load.Sum, load.Held = s.Area/s.Length, s.Covered/s.Length
 		}
 		if s.Reported {

@@ -1,6 +1,8 @@
 package digest
 
 import (
+	"bytes"
+
 	"meterline/internal/keys"
 	"meterline/internal/run"
 )
@@ -11,11 +13,13 @@ const maxTotalBytes = 15 << 20
 // totaler makes one frame of a total after another. It adds up the series that
 // a frame holds whole, and sends a Part of any other.
 type totaler struct {
-	series     Integrator
-	total      Total
-	overflowed bool
-	key        []byte
-	payload    []byte
+	series Integrator
+	total  Total
+	// group is the key of the series in total, with no channel.
+	group, nextGroup []byte
+	overflowed       bool
+	key              []byte
+	payload          []byte
 }
 
 func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
@@ -33,9 +37,15 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 	if err := g.settle(from, to); err != nil {
 		return body, err
 	}
+	feeder, meter, channel, _ := keys.Cut(series)
+	none := keys.AppendID(make([]byte, 0, 1), "")
+	ids := [...][2][]byte{AllTogether: {none, none}, EachFeeder: {feeder, none}, EachMeter: {feeder, meter}}[g.spec.Group]
+	if t.nextGroup = append(append(append(t.nextGroup[:0], totalTag, keys.SpacePoints), ids[0]...), ids[1]...); !bytes.Equal(t.nextGroup, t.group) {
+		body = t.sendLoads(body)
+		t.group, t.nextGroup = t.nextGroup, t.group
+	}
 	if ended && !g.cut {
-		_, _, channel, _ := keys.Cut(series)
-		t.total.AddShares(channel, g.Finish())
+		t.total.AddShares(g.spec, channel, g.Finish())
 	} else {
 		part := g.part()
 		t.payload = appendPart(t.payload[:0], &part)
@@ -45,14 +55,17 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 	return body, nil
 }
 
-// endFrame appends the loads to body.
-func (t *totaler) endFrame(body []byte) []byte {
-	totals := t.total.Take()
-	for _, total := range totals {
-		t.key, t.payload = append(append(t.key[:0], totalTag), total.Channel...), appendLoads(t.payload[:0], total.Loads)
+func (t *totaler) sendLoads(body []byte) []byte {
+	for _, total := range t.total.Take() {
+		t.key, t.payload = append(append(t.key[:0], t.group...), total.Channel...), appendLoads(t.payload[:0], total.Loads)
 		body = appendPayloadRecord(body, t.key, t.payload)
 	}
-	if t.overflowed || len(body) > maxTotalBytes {
+	return body
+}
+
+// endFrame appends the last loads to body.
+func (t *totaler) endFrame(body []byte) []byte {
+	if body = t.sendLoads(body); t.overflowed || len(body) > maxTotalBytes {
 		return appendPayloadRecord(body[:1], overflowKey, nil)
 	}
 	return body

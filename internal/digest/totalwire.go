@@ -13,7 +13,7 @@ import (
 // A record of a total has no rows. Its payload is loads or a Part, as 64-bit words.
 const (
 	loadWords, shareWords, pointWords = 6, 5, 2
-	// totalTag comes before the channel in the key of its loads. No id begins so.
+	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
 )
 
@@ -94,16 +94,22 @@ func ascends[T any](list []T, time func(T) int64) bool {
 	return true
 }
 
-// Total returns the channel if the current record holds its loads, and not a series.
-func (r *Reader) Total() (channel []byte, ok bool) { return bytes.CutPrefix(r.key, []byte{totalTag}) }
+// Total returns the names of a total, if the current record holds its loads and not a series.
+func (r *Reader) Total() (name keys.Series, ok bool) {
+	key, ok := bytes.CutPrefix(r.key, []byte{totalTag})
+	if ok {
+		name, _ = keys.ParseSeries(key) // checked with its frame
+	}
+	return name, ok
+}
 
 // Overflowed reports whether the current record stands for a total of more than MaxRows.
 func (r *Reader) Overflowed() bool { return slices.Equal(r.key, overflowKey) }
 
 // soundInTotal checks the current record of a total.
 func (r *Reader) soundInTotal(covered keys.Span) bool {
-	if _, total := r.Total(); total {
-		return len(r.rows) == 0 && len(r.payload)%(8*loadWords) == 0
+	if key, total := bytes.CutPrefix(r.key, []byte{totalTag}); total {
+		return r.Overflowed() || keys.CheckSeries(key) == nil && len(r.rows) == 0 && len(r.payload)%(8*loadWords) == 0
 	}
 	return len(r.rows) == 0 && r.within(covered) && r.ReadPart(new(Part))
 }

@@ -132,7 +132,9 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		sound, last := order < 0, reached
 		switch {
 		case kind == Totals:
-			sound = sound && r.soundInTotal(covered)
+			sound = r.soundInTotal(covered) && (sound || r.key[0] == totalTag)
+		case kind == Latest:
+			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*pointWords
 		case kind.Lists():
 			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0
 		default:
@@ -143,7 +145,9 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 		if !sound {
 			return fmt.Errorf("%w: a bad record for %q", errMalformed, r.key)
 		}
-		previous, reached = r.key, last
+		if r.key[0] != totalTag {
+			previous, reached = r.key, last
+		}
 	}
 	if len(r.rest) > 0 {
 		return errMalformed

@@ -14,7 +14,7 @@ import (
 
 // sampleBody is a total of two meters, the second of which goes on in the next frame.
 func sampleBody(t testing.TB) []byte {
-	b := NewBuilder(&Spec{Totals, *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window{0, 1e12, 1e12}}, keys.All(keys.Everything))
+	b := NewBuilder(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Minute, 0, time.UTC, 0, 1e12), Window: Window{0, 1e12, 1e12}}, keys.All(keys.Everything))
 	defer b.Close()
 	b.Begin(keys.Everything.Start)
 	var series []byte
@@ -30,7 +30,7 @@ func sampleBody(t testing.TB) []byte {
 }
 
 func TestVersion2(t *testing.T) {
-	const want = "020620020e010277002200020022e2330e00000000ec7c6f0e000000000000000000f03f000000000000004002ff770030005847f80d0000000100000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f08815273"
+	const want = "020620020e010277002200020022e2330e00000000ec7c6f0e000000000000000000f03f000000000000004005ff200000770030005847f80d0000000100000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f4bbe255f"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
@@ -74,7 +74,7 @@ func TestStoredHoursArePassedOnOnlyWhereTheyAreTheAnswer(t *testing.T) {
 		for range 20 {
 			at, selection := time.Date(2026, 10, 2, 0, 0, 0, 0, time.UTC).UnixNano(), keys.All(keys.Everything)
 			selection.From, selection.To = at+rng.Int64N(24)*block.Hour/2, at+(48+rng.Int64N(96))*block.Hour/2
-			spec := Spec{Summaries, *mustBuckets(t, time.Hour, 0, zone, selection.From, selection.To), Window{}}
+			spec := Spec{Kind: Summaries, Buckets: *mustBuckets(t, time.Hour, 0, zone, selection.From, selection.To)}
 			b, plain := NewBuilder(&spec, selection), Folder{Buckets: &spec.Buckets}
 			b.Begin(keys.Everything.Start)
 			var got, want []Row
@@ -141,7 +141,7 @@ func FuzzCheck(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body := seal(slices.Clone(data))
 		if Check(body, Totals, keys.Everything) == nil {
-			series := NewIntegrator(&Spec{Totals, *mustBuckets(t, time.Hour, 0, time.UTC, 0, 1e12), Window{0, 1e15, 1e15}})
+			series := NewIntegrator(&Spec{Kind: Totals, Buckets: *mustBuckets(t, time.Hour, 0, time.UTC, 0, 1e12), Window: Window{0, 1e15, 1e15}, Increase: len(data)%2 == 0})
 			for r, part := NewReader(body), new(Part); r.Next(); series.Finish() {
 				if _, total := r.Total(); !total && r.ReadPart(part) {
 					series.AddPart(part)

@@ -31,7 +31,7 @@ func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer 
 	if format.Binary() {
 		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
 	}
-	w := summaryWriter{sheet: newSheet(out, format, "summaries", withNames(summaryColumns...)), total: q.Total, zone: cmp.Or(q.Zone, time.UTC)}
+	w := summaryWriter{sheet: newSheet(out, format, "summaries", withNames(summaryColumns...)), total: q.Total || q.ByFeeder || q.Increase, zone: cmp.Or(q.Zone, time.UTC)}
 	if w.zone != time.UTC {
 		w.columns[timeColumn].width = len(time.RFC3339)
 	}

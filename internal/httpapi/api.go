@@ -72,8 +72,8 @@ func newAPI(config Config, l limits) *API {
 	a.route("/query", "GET, POST", auth.Any, influxQuery)
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
-	a.route("/v1/points", "GET", auth.Read, a.points)
-	a.route("/v1/summary", "GET", auth.Read, a.summary)
+	a.route("/v1/points", "GET, POST", auth.Read, a.withMeters(a.points))
+	a.route("/v1/summary", "GET, POST", auth.Read, a.withMeters(a.summary))
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
 		a.route("/v1/"+string(level), "GET", auth.Read, a.list(level))
 	}

@@ -50,12 +50,19 @@ func (f form) format(allowed ...export.Format) (export.Format, error) {
 	return export.ParseFormat(cmp.Or(f.Get("format"), "csv"), allowed...)
 }
 
-func (f form) flag(name string) (bool, error) {
-	set, err := strconv.ParseBool(cmp.Or(f.Get(name), "false"))
-	if err != nil {
-		return false, fmt.Errorf("%s: %.32q is neither true nor false", name, f.Get(name))
+func (f form) flag(name string) (set bool, err error) {
+	err = f.flags(map[string]*bool{name: &set})
+	return set, err
+}
+
+// flags sets each target from the parameter of its name.
+func (f form) flags(targets map[string]*bool) (err error) {
+	for name, target := range targets {
+		if *target, err = strconv.ParseBool(cmp.Or(f.Get(name), "false")); err != nil {
+			return fmt.Errorf("%s: %.32q is neither true nor false", name, f.Get(name))
+		}
 	}
-	return set, nil
+	return nil
 }
 
 func (f form) selection() params.Selection {
@@ -65,12 +72,13 @@ func (f form) selection() params.Selection {
 	}
 }
 
-func (f form) query() (client.Query, error) {
+// query adds the meters of the request's body to those of the form.
+func (f form) query(meters []string) (client.Query, error) {
 	selection := f.selection()
-	partial, partialErr := f.flag("partial")
-	all, allErr := f.flag("all")
-	selection.All = all
+	selection.Meters = append(meters, selection.Meters...)
+	var partial bool
+	flagErr := f.flags(map[string]*bool{"partial": &partial, "all": &selection.All, "latest": &selection.Latest})
 	q, err := selection.Query(time.Now())
 	q.Partial = partial
-	return q, cmp.Or(partialErr, allErr, err)
+	return q, cmp.Or(flagErr, err)
 }

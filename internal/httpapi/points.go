@@ -8,8 +8,8 @@ import (
 	"meterline/internal/export"
 )
 
-func (a *API) points(w http.ResponseWriter, r *http.Request) {
-	query, format, err := parsePoints(r.URL.RawQuery)
+func (a *API) points(w http.ResponseWriter, r *http.Request, meters []string) {
+	query, format, err := parsePoints(r.URL.RawQuery, meters)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
@@ -25,12 +25,12 @@ func (a *API) points(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-func parsePoints(rawQuery string) (client.Query, export.Format, error) {
-	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "tz", "format", "partial")
+func parsePoints(rawQuery string, meters []string) (client.Query, export.Format, error) {
+	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "tz", "latest", "format", "partial")
 	if err != nil {
 		return client.Query{}, "", err
 	}
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
-	q, err := form.query()
+	q, err := form.query(meters)
 	return q, format, cmp.Or(formatErr, err)
 }

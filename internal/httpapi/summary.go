@@ -15,14 +15,14 @@ import (
 // totalOverhead is a total's memory at worst: its rows, and the meters that it remembers.
 const totalOverhead = 64 << 20
 
-func (a *API) summary(w http.ResponseWriter, r *http.Request) {
-	query, format, err := parseSummary(r.URL.RawQuery)
+func (a *API) summary(w http.ResponseWriter, r *http.Request, meters []string) {
+	query, format, err := parseSummary(r.URL.RawQuery, meters)
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
 	memory := queryOverhead
-	if query.Total {
+	if query.Total || query.ByFeeder || query.Increase {
 		memory += totalOverhead
 	}
 	a.serveAnswer(w, r, format, memory, a.probeText(query.Partial, func(out io.Writer, partial bool) (int64, error) {
@@ -31,19 +31,20 @@ func (a *API) summary(w http.ResponseWriter, r *http.Request) {
 	}))
 }
 
-func parseSummary(rawQuery string) (q client.SummaryQuery, format export.Format, err error) {
-	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "every", "tz", "total", "format", "partial")
+func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, format export.Format, err error) {
+	form, err := parseForm(rawQuery, listParameters, "all", "from", "to", "last", "every", "tz", "total", "by_feeder", "increase", "format", "partial")
 	if err != nil {
 		return q, "", err
 	}
 	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
-	points, queryErr := form.query()
-	total, err := form.flag("total")
-	if err = cmp.Or(formatErr, queryErr, err); err != nil {
+	points, queryErr := form.query(meters)
+	summary := params.Summary{Every: form.Get("every")}
+	flagErr := form.flags(map[string]*bool{"total": &summary.Total, "by_feeder": &summary.ByFeeder, "increase": &summary.Increase})
+	if err = cmp.Or(formatErr, queryErr, flagErr); err != nil {
 		return q, "", err
 	}
 	zone, _ := form.selection().Location() // checked with the query
-	q, err = params.Summary{Every: form.Get("every"), Total: total}.Query(points, zone)
+	q, err = summary.Query(points, zone)
 	return q, format, err
 }
 
@@ -71,8 +72,7 @@ func parseList(rawQuery string, level client.Level) (q client.ListQuery, format 
 		return q, "", fmt.Errorf("limit: %.32q is not a whole number", form.Get("limit"))
 	}
 	format, formatErr := form.format(export.CSV, export.JSON)
-	partial, flagErr := form.flag("partial")
 	q, err = form.selection().List(level, limit)
-	q.Partial = partial
+	flagErr := form.flags(map[string]*bool{"partial": &q.Partial})
 	return q, format, cmp.Or(formatErr, flagErr, err)
 }

@@ -1,10 +1,15 @@
 package params
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"meterline/client"
 	"meterline/internal/keys"
@@ -23,6 +28,33 @@ func meterList(lists []string) (meters []string, err error) {
 			return nil, err
 		}
 		meters = append(meters, id)
+	}
+	return meters, nil
+}
+
+// MeterLines reads a file of one id a line, and returns them for Selection.Meters.
+// A line with a comma is refused, since it may be a row of feeder and meter.
+func MeterLines(file io.Reader) (meters []string, err error) {
+	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	for n := 1; lines.Scan(); n++ {
+		line := lines.Text()
+		if strings.TrimSpace(line) == "" || n == 1 && strings.EqualFold(line, "meter") {
+			continue
+		}
+		ids, err := meterList([]string{line})
+		if err == nil && len(ids) > 1 {
+			err = fmt.Errorf(`%.64q has a comma; give one id a line, and write \, if the comma is part of it`, line)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", n, err)
+		}
+		meters = append(meters, line)
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("cannot read one id a line: %w", err)
+	}
+	if len(meters) == 0 {
+		return nil, errors.New("it lists no meter")
 	}
 	return meters, nil
 }
@@ -107,6 +139,9 @@ func parseID(item string) (string, error) {
 	}
 	if item == emptyID {
 		return "", nil
+	}
+	if strings.Trim(item, "0123456789") == "" {
+		return item, keys.CheckName("id", item, keys.MaxIDLength) // spares a long list the patterns
 	}
 	if foreignID.MatchString(escaped.ReplaceAllString(item, "x")) {
 		return "", fmt.Errorf(`%.64q looks like a list or a pattern; write ids as in 8812,8813, or a backslash before each space or punctuation mark that is part of one`, item)

@@ -15,7 +15,7 @@ import (
 // Selection is a query as a user types it. An empty string field counts as not given.
 type Selection struct {
 	Meters, Feeders, Channels []string
-	All                       bool
+	All, Latest               bool
 	From, To, Last            string
 	// Zone is the clock of dates, local times and buckets.
 	Zone string
@@ -35,7 +35,7 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	if q.Channels, err = channelList(s.Channels); err != nil {
 		return q, fmt.Errorf("channel: %w", err)
 	}
-	q.TrustTimes = true // text has no unit to mistake
+	q.Latest, q.TrustTimes = s.Latest, true // text has no unit to mistake
 	if q.From, q.To, err = s.Window(now); err != nil {
 		return q, err
 	}

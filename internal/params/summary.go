@@ -12,13 +12,13 @@ import (
 
 // Summary is what a user adds to a selection to have it summarized.
 type Summary struct {
-	Every string
-	Total bool
+	Every                     string
+	Total, ByFeeder, Increase bool
 }
 
 // Query checks the summary of q's points. Each error names the parameter at fault.
 func (s Summary) Query(q client.Query, zone *time.Location) (summary client.SummaryQuery, err error) {
-	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total}
+	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total, ByFeeder: s.ByFeeder, Increase: s.Increase}
 	count, inMonths := strings.CutSuffix(s.Every, "mo")
 	switch {
 	case s.Every == "":

@@ -1,16 +1,15 @@
 package route
 
 import (
-	"fmt"
-
 	"github.com/cespare/xxhash/v2"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 )
 
-// MaxTotalMeters bounds the meters in a total over several feeders, since each must be remembered.
-const MaxTotalMeters = 1_000_000
+// maxCensus bounds the meters that a census remembers. Past it, reading the whole cluster's
+// directory is the lesser cost: there a meter's feeders lie side by side.
+var maxCensus = 1_000_000
 
 // census lists the meters of a total over several feeders. Keepers would count a
 // meter once for each feeder that it was on, so such meters are cut out of the
@@ -22,8 +21,12 @@ type census struct {
 	// meters share a hash, the second is merely read the slower way.
 	first   map[uint64]int32
 	feeders []string
-	moved   []string
-	cut     []keys.Span
+	// inDirectory says that the scan is of the directory, and then previous is the last entry that the query admits.
+	inDirectory bool
+	previous    keys.Series
+
+	moved []string
+	cut   []keys.Span
 }
 
 func newCensus(q *Query) *census {
@@ -34,11 +37,17 @@ func newCensus(q *Query) *census {
 func (c *census) step() {
 	c.scan.step()
 	var p part
-	state := c.nextPart(&p)
-	for ; state == ready && c.query.err == nil; state = c.nextPart(&p) {
-		c.count(p.Feeder, p.Meter)
+	q, state := c.query, c.nextPart(&p)
+	for ; state == ready && q.err == nil; state = c.nextPart(&p) {
+		if c.inDirectory {
+			c.countEntry(p.Meter, p.Feeder) // an entry's key has the meter first
+		} else if c.count(p.Feeder, p.Meter); len(c.first) > maxCensus {
+			c.scan.close()
+			*c = census{cursor: cursor{scan: newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, directory)}, query: q, inDirectory: true}
+			c.scan.step()
+		}
 	}
-	if q := c.query; state == finished {
+	if state == finished {
 		q.census = nil
 		q.readSpans(without(q.spans, union(c.cut)))
 		q.readMeters(c.moved)
@@ -52,12 +61,24 @@ func (c *census) count(feeder, meter string) {
 	hash := xxhash.Sum64String(meter)
 	if first, seen := c.first[hash]; !seen {
 		c.first[hash] = int32(len(c.feeders) - 1)
-	} else if c.feeders[first] != feeder {
-		c.moved = append(c.moved, meter)
-		c.cut = append(c.cut, keys.Meter(c.feeders[first], meter), keys.Meter(feeder, meter))
+	} else {
+		c.note(meter, c.feeders[first], feeder)
 	}
-	if len(c.first)+len(c.moved) > MaxTotalMeters {
-		c.query.fail(fmt.Errorf("%w: a total over several feeders can hold at most %d meters; name fewer feeders", ErrInvalid, MaxTotalMeters))
+}
+
+func (c *census) countEntry(feeder, meter string) {
+	if c.query.admits(keys.Meter(feeder, meter)) {
+		if c.previous.Meter == meter {
+			c.note(meter, c.previous.Feeder, feeder)
+		}
+		c.previous = keys.Series{Feeder: feeder, Meter: meter}
+	}
+}
+
+func (c *census) note(meter, feeder, other string) {
+	if feeder != other {
+		c.moved = append(c.moved, meter)
+		c.cut = append(c.cut, keys.Meter(feeder, meter), keys.Meter(other, meter))
 	}
 }
 

@@ -33,6 +33,9 @@ type cursor struct {
 	// Columns holds the points of the current block that have not been taken.
 	Columns
 	buffer *decoded
+	// time and value hold the point, if the scan is for last readings.
+	time   [1]int64
+	value  [1]float64
 	series []byte
 	// names is an arena for the strings in Columns, which would otherwise cost
 	// an allocation each. A Builder never changes what it has handed out.
@@ -45,7 +48,11 @@ func (c *cursor) fill() progress {
 		if state := c.scan.next(); state != ready {
 			return state
 		}
-		if err := c.decode(&c.scan.blocks.clipped); err != nil {
+		if c.scan.digest != nil {
+			c.name(c.scan.records.Series())
+			c.time[0], c.value[0] = c.scan.records.Reading()
+			c.Times, c.Values = c.time[:], c.value[:]
+		} else if err := c.decode(&c.scan.blocks.clipped); err != nil {
 			c.scan.query.fail(err)
 			return waiting
 		}
@@ -96,8 +103,8 @@ func (c *cursor) nextPart(out *part) progress {
 		return state
 	}
 	record := &c.scan.records
-	if channel, total := record.Total(); total {
-		out.form, out.Series, out.Loads = loadsForm, keys.Series{Channel: string(channel)}, record.AppendLoads(out.Loads[:0])
+	if name, total := record.Total(); total {
+		out.form, out.Series, out.Loads = loadsForm, name, record.AppendLoads(out.Loads[:0])
 		if record.Overflowed() {
 			c.scan.query.fail(errTotalTooLarge)
 			return waiting

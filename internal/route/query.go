@@ -27,7 +27,7 @@ type Request struct {
 	Short bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
-	// Digest, if set, makes the answer come through Query.Digested and not Columns.
+	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
 	ManyFeeders bool
@@ -42,8 +42,9 @@ type Query struct {
 	short     bool
 	partial   bool
 	digest    *digest.Spec
-	// reduction is set along with digest.
+	// One of reduction and last is set along with digest.
 	reduction *reduction
+	last      *lastOfSeries
 	copies    copyRule
 	// census, if set, must end before anything else is read.
 	census *census
@@ -76,7 +77,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 	switch {
 	case len(request.Meters) > 0:
 		q.readMeters(slices.Clone(request.Meters))
-	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals:
+	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
 		q.census = newCensus(q)
 	default:
 		q.readSpans(q.spans)
@@ -167,6 +168,13 @@ func (q *Query) read() progress {
 	if q.reduction != nil {
 		return q.reduction.next()
 	}
+	if q.last != nil {
+		return q.last.next(q)
+	}
+	return q.readPoints()
+}
+
+func (q *Query) readPoints() progress {
 	if q.all != nil {
 		state := q.all.fill()
 		if state == ready {

@@ -62,7 +62,18 @@ func modelDigest(history []routetest.Row, request route.Request) []routetest.Sum
 	if kind == digest.Summaries {
 		return routetest.Summarize(routetest.Answer(history, request), byMeter, bucket)
 	}
-	return routetest.Total(history, request, bucket)
+	if request.Digest.Group == digest.AllTogether {
+		return routetest.Total(history, request, bucket)
+	}
+	var each []routetest.Summary
+	for _, name := range routetest.Names(history, digest.Feeders, false) {
+		own := slices.DeleteFunc(slices.Clone(history), func(r routetest.Row) bool { return r.Feeder != name.Feeder })
+		for _, total := range routetest.Total(own, request, bucket) {
+			total.Feeder = name.Feeder
+			each = append(each, total)
+		}
+	}
+	return each
 }
 
 func runDigestChaos(t *testing.T, seed uint64) {

@@ -18,9 +18,11 @@ type totals struct {
 	integrator *digest.Integrator
 	lanes      *digest.Lanes
 
-	total  digest.Total
-	summed []digest.ChannelLoads
-	ended  bool
+	// total is of one group, and summed is what is left to give out of the one before.
+	total              digest.Total
+	group, summedGroup keys.Series
+	summed             []digest.ChannelLoads
+	ended              bool
 }
 
 func newTotals(q *Query) *totals {
@@ -28,14 +30,15 @@ func newTotals(q *Query) *totals {
 }
 
 func (t *totals) next(out *Digested) progress {
-	for !t.ended {
+	for !t.ended && len(t.summed) == 0 {
 		switch t.query.nextPart(&t.part) {
 		case waiting:
 			return waiting
 		case finished:
-			t.endSeries()
-			t.summed, t.ended = t.total.Take(), true
+			t.endGroup()
+			t.ended = true
 		case ready:
+			t.enter(t.query.digest.Group.Of(t.part.Series))
 			t.add(&t.part)
 		}
 		if t.query.err != nil {
@@ -45,9 +48,22 @@ func (t *totals) next(out *Digested) progress {
 	if len(t.summed) == 0 {
 		return finished
 	}
-	*out = Digested{Series: keys.Series{Channel: t.summed[0].Channel}, Loads: t.summed[0].Loads}
-	t.summed = t.summed[1:]
+	*out = Digested{Series: t.summedGroup, Loads: t.summed[0].Loads}
+	out.Channel, t.summed = t.summed[0].Channel, t.summed[1:]
 	return ready
+}
+
+// enter ends the group if the next part is of another. A meter that was asked for is one group, under the feeder that came last.
+func (t *totals) enter(group keys.Series) {
+	if group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter {
+		t.endGroup()
+	}
+	t.group = group
+}
+
+func (t *totals) endGroup() {
+	t.endSeries()
+	t.summed, t.summedGroup = t.total.Take(), t.group
 }
 
 func (t *totals) add(p *part) {
@@ -76,7 +92,7 @@ func (t *totals) add(p *part) {
 
 func (t *totals) endSeries() {
 	for _, shares := range append(t.lanes.Finish(), t.integrator.Finish()) {
-		t.total.AddShares([]byte(t.series.Channel), shares)
+		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
 		t.checkSize()
 	}
 	t.integrator.Reset()

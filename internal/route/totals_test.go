@@ -48,6 +48,7 @@ func (w *world) loadErraticMeters(end int64) {
 func TestTotalsAgreeWithAPlainModel(t *testing.T) {
 	const end = 7200 * second
 	for seed := range uint64(*seeds) {
+		route.SetMaxCensus(t, []int{3, 1000}[seed%2])
 		w := newWorld(t, seed, 5)
 		w.cluster.BlockPoints, w.cluster.FrameBytes = 1+w.rand.IntN(60), 1<<(5+w.rand.IntN(12))
 		w.loadErraticMeters(end)
@@ -63,6 +64,11 @@ func TestTotalsAgreeWithAPlainModel(t *testing.T) {
 				request.Meters = []string{inside.Meter, "2"}
 			}
 			request.Digest = spec(digest.Totals, []int64{7, 60, 900, 3600}[w.rand.IntN(4)])
+			if len(request.Meters) == 0 && w.rand.IntN(3) == 0 {
+				request.Digest.Group = digest.EachFeeder
+			} else if request.ManyFeeders && w.rand.IntN(3) == 0 {
+				request.Spans = []keys.Span{keys.Feeders("1", "2")}
+			}
 			window, unit := &request.Digest.Window, []int64{1, 60 * second}[w.rand.IntN(2)]
 			for _, bound := range []*int64{&window.From, &window.To, &window.Now} {
 				if w.rand.IntN(4) > 0 {

@@ -104,9 +104,23 @@ func (m *Merger) Next() *Run {
 		if front.Last < m.firstTime(1, front.Series) && (len(waiting) == 0 || front.Last < waiting[0]) {
 			return front
 		}
-		m.absorb(m.queue[0])
+		if !m.replacePoint() {
+			m.absorb(m.queue[0])
+		}
 	}
 	return nil
+}
+
+// replacePoint reports whether the first two runs are one point each, with the same key. It then puts the loser first.
+func (m *Merger) replacePoint() bool {
+	q := m.queue
+	if len(q) < 2 || q[1].run.First != q[1].run.Last || q[0].run.First != q[0].run.Last || compare(q[0].run, q[1].run) != 0 {
+		return false
+	}
+	if q[0].rank > q[1].rank {
+		q[0], q[1] = q[1], q[0]
+	}
+	return true
 }
 
 // firstTime returns the least time that the inputs from queue[i] on may hold in series.

@@ -3,12 +3,14 @@ package store
 import (
 	"bytes"
 
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/run"
 )
 
 // Digester reduces a scan's runs to something smaller, a piece at a time.
 type Digester interface {
+	Kind() digest.Kind
 	Begin(start keys.Key)
 	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
@@ -22,10 +24,16 @@ const runsPerSeek = 8
 
 // NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
 func (sc *Scan) NextDigest(d Digester) (Piece, error) {
-	if sc.err == nil {
-		sc.reader.hoursFirst = true
+	if sc.err == nil && !sc.reader.started {
+		if sc.reader.hoursFirst = true; d.Kind() == digest.Latest {
+			sc.useRollCall()
+		}
 	}
-	return sc.nextPiece(d)
+	piece, err := sc.nextPiece(d)
+	if err == nil && sc.calling != nil {
+		sc.note(&piece)
+	}
+	return piece, err
 }
 
 // digest gives sc.next to d and moves on. It returns d's size.

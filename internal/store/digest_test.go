@@ -170,8 +170,8 @@ func TestTotalsAgreeWithThePoints(t *testing.T) {
 		var got, want digest.Total
 		eachPiece(t, r.store, sel, spec, func(piece Piece) {
 			for records := digest.NewReader(piece.Parts[0]); records.Next(); {
-				channel, _ := records.Total()
-				got.AddLoads(channel, records.AppendLoads(nil))
+				name, _ := records.Total()
+				got.AddLoads([]byte(name.Channel), records.AppendLoads(nil))
 			}
 		})
 		series, all := digest.NewIntegrator(spec), r.model.selected(sel)
@@ -179,7 +179,7 @@ func TestTotalsAgreeWithThePoints(t *testing.T) {
 			series.Add([]int64{p.key.Time}, []float64{math.Float64frombits(p.bits)})
 			if i+1 == len(all) || all[i+1].key.Series != p.key.Series {
 				_, _, channel, _ := keys.Cut([]byte(p.key.Series))
-				want.AddShares(channel, series.Finish())
+				want.AddShares(spec, channel, series.Finish())
 				series.Reset()
 			}
 		}
@@ -255,7 +255,7 @@ func BenchmarkDigest(b *testing.B) {
 	total.Window = digest.Window{From: lastHour(0).From, To: lastHour(0).To, Now: keys.MaxTime}
 	measure("feederTotalByMinute", total, func(i int) keys.Selection {
 		sel := lastHour(i)
-		sel.From, sel.To = total.Window.Margins()
+		sel.From, sel.To = total.Margins()
 		return sel
 	})
 	measure("list20feeders", utcSpec(digest.Feeders, 0), everything)

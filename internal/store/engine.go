@@ -46,6 +46,7 @@ type Engine struct {
 	headBytes atomic.Int64
 	// excerptBytes may be out by what was being made at the last Age.
 	excerptBytes atomic.Int64
+	rollCalls    rollCalls
 
 	// mu serialises changes of views, and guards the fields below. It is never held across disk work.
 	mu     sync.Mutex

@@ -30,6 +30,8 @@ type reader struct {
 	skipping bool
 	// hoursFirst says that the runs go to a digest, which may not need their blocks.
 	hoursFirst bool
+	// newestOnly says that only each series' last point is wanted.
+	newestOnly bool
 	borrowed   []*file
 	segments   []segment.Cursor
 	pagers     []pager // of the segments
@@ -106,7 +108,9 @@ func (r *reader) start() error {
 	}
 	for _, l := range r.layers {
 		sel := r.sel
-		sel.Span = l.restrict(sel.Span)
+		if sel.Span = l.restrict(sel.Span); l.calledTo != nil {
+			sel.From = *l.calledTo
+		}
 		cursor, err := r.open(l, sel, max(int64(aheadBytes*l.bytesBetween(sel.From, sel.To)/max(total, 1)), minAheadBytes))
 		if err != nil {
 			return err
@@ -131,13 +135,17 @@ func (r *reader) start() error {
 }
 
 func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, error) {
+	if l.rollCall != nil {
+		return &rollCallCursor{bodies: l.rollCall.bodies}, nil
+	}
 	if l.head != nil {
 		if r.nHeads == len(r.heads) {
-			r.heads = append(r.heads, &head.Cursor{Encode: true})
+			r.heads = append(r.heads, new(head.Cursor))
 		}
 		cursor := r.heads[r.nHeads]
 		r.nHeads++
 		cursor.Reset(l.head, sel)
+		cursor.Newest, cursor.Encode = r.newestOnly, !r.newestOnly
 		return cursor, nil
 	}
 	data, handle, err := r.borrow(l.file)
@@ -201,7 +209,7 @@ func (r *reader) close() {
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}
 	r.engine, r.live, r.runs, r.nHeads = nil, layer{}, nil, 0
-	r.started, r.skipping, r.unpaused, r.hoursFirst = false, false, false, false
+	r.started, r.skipping, r.unpaused, r.hoursFirst, r.newestOnly = false, false, false, false, false
 }
 
 // emptied returns s with no length, and nothing left in it to keep memory alive.

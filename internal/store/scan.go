@@ -37,7 +37,9 @@ type Scan struct {
 	through uint64
 	// pages is what is left to send, if the scan reads an excerpt.
 	pages []*page
-	err   error
+	// calling is set while the scan makes a roll call.
+	calling *calling
+	err     error
 	*scanMemory
 }
 

@@ -46,6 +46,9 @@ type view struct {
 type layer struct {
 	file *file
 	head *head.Head
+	// Only a scan's own layers have these: a roll call in place of the two above, or the time before which one has seen the layer.
+	rollCall *rollCall
+	calledTo *int64
 	// times is the file's. A scan passes over dozens of layers by it, and need not fetch their files.
 	times window
 

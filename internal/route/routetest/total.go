@@ -76,7 +76,7 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 // readingsByID returns the finite readings of each meter and channel, by time and then feeder.
 // In a query by meter they have one value each, and no feeder.
 func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
-	request.From, request.To = request.Digest.Window.Margins()
+	request.From, request.To = request.Digest.Margins()
 	if rows = Answer(rows, request); len(request.Meters) > 0 {
 		rows = oneValueEach(rows)
 	}

@@ -16,6 +16,8 @@ type Cursor struct {
 	// Encode asks for every run as a block, made for speed and not for size,
 	// which later cursors may then reuse.
 	Encode bool
+	// Newest lets it leave out any point but a series' last.
+	Newest bool
 
 	head *Head
 	sel  keys.Selection
@@ -117,7 +119,7 @@ func (c *Cursor) warm() {
 		}
 	}
 	depth := 2
-	if c.sel.From == keys.MinTime {
+	if c.sel.From == keys.MinTime && !c.Newest {
 		depth = maxLoose
 	}
 	for more := ref(1); more != 0 && depth > 0; depth-- {
@@ -140,6 +142,9 @@ func (c *Cursor) openSeries(i int) *run.Run {
 	}
 	if from >= to {
 		return nil
+	}
+	if c.Newest && s.count > 0 && s.newest < to {
+		from = max(from, s.newest)
 	}
 	hasTail := s.count > 0 && s.newest >= from
 	if hasTail {
@@ -177,7 +182,7 @@ func (c *Cursor) looseTail(s *copiedStream, from int64) {
 	points := s.decode(&c.arena, from, c.room)
 	n, t := len(points.times), &c.tail
 	t.Series, t.First, t.Last, t.Block, t.Times, t.Values = s.name, points.times[0], s.newest, nil, nil, nil
-	if !c.Encode && n >= block.QuickPoints {
+	if !c.Encode && (n >= block.QuickPoints || c.Newest) {
 		t.Times, t.Values = points.times, points.form.floats(points.numbers)
 		return
 	}
