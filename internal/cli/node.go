@@ -63,7 +63,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
 	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
-	cmd.AddCommand(nodeListCommand(), leaveCommand(), forgetCommand())
+	cmd.AddCommand(nodeListCommand(), separateCommand(), leaveCommand(), forgetCommand())
 	return cmd
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/format"
+	"meterline/internal/lineage"
 	"meterline/internal/peers"
 	"meterline/internal/replica"
 	"meterline/internal/tree"
@@ -21,7 +22,10 @@ const envelopeVersion = 2
 type Envelope struct {
 	Header peers.Header
 	// Cluster is empty if the sender belongs to none.
-	Cluster  string
+	Cluster string
+	Lineage lineage.Mark
+	// Rooted passes on replica.Host.Rooted.
+	Rooted   bool
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting
@@ -36,6 +40,8 @@ type Greeting struct {
 	Knock, Answer uint64
 	// Unsure says that a sender with no cluster may be about to join one.
 	Unsure bool
+	// Original is the process that serves under the receiver's name, at another address.
+	Original *cluster.Node
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string

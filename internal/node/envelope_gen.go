@@ -135,14 +135,20 @@ func (z *Charter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
 		return
 	}
 	o = msgp.AppendString(o, z.Cluster)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	o = msgp.AppendBool(o, z.Rooted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		o, err = z.Seats[za0001].MarshalMsg(o)
@@ -183,8 +189,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Header.UnmarshalMsg(bts)
@@ -195,6 +201,16 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
+		return
+	}
+	bts, err = z.Lineage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	z.Rooted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rooted")
 		return
 	}
 	var zb0002 uint32
@@ -274,7 +290,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + msgp.ArrayHeaderSize
+	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}
@@ -297,9 +313,9 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Asking"
-	o = append(o, 0x8b, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+	o = append(o, 0x8c, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Asking)
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -317,6 +333,17 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Unsure"
 	o = append(o, 0xa6, 0x55, 0x6e, 0x73, 0x75, 0x72, 0x65)
 	o = msgp.AppendBool(o, z.Unsure)
+	// string "Original"
+	o = append(o, 0xa8, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c)
+	if z.Original == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Original.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Original")
+			return
+		}
+	}
 	// string "Seeking"
 	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeking)))
@@ -403,6 +430,23 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Unsure")
 				return
+			}
+		case "Original":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Original = nil
+			} else {
+				if z.Original == nil {
+					z.Original = new(cluster.Node)
+				}
+				bts, err = z.Original.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Original")
+					return
+				}
 			}
 		case "Seeking":
 			var zb0002 uint32
@@ -499,7 +543,13 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Greeting) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.BoolSize + 9 + z.Settings.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 9
+	if z.Original == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Original.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

@@ -128,7 +128,7 @@ func (n *Node) keepHouse() {
 		}
 		n.balanceAt = n.now + balance.PlanEvery
 		n.logSilences()
-		n.logTwins()
+		n.dismissTwins()
 		if led := n.Seats.Led(n.now); len(led) > 0 {
 			ranges := make([]balance.Range, len(led))
 			for i := range led {
@@ -154,17 +154,6 @@ func (n *Node) logSilences() {
 		}
 	}
 	n.silent = silent
-}
-
-func (n *Node) logTwins() {
-	if n.now < n.twinsAt {
-		return
-	}
-	for _, twin := range n.peers.Twins() {
-		n.twinsAt = n.now + warnEvery
-		n.logger.Error("two processes have one name; stop the one that should not, before the other restarts",
-			"name", twin.Of.Name, "serving", twin.Of.Addr, "ignored", twin.Addr)
-	}
 }
 
 // describe refreshes what the peers and the tree are told.

@@ -18,13 +18,14 @@ import (
 const (
 	identityFile = "identity.json"
 	hintsFile    = "hints"
+	lineageFile  = "lineage"
 	logDir       = "log"
 	storeDir     = "points"
 
 	identityVersion = 1
 )
 
-// identity ties a folder to one name in one cluster. It is written once, on joining.
+// identity ties a folder to one name in one cluster. It is written on joining, and by Separate.
 type identity struct {
 	Format        int    `json:"format"`
 	Name          string `json:"name"`
@@ -32,18 +33,12 @@ type identity struct {
 	FeederTag     string `json:"feeder_tag"`
 	MeterTag      string `json:"meter_tag"`
 	GuardsBuckets bool   `json:"guards_buckets,omitzero"`
+	// SeparatedAs is the label given to Separate, if any.
+	SeparatedAs string `json:"separated_as,omitempty"`
 }
 
-// loadIdentity settles the node's name: the stored one, else the one given, else its address.
-func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
+func readIdentity(disk vfs.FS) (id identity, err error) {
 	data, err := vfs.ReadFile(disk, identityFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		if self.Name == "" {
-			self.Name = self.Addr
-		}
-		return cluster.Settings{}, nil
-	}
-	var id identity
 	if err == nil {
 		err = json.Unmarshal(data, &id)
 	}
@@ -51,7 +46,16 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 	if id.Format != 0 || err == nil {
 		err = cmp.Or(format.Check("the folder", id.Format, identityVersion), err)
 	}
+	return id, err
+}
+
+// loadIdentity settles the node's name: the stored one, else the one given, else its address.
+func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
+	id, err := readIdentity(disk)
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		self.Name = cmp.Or(self.Name, self.Addr)
+		return cluster.Settings{}, nil
 	case err != nil:
 		return cluster.Settings{}, fmt.Errorf("reading %s: %w", identityFile, err)
 	case self.Name != "" && self.Name != id.Name:
@@ -72,10 +76,14 @@ func (n *Node) checkOwnership() error {
 }
 
 func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
-	data, err := json.MarshalIndent(identity{
+	return identity{
 		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
 		GuardsBuckets: settings.GuardsBuckets,
-	}, "", "  ")
+	}.save(disk)
+}
+
+func (id identity) save(disk vfs.FS) error {
+	data, err := json.MarshalIndent(id, "", "  ")
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/balance"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 )
@@ -29,9 +30,10 @@ type joining struct {
 	seeds    seeds
 	// called means that a cluster has spoken to this node before it joined one.
 	called bool
-	// required and joined are Config.Cluster and Config.Joined.
+	// required and listener are Config.Cluster and Config.Announce.
 	required string
-	joined   func(cluster string)
+	listener func(cluster string, line lineage.Line)
+	refusal  error
 	// met are the other nodes that wait for a cluster.
 	met                        []cluster.Node
 	startedAt, greetAt, warnAt time.Duration
@@ -131,9 +133,9 @@ func (j *joining) mayBelongTo(id string) bool {
 	return id == "" || j.required == "" || id == j.required
 }
 
-func (j *joining) announceCluster() {
-	if j.joined != nil && j.settings.ID != "" {
-		j.joined(j.settings.ID)
+func (n *Node) announce() {
+	if n.listener != nil && n.settings.ID != "" {
+		n.listener(n.settings.ID, n.history.line)
 	}
 }
 
@@ -141,17 +143,18 @@ func (n *Node) join(settings cluster.Settings) {
 	if !n.mayBelongTo(settings.ID) {
 		return
 	}
+	// Any that are left are of the folder's former cluster.
+	_, _ = n.disk.Remove(hintsFile), n.disk.Remove(lineageFile)
 	if err := saveIdentity(n.disk, n.Self.Name, settings); err != nil {
 		n.logger.Error("cannot join the cluster", "error", err)
 		return
 	}
-	_ = n.disk.Remove(hintsFile) // any is from before, and only a hint
 	// Seeds that get no seat, and name only each other, would otherwise never find the tree.
 	for _, node := range n.met {
 		n.index.AddContact(node.Addr)
 	}
 	n.settings, n.met, n.partnersStale = settings, nil, true
-	n.announceCluster()
+	n.announce()
 	n.logger.Info("joined", "cluster", settings.ID)
 }
 
@@ -159,6 +162,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	for _, node := range append(g.Met, from) {
 		n.peers.Suggest(node)
 		n.meet(node)
+	}
+	if g.Original != nil {
+		n.noteOriginal(*g.Original)
 	}
 	n.seeds.noteAnswer(g.Answer, g.Unsure)
 	reply := Greeting{Answer: g.Knock}

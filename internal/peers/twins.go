@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -42,4 +43,22 @@ func (t *Table) Twins() (twins []Twin) {
 		}
 	}
 	return twins
+}
+
+// Ignores reports whether a header comes from a start that is over or shunned, or from a second process while the first still answers.
+func (t *Table) Ignores(h *Header) bool {
+	p := t.byName[h.From.Name]
+	return p != nil && p.ignores(h)
+}
+
+func (p *peer) ignores(h *Header) bool {
+	return h.Incarnation != p.current && (p.answers && h.From.Addr != p.node.Addr || slices.Contains(p.retired, h.Incarnation))
+}
+
+// Shun ends all dealings with a node's current start, and frees its name for another.
+func (t *Table) Shun(name string) {
+	if p := t.byName[name]; p != nil {
+		t.Down(t.now, p.node.Addr)
+		p.adopt(0, t.now)
+	}
 }

@@ -67,6 +67,7 @@ func (s *seat) apply(e wal.Entry) {
 
 	s.noteForFeed(at.Index, &effect)
 	s.usage.noteWrites(&command)
+	s.noteApplied(at.Index, &command)
 	if s.state.Checkpoint == at.Index {
 		s.checkpoints = append(s.checkpoints, checkpoint{at: at, span: s.state.Descriptor.Span, snapshot: s.state.Snapshot()})
 		s.usage.sinceCheckpoint, s.usage.checkpointedAt = 0, s.host.now

@@ -82,7 +82,7 @@ func (s *seat) rewrite(own, best *Holding, g *goal, change *rangestate.Change) b
 	if own.Last != best.Last || outranked || !voter {
 		return false
 	}
-	change.Span = s.state.Descriptor.Span
+	change.Span, change.Number = s.state.Descriptor.Span, s.host.Rand.Uint64()|1
 	command := rangestate.Command{Change: change}
 	at := cluster.Position{Term: g.term + 1, Index: own.Last.Index + 1}
 	s.logger.Warn("going on after the loss of a majority", "keys", change.Span.String(), "new seats", nodeNames(change.Seats))

@@ -530,8 +530,8 @@ func (z *Lack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -551,6 +551,11 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -618,8 +623,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	{
@@ -649,6 +654,11 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Version.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
+		return
+	}
+	bts, err = z.Lineage.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
 		return
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -784,7 +794,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Message) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + z.Range.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Version.Msgsize() + msgp.Uint64Size + z.Position.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 3 + msgp.Uint8Size + z.Range.Msgsize() + z.From.Msgsize() + z.To.Msgsize() + z.Version.Msgsize() + z.Lineage.Msgsize() + msgp.Uint64Size + z.Position.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
 	if z.Route == nil {
 		s += msgp.NilSize
 	} else {

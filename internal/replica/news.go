@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/wal"
@@ -37,6 +38,8 @@ func (h *Host) Found(descriptor cluster.Descriptor) {
 	}
 	state := rangestate.Genesis(descriptor)
 	state.Retries.Limit = h.Tuning.RetryWriters
+	// Every cluster has the same first ranges, but not the same seats.
+	state.Branches = []lineage.Branch{{ID: uint64(descriptor.Seats[0].ID), From: Genesis.Index}}
 	s.install(state)
 	s.run()
 }
@@ -168,6 +171,9 @@ func (h *Host) stepWithoutSeat(from cluster.Node, m *Message) {
 
 func (h *Host) reply(to cluster.Node, request *Message, m Message) {
 	m.Range, m.From, m.To = request.Range, request.To, request.From
+	if s := h.seats[m.Range]; s != nil {
+		m.Lineage = s.mark()
+	}
 	h.send(to, m)
 }
 

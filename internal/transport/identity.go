@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync"
+
+	"meterline/internal/lineage"
 )
 
 const (
@@ -12,78 +15,101 @@ const (
 	lineageHeader = "Meterline-Lineage"
 )
 
-// ErrForeign marks a node of another cluster at the address that was dialled. It implies ErrNotSent.
+// ErrForeign marks a node of another cluster, or of a copy of this one, at the address that was dialled. It implies ErrNotSent.
 var ErrForeign = errors.New("a node of another cluster is at this address")
 
-// Identity is what each side says of itself when a connection opens, since an address proves nothing.
-type Identity struct {
-	// Cluster is empty on a node that has joined none, and on a client that has met none.
-	Cluster string
-	// Lineage tells apart the copies of one cluster. Only a Member reads it.
-	Lineage string
-}
+// identity is what each side says of itself when a connection opens, since an address proves nothing.
+// Its parts are empty until they are known.
+type identity struct{ cluster, lineage string }
 
-func identityIn(h http.Header) Identity { return Identity{h.Get(clusterHeader), h.Get(lineageHeader)} }
+func identityIn(h http.Header) identity { return identity{h.Get(clusterHeader), h.Get(lineageHeader)} }
 
-func (id Identity) addTo(h http.Header) {
-	if id.Cluster != "" {
-		h.Set(clusterHeader, id.Cluster)
+func (id identity) addTo(h http.Header) {
+	if id.cluster != "" {
+		h.Set(clusterHeader, id.cluster)
 	}
-	if id.Lineage != "" {
-		h.Set(lineageHeader, id.Lineage)
+	if id.lineage != "" {
+		h.Set(lineageHeader, id.lineage)
 	}
 }
 
-// Check fails if the two belong to different clusters.
-func (id Identity) Check(other Identity) error {
-	if id.Cluster != "" && other.Cluster != "" && id.Cluster != other.Cluster {
-		return fmt.Errorf("cluster %s is not cluster %s", other.Cluster, id.Cluster)
+// Member is a process's tie to one history of one cluster. A nil Member belongs nowhere, and refuses nobody.
+type Member struct {
+	// refused hears of each stranger. It is nil in a client, which takes its cluster from the nodes that it meets.
+	refused func(error)
+
+	mu   sync.Mutex
+	self identity
+	line lineage.Line
+	// era ends when the line takes a new branch. Whoever was kin before may not be then, so calls must dial again.
+	era    context.Context
+	endEra context.CancelFunc
+}
+
+// NewMember returns the Member of a node, which changes only by Set, or with nil that of a client.
+func NewMember(refused func(error)) *Member {
+	m := &Member{refused: refused}
+	m.era, m.endEra = context.WithCancel(context.Background())
+	return m
+}
+
+// Set gives a node's cluster and lineage.
+func (m *Member) Set(cluster string, line lineage.Line) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.set(cluster, line)
+}
+
+func (m *Member) set(cluster string, line lineage.Line) {
+	if m.line.At != 0 && line.Head() != m.line.Head() {
+		m.endEra()
+		m.era, m.endEra = context.WithCancel(context.Background())
 	}
-	return nil
-}
-
-// Member is a process's tie to one cluster. It must be safe for concurrent use.
-type Member interface {
-	Identity() Identity
-	// Recognize fails if the other side of a new connection is foreign.
-	Recognize(other Identity) error
-}
-
-// firstMet belongs to the first cluster that it meets, for good.
-type firstMet struct {
-	mu  sync.Mutex
-	met Identity
-}
-
-func (f *firstMet) Identity() Identity {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.met
-}
-
-func (f *firstMet) Recognize(other Identity) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.met.Cluster == "" {
-		f.met.Cluster = other.Cluster
+	if m.self, m.line = (identity{cluster: cluster}), line; line.At != 0 {
+		m.self.lineage = line.String()
 	}
-	if err := f.met.Check(other); err != nil {
-		return fmt.Errorf("%w, which this client met first; after a new founding or a restore, start the client again", err)
-	}
-	return nil
 }
 
-// identity and recognize treat a nil Member as one that belongs nowhere.
-func (s Security) identity() Identity {
-	if s.Member == nil {
-		return Identity{}
-	}
-	return s.Member.Identity()
+// Cluster returns the cluster's id, which is empty until there is one.
+func (m *Member) Cluster() string { return m.identity().cluster }
+
+// Line returns the lineage.
+func (m *Member) Line() lineage.Line {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.line
 }
 
-func (s Security) recognize(other Identity) error {
-	if s.Member == nil {
-		return nil
+func (m *Member) identity() identity {
+	if m == nil {
+		return identity{}
 	}
-	return s.Member.Recognize(other)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.self
+}
+
+// recognize fails if the other side of a new connection is foreign. The verdict holds until the context ends.
+func (m *Member) recognize(other identity) (context.Context, error) {
+	if m == nil {
+		return context.Background(), nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	theirs, err := lineage.Parse(other.lineage)
+	switch {
+	case err != nil || other.cluster == "":
+	case m.self.cluster != "" && other.cluster != m.self.cluster:
+		err = fmt.Errorf("cluster %s is not cluster %s", other.cluster, m.self.cluster)
+	case m.line.Judge(theirs.Mark()) == lineage.Diverged:
+		err = fmt.Errorf("the two are copies of cluster %s with different histories", other.cluster)
+	case m.refused == nil:
+		m.set(other.cluster, m.line.Advance(theirs.Mark()))
+	}
+	if err != nil && m.refused == nil {
+		err = fmt.Errorf("%w; a client keeps to the one that it met first, so after a new founding or a restore, start it again", err)
+	} else if err != nil {
+		m.refused(err)
+	}
+	return m.era, err
 }

@@ -45,7 +45,7 @@ type host struct {
 // NewPool returns an empty pool.
 func NewPool(security Security) *Pool {
 	if security.Member == nil {
-		security.Member = new(firstMet)
+		security.Member = NewMember(nil)
 	}
 	p := &Pool{security: security, hosts: map[string]*host{}, maxBulk: min(runtime.GOMAXPROCS(0), 8)}
 	p.ctx, p.stop = context.WithCancel(context.Background())

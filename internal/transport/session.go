@@ -87,7 +87,7 @@ func (s *session) start(c *Call) bool {
 	defer s.mu.Unlock()
 	connected := s.connected.Load()
 	// With nothing owed, only a close can have arrived. Once a write is sent, nobody can tell whether it ran.
-	if s.retired || connected && !repeatable(c.Method) && len(s.pending) == 0 && s.out.wire.socket.readable() {
+	if s.retired || connected && (s.out.wire.stale() || !repeatable(c.Method) && len(s.pending) == 0 && s.out.wire.socket.readable()) {
 		s.retired = true
 		s.closeIfDone()
 		return false

@@ -38,7 +38,7 @@ type Security struct {
 	// Admit judges a request to upgrade a connection. The other side is shown its error.
 	Admit func(*http.Request) (Access, error)
 	// Member says which cluster this side belongs to. A Pool with none keeps to the first cluster that it meets.
-	Member Member
+	Member *Member
 }
 
 // Access is what an admitted connection may do. The other side is shown the errors.

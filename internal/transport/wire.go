@@ -25,8 +25,8 @@ var errMemoryFault = errors.New("memory fault while sending")
 type wire struct {
 	net.Conn
 	socket *socket
-	// clusterless means that the node had joined no cluster when it accepted the connection.
-	clusterless bool
+	// outdated, if set, reports that the two sides must introduce themselves again before another call.
+	outdated func() bool
 
 	// Scratch space, kept to save allocations.
 	header  [headerBytes]byte
@@ -34,6 +34,8 @@ type wire struct {
 }
 
 func newWire(conn net.Conn) *wire { return &wire{Conn: conn, socket: socketUnder(conn)} }
+
+func (w *wire) stale() bool { return w.outdated != nil && w.outdated() }
 
 // Close skips TLS's farewell, which can block. Frames show a cut-off by themselves.
 func (w *wire) Close() error { return w.socket.Close() }

@@ -22,6 +22,8 @@ type machine struct {
 	w    *world
 	self cluster.Node
 	disk *vfs.Memory
+	// seeds, if set, takes the place of the world's.
+	seeds []string
 	// images are earlier states of the disk, which an operator may restore.
 	images []*vfs.Memory
 	*process
@@ -133,10 +135,13 @@ func (m *machine) start() {
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
 		recovered: map[cluster.RangeID]uint64{}, syncedEnds: map[cluster.RangeID]cluster.Position{},
 	}
-	random := w.fork()
+	random, seeds := w.fork(), m.seeds
+	if seeds == nil {
+		seeds = w.seeds()
+	}
 	var err error
 	m.node, err = node.Open(node.Config{
-		Self: m.self, Seeds: w.seeds(), Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
+		Self: m.self, Seeds: seeds, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: w.logger(m.self.Name),
 	}, m.clock())
 	if err != nil {
@@ -333,6 +338,7 @@ func (m *machine) tick() {
 	switch w.rand.IntN(16) {
 	case 0:
 		_ = n.SaveHints(n.Hints()) // only hints
+		_ = n.SaveLineage(n.Lineage())
 	case 1, 2:
 		err = n.Log.Clean()
 	case 3:

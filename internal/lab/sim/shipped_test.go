@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
+	"meterline/internal/wal"
 )
 
 // Each of these stories is a failure that another store has shipped.
@@ -243,7 +245,7 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 			for _, m := range w.running() {
 				for _, route := range routes {
 					if log := m.node.Log.Lookup(route.ID); log != nil {
-						sum += log.HardState().Term + log.Last().Index
+						sum += log.HardState().Term + log.Last().Index - pulses(log)
 					}
 				}
 			}
@@ -307,4 +309,18 @@ func (w *world) gapInBytes() float64 {
 		held, sum = append(held, m.node.Machine().Bytes), sum+m.node.Machine().Bytes
 	}
 	return float64(slices.Max(held)-slices.Min(held)) / float64(max(sum/int64(len(held)), 4*w.shape.policy.MinSplitBytes))
+}
+
+// pulses counts the empty entries in the root range's log, which its leader adds by the clock alone.
+func pulses(log *wal.Group) (count uint64) {
+	if log.ID() != cluster.RootRange || log.Last() == log.Base() {
+		return 0
+	}
+	entries, _ := log.Entries(log.Base().Index+1, log.Last().Index+1, math.MaxInt32)
+	for _, e := range entries {
+		if len(e.Data) == 0 {
+			count++
+		}
+	}
+	return count
 }

@@ -6,6 +6,7 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 )
 
 // Effect is what applying one entry did.
@@ -69,6 +70,9 @@ func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
 
 func (s *State) change(c *Change) {
 	seat, seated := s.Descriptor.Seat(c.Seat.ID)
+	if (c.Action == Branch || c.Action == Reseat || c.Action == Rewind) && c.Number != 0 {
+		s.Branches = lineage.Extend(s.Branches, lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
+	}
 	switch c.Action {
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index

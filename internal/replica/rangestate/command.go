@@ -55,6 +55,8 @@ const (
 	Rewind
 	// Resent lifts the mark of the loss that was accepted at index Number.
 	Resent
+	// Branch starts the branch with id Number, after a recovery with no leader. So do Reseat and Rewind.
+	Branch
 )
 
 // Change is any entry other than point writes.

@@ -11,6 +11,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/format"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -45,6 +46,8 @@ type State struct {
 	Retries      Retries
 	// Lost covers the keys that may lack acknowledged points, until an operator says that those have been sent again.
 	Lost keys.Span
+	// Branches tells this history of the range from that of a copy. The right half of a split inherits it.
+	Branches []lineage.Branch
 }
 
 // Genesis returns the first state of a founding range.

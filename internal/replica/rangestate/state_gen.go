@@ -3,6 +3,8 @@
 package rangestate
 
 import (
+	"meterline/internal/lineage"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -55,6 +57,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lost")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Branches)))
+	for za0001 := range z.Branches {
+		o, err = z.Branches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches", za0001)
+			return
+		}
 	}
 	return
 }
@@ -164,6 +174,31 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches")
+			return
+		}
+		if zb0002 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Branches) >= int(zb0002) {
+			z.Branches = (z.Branches)[:zb0002]
+		} else {
+			z.Branches = make([]lineage.Branch, zb0002)
+		}
+		for za0001 := range z.Branches {
+			bts, err = z.Branches[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Branches", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -178,6 +213,9 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize()
+	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Branches {
+		s += z.Branches[za0001].Msgsize()
+	}
 	return
 }

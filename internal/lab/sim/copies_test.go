@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/lineage"
+	"meterline/internal/node"
+)
+
+// copyOf gives each machine's folder to a new machine that is cut off from the world's.
+// The world's checks do not look at the copies, so they fail if anything of theirs is believed.
+func (w *world) copyOf(originals []*machine) (copies []*machine) {
+	var seeds []string
+	for _, m := range originals {
+		self := m.self
+		self.Addr = "copy-" + self.Addr
+		copied := &machine{w: w, self: self, disk: m.disk.Clone(), hasHeld: map[cluster.RangeID]bool{}}
+		copies, seeds, w.byAddr[self.Addr] = append(copies, copied), append(seeds, self.Addr), copied
+	}
+	for _, m := range copies {
+		m.seeds = seeds
+	}
+	w.weather.cut.part(copies, w.machines)
+	return copies
+}
+
+func startAll(machines []*machine) {
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+// awaitFork starts the copies, and waits until they have a history of their own.
+func (w *world) awaitFork(copies []*machine) {
+	startAll(copies)
+	w.runFor(3 * time.Second)
+	forked := func(id cluster.RangeID) bool {
+		theirs := copies[0].node.Seats.Lineage(id)
+		return theirs.At > 0 && !slices.ContainsFunc(w.running(), func(m *machine) bool { return m.node.Seats.Lineage(id).Head() == theirs.Head() })
+	}
+	w.until("the copy has a history of its own", func() bool { return slices.ContainsFunc(copies[0].node.Seats.Ranges(), forked) })
+}
+
+// meet ends the partition, and restarts originals in turn, so that a copy is the only process with its name.
+func (w *world) meet(copies []*machine) {
+	w.weather.cut = links{}
+	for _, m := range copies {
+		m.seeds = append(w.seeds(), m.seeds...) // as on a cloned machine, which keeps the command line
+		m.process = nil
+		m.disk.Kill()
+		w.after(w.upTo(time.Second), m.start)
+	}
+	for _, m := range w.machines[:cluster.Quorum] {
+		m.stop(w.chance(0.5))
+		w.runFor(3 * time.Second)
+		w.underLoad(func() { w.runFor(500 * time.Millisecond); m.start(); w.requireHealth() })
+	}
+	w.requireService("beside a copy")
+	for _, route := range w.newestRoutes() {
+		if slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return strings.HasPrefix(s.Node.Addr, "copy-") }) {
+			w.failf("range %s has a seat on a copy", route.ID)
+		}
+	}
+}
+
+func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
+	t.Parallel()
+	t.Run("taken while stopped", func(t *testing.T) {
+		tell(t, func(w *world) {
+			w.blackout()
+			copies := w.copyOf(w.machines)
+			startAll(w.machines)
+			w.underLoad(func() { w.awaitFork(copies) })
+			w.meet(copies)
+		})
+	})
+	// The original never recovers, so it stays on the branch that the copy leaves.
+	t.Run("taken while running", func(t *testing.T) {
+		tell(t, func(w *world) {
+			copies := w.copyOf(w.machines)
+			w.runFor(20 * time.Second) // for a pulse of the root range to be stored everywhere
+			w.underLoad(func() { w.awaitFork(copies) })
+			w.meet(copies)
+		})
+	})
+	t.Run("with only the seats to tell", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := w.copyOf(w.machines)
+			w.underLoad(func() { w.awaitFork(copies) })
+			w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+				if slices.Contains(copies, from) != slices.Contains(copies, to) {
+					e.Lineage, e.Tree = lineage.Mark{}, nil
+				}
+				return false
+			}
+			w.meet(copies)
+		})
+	})
+}
+
+func TestACopyWithoutTheRootRangeStartsNoHistory(t *testing.T) {
+	script(t, func(w *world) {
+		spare := w.spare()
+		w.holdDice(true)
+		w.replace(pointsRange, w.settled(pointsRange).witnesses[0], spare, false)
+		r := w.settled(pointsRange)
+		w.runFor(2 * time.Second)
+		copies := w.copyOf(slices.Concat([]*machine{r.leader}, r.keepers, r.witnesses))
+		startAll(copies)
+		w.runFor(15 * time.Second)
+		for _, m := range copies {
+			if held, _ := m.node.Seats.Held(pointsRange); !held.Recovering || !strings.Contains(held.Stats.Problem, "waits for range r1") {
+				w.failf("the copy of %s says %q", m, held.Stats.Problem)
+			}
+		}
+	})
+}
+
+func TestASecondProcessUnderALiveNameIsToldToStop(t *testing.T) {
+	tell(t, func(w *world) {
+		original := w.settled(pointsRange).leader
+		twin := w.copyOf([]*machine{original})[0]
+		w.weather.cut = links{}
+		twin.start()
+		w.underLoad(func() { w.until("the copy is refused", func() bool { return twin.node.Refusal() != nil }) })
+		if want := (node.CopyError{Original: original.self}); twin.node.Refusal() != want || original.node.Refusal() != nil {
+			w.failf("the copy is told %v, and the original %v", twin.node.Refusal(), original.node.Refusal())
+		}
+		w.requireService("beside a second process")
+	})
+}
+
+func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		restored, away := pick(w, w.machines...), w.spare()
+		w.runFor(10 * time.Second) // for the spare to store its lineage
+		backup, before := restored.disk.Clone(), restored.node.Lineage()
+		away.stop(false)
+		// A line remembers 32 branches.
+		for range pick(w, 1, 3, 40) {
+			w.blackout()
+			startAll(w.machines[:len(w.machines)-1])
+			w.holdDice(true)
+			w.until("the ranges recover", func() bool { return w.trouble() == "" })
+			w.complain(w.write(w.newClient(), w.spread()))
+		}
+		restored.stop(false)
+		restored.disk, restored.lost = backup, true
+		w.heal()
+		w.until("all have one lineage", func() bool {
+			return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+				return m.node.Lineage().Head() != w.machines[0].node.Lineage().Head() || before.Judge(m.node.Lineage().Mark()) != lineage.Newer
+			})
+		})
+		w.requireService("with old disks")
+	})
+}

@@ -1,0 +1,112 @@
+// Package lineage tells the histories of a copied cluster apart.
+//
+// A copy has the same cluster id, node names and seats as its original, and
+// neither can know that the other exists. But no copy of a range gets going
+// without recovering from a blackout, so each such recovery starts a branch with
+// a random id. Two logs are of one history if the shorter ends on the line of
+// branches that leads to the longer.
+package lineage
+
+import "slices"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Branch Mark
+//msgp:ignore Line Verdict
+//msgp:limit arrays:256
+
+// Advice ends every message about a copied folder.
+const Advice = "to run a copy beside its original, stop it and run `meterline node separate` on each of its folders"
+
+// maxBranches is how many branches a line remembers. A log that ends before them all is believed.
+const maxBranches = 32
+
+// Branch is a stretch of a range's log between two recoveries.
+type Branch struct {
+	ID uint64
+	// From is the index of its first entry.
+	From uint64
+	// Rewound means that a loss was accepted, so the branch before may have gone past From.
+	Rewound bool
+}
+
+// Line is the way to an entry of a log. Branches is never changed in place.
+type Line struct {
+	// Branches is oldest first. The log before the first has the id zero.
+	Branches []Branch
+	// At is the entry's index. It is zero where nothing is known.
+	At uint64
+}
+
+// Extend returns branches with one more.
+func Extend(branches []Branch, next Branch) []Branch {
+	return append(slices.Clone(branches[max(0, len(branches)+1-maxBranches):]), next)
+}
+
+// Head returns the id of the line's last branch.
+func (l Line) Head() uint64 {
+	if len(l.Branches) == 0 {
+		return 0
+	}
+	return l.Branches[len(l.Branches)-1].ID
+}
+
+// Mark is a Line as others are told it. Those on the same branch need no Branches.
+type Mark struct {
+	Head, At uint64
+	Branches []Branch
+}
+
+// Mark returns the line in full.
+func (l Line) Mark() Mark { return Mark{Head: l.Head(), At: l.At, Branches: l.Branches} }
+
+// Verdict is how another's mark stands to a line.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Kin is on the same branch, or on the way to it.
+	Kin Verdict = iota
+	// Newer is on a later branch of the same history.
+	Newer
+	// Unknown cannot be judged without its Branches.
+	Unknown
+	// Diverged has entries that the line will never have, and the other way round.
+	Diverged
+)
+
+// Judge says how a mark stands to the line.
+func (l Line) Judge(m Mark) Verdict {
+	switch {
+	case l.leadsThrough(m.Head, m.At):
+		return Kin
+	case len(m.Branches) > 0 && (Line{m.Branches, m.At}).leadsThrough(l.Head(), l.At):
+		return Newer
+	case len(m.Branches) > 0 || m.Head == 0:
+		return Diverged
+	case l.At == 0:
+		return Kin
+	}
+	return Unknown
+}
+
+func (l Line) leadsThrough(branch, at uint64) bool {
+	if branch == l.Head() || at == 0 {
+		return true
+	}
+	next := 1 + slices.IndexFunc(l.Branches, func(b Branch) bool { return b.ID == branch })
+	if next == 0 && branch != 0 {
+		return len(l.Branches) == maxBranches && at < l.Branches[0].From
+	}
+	return at < l.Branches[next].From || l.Branches[next].Rewound
+}
+
+// Advance returns the further of the line and a mark. A mark of another history changes nothing.
+func (l Line) Advance(m Mark) Line {
+	if m.Head == l.Head() {
+		return Line{l.Branches, max(l.At, m.At)}
+	}
+	if l.Judge(m) == Newer {
+		return Line{m.Branches, m.At}
+	}
+	return l
+}

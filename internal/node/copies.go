@@ -1,0 +1,76 @@
+package node
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/lineage"
+	"meterline/internal/vfs"
+)
+
+// CopyError says that the node is running elsewhere, so this folder is a copy.
+type CopyError struct{ Original cluster.Node }
+
+func (e CopyError) Error() string {
+	return fmt.Sprintf("node %q of this cluster is already running at %s; to move it, stop it there first; %s", e.Original.Name, e.Original.Addr, lineage.Advice)
+}
+
+// Refusal returns a CopyError once a peer has shown that the node must stop.
+func (n *Node) Refusal() error { return n.refusal }
+
+// dismissTwins tells each second process under a partner's name where the first is.
+func (n *Node) dismissTwins() {
+	for _, twin := range n.peers.Twins() {
+		n.greet(cluster.Node{Addr: twin.Addr}, Greeting{Original: &twin.Of})
+		if n.now >= n.twinsAt {
+			n.twinsAt = n.now + warnEvery
+			n.logger.Error("two processes have one name; stop the one that should not, before the other restarts",
+				"name", twin.Of.Name, "serving", twin.Of.Addr, "ignored", twin.Addr)
+		}
+	}
+}
+
+// noteOriginal takes a peer's word that another process has this node's name. One that has come to serve a range stays.
+func (n *Node) noteOriginal(original cluster.Node) {
+	serves := slices.ContainsFunc(n.Seats.Ranges(), func(id cluster.RangeID) bool {
+		held, _ := n.Seats.Held(id)
+		return !held.Recovering
+	})
+	if original.Name == n.Self.Name && original.Addr != n.Self.Addr && !serves {
+		n.refusal = CopyError{original}
+	}
+}
+
+// OwnAddresses returns the addresses that this node's ranges have for it.
+func (n *Node) OwnAddresses() (addrs []string) {
+	for _, id := range n.Seats.Ranges() {
+		route, _ := n.Seats.Route(id)
+		if own, ok := route.SeatOn(n.Self.Name); ok && !slices.Contains(addrs, own.Node.Addr) {
+			addrs = append(addrs, own.Node.Addr)
+		}
+	}
+	return addrs
+}
+
+// Separate gives a copied folder to a cluster of its own, and returns that cluster's id.
+// The id follows from the old one and the label, so the folders of one copy need not meet to agree.
+// If the folder already has the label, nothing changes.
+func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
+	stored, err := readIdentity(disk)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", false, fmt.Errorf("it is not the folder of a node that has joined a cluster: %w", err)
+	} else if err != nil || stored.SeparatedAs == label {
+		return stored.Cluster, false, err
+	}
+	// The copy's root range may end before what this node has heard of it.
+	if err := disk.Remove(lineageFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", false, err
+	}
+	sum := sha256.Sum256([]byte(stored.Cluster + "/" + label))
+	stored.Cluster, stored.SeparatedAs = fmt.Sprintf("%x", sum[:8]), label
+	return stored.Cluster, true, stored.save(disk)
+}

@@ -1,0 +1,180 @@
+package tests
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const separateAdvice = "meterline node separate"
+
+// copyFolders returns a cluster, not yet started, with the same names and data at other addresses.
+func (c *cluster) copyFolders() *cluster {
+	copied := &cluster{setup: c.setup, t: c.t, dir: c.t.TempDir()}
+	c.t.Cleanup(copied.stop)
+	for _, n := range c.nodes {
+		check(c.t, os.CopyFS(copied.newNode().dir, os.DirFS(n.dir)))
+	}
+	for _, n := range copied.nodes {
+		n.join = addrs(copied.nodes)
+	}
+	copied.db = copied.connect(copied.nodes...)
+	return copied
+}
+
+// diary is the readings that one cluster has acknowledged.
+type diary struct {
+	c     *cluster
+	lines []string
+}
+
+// backUp stops a cluster that has one reading, and copies its folders.
+func backUp(t *testing.T) (live, copied *diary) {
+	live = &diary{c: startCluster(t, setup{})}
+	live.write("before")
+	for _, n := range live.c.nodes {
+		n.terminate()
+	}
+	return live, &diary{live.c.copyFolders(), slices.Clone(live.lines)}
+}
+
+// write saves a reading through each running node.
+func (d *diary) write(meter string) {
+	for _, n := range d.c.running() {
+		count := len(d.lines)
+		line := fmt.Sprintf("power,feeder=1,meter=%s-%03d kw=1 %d", meter, count, 1767225600+count)
+		eventually(d.c.t, "a write", func() error { return n.post(line).is(http.StatusNoContent) })
+		d.lines = append(d.lines, fmt.Sprintf("1,%s-%03d,", meter, count))
+	}
+}
+
+// verify requires that every node returns just what the cluster has acknowledged.
+func (d *diary) verify() {
+	d.c.t.Helper()
+	d.c.awaitHealthy()
+	for _, n := range d.c.running() {
+		answer := n.get("/v1/points?feeder=1&format=csv")
+		check(d.c.t, answer.is(http.StatusOK, d.lines...))
+		check(d.c.t, expect(strings.Count(answer.text, "power.kw") == len(d.lines), "%s has points of another history:\n%s", n, answer.text))
+	}
+}
+
+// restartInTurn leaves each name free for a while, and writes meanwhile.
+func (d *diary) restartInTurn(meter string) {
+	for _, n := range d.c.nodes {
+		kill(n)
+		d.c.awaitSilent(n)
+		d.write(meter)
+		n.start()
+		d.c.awaitHealthy()
+	}
+}
+
+func TestCopyRefusesToStartBesideItsOriginalUntilItIsSeparated(t *testing.T) {
+	live, drill := backUp(t)
+	start(drill.c.nodes...)
+	start(live.c.nodes...)
+	for i, n := range drill.c.nodes {
+		n.mustHaveRefused("already running at "+live.c.nodes[i].addr, separateAdvice)
+	}
+	live.write("live")
+
+	check(t, meterline(t, "node", "separate", "--dir", live.c.nodes[0].dir, "--as", "drill").is(1))
+	check(t, meterline(t, "node", "separate", "--dir", t.TempDir(), "--as", "drill").is(1, "not the folder of a node"))
+	for _, n := range drill.c.nodes {
+		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0, "now belongs"))
+	}
+	check(t, meterline(t, "node", "separate", "--dir", drill.c.nodes[0].dir, "--as", "drill").is(0, "already separated"))
+	start(drill.c.nodes...)
+	drill.write("drill")
+	live.restartInTurn("live")
+	live.verify()
+	drill.verify()
+}
+
+// It cannot be told from a cluster that has moved, so it runs. The folders that stayed are then the copy.
+func TestCopyThatStartsFirstNeverMixesWithItsOriginal(t *testing.T) {
+	live, moved := backUp(t)
+	start(moved.c.nodes...)
+	moved.write("moved")
+	moved.verify()
+
+	// Paused, the copy is as good as cut off.
+	for _, n := range moved.c.nodes {
+		n.pause()
+	}
+	start(live.c.nodes...)
+	live.write("live")
+	for _, n := range moved.c.nodes {
+		n.resume()
+	}
+	keepApart(t, live, moved)
+}
+
+func TestCopyThatStartsCutOffNeverMixesOnceItReachesItsOriginal(t *testing.T) {
+	live, copied := backUp(t)
+	start(live.c.nodes...)
+	live.write("live")
+	for _, n := range live.c.nodes {
+		n.pause()
+	}
+	start(copied.c.nodes...)
+	copied.write("copy")
+	for _, n := range live.c.nodes {
+		n.resume()
+	}
+	keepApart(t, live, copied)
+}
+
+// keepApart has two histories seek each other's nodes, and a client meet both.
+func keepApart(t *testing.T, live, copied *diary) {
+	both := addrs(slices.Concat(live.c.nodes, copied.c.nodes))
+	db := live.c.connect(live.c.nodes[0], copied.c.nodes[0])
+	for _, n := range slices.Concat(live.c.nodes, copied.c.nodes) {
+		n.join = both
+	}
+	copied.restartInTurn("copy")
+	live.restartInTurn("live")
+	live.verify()
+	copied.verify()
+	for _, c := range []*cluster{live.c, copied.c} {
+		check(t, expect(c.logged(separateAdvice) > 0, "no node says why it turns the others away"))
+	}
+
+	kill(copied.c.nodes[0])
+	_, err := db.Status(t.Context())
+	check(t, err)
+	copied.c.nodes[0].start()
+	copied.c.awaitHealthy()
+	kill(live.c.nodes...)
+	_, err = db.Status(t.Context())
+	check(t, outcome{0, fmt.Sprint(err)}.is(0, "different histories", "start it again"))
+}
+
+func TestClonedMachineStopsWhileItsOriginalServes(t *testing.T) {
+	c := startCluster(t, setup{})
+	f := c.fill(1).live(1)
+	original := c.nodes[0]
+	identity, err := os.ReadFile(filepath.Join(original.dir, "identity.json"))
+	check(t, err)
+	for reason, flags := range map[string][]string{
+		"the address given by --advertise":    {"--advertise", original.addr},
+		"already running at " + original.addr: nil,
+	} {
+		// With no log, only its peers can say where the original is.
+		clone := *original
+		clone.addr, clone.dir, clone.log, clone.flags = freeAddr(t), t.TempDir(), filepath.Join(t.TempDir(), "log"), flags
+		check(t, os.WriteFile(filepath.Join(clone.dir, "identity.json"), identity, 0o600))
+		clone.start()
+		program := clone.program
+		t.Cleanup(func() { _ = program.Stop() })
+		clone.mustHaveRefused(reason, separateAdvice)
+	}
+	f.progress()
+	c.awaitHealthy()
+	f.finish()
+}
