@@ -12,6 +12,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [The top of the tree](top-of-the-tree.md) | Plain tree, copied top or skip graph? |
 | **Replication** | [Five seats, three copies](replication.md) | How are writes kept through old disks and splits, and what went wrong? |
 | | [Accepted losses](accepted-loss.md) | How does what may be lost stay marked, and how narrow can the mark be? |
+| | [Identity and lineage](identity-and-lineage.md) | How is a stranger, or a copy of the cluster, told from an old disk? |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
 | | [The shared log](log.md) | Our own, or Pebble? |
 | | [Transport](transport.md) | Our own frames, gRPC or drpc? |

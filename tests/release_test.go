@@ -156,7 +156,10 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 		n.terminate()
 		noteKinds(t, written, os.DirFS(n.dir))
 	}
-	archived := map[string]bool{"ballast": true} // only zeros
+	archived := map[string]bool{
+		"ballast": true, // only zeros
+		"lineage": true, // TestStoredLineageIsReadOrLeftOut holds one until a release has it
+	}
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {
 		for i := range archivedNodes {

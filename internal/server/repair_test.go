@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"testing"
 
 	"golang.org/x/time/rate"
 
 	"meterline/internal/cluster"
+	"meterline/internal/lineage"
 	"meterline/internal/node"
 	"meterline/internal/transport"
 )
@@ -33,5 +36,31 @@ func TestCopyGivesUpOnASourceThatSaysNothing(t *testing.T) {
 	err = r.copyFrom(ctx, cluster.Node{Addr: listener.Addr().String()}, new(node.Mending), rate.NewLimiter(rate.Inf, 1))
 	if err == nil || ctx.Err() != nil {
 		t.Fatalf("the copy ended with %v, and the test's own time limit with %v", err, ctx.Err())
+	}
+}
+
+// A former keeper's address may have passed to a node of another cluster, which has the same first ranges.
+func TestHistoryIsNotCopiedFromAnotherCluster(t *testing.T) {
+	member := func(id string) transport.Security {
+		m := newMember(slog.New(slog.DiscardHandler))
+		m.Set(id, lineage.Line{At: 1})
+		return transport.Security{Member: m}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	stranger := transport.NewServer(transport.ServerConfig{Security: member("theirs"), Calls: func(context.Context, uint8, []byte, *transport.Reply) error {
+		t.Error("the other cluster was asked")
+		return nil
+	}})
+	defer stranger.Close()
+	go func() { _ = stranger.Serve(listener) }()
+
+	r := &runner{server: &server{pool: transport.NewPool(member("ours"))}}
+	defer r.pool.Close()
+	err = r.copyFrom(t.Context(), cluster.Node{Addr: listener.Addr().String()}, new(node.Mending), nil)
+	if !errors.Is(err, transport.ErrForeign) || !errors.Is(err, transport.ErrNotSent) {
+		t.Errorf("got %v", err)
 	}
 }

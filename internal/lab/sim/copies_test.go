@@ -37,12 +37,17 @@ func startAll(machines []*machine) {
 // awaitFork starts the copies, and waits until they have a history of their own.
 func (w *world) awaitFork(copies []*machine) {
 	startAll(copies)
-	w.runFor(3 * time.Second)
-	forked := func(id cluster.RangeID) bool {
-		theirs := copies[0].node.Seats.Lineage(id)
-		return theirs.At > 0 && !slices.ContainsFunc(w.running(), func(m *machine) bool { return m.node.Seats.Lineage(id).Head() == theirs.Head() })
+	original := w.machines[0]
+	w.until("the copy has a history of its own", func() bool {
+		return !slices.ContainsFunc(copies, func(m *machine) bool {
+			recovering := func(id cluster.RangeID) bool { return !m.serves(id) }
+			return original.node.Lineage().Judge(m.node.Lineage().Mark()) != lineage.Diverged || slices.ContainsFunc(m.node.Seats.Ranges(), recovering)
+		})
+	})
+	w.runFor(time.Second)
+	for _, m := range copies {
+		w.complain(m.node.SaveLineage(m.node.Lineage())) // as a server has by now
 	}
-	w.until("the copy has a history of its own", func() bool { return slices.ContainsFunc(copies[0].node.Seats.Ranges(), forked) })
 }
 
 // meet ends the partition, and restarts originals in turn, so that a copy is the only process with its name.
