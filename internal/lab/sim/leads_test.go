@@ -233,17 +233,8 @@ func TestAFormerLeaderAnswersAReportByResigning(t *testing.T) {
 func TestAJamInOneRangeShortensTheWaitInTheNext(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
-		// A witness would pass the lead straight on. Among five machines, one keeps both ranges.
-		r, root := w.settled(pointsRange), w.settled(cluster.RootRange)
-		keepers := append(r.keepers, r.leader)
-		both := keepers[slices.IndexFunc(keepers, func(m *machine) bool { return !slices.Contains(root.witnesses, m) })]
-		for _, id := range []cluster.RangeID{pointsRange, cluster.RootRange} {
-			w.insist(id, "one machine leads both", func(now *target) bool {
-				now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(both)) })
-				return now.leader == both
-			})
-		}
-		r, root = w.quietRange(), w.settled(cluster.RootRange)
+		w.leadBothFromOneMachine()
+		r, root := w.quietRange(), w.settled(cluster.RootRange)
 		w.runFor(failoverLimit)
 		w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses...))
 		propose := func(in *target) {
@@ -257,4 +248,17 @@ func TestAJamInOneRangeShortensTheWaitInTheNext(t *testing.T) {
 			w.failf("%s still leads the second range", r.leader)
 		}
 	})
+}
+
+func (w *world) leadBothFromOneMachine() {
+	// A witness would pass the lead straight on. Among five machines, one keeps both ranges.
+	r, root := w.settled(pointsRange), w.settled(cluster.RootRange)
+	keepers := append(r.keepers, r.leader)
+	both := keepers[slices.IndexFunc(keepers, func(m *machine) bool { return !slices.Contains(root.witnesses, m) })]
+	for _, id := range []cluster.RangeID{pointsRange, cluster.RootRange} {
+		w.insist(id, "one machine leads both", func(now *target) bool {
+			now.order(func(led *replica.LedRange) bool { return led.Transfer(now.seatOf(both)) })
+			return now.leader == both
+		})
+	}
 }

@@ -308,11 +308,9 @@ func TestATombstoneLeadsOldDisksToTheSeatsThatMoved(t *testing.T) {
 // A meter's first write goes to the directory and then to its own range, and must not wait for each to find the jam.
 func TestALeaderOfTwoIdleRangesYieldsBothWhenItsEntriesDoNotGetThrough(t *testing.T) {
 	script(t, func(w *world) {
+		w.holdDice(true)
+		w.leadBothFromOneMachine()
 		r := w.settled(pointsRange)
-		w.insist(cluster.RootRange, "one machine leads both", func(root *target) bool {
-			root.order(func(led *replica.LedRange) bool { return led.Transfer(root.seatOf(r.leader)) })
-			return root.leader == r.leader
-		})
 		w.runFor(failoverLimit)
 		w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses[0]))
 		w.runFor(failoverLimit)
