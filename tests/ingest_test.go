@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"meterline/client"
@@ -118,6 +120,57 @@ func TestManyCorrectionsWithNoFeeder(t *testing.T) {
 	}
 }
 
+// Each meter is corrected over and over, with no feeder and through any node, while nodes die.
+func TestCorrectionsWithNoFeederThroughFaults(t *testing.T) {
+	c := startCluster(t, setup{})
+	const writers, meters = 4, 50
+	round := func(writer, value int, feeder string) (lines string) {
+		for meter := range meters {
+			lines += copyLines(fmt.Sprint(writer*meters+meter), fmt.Sprintf("%s@0=%d", feeder, value))
+		}
+		return lines
+	}
+	var saved [writers]atomic.Int64
+	var stop atomic.Bool
+	var running sync.WaitGroup
+	for writer := range writers {
+		check(t, c.nodes[0].postTo("raw", round(writer, 0, "9")).is(http.StatusNoContent))
+		running.Go(func() {
+			for try := 0; !stop.Load() && t.Context().Err() == nil; try++ {
+				answer := c.nodes[try%len(c.nodes)].postTo("raw", round(writer, int(saved[writer].Load()+1), ""))
+				if answer.code == http.StatusNoContent {
+					saved[writer].Add(1)
+				} else if answer.code != 0 && answer.code != http.StatusServiceUnavailable {
+					t.Errorf("a collector would drop its batch: %v", answer)
+				}
+			}
+		})
+	}
+	t.Cleanup(running.Wait)
+	progress := func() {
+		for writer := range writers {
+			before := saved[writer].Load()
+			eventually(t, "more corrections", func() error { return expect(saved[writer].Load() > before+5, "too few") })
+		}
+	}
+	for _, victim := range []*node{c.directory()[0].leader, c.ranges()[0].keepers[1]} {
+		progress()
+		kill(victim)
+		progress()
+		start(victim)
+		c.awaitHealthy()
+	}
+	stop.Store(true)
+	running.Wait()
+	for writer := range writers {
+		last := int(saved[writer].Load() + 1)
+		eventually(t, "the last round", func() error { return c.nodes[0].postTo("raw", round(writer, last, "")).is(http.StatusNoContent) })
+		for meter := range meters {
+			c.wantCopies(fmt.Sprint(writer*meters+meter), fmt.Sprint("9@0=", last))
+		}
+	}
+}
+
 func (n *node) postTo(bucket, lines string) outcome {
 	answer, _ := n.send(http.MethodPost, writePath+"&bucket="+bucket, lines)
 	return answer
@@ -137,7 +190,10 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 	c.wantCopies("1", "9@0=1")
 	check(t, expect(c.nodes[1].metric(`meterline_http_writes_refused_total{reason="bucket"}`) == 2, "the refusals were not counted"))
 
-	check(t, c.command("buckets", "staging", "other").is(0, `["other" "staging"]`))
+	for _, slip := range [][]string{{"buckets", "list"}, {"buckets", "set"}, {"buckets", "set", "a,b"}, {"buckets", "set", "a", "--all"}} {
+		check(t, c.command(slip...).is(2))
+	}
+	check(t, c.command("buckets", "set", "staging", "other").is(0, `["other" "staging"]`))
 	for _, n := range c.nodes {
 		eventually(t, "the new list", func() error {
 			return errors.Join(n.postTo("staging", raw).is(http.StatusNoContent), n.postTo("raw", raw).is(http.StatusServiceUnavailable))
@@ -148,7 +204,7 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 		check(t, answer.is(status))
 	}
 	for _, right := range []string{"read", "write"} {
-		check(t, meterline(t, "buckets", "--all", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, right)).is(1, "right"))
+		check(t, meterline(t, "buckets", "set", "--all", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, right)).is(1, "right"))
 	}
 	c.tryToSetWithAWriteToken()
 	c.blackout()

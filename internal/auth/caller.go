@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"strings"
 	"time"
@@ -33,7 +34,10 @@ func AdminAct(by transport.Access, act, detail string) error {
 	if err := c.check(Admin); err != nil {
 		return err
 	}
-	c.guard.logger().Info("admin act", "act", act, "token", c.name, "from", c.addr, "detail", detail[:min(len(detail), maxDetailBytes)])
+	// Going straight to the handler keeps the line at every log level.
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "admin act", 0)
+	line.Add("act", act, "token", c.name, "from", c.addr, "detail", detail[:min(len(detail), maxDetailBytes)])
+	_ = c.guard.logger().Handler().Handle(context.Background(), line) // a full log must not lock the admin out
 	return nil
 }
 

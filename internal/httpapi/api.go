@@ -69,7 +69,7 @@ func newAPI(config Config, l limits) *API {
 
 	a.route("/api/v2/write", "POST", auth.Write, a.write)
 	a.route("/write", "POST", auth.Write, a.write)
-	a.route("/query", "GET, POST", auth.Any, influxQuery)
+	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
 	a.route("/v1/points", "GET, POST", auth.Read, a.withMeters(a.points))

@@ -36,7 +36,9 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g := &gateway{t: t}
 	g.API = newAPI(Config{Ready: func() bool { return false }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, l)
 	g.info.Store(&client.Info{Cluster: "test", FeederTag: "feeder", MeterTag: "meter"})
-	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) { return client.Buckets{Names: []string{"b", "d"}}, nil })
+	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) {
+		return client.Buckets{Names: []string{"b", "d", "raw", "telegraf"}}, nil
+	})
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
 	if script != nil {
 		script(g.API)
@@ -149,6 +151,7 @@ func TestRequests(t *testing.T) {
 		{"POST", "/query?q=CREATE+DATABASE+raw+WITH+DURATION+30d", "", "", 400, 0, "WITH"},
 		{"POST", "/query?q=CREATE+DATABASE+raw%3B+DROP+DATABASE+old", "", "", 400, 0, "further statement"},
 		{"POST", "/query?q=CREATE+DATABASE+raw&q=DROP+DATABASE+old", "", "", 400, 0, "further statement"},
+		{"POST", "/query?q=CREATE+DATABASE+staging", "", "", 400, 0, "meterline buckets"},
 		{"POST", "/query?q=CREATE+DATABASE", "", "", 400, 0, "NAME"},
 		{"GET", "/ping?verbose=true", "", "", 200, 0, "version"},
 		{"GET", "/write", "", "", 405, 0, "POST"},

@@ -29,11 +29,15 @@ func (a *API) admitBuckets(ctx context.Context, deadline time.Time, options writ
 		}
 		if !accepted.Accepts(name) {
 			a.refusals.note(refusedBucket, "bucket", fmt.Sprintf("%.64s", name), "accepted", accepted.Names)
-			return fmt.Errorf("the bucket or db %.64q is not among those accepted, %q. All share one set of readings; "+
-				"an admin can change the list with `meterline buckets`", name, accepted.Names)
+			return errBucket(name, accepted)
 		}
 	}
 	return nil
+}
+
+func errBucket(name string, accepted client.Buckets) error {
+	return fmt.Errorf("the bucket or db %.64q is not among those accepted, %q. All share one set of readings; "+
+		"an admin can change the list with `meterline buckets set`", name, accepted.Names)
 }
 
 func (a *API) bucketsFor(ctx context.Context, name string) (client.Buckets, error) {

@@ -52,10 +52,19 @@ func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
 var createDatabase = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+(?:(\w+)|"((?:[^"\\]|\\.)+)")\s*;?\s*$`)
 
 // influxQuery agrees to the CREATE DATABASE that version 1 collectors begin with, and to nothing else.
-func influxQuery(w http.ResponseWriter, r *http.Request) {
+func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, 16<<10)
-	if !createDatabase.MatchString(r.FormValue("q")) || len(r.Form["q"]) > 1 {
+	match := createDatabase.FindStringSubmatch(r.FormValue("q"))
+	if match == nil || len(r.Form["q"]) > 1 {
 		refuse(w, http.StatusBadRequest, "InfluxQL is not supported, but for CREATE DATABASE NAME with no WITH clause or further statement; read points from /v1/points")
+		return
+	}
+	name := match[1] + strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(match[2])
+	if accepted, err := a.buckets.Get(r.Context(), refusedBucketMaxAge); err != nil {
+		unavailable(w, err)
+		return
+	} else if !accepted.First && !accepted.Accepts(name) {
+		refuse(w, http.StatusBadRequest, errBucket(name, accepted).Error())
 		return
 	}
 	sendJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))

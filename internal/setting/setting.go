@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Entry is one value that a setting was given. Entries are only ever added.
+// Entry is one value that a setting was given. Entries are only ever added, and equal ones are one.
 type Entry struct {
 	Version int64
 	Value   string
@@ -66,17 +66,18 @@ func Set(ctx context.Context, log Log, value string) error {
 
 // Propose gives a setting its first value, unless it has one or another has been proposed.
 //
-// Each proposer adds its entry before it reads the others', so at most one value
-// is ever seen alone. Two that cross both lose, and the choice is left to Set.
+// A proposal is adopted only by someone who has read it alone, and whoever adds
+// another reads both. So two that cross both lose, and the choice is left to Set.
 func Propose(ctx context.Context, log Log, value string) error {
-	for _, version := range []int64{proposed, adopted} {
-		state, err := Get(ctx, log)
-		if err != nil || state.IsSet || slices.ContainsFunc(state.Proposals, func(other string) bool { return other != value }) {
-			return err
-		}
-		if err := log.Add(ctx, Entry{version, value}); err != nil {
-			return err
+	state, err := Get(ctx, log)
+	if err == nil && !state.IsSet && len(state.Proposals) == 0 {
+		if err = log.Add(ctx, Entry{proposed, value}); err == nil {
+			state, err = Get(ctx, log)
 		}
 	}
-	return nil
+	if err != nil || state.IsSet || len(state.Proposals) != 1 {
+		return err
+	}
+	// It may be that of a proposer who has since died.
+	return log.Add(ctx, Entry{adopted, state.Proposals[0]})
 }

@@ -35,7 +35,11 @@ func (l *slowLog) Read(context.Context) (entries []Entry, _ error) {
 }
 
 func (l *slowLog) Add(_ context.Context, e Entry) error {
-	l.step(func() { l.entries = append(l.entries, e) })
+	l.step(func() {
+		if !slices.Contains(l.entries, e) { // an entry is a key
+			l.entries = append(l.entries, e)
+		}
+	})
 	return nil
 }
 
@@ -68,6 +72,14 @@ func TestAtMostOneProposalIsEverTheValue(t *testing.T) {
 			t.Errorf("runs by their number of winners: %v", outcomes)
 		}
 	})
+}
+
+func TestAnAbandonedProposalIsFinishedByTheNext(t *testing.T) {
+	log := &slowLog{dice: rand.New(rand.NewPCG(0, 0)), entries: []Entry{{proposed, "raw"}}}
+	err := Propose(t.Context(), log, "staging")
+	if state, _ := Get(t.Context(), log); err != nil || state.Value != "raw" {
+		t.Errorf("%+v, %v", state, err)
+	}
 }
 
 func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
