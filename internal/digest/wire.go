@@ -77,6 +77,9 @@ func (r *Reader) Next() bool {
 	return ok
 }
 
+// Done reports whether no record is left.
+func (r *Reader) Done() bool { return len(r.rest) == 0 }
+
 func cutCounted(b []byte, itemBytes int) (items, rest []byte, ok bool) {
 	n, width := binary.Uvarint(b)
 	if width <= 0 || n > uint64((len(b)-width)/itemBytes) {

@@ -31,7 +31,7 @@ func (sc *Scan) NextDigest(d Digester) (Piece, error) {
 	}
 	piece, err := sc.nextPiece(d)
 	if err == nil && sc.calling != nil {
-		sc.note(&piece)
+		sc.calling.add(&piece)
 	}
 	return piece, err
 }

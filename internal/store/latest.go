@@ -3,95 +3,25 @@ package store
 import (
 	"bytes"
 	"slices"
-	"sync"
 	"time"
 	"weak"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/run"
 )
 
 // A series' last reading may lie in any file, so finding every series' takes a walk
-// through all of them. The engine therefore keeps each such answer, as a roll call.
-// The next scan of the same keys reads that, and then only what it cannot have seen:
+// through all of them. The engine therefore keeps what such a scan finds, as a roll call.
+// The next scan of those keys reads that, and then only what it cannot have seen:
 // the layers with later writes, and later times in the others.
 //
 // Writes only ever add or replace points. Whatever takes one away must raise the
 // view's epoch, which retires the store's roll calls.
 
-// rollCallBytes bounds each of the two generations that an engine keeps.
-const rollCallBytes = 32 << 20
-
-// rollCall is the last reading before `to` of each series, as of the log index `through` or later.
-type rollCall struct {
-	through uint64
-	to      int64
-	// newest is the latest time in bodies, which are those of a digest.
-	newest int64
-	bodies [][]byte
-	bytes  int
-}
-
-type rollCallKey struct {
-	store    weak.Pointer[Store]
-	epoch    uint64
-	span     keys.Span
-	channels string
-}
-
-// rollCalls has two generations, so that those in use stay and the rest fade.
-type rollCalls struct {
-	mu sync.Mutex
-	// Each key has its latest roll call and the one before, which serves a client whose clock is behind.
-	recent, older map[rollCallKey][2]*rollCall
-	bytes         int
-}
-
-// find returns a roll call that has no reading at or after to, or nil.
-func (c *rollCalls) find(key rollCallKey, to int64) *rollCall {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	pair, recent := c.recent[key]
-	if !recent {
-		pair = c.older[key]
-	}
-	for _, call := range pair {
-		if call != nil && call.newest < to {
-			if !recent {
-				c.put(key, call)
-			}
-			return call
-		}
-	}
-	return nil
-}
-
-func (c *rollCalls) add(key rollCallKey, call *rollCall) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.put(key, call)
-}
-
-func (c *rollCalls) put(key rollCallKey, call *rollCall) {
-	const keyBytes = 256
-	if c.bytes += call.bytes + keyBytes + len(key.channels); c.recent == nil || c.bytes > rollCallBytes {
-		c.recent, c.older, c.bytes = map[rollCallKey][2]*rollCall{}, c.recent, call.bytes
-	}
-	pair := c.recent[key]
-	// Scans that ran side by side, or a question about the past, must not push out the one that suits the present.
-	if pair[0] != nil && (pair[0].through > call.through || pair[0].to > call.to) {
-		pair[1] = call
-	} else {
-		pair = [2]*rollCall{call, pair[0]}
-	}
-	c.recent[key] = pair
-}
-
-// calling is a roll call that a scan is making.
+// calling is a roll call that a scan is making, and the one that it began from.
 type calling struct {
-	key rollCallKey
-	rollCall
+	key        rollCallKey
+	call, base *rollCall
 }
 
 // useRollCall spares a scan for last readings all that an earlier one found. The scan has not started.
@@ -101,70 +31,66 @@ func (sc *Scan) useRollCall() {
 	if r.newestOnly = true; r.sel.From != keys.MinTime || keys.OneMeter(r.sel.Span) {
 		return
 	}
-	key := rollCallKey{store: weak.Make(sc.store), epoch: sc.view.epoch, span: r.sel.Span}
+	key := rollCallKey{store: weak.Make(sc.store), epoch: sc.view.epoch}
 	for _, channel := range r.sel.Channels {
 		key.channels += channel + "\x00"
 	}
-	outdated := slices.ContainsFunc(r.layers, func(l *layer) bool { return l != &r.live })
-	if call := r.engine.rollCalls.find(key, r.sel.To); call != nil {
-		r.layers, outdated = call.among(r.layers, &r.live, r.sel)
+	base := r.engine.rollCalls.find(key, &r.sel)
+	if base != nil {
+		r.layers = base.among(r.layers, &r.live, r.sel)
 	}
-	if outdated {
-		sc.calling = &calling{key, rollCall{through: sc.through, to: r.sel.To, newest: keys.MinTime}}
+	// A file with a reading dated far ahead would stay for ever, and so is no reason by itself.
+	saved := func(l *layer) bool {
+		return l != &r.live && l.rollCall == nil && (l.calledTo == nil || l.file != nil && l.times.last < r.sel.To || uint64(r.sel.To-*l.calledTo) > uint64(time.Hour))
+	}
+	if slices.ContainsFunc(r.layers, saved) {
+		start := r.sel.Span.Start
+		sc.calling = &calling{key, &rollCall{span: keys.Span{Start: start, End: start}, through: sc.through, to: r.sel.To, newest: keys.MinTime}, base}
 	}
 }
 
-// among puts c above the held layers that it has seen, and releases those that can add nothing to it.
-// It is outdated if a new roll call would save reading some other layer than the live head.
-func (c *rollCall) among(layers []*layer, live *layer, sel keys.Selection) (kept []*layer, outdated bool) {
-	for sel.From = c.to; len(layers) > 0 && layers[0] != live && layers[0].through <= c.through; layers = layers[1:] {
-		if l := layers[0]; sel.From >= sel.To || !l.meets(&sel) {
-			releaseLayers(layers[:1])
-		} else {
-			rest := *l
-			rest.calledTo = &c.to
-			kept, outdated = append(kept, &rest), outdated || l.file != nil && l.times.last < sel.To || uint64(sel.To-c.to) > uint64(time.Hour)
+// among puts c above the held layers whose writes it has seen, and cuts those down to what they can add to it.
+func (c *rollCall) among(layers []*layer, live *layer, sel keys.Selection) (kept []*layer) {
+	called := keys.Span{Start: sel.Span.Start, End: c.reach(sel.Span)}
+	later := keys.Selection{Span: called, From: c.to, To: sel.To}
+	beyond := keys.Selection{Span: keys.Span{Start: called.End, End: sel.Span.End}, From: sel.From, To: sel.To}
+	for ; len(layers) > 0 && layers[0] != live && layers[0].through <= c.through; layers = layers[1:] {
+		l := layers[0]
+		for _, wanted := range [...]*keys.Selection{&later, &beyond} {
+			if wanted.From >= wanted.To || wanted.Span.Empty() || !l.meets(wanted) {
+				continue
+			}
+			part := *l
+			if part.span = l.span.Intersect(wanted.Span); wanted == &later {
+				part.calledTo = &c.to
+			}
+			if kept = append(kept, &part); l.file != nil {
+				l.file.holders.Add(1)
+			}
 		}
+		releaseLayers(layers[:1])
 	}
-	outdated = outdated || len(layers) > 0 && layers[0] != live
-	return append(append(kept, &layer{rollCall: c, span: sel.Span}), layers...), outdated
+	return append(append(kept, &layer{rollCall: c, span: called}), layers...)
 }
 
-// note adds a piece to the roll call that is being made.
-func (sc *Scan) note(piece *Piece) {
-	c, body := sc.calling, bytes.Clone(piece.Parts[0])
+// add takes the scan's next piece.
+func (c *calling) add(piece *Piece) {
+	call := c.call
+	if call.span.End != piece.Covered.Start || call.bytes > rollCallBytes/4 {
+		return
+	}
+	body := bytes.Clone(piece.Parts[0])
 	for records := digest.NewReader(body); records.Next(); {
 		at, _ := records.Reading()
-		c.newest = max(c.newest, at)
+		call.newest = max(call.newest, at)
 	}
-	c.bodies, c.bytes = append(c.bodies, body), c.bytes+len(body)
-	if c.bytes > rollCallBytes {
-		sc.calling = nil
-	} else if piece.Last {
-		sc.reader.engine.rollCalls.add(c.key, &c.rollCall)
-	}
+	call.span.End, call.parts = piece.Covered.End, append(call.parts, rollCallPart{body, piece.Covered.End})
+	call.bytes += len(body) + len(piece.Covered.End.Series)
 }
 
-// rollCallCursor gives a roll call's readings as runs.
-type rollCallCursor struct {
-	bodies  [][]byte
-	records digest.Reader
-	time    [1]int64
-	value   [1]float64
-	run     run.Run
-}
-
-func (c *rollCallCursor) Next() *run.Run {
-	for !c.records.Next() {
-		if len(c.bodies) == 0 {
-			return nil
-		}
-		c.records, c.bodies = digest.NewReader(c.bodies[0]), c.bodies[1:]
+// end keeps as much as the scan came to, since a long walk takes several replies.
+func (c *calling) end(e *Engine) {
+	if c != nil && !c.call.span.Empty() {
+		e.rollCalls.add(c.key, c.call, c.base)
 	}
-	c.time[0], c.value[0] = c.records.Reading()
-	r := &c.run
-	r.Series, r.First, r.Last, r.Times, r.Values = c.records.Series(), c.time[0], c.time[0], c.time[:], c.value[:]
-	return r
 }
-
-func (c *rollCallCursor) Err() error { return nil }

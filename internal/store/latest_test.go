@@ -32,6 +32,18 @@ func latest(t tester, s *Store, sel keys.Selection) (found []point, looked int) 
 	return lastOfEach(found), looked
 }
 
+// firstPiece gives up after one piece, as a reply does that has taken its time.
+func firstPiece(t tester, s *Store, sel keys.Selection) Piece {
+	sc, err := s.Scan(sel)
+	must(t, err)
+	defer sc.Close()
+	b := digest.NewBuilder(latestSpec, sel)
+	defer b.Close()
+	piece, err := sc.NextDigest(b)
+	must(t, err)
+	return piece
+}
+
 // The same few questions are asked again and again, so most answers start from a roll call.
 func TestLatestFollowsLateWritesAndCorrections(t *testing.T) {
 	for seed := range uint64(40) {
@@ -58,7 +70,15 @@ func TestLatestFollowsLateWritesAndCorrections(t *testing.T) {
 			sel := keys.All(spans[rng.IntN(len(spans))])
 			sel.To = epoch + 2*(now+1-rng.Int64N(2)*rng.Int64N(9))*second
 			sel.Channels = [][]string{nil, nil, {""}, {"v"}}[rng.IntN(4)]
-			if got, _ := latest(t, r.store, sel); !slices.Equal(got, lastOfEach(r.model.selected(sel))) {
+			if rng.IntN(3) == 0 {
+				sel.Span.Start = keys.Key{Series: max(name(), sel.Span.Start.Series+"\x00"), Time: epoch + rng.Int64N(now+1)*2*second}
+				if sel.Span.Empty() {
+					continue
+				}
+			}
+			if rng.IntN(3) == 0 {
+				firstPiece(t, r.store, sel)
+			} else if got, _ := latest(t, r.store, sel); !slices.Equal(got, lastOfEach(r.model.selected(sel))) {
 				t.Fatalf("seed %d, step %d, %+v:\n got %v\nwant %v", seed, now, sel, got, lastOfEach(r.model.selected(sel)))
 			}
 		}
@@ -80,6 +100,18 @@ func TestLatestWalksOldFilesOnlyOnce(t *testing.T) {
 			t.Fatalf("round %d looked at %d points, and found %v", round, looked, got)
 		}
 	}
+}
+
+func TestLatestKeepsWhatAnUnfinishedWalkFound(t *testing.T) {
+	r := newRig(t, Options{BlockPoints: 16, PieceBytes: 4096})
+	r.write(feederReadings(1, 8, epoch, epoch+2*hour, 10*second)...)
+	r.flush()
+	for range 30 {
+		if firstPiece(t, r.store, keys.All(keys.Everything)).Last {
+			return
+		}
+	}
+	t.Error("each scan began the walk again")
 }
 
 // BenchmarkLatest has a feeder of 1,500 meters with a week in files, and half an hour in the head.

@@ -136,7 +136,7 @@ func (r *reader) start() error {
 
 func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, error) {
 	if l.rollCall != nil {
-		return &rollCallCursor{bodies: l.rollCall.bodies}, nil
+		return &rollCallCursor{span: sel.Span, parts: l.rollCall.parts}, nil
 	}
 	if l.head != nil {
 		if r.nHeads == len(r.heads) {

@@ -248,6 +248,7 @@ func (sc *Scan) Close() {
 	if sc.store != nil && m.reader.runs == &m.reader.merger {
 		sc.store.chargeWaste(&m.reader)
 	}
+	sc.calling.end(m.reader.engine)
 	m.reader.close()
 	m.builder.reset()
 	m.next = nil
