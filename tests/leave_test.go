@@ -39,6 +39,23 @@ func TestLeaveIsRefusedWithNoSpareNode(t *testing.T) {
 	f.finish()
 }
 
+func TestOneOfTwoLeavesAtOnceIsRefused(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, splitBytes: smallRanges})
+	f := c.fill(2).live(1)
+	c.settle()
+	outcomes := make(chan outcome)
+	for _, n := range c.nodes[4:] {
+		go func() { outcomes <- c.command("node", "leave", n.name) }()
+	}
+	left, refused := <-outcomes, <-outcomes
+	if left.code != 0 {
+		left, refused = refused, left
+	}
+	check(t, left.is(0, "safe to switch off"))
+	check(t, refused.is(1, "five other nodes that are staying", "to cancel its leave"))
+	f.finish()
+}
+
 func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(2)

@@ -14,6 +14,8 @@ type Machine struct {
 	Seats, Keeps, Leads, Partners int
 	// Leaving and Full machines take no new seats.
 	Leaving, Full bool
+	// WouldLeave means that it waits to hear whether enough nodes would remain.
+	WouldLeave bool
 	// Work is the cores that its seats should keep busy, going by what they count.
 	Work  float64
 	Cores int

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -30,6 +30,7 @@ func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Partners)
 	o = msgp.AppendBool(o, z.Leaving)
 	o = msgp.AppendBool(o, z.Full)
+	o = msgp.AppendBool(o, z.WouldLeave)
 	o = msgp.AppendFloat64(o, z.Work)
 	o = msgp.AppendInt(o, z.Cores)
 	o = msgp.AppendInt(o, z.Copying)
@@ -45,8 +46,8 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	bts, err = z.Node.UnmarshalMsg(bts)
@@ -99,6 +100,11 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Full")
 		return
 	}
+	z.WouldLeave, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WouldLeave")
+		return
+	}
 	z.Work, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Work")
@@ -129,7 +135,7 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Machine) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties))
+	s = 1 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties))
 	return
 }
 

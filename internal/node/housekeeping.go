@@ -6,7 +6,6 @@ import (
 
 	"meterline/internal/balance"
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
 )
 
 const (
@@ -14,12 +13,6 @@ const (
 	unknownRoom = 1 << 40
 
 	describeEvery = 500 * time.Millisecond
-	// leaveQuiet is how long nobody must have needed a leaving node before it may go.
-	leaveQuiet = 2 * time.Second
-	// blankQuiet takes its place for a node that has had no seat since it started. It may be wiped
-	// and cut off, and must wait until its status would show that it hears of no range.
-	blankQuiet = 20 * time.Second
-	countLag   = 4 * time.Second
 )
 
 // Gauges are the measurements that only the node's driver can make.
@@ -39,17 +32,15 @@ type Gauges struct {
 type housekeeping struct {
 	gauges        Gauges
 	machine       cluster.Machine
-	leaving, full bool
+	full          bool
+	departure     departure
 	partnersStale bool
-	wasSeated     bool
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
 	pressure      balance.Pressure
 	silent        []string // partners whose silence has been logged
 
 	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
-	// neededAt is when a leaving node was last found to be of use.
-	neededAt, refusedLeaveAt time.Duration
 }
 
 // SetGauges gives new measurements.
@@ -73,42 +64,6 @@ func (n *Node) SetGauges(g Gauges) {
 	n.Seats.SetDiskFull(full)
 }
 
-// Leave starts handing over all seats, and reports the progress. It lasts until the node stops.
-func (n *Node) Leave() protocol.LeaveReply {
-	reply, status := protocol.LeaveReply{Seats: len(n.Seats.Ranges())}, n.Status()
-	if !n.leaving && reply.Seats > 0 && status.Status.Nodes <= cluster.Voters {
-		// The count of nodes lags, so one that has just been added gets a moment to show.
-		if n.refusedLeaveAt == 0 || n.now-n.refusedLeaveAt > 2*countLag {
-			n.refusedLeaveAt = n.now
-		}
-		reply.Fault = n.fault(protocol.Unavailable, "cannot leave until there are five other nodes; add one")
-		if n.now-n.refusedLeaveAt > countLag {
-			reply.Fault.Code = protocol.Invalid
-		}
-		return reply
-	}
-	n.leaving = true
-	n.Seats.SetDraining(true)
-	for _, st := range n.Stores.Stores() {
-		reply.Stores++
-		reply.Bytes += st.Status().Bytes
-	}
-	// Holding nothing is not enough: a wiped node has seats that it has yet to
-	// hear of, and a range that has just dropped it may not have synced that.
-	sure := status.Fault.Code == protocol.OK && status.Status.RangesUnavailable == 0 &&
-		!slices.Contains(status.Status.SilentNodes, n.Self.Name)
-	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || n.neededAt == 0 {
-		n.neededAt = n.now
-	}
-	quiet := blankQuiet
-	if n.wasSeated {
-		quiet = leaveQuiet
-	}
-	// Time spent paused shows nothing, and is noticed only at the next tick.
-	reply.Done = min(n.now, n.balanceAt)-n.neededAt >= quiet
-	return reply
-}
-
 // Machine returns what the node tells others of itself.
 func (n *Node) Machine() cluster.Machine { return n.machine }
 
@@ -119,12 +74,13 @@ func (n *Node) keepHouse() {
 	}
 	if n.now >= n.describeAt {
 		n.describeAt = n.now + describeEvery
+		n.claimSpare()
 		n.describe()
 	}
 	if n.now >= n.balanceAt {
 		if late := n.now - n.balanceAt; n.balanceAt > 0 && late > balance.PlanEvery {
 			n.balancer.NotePause(n.now, late)
-			n.neededAt = n.now
+			n.departure.neededAt = n.now
 		}
 		n.balanceAt = n.now + balance.PlanEvery
 		n.logSilences()
@@ -161,7 +117,7 @@ func (n *Node) describe() {
 	partners := n.peers.Partners()
 	m := cluster.Machine{
 		Node: n.Self, Cores: max(n.gauges.Cores, 1),
-		Partners: len(partners), Leaving: n.leaving, Full: n.full,
+		Partners: len(partners), Leaving: n.departure.stage == leaving, WouldLeave: n.departure.stage == asking, Full: n.full,
 	}
 	var fellows []string
 	for _, id := range n.Seats.Ranges() {
@@ -172,7 +128,7 @@ func (n *Node) describe() {
 				fellows = append(fellows, seat.Node.Name)
 			}
 		}
-		m.Seats, n.wasSeated = m.Seats+1, true
+		m.Seats, n.departure.wasSeated = m.Seats+1, true
 		m.Work += held.Work
 		if held.Copying {
 			m.Copying++

@@ -138,7 +138,9 @@ func (s *seat) campaign() {
 func (s *seat) audit() {
 	h := s.host
 	if s.hasLiveLeader() {
-		s.ledAt, s.elections, s.hindrance = h.now, 0, ""
+		if s.ledAt, s.elections = h.now, 0; s.leader == nil {
+			s.hindrance = "" // a leader may have outlived its majority
+		}
 	} else if h.now >= max(s.ledAt, s.auditAt)+auditAfter {
 		s.auditAt = h.now
 		h.Index.Find(s.known().Span.Start)

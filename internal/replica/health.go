@@ -109,6 +109,12 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
 	stats.UnderReplicated = voterMissing || running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
 	switch {
+	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
+		// Seats that are back so soon that the leader has not resigned still cannot vote.
+		if stats.Unavailable = true; len(silent) > 0 {
+			return awaitedProblem(silent)
+		}
+		return cmp.Or(s.hindrance, "recovering after a restart")
 	case s.wholeKeepers(0) == 0:
 		stats.Unavailable = true
 		return s.historyProblem()
@@ -138,6 +144,11 @@ func (s *seat) silenceProblem(silent []cluster.Seat) string {
 		}
 	}
 	return advice + "If it is gone for good, add a node, as there is no spare to replace it"
+}
+
+func awaitedProblem(silent []cluster.Seat) string {
+	return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`",
+		nodeNames(silent), silent[0].Node.Name)
 }
 
 func (s *seat) historyProblem() string {

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Note Rank Peer Sighting Problem Heavy TopEntry TopBucket Query Answer Totals
+//msgp:tuple Leaver Note Rank Peer Sighting Problem Heavy TopEntry TopBucket Query Answer Totals
 //msgp:limit arrays:65536
 
 // Message is what one machine's tree sends to another's. Any message may be
@@ -104,7 +104,7 @@ type Reply struct {
 
 // Totals are the parts of a summary that are plain sums or maxima.
 type Totals struct {
-	Nodes, Seats                         int
+	Nodes, Leavers, Seats                int
 	Fill, Load                           float64
 	Ranges, UnderReplicated, Unavailable int
 	// Partial ranges have accepted a loss. ZoneBound ones have a majority of their seats in one zone.
@@ -123,7 +123,8 @@ type Summary struct {
 	Silent   []string  `msg:"s,omitempty"`
 	Problems []Problem `msg:"p,omitempty"`
 	// Zones are those that hold a majority of some range's seats.
-	Zones []string `msg:"z,omitempty"`
+	Zones   []string `msg:"z,omitempty"`
+	Leavers []Leaver `msg:"v,omitempty"`
 	// Lost are linked ranges of which no seat answers.
 	Lost     []Problem  `msg:"l,omitempty"`
 	Heavy    []Heavy    `msg:"h,omitempty"`
@@ -143,6 +144,7 @@ type Overview struct {
 	Silent   []string  `msg:"s,omitempty"`
 	Problems []Problem `msg:"p,omitempty"`
 	Zones    []string  `msg:"z,omitempty"`
+	Leavers  []Leaver  `msg:"v,omitempty"`
 	Heavy    []Heavy   `msg:"h,omitempty"`
 }
 
@@ -162,6 +164,12 @@ type Problem struct {
 	Range    cluster.RangeID
 	Severity Severity
 	Text     string
+}
+
+// Leaver is a machine that is leaving, or has only asked to.
+type Leaver struct {
+	Name  string
+	Begun bool
 }
 
 // Heavy names a range whose leader would gladly give work away.

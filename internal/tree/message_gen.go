@@ -194,6 +194,48 @@ func (z *Heavy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Leaver) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBool(o, z.Begun)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leaver) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.Begun, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Begun")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Leaver) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -712,8 +754,8 @@ func (z NoteKind) Msgsize() (s int) {
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Torn == 0 {
 		zb0001Len--
@@ -731,9 +773,13 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Heavy == nil {
+	if z.Leavers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Heavy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -784,18 +830,29 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
+			for za0004 := range z.Leavers {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Leavers[za0004].Name)
+				o = msgp.AppendBool(o, z.Leavers[za0004].Begun)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0004 := range z.Heavy {
+			for za0005 := range z.Heavy {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.Heavy[za0004].Start.MarshalMsg(o)
+				o, err = z.Heavy[za0005].Start.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0004, "Start")
+					err = msgp.WrapError(err, "Heavy", za0005, "Start")
 					return
 				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0004].Burden)
+				o = msgp.AppendFloat32(o, z.Heavy[za0005].Burden)
 			}
 		}
 	}
@@ -907,41 +964,79 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "h":
+		case "v":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
+				err = msgp.WrapError(err, "Leavers")
 				return
 			}
 			if zb0005 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heavy) >= int(zb0005) {
-				z.Heavy = (z.Heavy)[:zb0005]
+			if cap(z.Leavers) >= int(zb0005) {
+				z.Leavers = (z.Leavers)[:zb0005]
 			} else {
-				z.Heavy = make([]Heavy, zb0005)
+				z.Leavers = make([]Leaver, zb0005)
 			}
-			for za0004 := range z.Heavy {
+			for za0004 := range z.Leavers {
 				var zb0006 uint32
 				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0004)
+					err = msgp.WrapError(err, "Leavers", za0004)
 					return
 				}
 				if zb0006 != 2 {
 					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
-				bts, err = z.Heavy[za0004].Start.UnmarshalMsg(bts)
+				z.Leavers[za0004].Name, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0004, "Start")
+					err = msgp.WrapError(err, "Leavers", za0004, "Name")
 					return
 				}
-				z.Heavy[za0004].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				z.Leavers[za0004].Begun, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0004, "Burden")
+					err = msgp.WrapError(err, "Leavers", za0004, "Begun")
+					return
+				}
+			}
+		case "h":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heavy")
+				return
+			}
+			if zb0007 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heavy) >= int(zb0007) {
+				z.Heavy = (z.Heavy)[:zb0007]
+			} else {
+				z.Heavy = make([]Heavy, zb0007)
+			}
+			for za0005 := range z.Heavy {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005)
+					return
+				}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+					return
+				}
+				bts, err = z.Heavy[za0005].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005, "Start")
+					return
+				}
+				z.Heavy[za0005].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0005, "Burden")
 					return
 				}
 			}
@@ -972,8 +1067,12 @@ func (z *Overview) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Zones[za0003])
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Heavy {
-		s += 1 + z.Heavy[za0004].Start.Msgsize() + msgp.Float32Size
+	for za0004 := range z.Leavers {
+		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0004].Name) + msgp.BoolSize
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Heavy {
+		s += 1 + z.Heavy[za0005].Start.Msgsize() + msgp.Float32Size
 	}
 	return
 }
@@ -1933,8 +2032,8 @@ func (z *Sighting) Msgsize() (s int) {
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Silent == nil {
 		zb0001Len--
@@ -1948,17 +2047,21 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Lost == nil {
+	if z.Leavers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Heavy == nil {
+	if z.Lost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Nominees == nil {
+	if z.Heavy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Nominees == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2007,40 +2110,51 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-			for za0005 := range z.Lost {
-				o, err = z.Lost[za0005].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0005)
-					return
-				}
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leavers)))
+			for za0005 := range z.Leavers {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Leavers[za0005].Name)
+				o = msgp.AppendBool(o, z.Leavers[za0005].Begun)
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
-			for za0006 := range z.Heavy {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Heavy[za0006].Start.MarshalMsg(o)
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+			for za0006 := range z.Lost {
+				o, err = z.Lost[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0006, "Start")
+					err = msgp.WrapError(err, "Lost", za0006)
 					return
 				}
-				o = msgp.AppendFloat32(o, z.Heavy[za0006].Burden)
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Heavy)))
+			for za0007 := range z.Heavy {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.Heavy[za0007].Start.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Start")
+					return
+				}
+				o = msgp.AppendFloat32(o, z.Heavy[za0007].Burden)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Nominees)))
-			for za0007 := range z.Nominees {
-				o, err = z.Nominees[za0007].MarshalMsg(o)
+			for za0008 := range z.Nominees {
+				o, err = z.Nominees[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0007)
+					err = msgp.WrapError(err, "Nominees", za0008)
 					return
 				}
 			}
@@ -2160,87 +2274,125 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "l":
+		case "v":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lost")
+				err = msgp.WrapError(err, "Leavers")
 				return
 			}
 			if zb0006 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lost) >= int(zb0006) {
-				z.Lost = (z.Lost)[:zb0006]
+			if cap(z.Leavers) >= int(zb0006) {
+				z.Leavers = (z.Leavers)[:zb0006]
 			} else {
-				z.Lost = make([]Problem, zb0006)
+				z.Leavers = make([]Leaver, zb0006)
 			}
-			for za0005 := range z.Lost {
-				bts, err = z.Lost[za0005].UnmarshalMsg(bts)
+			for za0005 := range z.Leavers {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0005)
+					err = msgp.WrapError(err, "Leavers", za0005)
+					return
+				}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+					return
+				}
+				z.Leavers[za0005].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0005, "Name")
+					return
+				}
+				z.Leavers[za0005].Begun, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leavers", za0005, "Begun")
+					return
+				}
+			}
+		case "l":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0008 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0008) {
+				z.Lost = (z.Lost)[:zb0008]
+			} else {
+				z.Lost = make([]Problem, zb0008)
+			}
+			for za0006 := range z.Lost {
+				bts, err = z.Lost[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0006)
 					return
 				}
 			}
 		case "h":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heavy")
-				return
-			}
-			if zb0007 > zdc5d9100limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Heavy) >= int(zb0007) {
-				z.Heavy = (z.Heavy)[:zb0007]
-			} else {
-				z.Heavy = make([]Heavy, zb0007)
-			}
-			for za0006 := range z.Heavy {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0006)
-					return
-				}
-				if zb0008 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-					return
-				}
-				bts, err = z.Heavy[za0006].Start.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0006, "Start")
-					return
-				}
-				z.Heavy[za0006].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Heavy", za0006, "Burden")
-					return
-				}
-			}
-		case "n":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Nominees")
+				err = msgp.WrapError(err, "Heavy")
 				return
 			}
 			if zb0009 > zdc5d9100limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Nominees) >= int(zb0009) {
-				z.Nominees = (z.Nominees)[:zb0009]
+			if cap(z.Heavy) >= int(zb0009) {
+				z.Heavy = (z.Heavy)[:zb0009]
 			} else {
-				z.Nominees = make([]TopEntry, zb0009)
+				z.Heavy = make([]Heavy, zb0009)
 			}
-			for za0007 := range z.Nominees {
-				bts, err = z.Nominees[za0007].UnmarshalMsg(bts)
+			for za0007 := range z.Heavy {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nominees", za0007)
+					err = msgp.WrapError(err, "Heavy", za0007)
+					return
+				}
+				if zb0010 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+					return
+				}
+				bts, err = z.Heavy[za0007].Start.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Start")
+					return
+				}
+				z.Heavy[za0007].Burden, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heavy", za0007, "Burden")
+					return
+				}
+			}
+		case "n":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nominees")
+				return
+			}
+			if zb0011 > zdc5d9100limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Nominees) >= int(zb0011) {
+				z.Nominees = (z.Nominees)[:zb0011]
+			} else {
+				z.Nominees = make([]TopEntry, zb0011)
+			}
+			for za0008 := range z.Nominees {
+				bts, err = z.Nominees[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nominees", za0008)
 					return
 				}
 			}
@@ -2271,16 +2423,20 @@ func (z *Summary) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Zones[za0004])
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Lost {
-		s += z.Lost[za0005].Msgsize()
+	for za0005 := range z.Leavers {
+		s += 1 + msgp.StringPrefixSize + len(z.Leavers[za0005].Name) + msgp.BoolSize
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0006 := range z.Heavy {
-		s += 1 + z.Heavy[za0006].Start.Msgsize() + msgp.Float32Size
+	for za0006 := range z.Lost {
+		s += z.Lost[za0006].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0007 := range z.Nominees {
-		s += z.Nominees[za0007].Msgsize()
+	for za0007 := range z.Heavy {
+		s += 1 + z.Heavy[za0007].Start.Msgsize() + msgp.Float32Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0008 := range z.Nominees {
+		s += z.Nominees[za0008].Msgsize()
 	}
 	return
 }
@@ -2434,9 +2590,10 @@ func (z *TopEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Totals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt(o, z.Nodes)
+	o = msgp.AppendInt(o, z.Leavers)
 	o = msgp.AppendInt(o, z.Seats)
 	o = msgp.AppendFloat64(o, z.Fill)
 	o = msgp.AppendFloat64(o, z.Load)
@@ -2461,13 +2618,18 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	z.Nodes, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Nodes")
+		return
+	}
+	z.Leavers, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leavers")
 		return
 	}
 	z.Seats, bts, err = msgp.ReadIntBytes(bts)
@@ -2541,6 +2703,6 @@ func (z *Totals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Totals) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }

@@ -108,7 +108,7 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 	t.electTop(sum.Nominees)
 	o := &Overview{
 		Totals: sum.Totals, Census: t.audit.census, Torn: t.audit.torn,
-		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Heavy: sum.Heavy,
+		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Leavers: sum.Leavers, Heavy: sum.Heavy,
 	}
 	o.Totals.Ranges = max(o.Totals.Ranges+missing, o.Census)
 	if missing > 0 {
@@ -213,6 +213,16 @@ func (o *Overview) warnings() (warnings []string) {
 			"and would stop and may lose points with it; run three zones or more, of two machines or more", strings.Join(o.Zones, " or "), n))
 	}
 	return warnings
+}
+
+// Leavers counts the machines that are leaving or would, and names the first few: those that have begun, and then by name.
+func (t *Tree) Leavers() (count int, first []string) {
+	if o := t.audit.overview; o != nil {
+		for _, leaver := range o.Leavers {
+			first = append(first, leaver.Name)
+		}
+	}
+	return t.totals().Leavers, first
 }
 
 // Mean returns the means over all live machines, or this one's own figures

@@ -27,12 +27,17 @@ func (t *Tree) summarize() *Summary {
 		}
 	}
 	sum.Heavy = t.heaviest()
+	if m := &t.machine; m.Leaving || m.WouldLeave {
+		sum.Totals.Leavers, sum.Leavers = 1, []Leaver{{Name: t.self.Name, Begun: m.Leaving}}
+	}
 	for _, d := range t.relay.down {
 		sum.add(d.summary)
 	}
 	sum.Totals.Relays++
 
 	sum.Silent, sum.Zones = sampleNames(sum.Silent), sampleNames(sum.Zones)
+	slices.SortFunc(sum.Leavers, func(a, b Leaver) int { return cmp.Or(count(b.Begun)-count(a.Begun), cmp.Compare(a.Name, b.Name)) })
+	sum.Leavers = firstN(sum.Leavers, maxNames)
 	sum.Problems, sum.Lost = sampleProblems(sum.Problems), sampleProblems(sum.Lost)
 	slices.SortStableFunc(sum.Heavy, func(a, b Heavy) int { return cmp.Compare(b.Burden, a.Burden) })
 	sum.Heavy = firstN(sum.Heavy, maxHeavy)
@@ -113,6 +118,7 @@ func count(b bool) int {
 
 func (a *Totals) add(b Totals) {
 	a.Nodes += b.Nodes
+	a.Leavers += b.Leavers
 	a.Seats += b.Seats
 	a.Fill += b.Fill
 	a.Load += b.Load
@@ -134,6 +140,7 @@ func (a *Summary) add(b *Summary) {
 		a.Seams[i] += b.Seams[i]
 	}
 	a.Silent = append(a.Silent, b.Silent...)
+	a.Leavers = append(a.Leavers, b.Leavers...)
 	a.Zones = append(a.Zones, b.Zones...)
 	a.Problems = append(a.Problems, b.Problems...)
 	a.Lost = append(a.Lost, b.Lost...)

@@ -215,13 +215,18 @@ func TestAnAcceptedLossAdmitsNoSeatFromBeforeItsMark(t *testing.T) {
 			})
 			return false
 		}
+		if status := r.leader.node.Status().Status; status.RangesUnavailable != status.Ranges || !strings.Contains(status.Problems[0], "--accept-loss") {
+			w.failf("a leader that has no majority says %+v", status)
+		}
+		for _, m := range r.witnesses {
+			w.asSoonAs(func() bool { return m.serves(pointsRange) }, func() {
+				if !slices.ContainsFunc(m.node.Seats.Losses(), func(loss protocol.Loss) bool { return loss.Range == pointsRange }) {
+					w.failf("%s votes without the mark", m)
+				}
+			})
+		}
 		w.consent()
 		w.runFor(failoverLimit)
 		w.heal()
-		for _, m := range w.running() {
-			if len(m.node.Seats.Losses()) != len(w.newestRoutes()) {
-				w.failf("%s runs with the marks %v", m, m.node.Seats.Losses())
-			}
-		}
 	})
 }
