@@ -14,6 +14,7 @@ import (
 	"meterline/internal/lab/bench"
 	"meterline/internal/lab/check"
 	"meterline/internal/lab/hotspots"
+	"meterline/internal/lab/overload"
 	"meterline/internal/lab/scale"
 	"meterline/internal/lab/sim"
 	"meterline/internal/lab/treesim"
@@ -31,6 +32,7 @@ func main() {
 		bench.FormatsCommand(),
 		hotspots.Command(),
 		check.Command(),
+		overload.Command(),
 		scale.Command(),
 		sim.Command(),
 		treesim.Command(),

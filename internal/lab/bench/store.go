@@ -217,7 +217,7 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 	}
 	var cores []int
 	if c.Pin {
-		if cores, err = vacateCores(c.Nodes); err != nil {
+		if cores, err = usage.VacateCores(c.Nodes); err != nil {
 			return err
 		}
 	}

@@ -81,8 +81,11 @@ func (h *HTTP) send(ctx context.Context, addr, path string, body []byte) (io.Rea
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 		err := fmt.Errorf("%s answered %s: %s", addr, response.Status, bytes.TrimSpace(message))
-		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		switch response.StatusCode {
+		case http.StatusUnauthorized, http.StatusForbidden:
 			err = fmt.Errorf("%w: %w", client.ErrDenied, err)
+		case http.StatusServiceUnavailable:
+			err = fmt.Errorf("%w: %w", ErrTryAgain, err)
 		}
 		return nil, err
 	}

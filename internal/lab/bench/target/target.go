@@ -45,6 +45,8 @@ type Batch interface {
 var (
 	// ErrRefused marks a failed write of which nothing was saved. Any other may have been.
 	ErrRefused = errors.New("refused")
+	// ErrTryAgain marks a 503.
+	ErrTryAgain = errors.New("try again")
 	// ErrGarbled marks an answer that arrived whole and makes no sense. It counts as wrong.
 	ErrGarbled = errors.New("garbled answer")
 )

@@ -18,6 +18,8 @@ type Reading struct {
 	Process    int64
 	CPUSeconds float64
 	Memory     int64
+	// OwnMemory leaves out mapped files, and is known only of local processes.
+	OwnMemory int64
 	// DiskBytes is what it has read from the disk, if that is known.
 	DiskBytes int64
 }

@@ -36,7 +36,11 @@ func OfProcess(pid int) (Reading, error) {
 	if _, rest, found := strings.Cut(string(counts), "\nread_bytes:"); found {
 		_, _ = fmt.Sscan(rest, &read)
 	}
+	var ofFiles int64
+	pages, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(pages), new(int64), new(int64), &ofFiles)
 	return Reading{
+		OwnMemory:  (number(residentPages) - ofFiles) * int64(os.Getpagesize()),
 		DiskBytes:  read,
 		Process:    int64(pid),
 		CPUSeconds: float64(number(userTicks)+number(systemTicks)) / ticksPerSecond,

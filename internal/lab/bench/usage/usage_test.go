@@ -11,7 +11,7 @@ import (
 )
 
 func TestCPUAddsUpAcrossARestart(t *testing.T) {
-	script := []Reading{{1, 100, 7, 0}, {1, 103, 9, 0}, {}, {2, 2, 4, 0}, {2, 3, 5, 0}}
+	script := []Reading{{Process: 1, CPUSeconds: 100, Memory: 7, DiskBytes: 0}, {Process: 1, CPUSeconds: 103, Memory: 9, DiskBytes: 0}, {}, {Process: 2, CPUSeconds: 2, Memory: 4, DiskBytes: 0}, {Process: 2, CPUSeconds: 3, Memory: 5, DiskBytes: 0}}
 	m := NewMonitor(1, func(context.Context, int) (Reading, error) {
 		next := script[0]
 		if script = script[1:]; next.Process == 0 {

@@ -1,4 +1,4 @@
-package bench
+package usage
 
 import (
 	"errors"
@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// vacateCores moves this process off the last of its cores, and returns those.
-func vacateCores(count int) (cores []int, err error) {
+// VacateCores moves this process off the last of its cores, and returns those.
+func VacateCores(count int) (cores []int, err error) {
 	var own unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &own); err != nil {
 		return nil, err
 	}
 	if own.Count() <= count {
-		return nil, fmt.Errorf("--pin needs a core for each of %d nodes and some for the driver, and there are %d", count, own.Count())
+		return nil, fmt.Errorf("the nodes need %d cores and the driver some more, and there are %d", count, own.Count())
 	}
 	for core := len(own)*strconv.IntSize - 1; len(cores) < count; core-- {
 		if own.IsSet(core) {
