@@ -17,13 +17,13 @@ export class Refusal extends Error {
   }
 }
 
-// get returns a whole JSON answer, or throws an Error that is fit to show.
-export async function get(path, parameters, signal, patience = PATIENCE_MS) {
+// get returns a whole JSON answer, or throws an Error that is fit to show. Any posted text is a list of meters.
+export async function get(path, parameters, signal, patience = PATIENCE_MS, posted = undefined) {
   const deadline = AbortSignal.timeout(patience);
   const explain = (otherwise) => () => {
     throw new Error(deadline.aborted ? `The node did not answer within ${patience / 1000} s.` : otherwise);
   };
-  const response = await fetch(address(path, parameters), { signal: signal ? AbortSignal.any([signal, deadline]) : deadline })
+  const response = await fetch(address(path, parameters), { method: posted ? "POST" : "GET", body: posted, signal: signal ? AbortSignal.any([signal, deadline]) : deadline })
     .catch(explain(`The node at ${location.host} cannot be reached. Any other node serves the console too.`));
   const body = await response.json()
     .catch(explain(response.ok ? "The answer was cut short, so none of it is shown." : `The node answered with status ${response.status}.`));

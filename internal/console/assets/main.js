@@ -4,9 +4,10 @@ import * as cluster from "./cluster.js";
 import { byId, fill } from "./dom.js";
 import { watchHealth } from "./health.js";
 import { current } from "./location.js";
+import * as outage from "./outage.js";
 import * as readings from "./readings.js";
 
-const PAGES = { readings, cluster };
+const PAGES = { readings, outage, cluster };
 
 function route() {
   const { page, view } = current();

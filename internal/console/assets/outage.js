@@ -1,0 +1,106 @@
+// The outage page: which meters of some feeders have been silent, and since when.
+
+import { address, get, Latest, literal, read, Refusal } from "./api.js";
+import { action, byId, figure, fill, html, notice, prose, table, update } from "./dom.js";
+import { counted, idText, LOCAL_ZONE, whole } from "./format.js";
+import { change, extend, link } from "./location.js";
+import { fetchWindow } from "./when.js";
+import { DAY, HOUR, MINUTE, SECOND } from "./window.js";
+
+const FIELDS = ["feeder", "last", "to", "tz"];
+const USUAL_SILENCE = "5m";
+const MAX_ROWS = 2000;
+const REFRESH_MS = 10_000;
+
+const form = byId("silence");
+const loading = new Latest();
+let refresh;
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  change(Object.fromEntries(FIELDS.map((name) => [name, form.elements[name].value.trim() || null])));
+});
+
+export function leave() {
+  loading.cancel();
+  clearTimeout(refresh);
+}
+
+export function show(view) {
+  leave();
+  if (view.tz === undefined) return extend({ tz: LOCAL_ZONE });
+  for (const name of FIELDS) form.elements[name].value = view[name] ?? "";
+  showNothing();
+  fill(byId("silent-title"), view.feeder === undefined ? "Find the meters that went dark" : "Loading…");
+  if (view.feeder !== undefined) load(view);
+}
+
+function showNothing(...why) {
+  for (const id of ["silent-figures", "silent-table", "silent-download", "silent-window"]) fill(byId(id));
+  update(byId("silent-notice"), why);
+}
+
+function load(view) {
+  const again = () => (refresh = setTimeout(() => (document.hidden ? again() : load(view)), REFRESH_MS));
+  loading.run(async (signal) => {
+    const unknown = Object.keys(view).find((name) => !FIELDS.includes(name));
+    if (unknown !== undefined) throw new Refusal(`unknown parameter ${JSON.stringify(unknown)}; the parameters are [${FIELDS.join(" ")}]`);
+    const found = await findSilent(view, signal);
+    showSilent(view, found);
+    if (!view.to || found.partial) again();
+  }, (error) => {
+    const refused = error instanceof Refusal;
+    fill(byId("silent-title"), "No answer");
+    showNothing(notice("bad", refused ? "This view cannot be shown" : "The query failed", html("p", {}, refused ? error.message : prose(error.message)),
+      !refused && action("Try again", () => change({}))));
+    if (!refused) again();
+  });
+}
+
+// lastHeard gives each meter's last reading on any channel.
+function lastHeard(points) {
+  const meters = new Map();
+  for (const { feeder, meter, time } of points) {
+    const at = Date.parse(time);
+    if (!(meters.get(meter)?.at >= at)) meters.set(meter, { feeder, meter, at });
+  }
+  return meters;
+}
+
+async function findSilent(view, signal) {
+  const window = await fetchWindow({ last: USUAL_SILENCE, ...view }, signal);
+  const question = { latest: true, to: window.exact.to };
+  const here = await read("/v1/points", { ...question, feeder: view.feeder }, signal);
+  const meters = lastHeard(here.points);
+  const quiet = [...meters.values()].filter(({ at }) => at < window.from);
+  // A meter that has moved is silent only on its old feeder. The heading lets a meter be named "meter".
+  const anywhere = quiet.length === 0 ? { points: [] } : await get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined,
+    ["meter", ...quiet.map(({ meter }) => literal(meter))].join("\n"));
+  const elsewhere = lastHeard(anywhere.points);
+  const silent = quiet.filter(({ meter, at }) => !(elsewhere.get(meter)?.at > at)).sort((a, b) => b.at - a.at);
+  const { clock } = silent.length === 0 ? window : await fetchWindow({ from: new Date(silent.at(-1).at).toISOString(), to: window.exact.to, tz: view.tz }, signal);
+  return { window, clock, question, silent, reporting: meters.size - quiet.length, moved: quiet.length - silent.length, partial: here.partial || anywhere.partial };
+}
+
+function lengthText(ms) {
+  const [unit, name] = [[DAY, "day"], [HOUR, "hour"], [MINUTE, "minute"]].find(([length]) => ms >= 2 * length) ?? [SECOND, "second"];
+  return counted(Math.floor(ms / unit), name);
+}
+
+function showSilent(view, { window, clock, question, silent, reporting, moved, partial }) {
+  fill(byId("silent-title"), partial && "Partial answer: ",
+    silent.length + reporting + moved === 0 ? "No meter was found on these feeders" : counted(silent.length, "silent meter"));
+  fill(byId("silent-window"), `No reading from ${clock.text(window.from)} to ${clock.text(window.to)} · ${clock.zone}`);
+  update(byId("silent-notice"), partial && notice("warn", "Partial answer: some readings could not be read",
+    html("p", {}, "Silent meters may be missing from the list, and a listed meter may have a later reading.")));
+  update(byId("silent-figures"), figure("Silent", whole(silent.length), silent.length > 0 ? "warn" : undefined), figure("Reporting", whole(reporting)),
+    moved > 0 && figure("Moved to other feeders", whole(moved)));
+  fill(byId("silent-download"), !partial &&
+    html("a", { class: "button", href: address("/v1/points", { ...question, feeder: view.feeder }), download: "latest.csv" }, "Latest readings CSV"));
+  const row = ({ feeder, meter, at }) => [
+    html("td", {}, html("a", { href: link("readings", { meter, last: "1h", to: new Date(at + 10 * MINUTE).toISOString(), tz: view.tz }) }, meter)),
+    idText(feeder), clock.text(at), lengthText(window.to - at)];
+  update(byId("silent-table"), silent.length > 0 && table(
+    silent.length > MAX_ROWS ? `The ${whole(MAX_ROWS)} that fell silent last` : "The last to fall silent come first",
+    ["Meter", "Feeder", "Last reading", "Silent for"], silent.slice(0, MAX_ROWS).map(row)));
+}
