@@ -211,18 +211,12 @@ func TestSummarizeAgreesWithPoints(t *testing.T) {
 		for _, part := range [][2]int{{0, cut}, {cut, len(times)}} {
 			if from, to := part[0], part[1]; from < to {
 				blk := Block(Append(nil, times[from:to], values[from:to]))
-				var sums Sums
-				if err := errors.Join(blk.Summarize(edges, buckets), sums.Set(blk, edges)); err != nil {
+				if err := blk.Summarize(edges, buckets); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
-				checkSums(seeded{t, seed}, &sums, edges, times[from:to], values[from:to])
 			}
 		}
-		for i, bucket := range buckets {
-			from, _ := slices.BinarySearch(times, edges[i])
-			to, _ := slices.BinarySearch(times, edges[i+1])
-			checkSummary(seeded{t, seed}, bucket, values[from:to])
-		}
+		checkBuckets(seeded{t, seed}, buckets, edges, times, values)
 	}
 }
 
@@ -249,26 +243,20 @@ func TestCutsOnAJitteredGrid(t *testing.T) {
 				length = max(1, r.Int64N(3)*period+r.Int64N(2)*r.Int64N(period))
 			}
 		}
-		var sums Sums
-		values := make([]float64, len(times))
-		if err := sums.Set(Append(nil, times, values), edges); err != nil {
+		buckets, values := make([]Summary, len(edges)-1), make([]float64, len(times))
+		if err := Block(Append(nil, times, values)).Summarize(edges, buckets); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		checkSums(seeded{t, seed}, &sums, edges, times, values)
+		checkBuckets(seeded{t, seed}, buckets, edges, times, values)
 	}
 }
 
-func checkSums(t failer, sums *Sums, edges, times []int64, values []float64) {
+func checkBuckets(t failer, buckets []Summary, edges, times []int64, values []float64) {
 	t.Helper()
-	for i := range edges[1:] {
+	for i, bucket := range buckets {
 		from, _ := slices.BinarySearch(times, edges[i])
 		to, _ := slices.BinarySearch(times, edges[i+1])
-		summary, sum := SummaryOf(values[from:to]), sums.Sums[i]
-		summary.Count, summary.Sum = int(sums.Counts[i]), sum
-		checkSummary(t, summary, values[from:to])
-		if from == to && sum != 0 || sums.Plain && (math.IsNaN(sum) || math.IsInf(sum, 0) || sum == 0 && math.Signbit(sum)) {
-			t.Fatalf("%d values have the sum %v", to-from, sum)
-		}
+		checkSummary(t, bucket, values[from:to])
 	}
 }
 
@@ -342,7 +330,6 @@ func checkAnyBytes(t failer, blk Block) {
 		first, last := blk.Times()
 		blk.Summary()
 		_ = blk.Summarize([]int64{first, first/2 + last/2, last}, make([]Summary, 2))
-		_ = new(Sums).Set(blk, []int64{first, first/2 + last/2, last})
 		Hours(blk.AppendHours(nil)).Append(nil)
 	})
 }

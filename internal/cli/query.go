@@ -36,7 +36,9 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 		Example: `  meterline query --meter 8812 --last 90d --output 8812.parquet
   meterline query --feeder 14..20 --from 2026-01-01T02:00 --to 2026-01-01T03:00 --tz America/New_York --format csv
   meterline query --meter 8812 --every 1d --tz Europe/Berlin
-  meterline query --feeder 14 --last 1h --every 1m --total`,
+  meterline query --feeder 14 --last 1h --every 1m --total
+  meterline query --feeder 14..20 --channel energy.kwh --last 7d --every 1d --increase --by-feeder
+  meterline query --feeder 14..20 --latest`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -156,11 +158,14 @@ type answer interface {
 }
 
 func (o *queryOptions) start(ctx context.Context, c *client.Client, query client.Query) (_ answer, copyTo func(io.Writer) (int64, error), _ error) {
+	zone, _ := o.Location() // checked with the query
 	if o.summary == (params.Summary{}) {
 		rows := c.Query(ctx, query)
+		if o.format == export.Table {
+			return rows, func(out io.Writer) (int64, error) { return export.CopyTable(out, zone, rows) }, nil
+		}
 		return rows, func(out io.Writer) (int64, error) { return export.Copy(out, o.format, rows, o.partial) }, nil
 	}
-	zone, _ := o.Location() // checked with the query
 	summary, err := o.summary.Query(query, zone)
 	if err != nil {
 		return nil, nil, err

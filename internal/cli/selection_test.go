@@ -37,6 +37,8 @@ func TestSelectionsMeanWhatTheySay(t *testing.T) {
 		summaryHeader+"14,1,e.kwh,2026-01-01T05:00:00Z,24,1,1,24,1,1,1\n")
 	u.equal(u.both("/v1/points", "feeder=14", "from=2026-01-01 02:00", "to=2026-01-01T03:00", "tz=America/New_York"),
 		csvHeader+"14,1,e.kwh,2026-01-01T07:00:00Z,1\n")
+	table, _ := u.run(0, "", "query", "--meter", "1", "--tz", "America/New_York")
+	u.contains(table, " 2026-01-01T02:00:00-05:00 ")
 	if got := u.both("/v1/points", "meter=2", "last=5m"); strings.Count(got, "\n") != 2 || !strings.HasSuffix(got, ",2\n") {
 		t.Errorf("the last five minutes are %s", got)
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/keys"
@@ -56,8 +57,16 @@ type Rows interface {
 //
 // Formats with a schema need to be told that the answer mayBePartial.
 func Copy(out io.Writer, format Format, rows Rows, mayBePartial bool) (points int64, err error) {
+	return copyTo(NewWriter(out, format, mayBePartial), rows)
+}
+
+// CopyTable is Copy for a table whose times are on the clock of zone.
+func CopyTable(out io.Writer, zone *time.Location, rows Rows) (points int64, err error) {
+	return copyTo(newTableWriter(out, zone), rows)
+}
+
+func copyTo(w Writer, rows Rows) (points int64, err error) {
 	defer rows.Close()
-	w := NewWriter(out, format, mayBePartial)
 	for err == nil && rows.Next() {
 		c := rows.Columns()
 		err = w.Write(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
@@ -109,7 +118,7 @@ type Ender interface {
 func NewWriter(out io.Writer, format Format, mayBePartial bool) Writer {
 	switch format {
 	case Table:
-		return newTableWriter(out)
+		return newTableWriter(out, time.UTC)
 	case CSV:
 		return newTextWriter(out, csvSyntax{})
 	case JSON:

@@ -140,14 +140,6 @@ func reduceVector(numbers []int32) (least, greatest int32, sum int64) {
 	return least, greatest, int64(upper)<<16 + int64(wrapped-uint32(upper)<<16)
 }
 
-func meansVector(m *Means, sums, counts []float64) (done int) {
-	if done = len(sums) &^ 3; done == 0 || level == Plain {
-		return 0
-	}
-	meansAVX2(&m.Count[:done][0], &m.Sum[:done][0], &m.Least[:done][0], &m.Greatest[:done][0], &sums[0], &counts[0], done, 1)
-	return done
-}
-
 // whole returns how many of n elements the AVX-512 encoding loops take.
 func whole(n, lanes int) int {
 	if level < AVX512 {

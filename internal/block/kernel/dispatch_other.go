@@ -22,4 +22,3 @@ func differencesVector(_, _ []int32) int                              { return 0
 func codesVector([]uint32, []int32, Fold) (int, uint32, int)          { return 0, 0, 0 }
 func gatherVector(_, _ []uint32) (_, _ int)                           { return 0, 0 }
 func packVector([]byte, []uint32, Tier) (_, _ int)                    { return 0, 0 }
-func meansVector(_ *Means, _, _ []float64) int                        { return 0 }

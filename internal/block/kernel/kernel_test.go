@@ -3,7 +3,6 @@ package kernel
 import (
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 )
@@ -81,30 +80,6 @@ func TestReduce(t *testing.T) {
 			if least, greatest, sum := Reduce(numbers); least != slices.Min(numbers) || greatest != slices.Max(numbers) || sum != want {
 				t.Fatalf("%d numbers gave %d, %d, %d", n, least, greatest, sum)
 			}
-		}
-	})
-}
-
-func TestMeansPassOverEmptyBuckets(t *testing.T) {
-	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
-		empty := func() Means {
-			return Means{make([]float64, n), make([]float64, n), slices.Repeat([]float64{math.Inf(1)}, n), slices.Repeat([]float64{math.Inf(-1)}, n)}
-		}
-		got, want := empty(), empty()
-		for range 3 {
-			sums, counts := make([]float64, n), make([]float64, n)
-			for i := range n {
-				if counts[i] = float64(r.IntN(4)); counts[i] > 0 {
-					sums[i] = float64(r.IntN(21)-10) / 10
-					mean := sums[i] / counts[i]
-					want.Count[i], want.Sum[i] = want.Count[i]+1, want.Sum[i]+mean
-					want.Least[i], want.Greatest[i] = min(want.Least[i], mean), max(want.Greatest[i], mean)
-				}
-			}
-			got.Add(sums, counts)
-		}
-		if !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
 }

@@ -47,9 +47,6 @@ func floatsAVX512(dst *float64, steps *int32, n int, first float64, unit float64
 func reduceAVX512(numbers *int32, n int) (least int32, greatest int32, wrapped uint32, upper int32)
 
 //go:noescape
-func meansAVX2(count *float64, sum *float64, least *float64, greatest *float64, sums *float64, counts *float64, n int, one float64)
-
-//go:noescape
 func quantizeAVX512(digits *int64, misses *uint32, values *float64, n int, power float64, limit float64, high float64, low float64, single bool) int
 
 //go:noescape

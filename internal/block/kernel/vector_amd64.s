@@ -936,39 +936,6 @@ group:
 	VZEROUPPER
 	RET
 
-// func meansAVX2(count *float64, sum *float64, least *float64, greatest *float64, sums *float64, counts *float64, n int, one float64)
-// Requires: AVX
-TEXT ·meansAVX2(SB), NOSPLIT, $0-64
-	MOVQ         count+0(FP), AX
-	MOVQ         sum+8(FP), CX
-	MOVQ         least+16(FP), DX
-	MOVQ         greatest+24(FP), BX
-	MOVQ         sums+32(FP), SI
-	MOVQ         counts+40(FP), DI
-	VBROADCASTSD one+56(FP), Y0
-	MOVQ         n+48(FP), R8
-	XORQ         R9, R9
-
-group:
-	VMOVUPS (SI)(R9*8), Y1
-	VDIVPD  (DI)(R9*8), Y1, Y1
-	VMINPD  (DX)(R9*8), Y1, Y3
-	VMOVUPS Y3, (DX)(R9*8)
-	VMAXPD  (BX)(R9*8), Y1, Y3
-	VMOVUPS Y3, (BX)(R9*8)
-	VCMPPD  $0x07, Y1, Y1, Y2
-	VANDPD  Y2, Y1, Y1
-	VADDPD  (CX)(R9*8), Y1, Y3
-	VMOVUPS Y3, (CX)(R9*8)
-	VANDPD  Y0, Y2, Y2
-	VADDPD  (AX)(R9*8), Y2, Y3
-	VMOVUPS Y3, (AX)(R9*8)
-	ADDQ    $0x04, R9
-	CMPQ    R9, R8
-	JL      group
-	VZEROUPPER
-	RET
-
 // func quantizeAVX512(digits *int64, misses *uint32, values *float64, n int, power float64, limit float64, high float64, low float64, single bool) int
 // Requires: AVX, AVX512DQ, AVX512F, POPCNT
 TEXT ·quantizeAVX512(SB), NOSPLIT, $0-80

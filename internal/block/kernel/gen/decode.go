@@ -280,28 +280,3 @@ func (v isa) reduce() {
 	Store(v.foldLanes(upper, VPADDD), Return("upper"))
 	finish()
 }
-
-// means leans on an empty bucket's mean being NaN, which VMINPD and VMAXPD pass over in their first source.
-func (v isa) means() {
-	v.function("means", "func(count, sum, least, greatest, sums, counts *float64, n int, one float64)")
-	count, sum, least, greatest := argument("count"), argument("sum"), argument("least"), argument("greatest")
-	sums, counts, one := argument("sums"), argument("counts"), v.splat64("one")
-	const ordered = 7
-	loop("group", argument("n"), v.lanes/2, func(i GPVirtual) {
-		mean, present, x := v.full(), v.full(), v.full()
-		include := func(column Register, combine func(...Op), part VecVirtual) {
-			combine(at(column, i, 8), part, x)
-			VMOVUPS(x, at(column, i, 8))
-		}
-		VMOVUPS(at(sums, i, 8), mean)
-		VDIVPD(at(counts, i, 8), mean, mean)
-		include(least, VMINPD, mean)
-		include(greatest, VMAXPD, mean)
-		VCMPPD(U8(ordered), mean, mean, present)
-		VANDPD(present, mean, mean)
-		include(sum, VADDPD, mean)
-		VANDPD(one, present, present)
-		include(count, VADDPD, present)
-	})
-	finish()
-}

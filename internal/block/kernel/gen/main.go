@@ -32,7 +32,6 @@ func main() {
 		v.floats()
 		v.reduce()
 	}
-	avx2.means()
 	avx512.quantize()
 	avx512.narrow()
 	avx512.differences()
