@@ -52,6 +52,11 @@ it nothing. `meterline write` still takes them: it stamps once, its own retries 
 We first put the parser's test into `Batch.Add` for everyone. But `precision=s` with timestamp 1 is 10^9 ns, which then "looks like
 seconds". Only whoever knows the unit can judge, so the parser and `import` set `TrustTimes`, and share the test in `keys.LikelyUnit`.
 
+The new checks are all off the parser's fast paths. `BenchmarkParse`, best of 12 alternating runs on one core of a busy machine, in ns a point
+before and after: plain 62.6 and 62.2, escaped 59.3 and 61.9, no two alike 174 and 177, through the library 696 and 712. Repeats differ by more than that.
+
+A write's parameters first shared the reads' checker. When that began to refuse empty values, so did writes, and Telegraf sends `org=&bucket=`. A test now holds it.
+
 ## Where a setting lives
 
 | option | verdict |
@@ -64,7 +69,7 @@ A gateway reads it only when a write names a bucket, at most once in 5 s, or onc
 
 A new cluster with an empty list would be safest, but would turn away Telegraf's version 1 output, which always sends `db=telegraf`. So it takes
 the first name. Points have no compare-and-set, and two gateways may be first at once. Each therefore writes a proposal and then reads all
-proposals, and only one that finds itself alone adopts its name. If two cross, both are refused until an admin chooses. What remains:
+proposals, and a name is adopted only by a gateway that finds it alone. If two cross, both are refused until an admin chooses. What remains:
 the first name shares its readings with writes that have no name, and `org` is not checked.
 
 Telegraf, built from its source, kept the batch on our 503 with both outputs. Its version 2 output logs only the status, so the node logs the name.
