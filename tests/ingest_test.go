@@ -213,6 +213,21 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 	check(t, expect(c.logged(`act=set token=admin-`) > 0, "the change was not logged"))
 }
 
+// A mark of loss is lifted only after the data has been sent again, so it must not stop any write.
+func TestLostDataCanBeSentAgainWithABucketAndNoFeeder(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.nodes[0].postTo("raw", copyLines("1", "9@0=1")).is(http.StatusNoContent))
+	lost := without(c.nodes, c.settle()[0].keepers[:2]...)
+	destroy(lost...)
+	start(lost...)
+	c.awaitProblem("--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name).is(0))
+	c.awaitProblem("PARTIAL")
+	eventually(t, "the write", func() error { return lost[0].postTo("raw", copyLines("1", "@0=2")).is(http.StatusNoContent) })
+	check(t, c.command("loss", "resent", "--all").is(0))
+	c.wantCopies("1", "9@0=2")
+}
+
 // tryToSetWithAWriteToken sends a setting's entry as if it were an ordinary point.
 func (c *cluster) tryToSetWithAWriteToken() {
 	security, err := auth.ForClient(filepath.Join(c.secrets, "write"), "", nil)
