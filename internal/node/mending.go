@@ -25,7 +25,8 @@ func StartMending(repair *replica.Repair) *Mending {
 
 // Request returns the encoded protocol.CopyRequest for what is left.
 func (m *Mending) Request() []byte {
-	request := protocol.CopyRequest{Span: keys.Span{Start: m.next, End: m.hole.Span.End}, Since: m.hole.Since, Through: m.hole.Through}
+	need := m.filler.Need()
+	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: need.Retired, Applied: need.Applied}
 	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
 	return encoded
 }

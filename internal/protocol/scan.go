@@ -36,6 +36,8 @@ type ScanRequest struct {
 type CopyRequest struct {
 	Span           keys.Span
 	Since, Through uint64
+	// The keeper must have applied the log through Retired, and no deletion after Applied. See store.Need.
+	Retired, Applied uint64
 }
 
 // ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest

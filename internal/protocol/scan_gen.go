@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -27,6 +27,8 @@ func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendUint64(o, z.Retired)
+	o = msgp.AppendUint64(o, z.Applied)
 	return
 }
 
@@ -38,8 +40,8 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -57,13 +59,23 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Through")
 		return
 	}
+	z.Retired, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retired")
+		return
+	}
+	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -10,10 +10,22 @@ import (
 	"golang.org/x/time/rate"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/lineage"
 	"meterline/internal/node"
+	"meterline/internal/replica"
+	"meterline/internal/store"
 	"meterline/internal/transport"
+	"meterline/internal/vfs"
 )
+
+func newMending(t *testing.T) *node.Mending {
+	stores, err := store.Open(vfs.NewMemory(), "points", store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return node.StartMending(&replica.Repair{Store: stores.Create(1, keys.Everything)})
+}
 
 // A paused machine's kernel still accepts connections, so nothing but the watchdog ends the copy.
 func TestCopyGivesUpOnASourceThatSaysNothing(t *testing.T) {
@@ -33,7 +45,7 @@ func TestCopyGivesUpOnASourceThatSaysNothing(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*copyPatience)
 	defer cancel()
-	err = r.copyFrom(ctx, cluster.Node{Addr: listener.Addr().String()}, new(node.Mending), rate.NewLimiter(rate.Inf, 1))
+	err = r.copyFrom(ctx, cluster.Node{Addr: listener.Addr().String()}, newMending(t), rate.NewLimiter(rate.Inf, 1))
 	if err == nil || ctx.Err() != nil {
 		t.Fatalf("the copy ended with %v, and the test's own time limit with %v", err, ctx.Err())
 	}
@@ -59,7 +71,7 @@ func TestHistoryIsNotCopiedFromAnotherCluster(t *testing.T) {
 
 	r := &runner{server: &server{pool: transport.NewPool(member("ours"))}}
 	defer r.pool.Close()
-	err = r.copyFrom(t.Context(), cluster.Node{Addr: listener.Addr().String()}, new(node.Mending), nil)
+	err = r.copyFrom(t.Context(), cluster.Node{Addr: listener.Addr().String()}, newMending(t), nil)
 	if !errors.Is(err, transport.ErrForeign) || !errors.Is(err, transport.ErrNotSent) {
 		t.Errorf("got %v", err)
 	}

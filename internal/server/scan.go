@@ -80,6 +80,7 @@ func (r *runner) stream(turn *admission.Turn, job admission.Job, reply *transpor
 	frames := r.node.NewFrames()
 	defer frames.Close()
 	err := open(frames)
+	frames.SetWaiter(turn.Aside)
 	// Nobody tells a node that a caller has gone, so a reply is bounded in time as well as in size.
 	for began, last := r.clock(), false; err == nil && !last; {
 		made := r.clock()

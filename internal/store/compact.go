@@ -14,6 +14,7 @@ const runCost = 64
 type compaction struct {
 	store  *Store
 	epoch  uint64
+	asOf   uint64
 	reader reader
 	packer *packer
 }
@@ -61,8 +62,8 @@ func (e *Engine) nextCompaction() *compaction {
 		if !e.hasRoomFor(inputs) {
 			continue
 		}
-		c := &compaction{store: s, epoch: v.epoch, packer: e.newPacker(v.clock)}
-		c.reader.engine, c.reader.sel = e, keys.All(keys.Everything)
+		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(v.clock)}
+		c.reader.engine, c.reader.sel, c.reader.deletions = e, keys.All(keys.Everything), v.deletions
 		if slices.ContainsFunc(inputs, func(l *layer) bool { return !c.reader.hold(l) }) {
 			c.reader.close()
 			continue
@@ -132,7 +133,7 @@ func (c *compaction) complete(e *Engine) error {
 	for _, l := range inputs {
 		writes.Since = min(writes.Since, l.since)
 	}
-	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes)...)
+	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes, c.asOf)...)
 	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool { return slices.Contains(inputs, l) })
 	c.store.change(v)
 	return nil

@@ -37,7 +37,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 			for _, side := range around(damage.Span) {
 				v.layers = appendClipped(v.layers, l, side)
 			}
-			v.addDoubted(l.file, Hole{l.span.Intersect(damage.Span), l.since, l.through})
+			v.addDoubted(l.file, Hole{l.span.Intersect(damage.Span), l.since, l.through}, l.asOf)
 		}
 		s.change(v)
 	}
@@ -48,11 +48,12 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 type doubted struct {
 	file *file
 	Hole
+	asOf uint64
 }
 
-func (v *view) addDoubted(f *file, writes Hole) {
+func (v *view) addDoubted(f *file, writes Hole, asOf uint64) {
 	f.suspect.Store(true)
-	v.doubted = append(v.doubted, doubted{f, writes})
+	v.doubted = append(v.doubted, doubted{f, writes, asOf})
 	v.whole = false
 	v.epoch++
 }
@@ -83,7 +84,7 @@ func (e *Engine) reread(d doubted) (damaged keys.Span, ok bool) {
 	}
 	r := reader{engine: e, sel: keys.All(d.Span)}
 	defer r.close()
-	r.hold(fileLayer(f, d.Since, d.Through))
+	r.hold(fileLayer(f, d.Since, d.Through, d.asOf))
 	err = r.guard(func() error {
 		for spent := 0; spent < recheckPoints; {
 			next := r.runs.Next()
@@ -111,10 +112,10 @@ func (s *Store) takeBack(d doubted, damaged keys.Span) {
 	}
 	v.doubted = slices.Delete(v.doubted, at, at+1)
 	for _, side := range around(damaged) {
-		v.insert(layersOf([]*file{d.file}, d.within(side)), d.Through)
+		v.insert(layersOf([]*file{d.file}, d.within(side), d.asOf), d.Through)
 	}
 	if rest := d.within(damaged); !rest.Span.Empty() {
-		v.doubted = append(v.doubted, doubted{d.file, rest})
+		v.doubted = append(v.doubted, doubted{d.file, rest, d.asOf})
 	}
 	s.change(v)
 	s.engine.signal()

@@ -126,9 +126,6 @@ func (e *Engine) drop(id cluster.RangeID) {
 	old := s.view.Load()
 	e.headBytes.Add(-old.head.Bytes())
 	s.change(&view{span: old.span, head: e.newHead(), epoch: old.epoch + 1, dropped: true})
-	for _, other := range stores {
-		other.tidy.Store(false) // it may now be the last user of a shared file
-	}
 }
 
 // Wake is signalled when Flush has something to do.

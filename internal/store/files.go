@@ -33,8 +33,8 @@ type file struct {
 	// holders counts the layers of live and saved views, scans and writers that
 	// need the file. Once it is zero it stays zero, and the file is deleted.
 	holders atomic.Int32
-	// used is the bytes that live layers claim.
-	used atomic.Int64
+	// tainted says that it may hold deleted points.
+	tainted atomic.Bool
 	// waste is what scans have spent on this file, in points decoded, that a merge would have saved.
 	waste atomic.Int64
 	// frail says that the file's name or root is gone from the disk, so that it
@@ -63,6 +63,7 @@ type fileSet struct {
 	mu      sync.Mutex // taken before any file's
 	open    []*file    // in order of eviction
 	garbage []*file
+	all     map[*file]bool // that are on the disk
 }
 
 func (s *fileSet) name(number uint64) string {
@@ -86,6 +87,9 @@ func (s *fileSet) adopt(number uint64, index *segment.Index) *file {
 func (s *fileSet) unread(number uint64, sum uint32) *file {
 	f := &file{set: s, number: number, sum: sum}
 	f.holders.Store(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all[f] = true
 	return f
 }
 
@@ -243,6 +247,9 @@ func (s *fileSet) sweep() (swept bool, err error) {
 		if failure := s.dispose(f.number, f.suspect.Load()); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
+		s.mu.Lock()
+		delete(s.all, f)
+		s.mu.Unlock()
 	}
 	return len(garbage) > 0, err
 }

@@ -14,11 +14,20 @@ import (
 // ErrHoleGone reports that a Filler's hole was filled by another, or left the store.
 var ErrHoleGone = errors.New("the hole being filled is no longer there")
 
+// Need is a hole, and what else a keeper must know to say whether it can fill it. A copy carries no
+// deletions. One from before a deletion that the asker has retired would bring its points back. One from
+// after a deletion that the asker has yet to apply would lack corrections, and uncover what they replaced.
+type Need struct {
+	Hole
+	Retired, Applied uint64
+}
+
 // Filler closes a hole with history from another keeper's ScanForCopy. One
 // goroutine uses it, and it waits for the disk.
 type Filler struct {
-	store *Store
-	hole  Hole
+	store   *Store
+	hole    Hole
+	retired uint64 // at its start
 	// buffer holds the history of pending, which is not yet in files.
 	buffer  *head.Head
 	pending keys.Span
@@ -29,7 +38,12 @@ type Filler struct {
 // Fill starts to fill h from its first key. The history goes under all that
 // was applied after h.Through, and over all that was applied before.
 func (s *Store) Fill(h Hole) *Filler {
-	return &Filler{store: s, hole: h, buffer: s.engine.newHead(), pending: keys.Span{Start: h.Span.Start, End: h.Span.Start}}
+	return &Filler{store: s, hole: h, retired: s.view.Load().retired, buffer: s.engine.newHead(), pending: keys.Span{Start: h.Span.Start, End: h.Span.Start}}
+}
+
+// Need returns what to ask another keeper for next.
+func (f *Filler) Need() Need {
+	return Need{f.hole.within(around(f.pending)[1]), f.retired, f.store.through.Load()}
 }
 
 // Add takes the chunk that answers for covered, which must start where the
@@ -114,11 +128,11 @@ func (f *Filler) install(filled Hole, files []*file) error {
 	s.engine.mu.Lock()
 	defer s.engine.mu.Unlock()
 	v := s.view.Load().edit()
-	if !v.lacks(filled) {
+	if !v.lacks(filled) || v.retired != f.retired {
 		return ErrHoleGone
 	}
 	filled.Span = filled.Span.Intersect(v.span)
-	v.insert(layersOf(files, filled), filled.Through)
+	v.insert(layersOf(files, filled, filled.Through), filled.Through)
 	v.closeHoles(filled)
 	v.clock = v.clock.after(f.buffer)
 	s.change(v)

@@ -103,17 +103,17 @@ func (e *Engine) replaceHead(h *head.Head, files []*file) {
 		}
 		v := s.view.Load().edit()
 		frozen := v.layers[at]
-		v.layers = slices.Replace(v.layers, at, at+1, layersOf(files, Hole{frozen.span, frozen.since, frozen.through})...)
+		v.layers = slices.Replace(v.layers, at, at+1, layersOf(files, Hole{frozen.span, frozen.since, frozen.through}, frozen.asOf)...)
 		v.clock = v.clock.after(h)
 		s.change(v)
 	}
 }
 
 // layersOf returns the layers of new files that answer for the given keys and indexes.
-func layersOf(files []*file, writes Hole) []*layer {
+func layersOf(files []*file, writes Hole, asOf uint64) []*layer {
 	var layers []*layer
 	for _, f := range files {
-		layers = appendClipped(layers, fileLayer(f, writes.Since, writes.Through), writes.Span)
+		layers = appendClipped(layers, fileLayer(f, writes.Since, writes.Through, asOf), writes.Span)
 	}
 	return layers
 }

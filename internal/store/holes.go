@@ -87,7 +87,7 @@ func (v *view) cutHoles(keep func(Hole) []keys.Span) {
 	}
 	for _, d := range wasDoubted {
 		for _, part := range parts(d.Hole) {
-			v.doubted = append(v.doubted, doubted{d.file, part})
+			v.doubted = append(v.doubted, doubted{d.file, part, d.asOf})
 		}
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 	"weak"
@@ -16,7 +17,7 @@ import (
 // the layers with later writes, and later times in the others.
 //
 // Writes only ever add or replace points. Whatever takes one away must raise the
-// view's epoch, which retires the store's roll calls.
+// view's epoch or lastDeletion, which retires the store's roll calls.
 
 // calling is a roll call that a scan is making, and the one that it began from.
 type calling struct {
@@ -31,7 +32,7 @@ func (sc *Scan) useRollCall() {
 	if r.newestOnly = true; r.sel.From != keys.MinTime || keys.OneMeter(r.sel.Span) {
 		return
 	}
-	key := rollCallKey{store: weak.Make(sc.store), epoch: sc.view.epoch}
+	key := rollCallKey{store: weak.Make(sc.store), epoch: sc.view.epoch, lastDeletion: sc.view.lastDeletion}
 	for _, channel := range r.sel.Channels {
 		key.channels += channel + "\x00"
 	}
@@ -70,7 +71,7 @@ func (c *rollCall) among(layers []*layer, live *layer, sel keys.Selection) (kept
 		}
 		releaseLayers(layers[:1])
 	}
-	return append(append(kept, &layer{rollCall: c, span: called}), layers...)
+	return append(append(kept, &layer{rollCall: c, span: called, asOf: math.MaxUint64}), layers...)
 }
 
 // add takes the scan's next piece.

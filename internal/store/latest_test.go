@@ -66,6 +66,10 @@ func TestLatestFollowsLateWritesAndCorrections(t *testing.T) {
 				settle(t, r.engine)
 			case 3:
 				r.store.Checkpoint(r.store.through.Load())
+			case 4:
+				if seed%2 == 1 {
+					r.delete(Deletion{Selection: keys.Selection{Span: spans[now%3], From: epoch + 2*(now-now%7)*second, To: keys.MaxTime}})
+				}
 			}
 			sel := keys.All(spans[rng.IntN(len(spans))])
 			sel.To = epoch + 2*(now+1-rng.Int64N(2)*rng.Int64N(9))*second

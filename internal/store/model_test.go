@@ -43,6 +43,14 @@ func (m model) apply(points []point) {
 	}
 }
 
+func (m model) delete(deletions []Deletion) {
+	for _, d := range deletions {
+		for _, p := range m.selected(d.Selection) {
+			delete(m, p.key)
+		}
+	}
+}
+
 func (m model) selected(sel keys.Selection) []point {
 	var points []point
 	for _, key := range slices.SortedFunc(maps.Keys(m), keys.Key.Compare) {
@@ -177,12 +185,12 @@ func settle(t tester, e *Engine) {
 
 // copyHole fills a hole from another engine, with at most maxPieces pieces.
 func copyHole(s *Store, h Hole, from *Engine, maxPieces int) error {
-	sc, err := from.ScanForCopy(h.Span, h.Since, h.Through)
+	f := s.Fill(h)
+	sc, err := from.ScanForCopy(f.Need())
 	if err != nil {
 		return err
 	}
 	defer sc.Close()
-	f := s.Fill(h)
 	for last := false; !last && maxPieces > 0 && err == nil; maxPieces-- {
 		var piece Piece
 		if piece, err = sc.Next(); err == nil {

@@ -35,7 +35,7 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
-	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal}
+	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal, all: map[*file]bool{}}
 	e.stores.Store(new([]*Store))
 	names, err := e.files.list()
 	if err != nil {
@@ -94,6 +94,10 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 	v := &view{
 		span: record.Span, head: e.newHead(), clock: clock{record.Clock, record.Voters},
 		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
+		lastDeletion: record.LastDeletion, retired: record.Retired,
+	}
+	for _, d := range record.Deletions {
+		v.deletions = append(v.deletions, new(Deletion(d)))
 	}
 	for _, h := range record.Holes {
 		v.missing = append(v.missing, Hole(h))
@@ -113,13 +117,13 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 			loaded[l.File] = f
 		}
 		if f.index == nil || i >= len(record.Layers) {
-			v.addDoubted(f, Hole{l.Span, l.Since, l.Through})
+			v.addDoubted(f, Hole{l.Span, l.Since, l.Through}, l.AsOf)
 		} else {
-			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through), l.Span)
+			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through, l.AsOf), l.Span)
 		}
 	}
-	s := e.add(record.ID, v)
 	v.hold()
-	s.saved = v.files()
+	saved := v.files()
+	e.add(record.ID, v).saved = saved
 	return nil
 }

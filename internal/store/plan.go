@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"slices"
+
+	"meterline/internal/keys"
 )
 
 const (
@@ -102,7 +104,7 @@ func (g group) choose(e *Engine, v *view) []*layer {
 		return g.layers[len(g.layers)-busyFanIn:]
 	}
 	for i, l := range g.layers {
-		if l.file.frail.Load() || l.file.partlyDead() {
+		if l.file.frail.Load() || v.needsPurge(l) || e.partlyDead(l) {
 			return g.layers[i : i+1]
 		}
 	}
@@ -126,8 +128,36 @@ func (g group) busy(e *Engine, v *view) bool {
 	return true
 }
 
-// partlyDead reports whether splits have left over a tenth of the file to no store on this machine.
-func (f *file) partlyDead() bool { return 10*f.used.Load() < 9*f.index.Size }
+// partlyDead reports whether l's file has keys that no store on this machine uses. A deletion would never reach those.
+func (e *Engine) partlyDead(l *layer) bool {
+	if !l.clipped() {
+		return false
+	}
+	var used []keys.Span
+	for _, s := range e.Stores() {
+		v := s.view.Load()
+		for _, other := range v.layers {
+			if other.file == l.file {
+				used = append(used, other.span)
+			}
+		}
+		for _, d := range v.doubted {
+			if d.file == l.file {
+				used = append(used, d.Span)
+			}
+		}
+	}
+	slices.SortFunc(used, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	rest := l.file.index.Span
+	for _, span := range used {
+		if span.Contains(rest.Start) {
+			rest.Start = span.End
+		}
+	}
+	return !rest.Empty()
+}
+
+func (l *layer) clipped() bool { return l.file != nil && l.span != l.file.index.Span }
 
 // chargeWaste notes what a scan spent on merging, so that compaction goes where it is needed.
 func (s *Store) chargeWaste(r *reader) {

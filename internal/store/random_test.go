@@ -20,6 +20,7 @@ import (
 // entry is one entry of a range's log.
 type entry struct {
 	points     []point
+	deletions  []Deletion
 	checkpoint bool
 	right      cluster.RangeID // of a split
 	span       keys.Span       // of the range, after this entry
@@ -35,13 +36,14 @@ type keeper struct {
 
 // world is the logs of some ranges, and keepers that must all agree with them.
 type world struct {
-	t       *testing.T
-	rng     *rand.Rand
-	options Options
-	logs    [][]entry // by range id; a right half's log starts as a copy of its parent's
-	keepers []*keeper
-	now     int64
-	written int
+	t        *testing.T
+	rng      *rand.Rand
+	options  Options
+	logs     [][]entry // by range id; a right half's log starts as a copy of its parent's
+	keepers  []*keeper
+	now      int64
+	written  int
+	deleting bool
 }
 
 const storeDir = "points"
@@ -117,6 +119,32 @@ func (w *world) randomPoints(span keys.Span) []point {
 	return points
 }
 
+func (w *world) randomDeletion(index uint64) Deletion {
+	d := Deletion{Selection: w.randomSelection(keys.Everything), Index: index}
+	if w.rng.IntN(3) == 0 {
+		d.Selection, d.Lazy = keys.Selection{Span: keys.Everything, From: keys.MinTime, To: w.randomTime()}, true
+	}
+	return d
+}
+
+func (w *world) skip(s *Store, index uint64) {
+	var missed []Deletion
+	for _, e := range w.logs[s.id][:index+1] {
+		missed = append(missed, e.deletions...)
+	}
+	s.Skip(index, w.logs[s.id][index].span, missed...)
+}
+
+// lacksDeletion reports whether another keeper may have applied a deletion to s's keys that s has not.
+func (w *world) lacksDeletion(s *Store) bool {
+	status := s.Status()
+	return slices.ContainsFunc(w.logs, func(log []entry) bool {
+		return slices.ContainsFunc(log[min(int(status.Through)+1, len(log)):], func(e entry) bool {
+			return e.deletions != nil && e.span.Overlaps(status.Span)
+		})
+	})
+}
+
 func (w *world) randomRange() cluster.RangeID   { return cluster.RangeID(1 + w.rng.IntN(len(w.logs)-1)) }
 func (w *world) last(id cluster.RangeID) uint64 { return uint64(len(w.logs[id]) - 1) }
 
@@ -128,6 +156,10 @@ func (w *world) commit() {
 		e.right = cluster.RangeID(len(w.logs))
 		w.logs = append(w.logs, append(slices.Clone(w.logs[id]), entry{span: keys.Span{Start: key, End: e.span.End}}))
 		e.span.End = key
+	case w.deleting && roll > 36:
+		for range 1 + roll%2 {
+			e.deletions = append(e.deletions, w.randomDeletion(w.last(id)+1))
+		}
 	case roll < 14:
 		e.checkpoint = true
 		w.now += []int64{0, 0, 0, 1, 1, 30}[w.rng.IntN(6)] * hour
@@ -148,6 +180,8 @@ func (w *world) follow(k *keeper, id cluster.RangeID, n int) {
 		switch e := w.logs[id][index]; {
 		case e.right != 0:
 			s.Split(index, e.span.End, e.right)
+		case e.deletions != nil:
+			s.Delete(index, e.deletions...)
 		case e.checkpoint:
 			s.Checkpoint(index)
 		case len(e.points) > 0:
@@ -173,6 +207,7 @@ func (w *world) check(k *keeper, s *Store, sel keys.Selection) {
 	then, later := model{}, map[point]bool{}
 	for _, e := range w.logs[s.id][:status.Through+1] {
 		then.apply(e.points)
+		then.delete(e.deletions)
 	}
 	if k == w.keepers[0] {
 		expectPoints(w.t, got, then.selected(sel))
@@ -277,7 +312,7 @@ func (w *world) fill(k *keeper, s *Store, from *keeper, maxPieces int) error {
 		return nil
 	}
 	err := copyHole(s, holes[w.rng.IntN(len(holes))], from.engine, maxPieces)
-	if from != w.keepers[0] && (errors.Is(err, ErrHole) || errors.Is(err, ErrNotCovered)) {
+	if (from != w.keepers[0] || w.lacksDeletion(s)) && (errors.Is(err, ErrHole) || errors.Is(err, ErrNotCovered)) {
 		return nil
 	}
 	return err
@@ -290,10 +325,13 @@ func (w *world) fillWhileChanging(k *keeper, s *Store, crashOneIn int) {
 		return
 	}
 	h, engine := holes[0], k.engine
-	sc, err := w.keepers[0].engine.ScanForCopy(h.Span, h.Since, h.Through)
+	f := s.Fill(h)
+	sc, err := w.keepers[0].engine.ScanForCopy(f.Need())
+	if w.lacksDeletion(s) && errors.Is(err, ErrHole) {
+		return
+	}
 	must(w.t, err)
 	defer sc.Close()
-	f := s.Fill(h)
 	for last := false; !last && err == nil; {
 		piece, scanErr := sc.Next()
 		must(w.t, scanErr)
@@ -352,7 +390,7 @@ func (w *world) step(crashOneIn int) {
 	case roll < 56:
 		background(k.engine.Scrub)
 	case s == nil:
-		k.engine.Create(id, w.logs[id][w.last(id)].span).Skip(w.last(id), keys.Everything)
+		w.skip(k.engine.Create(id, w.logs[id][w.last(id)].span), w.last(id))
 	case roll < 64:
 		w.check(k, s, w.randomSelection(s.Status().Span))
 	case roll < 66:
@@ -366,7 +404,7 @@ func (w *world) step(crashOneIn int) {
 	case roll < 77:
 		if through := s.Status().Through; through < w.last(id) {
 			index := through + 1 + w.rng.Uint64N(w.last(id)-through)
-			s.Skip(index, w.logs[id][index].span)
+			w.skip(s, index)
 		}
 	case roll < 90:
 		w.withCrashes(k, crashOneIn, func() error { return w.fill(k, s, w.keepers[w.rng.IntN(3)], 1+w.rng.IntN(40)) })
@@ -405,7 +443,7 @@ func (w *world) heal() {
 		k.disk.SetCapacity(1 << 40)
 		for id := cluster.RangeID(1); int(id) < len(w.logs); id++ {
 			if k.engine.Store(id) == nil {
-				k.engine.Create(id, w.logs[id][w.last(id)].span).Skip(w.last(id), keys.Everything)
+				w.skip(k.engine.Create(id, w.logs[id][w.last(id)].span), w.last(id))
 			}
 			w.follow(k, id, math.MaxInt)
 		}
@@ -423,6 +461,9 @@ func (w *world) heal() {
 				w.t.Fatalf("%s is not whole: %+v", s.id, s.Status())
 			}
 			w.checkAll(k, s)
+			if s.Status().Purging != 0 || k.engine.TaintedFiles() > 0 {
+				w.t.Fatalf("%s has not been purged: %+v", s.id, s.Status())
+			}
 			for _, l := range s.view.Load().layers {
 				used[l.file.number] = true
 			}
@@ -436,7 +477,7 @@ func (w *world) heal() {
 }
 
 // runWorlds tries some seeds, or as many as $METERLINE_STORE_SEEDS says.
-func runWorlds(t *testing.T, seeds, steps, crashOneIn int) {
+func runWorlds(t *testing.T, seeds, steps, crashOneIn int, deleting bool) {
 	if n, err := strconv.Atoi(os.Getenv("METERLINE_STORE_SEEDS")); err == nil {
 		seeds = n
 	}
@@ -444,6 +485,7 @@ func runWorlds(t *testing.T, seeds, steps, crashOneIn int) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, uint64(seed))
+			w.deleting = deleting
 			for range steps {
 				w.step(crashOneIn)
 			}
@@ -452,6 +494,8 @@ func runWorlds(t *testing.T, seeds, steps, crashOneIn int) {
 	}
 }
 
-func TestRandomOperationsAgreeWithTheLog(t *testing.T) { runWorlds(t, 30, 800, 200) }
+func TestRandomOperationsAgreeWithTheLog(t *testing.T) { runWorlds(t, 30, 800, 200, false) }
 
-func TestCrashAtEveryDiskStep(t *testing.T) { runWorlds(t, 8, 150, 1) }
+func TestCrashAtEveryDiskStep(t *testing.T) { runWorlds(t, 8, 150, 1, false) }
+
+func TestRandomOperationsWithDeletionsAgreeWithTheLog(t *testing.T) { runWorlds(t, 30, 800, 100, true) }

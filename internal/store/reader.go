@@ -18,10 +18,11 @@ var errFault = errors.New("a segment file failed or changed while it was being r
 
 // reader merges some layers over a selection. It can be used again after close.
 type reader struct {
-	engine *Engine
-	sel    keys.Selection
-	layers []*layer // held; lowest precedence first
-	live   layer
+	engine    *Engine
+	sel       keys.Selection
+	layers    []*layer // held; lowest precedence first
+	live      layer
+	deletions []*Deletion
 
 	started bool
 	// unpaused holds until the next guard.
@@ -115,7 +116,7 @@ func (r *reader) start() error {
 		if err != nil {
 			return err
 		}
-		r.inputs = append(r.inputs, run.Clip(cursor, sel.Span))
+		r.inputs = append(r.inputs, run.Clip(run.Except(cursor, hidden(r.deletions, l, &sel)), sel.Span))
 	}
 	for i := range r.segments {
 		r.segments[i].WantTables()
@@ -145,7 +146,8 @@ func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, er
 		cursor := r.heads[r.nHeads]
 		r.nHeads++
 		cursor.Reset(l.head, sel)
-		cursor.Newest, cursor.Encode = r.newestOnly, !r.newestOnly
+		// The newest point may be a deleted one.
+		cursor.Newest, cursor.Encode = r.newestOnly && len(hidden(r.deletions, l, &sel)) == 0, !r.newestOnly
 		return cursor, nil
 	}
 	data, handle, err := r.borrow(l.file)
@@ -208,7 +210,7 @@ func (r *reader) close() {
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}
-	r.engine, r.live, r.runs, r.nHeads = nil, layer{}, nil, 0
+	r.engine, r.live, r.deletions, r.runs, r.nHeads = nil, layer{}, nil, nil, 0
 	r.started, r.skipping, r.unpaused, r.hoursFirst, r.newestOnly = false, false, false, false, false
 }
 

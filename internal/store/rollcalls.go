@@ -44,9 +44,9 @@ func (c *rollCall) reach(span keys.Span) keys.Key {
 }
 
 type rollCallKey struct {
-	store    weak.Pointer[Store]
-	epoch    uint64
-	channels string
+	store               weak.Pointer[Store]
+	epoch, lastDeletion uint64
+	channels            string
 }
 
 // rollCalls has two generations, so that those in use stay and the rest fade.

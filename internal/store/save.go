@@ -34,7 +34,7 @@ func (e *Engine) save() (bool, error) {
 }
 
 // takeSavable takes the dirty stores, but for those that wait for a flush to
-// complete a split or skip, and those tied to them.
+// complete a split, skip or deletion, and those tied to them.
 func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -78,16 +78,19 @@ func editOf(saves []pendingSave) *manifest.Edit {
 			edit.Dropped = append(edit.Dropped, p.store.id)
 			continue
 		}
-		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters}
+		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters, LastDeletion: v.lastDeletion, Retired: v.retired}
+		for _, d := range v.deletions {
+			record.Deletions = append(record.Deletions, manifest.Deletion(*d))
+		}
 		for _, l := range v.layers {
 			if l.file != nil {
 				record.Layers = append(record.Layers, manifest.Layer{
-					File: l.file.number, Sum: l.file.sum, Span: l.span, Since: l.since, Through: l.through,
+					File: l.file.number, Sum: l.file.sum, Span: l.span, Since: l.since, Through: l.through, AsOf: l.asOf,
 				})
 			}
 		}
 		for _, d := range v.doubted {
-			record.Doubted = append(record.Doubted, manifest.Layer{File: d.file.number, Sum: d.file.sum, Span: d.Span, Since: d.Since, Through: d.Through})
+			record.Doubted = append(record.Doubted, manifest.Layer{File: d.file.number, Sum: d.file.sum, Span: d.Span, Since: d.Since, Through: d.Through, AsOf: d.asOf})
 		}
 		for _, h := range v.missing {
 			record.Holes = append(record.Holes, manifest.Hole(h))

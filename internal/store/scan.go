@@ -79,15 +79,15 @@ func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
 // ScanForCopy starts a read of all that another keeper needs for a hole: every
 // key in span written in (since, through], with its value then or a later one.
 // The scan ends early where the store that holds span.Start ends, or lacks some of those writes.
-func (e *Engine) ScanForCopy(span keys.Span, since, through uint64) (*Scan, error) {
-	failure := ErrNotCovered
+func (e *Engine) ScanForCopy(need Need) (*Scan, error) {
+	span, since, through, failure := need.Span, need.Since, need.Through, ErrNotCovered
 	for stores := e.Stores(); len(stores) > 0; {
 		s := stores[0]
 		given := s.through.Load()
 		v := s.view.Load()
-		if !v.dropped && v.span.Contains(span.Start) && given >= through {
+		if !v.dropped && v.span.Contains(span.Start) && given >= max(through, need.Retired) {
 			sound := v.soundPart(span, since, through)
-			if sound.Empty() && !span.Empty() {
+			if sound.Empty() && !span.Empty() || v.lastDeletion > need.Applied {
 				failure = ErrHole
 			} else if sc := s.startScan(v, keys.All(sound), since); sc != nil {
 				sc.store = nil // a copy is not the kind of load that a split relieves
@@ -120,7 +120,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 	m := scanPool.Get().(*scanMemory)
 	sc := &Scan{span: sel.Span, pieceBytes: s.engine.options.PieceBytes, scanMemory: m}
 	r := &m.reader
-	r.engine, r.sel, m.covered = s.engine, sel, sel.Span.Start
+	r.engine, r.sel, r.deletions, m.covered = s.engine, sel, v.deletions, sel.Span.Start
 	for _, l := range v.layers {
 		if (since == 0 || l.through > since) && l.meets(&sel) && !r.hold(l) {
 			sc.Close()
@@ -128,7 +128,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 		}
 	}
 	if v.head.Series() > 0 {
-		r.live = layer{head: v.head, span: v.span}
+		r.live = layer{head: v.head, span: v.span, asOf: v.checkpoint}
 		r.hold(&r.live)
 	}
 	sc.store = s
@@ -137,11 +137,6 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 
 // Span returns the keys that the scan answers for.
 func (sc *Scan) Span() keys.Span { return sc.span }
-
-// Current reports whether the scan is of s, and sees all that one begun now would be sure to.
-func (sc *Scan) Current(s *Store) bool {
-	return sc.store == s && sc.through == s.through.Load() && sc.view == s.view.Load()
-}
 
 // SetWaiter has every wait for the disk run through w.
 func (sc *Scan) SetWaiter(w Waiter) { sc.reader.fetcher.waiter = w }

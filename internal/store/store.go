@@ -36,6 +36,8 @@ type Status struct {
 	Holes []Hole
 	// Whole means no holes, now or after a crash.
 	Whole bool
+	// Purging is the index of the first deletion, other than lazy ones, whose points the store's files may still hold. It is 0 if there is none.
+	Purging uint64
 	// Bytes is on disk, counting its share of shared files. HeadBytes is in memory.
 	Bytes, HeadBytes int64
 	// Series is an estimate.
@@ -51,7 +53,7 @@ func (s *Store) Status() Status {
 	through := s.through.Load()
 	v := s.view.Load()
 	status := Status{
-		Span: v.span, Through: max(through, v.checkpoint), Flushed: v.flushed, Holes: v.holes, Whole: v.whole,
+		Span: v.span, Through: max(through, v.checkpoint), Flushed: v.flushed, Holes: v.holes, Whole: v.whole, Purging: v.purging(),
 		Bytes: v.bytes, HeadBytes: v.head.Bytes(), Series: max(v.series, v.head.Series()),
 	}
 	for _, l := range v.layers {
@@ -64,15 +66,21 @@ func (s *Store) Status() Status {
 
 // publish replaces the view. Engine.mu must be held.
 func (s *Store) publish(v *view) {
+	v.settleDeletions()
 	v.total()
 	v.joinHoles()
 	v.hold()
-	v.claim(1)
-	if old := s.view.Swap(v); old != nil {
-		old.claim(-1)
-		releaseFiles(old.files())
+	old := s.view.Swap(v)
+	if s.tidy.Store(false); old == nil {
+		return
 	}
-	s.tidy.Store(false)
+	releaseFiles(old.files())
+	// It may have let go of its part of a file that others share.
+	if len(old.doubted) > 0 || slices.ContainsFunc(old.layers, (*layer).clipped) {
+		for _, other := range s.engine.Stores() {
+			other.tidy.Store(false)
+		}
+	}
 }
 
 // change publishes a view that has to be saved.
@@ -121,7 +129,7 @@ func (s *Store) restructure(edit func(*view) *view) {
 	}
 	through := s.through.Load()
 	if v.head.Series() > 0 {
-		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through})
+		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through, asOf: v.checkpoint})
 		e.frozen = append(e.frozen, v.head)
 	}
 	v.head, v.checkpoint = v.head.Successor(), through
@@ -150,14 +158,21 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 }
 
 // Skip says that the entries in (Through, index] will never be given. It
-// checkpoints, narrows the store to span, and leaves a hole for them.
-func (s *Store) Skip(index uint64, span keys.Span) {
+// checkpoints, narrows the store to span, and leaves a hole for them. The caller
+// gives every deletion among them, with its Index; to a store that is new, the last is enough.
+// If it no longer knows them all, it must make the store anew.
+func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 	s.restructure(func(v *view) *view {
 		if !span.Covers(v.span) {
 			v = v.narrowed(v.span.Intersect(span), s.engine.newHead())
 		}
 		if index > v.checkpoint && !v.span.Empty() {
 			v.addHole(Hole{v.span, v.checkpoint, index})
+		}
+		for _, d := range missed {
+			if v.checkpoint < d.Index && d.Index <= index {
+				s.addDeletion(v, d)
+			}
 		}
 		v.checkpoint = max(v.checkpoint, index)
 		v.barrier = v.checkpoint

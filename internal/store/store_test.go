@@ -134,24 +134,6 @@ func TestScanOutlivesDropAndThenFreesTheFiles(t *testing.T) {
 	}
 }
 
-func TestScanIsCurrentUntilTheStoreChanges(t *testing.T) {
-	for name, change := range map[string]func(*rig){
-		"write":    func(r *rig) { r.write(feederReadings(1, 1, epoch+hour, epoch+2*hour, 60*second)...) },
-		"drop":     func(r *rig) { r.engine.Drop(1) },
-		"recreate": func(r *rig) { r.store = r.engine.Create(1, keys.Everything) },
-	} {
-		r := newRig(t, Options{})
-		r.write(feederReadings(1, 2, epoch, epoch+hour, 60*second)...)
-		sc, err := r.store.Scan(keys.All(keys.Everything))
-		must(t, err)
-		before := sc.Current(r.store)
-		if change(r); !before || sc.Current(r.store) {
-			t.Errorf("%s: current before %t, and after %t", name, before, sc.Current(r.store))
-		}
-		sc.Close()
-	}
-}
-
 func TestUnregistered(t *testing.T) {
 	r := newRig(t, Options{})
 	r.write(at(seriesKey(1, 1, "kw"), epoch, 1), at(seriesKey(1, 3, "kw"), epoch, 1))
@@ -274,7 +256,7 @@ func TestSplitKeyFollowsLoad(t *testing.T) {
 func TestFillerRefusesBadInput(t *testing.T) {
 	source := newRig(t, Options{})
 	source.write(readings(oneSeries, epoch, epoch+hour, 10*second)...)
-	sc, err := source.engine.ScanForCopy(keys.Everything, 0, source.index)
+	sc, err := source.engine.ScanForCopy(Need{Hole: Hole{keys.Everything, 0, source.index}})
 	must(t, err)
 	defer sc.Close()
 	piece, err := sc.Next()

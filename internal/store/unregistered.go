@@ -35,9 +35,11 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 		switch {
 		case len(unknown.list) == 0:
 		case l.head != nil:
-			unknown.dropKnown(l.head)
+			if !slices.ContainsFunc(v.deletions, func(d *Deletion) bool { return d.endsSeries() && d.hides(l) }) {
+				unknown.dropKnown(l.head)
+			}
 		case straysShare*l.file.index.Series >= int64(v.series):
-			unknown.dropStored(s.engine, l, &m.reader)
+			unknown.dropStored(s.engine, l, v.deletions, &m.reader)
 		}
 	}
 	var positions []uint32
@@ -74,14 +76,14 @@ func (s *strangers) dropKnown(h *head.Head) {
 }
 
 // dropStored makes one pass over a file, so neighbouring pairs share the cost of a page.
-func (s *strangers) dropStored(e *Engine, l *layer, r *reader) {
+func (s *strangers) dropStored(e *Engine, l *layer, deletions []*Deletion, r *reader) {
 	first := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair)+"\xff" > l.span.Start.Series })
 	end := sort.Search(len(s.list), func(i int) bool { return string(s.list[i].pair) > l.span.End.Series })
 	inside := s.list[first:max(first, end)]
 	if !slices.ContainsFunc(inside, func(x stranger) bool { return x.lookups < maxPairLookups }) {
 		return
 	}
-	r.engine = e
+	r.engine, r.deletions = e, deletions
 	r.sel = keys.All(keys.Span{Start: keys.First(string(inside[0].pair)), End: keys.First(string(inside[len(inside)-1].pair) + "\xff")})
 	defer r.close()
 	if !l.meets(&r.sel) || !r.hold(l) {

@@ -26,8 +26,12 @@ type view struct {
 	holes   []Hole
 	clock   clock
 
+	deletions []*Deletion // replaced, never changed
+	// lastDeletion is the index of the latest deletion, and retired that of the latest which is no longer listed.
+	lastDeletion, retired uint64
+
 	checkpoint uint64 // the index at which head began
-	// barrier is the index of the last split or skip. The view cannot be saved
+	// barrier is the index of the last split, skip or deletion. The view cannot be saved
 	// until all heads frozen up to it are in files.
 	barrier uint64
 	// epoch rises when layers are cut or holes are added.
@@ -54,11 +58,13 @@ type layer struct {
 
 	span           keys.Span
 	since, through uint64
-	bytes          int64 // its share of file
+	// asOf is the index through which deletions have been carried out on it.
+	asOf  uint64
+	bytes int64 // its share of file
 }
 
-func fileLayer(f *file, since, through uint64) *layer {
-	return &layer{file: f, times: window{f.index.MinTime, f.index.MaxTime}, span: f.index.Span, since: since, through: through, bytes: f.index.Size}
+func fileLayer(f *file, since, through, asOf uint64) *layer {
+	return &layer{file: f, times: window{f.index.MinTime, f.index.MaxTime}, span: f.index.Span, since: since, through: through, asOf: asOf, bytes: f.index.Size}
 }
 
 // appendClipped appends the part of l inside span, if there is any.
@@ -185,15 +191,6 @@ func (v *view) files() []*file {
 func (v *view) hold() {
 	for _, f := range v.files() {
 		f.holders.Add(1)
-	}
-}
-
-// claim adds v's shares to its files' used bytes, or with sign -1 takes them off.
-func (v *view) claim(sign int64) {
-	for _, l := range v.layers {
-		if l.file != nil {
-			l.file.used.Add(sign * l.bytes)
-		}
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Layer Hole
+//msgp:tuple Hole Deletion
+//msgp:vartuple Layer
 //msgp:limit arrays:1048576
 
 // Edit is one atomic change: first the drops, then the stores.
@@ -28,6 +29,10 @@ type Store struct {
 	Holes   []Hole          `msg:"holes"`
 	// Doubted are layers that could not be read. Each makes a hole too.
 	Doubted []Layer `msg:"doubted,omitempty"`
+
+	Deletions    []Deletion `msg:"deletions,omitempty"`
+	LastDeletion uint64     `msg:"last_deletion,omitempty"`
+	Retired      uint64     `msg:"retired,omitempty"`
 }
 
 // Layer is the part of a segment file that lies in Span. It answers for the
@@ -37,6 +42,15 @@ type Layer struct {
 	Sum            uint32
 	Span           keys.Span
 	Since, Through uint64
+	// AsOf is the index through which deletions have been carried out on it.
+	AsOf uint64
+}
+
+// Deletion hides the selected points in the layers whose AsOf is below Index.
+type Deletion struct {
+	Selection keys.Selection
+	Index     uint64
+	Lazy      bool
 }
 
 // Hole says that the writes with a log index in (Since, Through] are missing in Span.

@@ -14,6 +14,58 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Selection.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendBool(o, z.Lazy)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Selection.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Selection")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.Lazy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lazy")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + z.Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Edit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -184,8 +236,8 @@ func (z *Hole) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.File)
 	o = msgp.AppendUint32(o, z.Sum)
 	o, err = z.Span.MarshalMsg(o)
@@ -195,6 +247,7 @@ func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendUint64(o, z.AsOf)
 	return
 }
 
@@ -206,34 +259,62 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.File, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "File")
-		return
-	}
-	z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sum")
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
+	for zb0001 > 0 {
+		z.File, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AsOf, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AsOf")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -241,7 +322,7 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Layer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -249,12 +330,24 @@ func (z *Layer) Msgsize() (s int) {
 func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Doubted == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Deletions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.LastDeletion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.Retired == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -319,6 +412,32 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "deletions"
+			o = append(o, 0xa9, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
+			for za0004 := range z.Deletions {
+				// array header, size 3
+				o = append(o, 0x93)
+				o, err = z.Deletions[za0004].Selection.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0004, "Selection")
+					return
+				}
+				o = msgp.AppendUint64(o, z.Deletions[za0004].Index)
+				o = msgp.AppendBool(o, z.Deletions[za0004].Lazy)
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "last_deletion"
+			o = append(o, 0xad, 0x6c, 0x61, 0x73, 0x74, 0x5f, 0x64, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, z.LastDeletion)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "retired"
+			o = append(o, 0xa7, 0x72, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Retired)
 		}
 	}
 	return
@@ -461,6 +580,61 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "deletions":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletions")
+				return
+			}
+			if zb0006 > z89264a71limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Deletions) >= int(zb0006) {
+				z.Deletions = (z.Deletions)[:zb0006]
+			} else {
+				z.Deletions = make([]Deletion, zb0006)
+			}
+			for za0004 := range z.Deletions {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0004)
+					return
+				}
+				if zb0007 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+					return
+				}
+				bts, err = z.Deletions[za0004].Selection.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0004, "Selection")
+					return
+				}
+				z.Deletions[za0004].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0004, "Index")
+					return
+				}
+				z.Deletions[za0004].Lazy, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0004, "Lazy")
+					return
+				}
+			}
+		case "last_deletion":
+			z.LastDeletion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastDeletion")
+				return
+			}
+		case "retired":
+			z.Retired, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retired")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -487,5 +661,10 @@ func (z *Store) Msgsize() (s int) {
 	for za0003 := range z.Doubted {
 		s += z.Doubted[za0003].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0004 := range z.Deletions {
+		s += 1 + z.Deletions[za0004].Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	}
+	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size
 	return
 }
