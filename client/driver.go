@@ -84,7 +84,7 @@ func (e event) deliver() {
 
 // step waits until the operation has something to do or interrupt is closed, and then steps it.
 func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
-	if pause := op.Wake() - d.client.now(); pause > 0 && len(d.news) == 0 {
+	if pause := op.Wake() - d.client.now(); pause > 0 && len(d.news) == 0 && d.client.closed.Err() == nil {
 		if d.timer == nil {
 			d.timer = time.NewTimer(pause)
 		} else {
@@ -93,6 +93,7 @@ func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
 		select {
 		case <-d.news:
 		case <-d.timer.C:
+		case <-d.client.closed.Done():
 		case <-interrupt:
 			return
 		}

@@ -113,7 +113,7 @@ const meterPeriod = Memory / 4
 
 func (m *meter) add(now time.Duration, amount float64) {
 	if passed := now/meterPeriod - m.period; passed > 0 {
-		m.period, m.current, m.past = now/meterPeriod, 0, max(m.current, m.past*0.9)
+		m.period, m.current, m.past = now/meterPeriod, 0, max(m.current, m.past*0.7)
 	}
 	m.current += amount
 }

@@ -14,8 +14,9 @@ type Window struct {
 	width float64
 	// out has the tickets that hold places, oldest first.
 	out, express, line list
-	answers            meter
-	// oldUntil is a while after the line was last seen to have used a third of its time.
+	// pace is that of the line.
+	pace meter
+	// oldUntil is a while after the line was last seen to have used a third of its time, or to be hopeless.
 	oldUntil time.Duration
 
 	heardAt, narrowedAt, congestedUntil time.Duration
@@ -71,7 +72,8 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	}
 	w.Advance(now)
 	t.since = now
-	if oldest := w.line.first; oldest != nil && now-oldest.since > (oldest.Deadline-oldest.since)/3 {
+	hopeless := !silent && now+w.pace.timeFor(float64(w.line.size)) > t.Deadline
+	if oldest := w.line.first; oldest != nil && (now-oldest.since > (oldest.Deadline-oldest.since)/3 || hopeless && now-oldest.since > MaxPause) {
 		w.oldUntil = now + Memory
 	}
 	switch {
@@ -82,8 +84,8 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	case *t.Fate == Undecided && w.express.size < int(w.width)/2, *t.Fate == Favoured && w.express.size < 2*int(w.width):
 		*t.Fate = Favoured
 		w.express.push(t)
-	case !silent && now+w.answers.timeFor(float64(w.Waiting())) > t.Deadline:
-		*t.Fate = PassedOver
+	case hopeless:
+		*t.Fate, w.oldUntil = PassedOver, now+Memory
 		return false
 	default:
 		*t.Fate = PassedOver
@@ -95,7 +97,10 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
 	if t.list == &w.out {
-		w.answers.add(now, 1)
+		// With no line, all that is served shows how fast one would move.
+		if w.pace.add(now, 0); w.express.size == 0 {
+			w.pace.add(now, 1)
+		}
 	}
 	if t.list != nil {
 		t.list.remove(t)
@@ -139,10 +144,7 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 		w.congestedUntil = now + Memory
 	}
 	if congested || delay > Late {
-		// While some answers are prompt, the late ones share no queue with the rest.
-		if w.lateShare += (1 - w.lateShare) / 16; (congested || w.lateShare > 0.8) && sentAt > w.narrowedAt {
-			w.narrow(now)
-		}
+		w.Late(now, sentAt, congested)
 		return
 	}
 	w.lateShare, w.overtakenFrom = w.lateShare*15/16, max(w.overtakenFrom, sentAt+1)
@@ -155,6 +157,14 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 		w.width += 2 / w.width
 	}
 	w.Advance(now)
+}
+
+// Late notes that a call sent at sentAt has been held up, or will be.
+func (w *Window) Late(now, sentAt time.Duration, congested bool) {
+	// While some answers are prompt, the late ones share no queue with the rest.
+	if w.lateShare += (1 - w.lateShare) / 16; (congested || w.lateShare > 0.8) && sentAt > w.narrowedAt {
+		w.narrow(now)
+	}
 }
 
 // Refused notes that a call sent at sentAt found its node busy. Its ticket keeps its place.

@@ -27,7 +27,8 @@ type env struct {
 	// deadline is the last time for a write to send. A query has patience in its place.
 	deadline time.Duration
 	entrance entrance
-	admitted bool
+	// passed means that it is known to hold no place at the gate.
+	admitted, passed bool
 	// legs counts those stepped in this step, and legsBefore in the last.
 	legs, legsBefore int
 	trace            Trace

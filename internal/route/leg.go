@@ -57,7 +57,7 @@ type trouble struct {
 	begun bool
 	// since is the reading of env.waited then.
 	since time.Duration
-	// quiet is when the newest call began to owe a frame.
+	// quiet is when the leg last had a frame, or an excuse for having none.
 	quiet time.Duration
 	// held means that the reader was behind at the last step, which excuses silence.
 	held   bool
@@ -180,7 +180,7 @@ func (l *leg) call(at place) {
 	keepers := l.untried(at, buffer[:0])
 	if len(keepers) == 0 {
 		// The route may be stale, so look for a better one while waiting.
-		if len(l.calls) == 0 || l.env.due(l.quiet+l.env.router.silence()/2) && l.unheard() {
+		if len(l.calls) == 0 || l.env.due(l.owedSince()+l.env.router.silence()/2) && l.unheard() {
 			l.locate()
 		}
 		if l.retryAt == 0 {
@@ -203,13 +203,16 @@ func (l *leg) call(at place) {
 	}
 	addr := l.choose(keepers)
 	l.env.trace.Scans++
-	l.tried, l.quiet = append(l.tried, addr), l.env.now
+	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: protocol.MethodScan, Class: l.class()}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest, Bytes: uint32(l.replyBytes()),
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
-	l.env.due(l.quiet + l.hedgeDelay())
+	l.env.due(l.env.now + l.hedgeDelay())
 }
+
+// owedSince returns when the newest open call began to owe a frame.
+func (l *leg) owedSince() time.Duration { return max(l.quiet, l.calls[len(l.calls)-1].started) }
 
 // choose picks a keeper. A directory scan follows the brief scan before it if
 // it can, so that the two share their messages and their node's wave of read checks.
@@ -242,26 +245,23 @@ func (l *leg) hedgeDelay() time.Duration {
 	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
 
-// hedgeDue goes by the budget while the node is answering others, since racing every scan that is only queued would multiply the queues.
+// hedgeDue races no call that is only in line, which would multiply the lines, unless its node has fallen silent.
 func (l *leg) hedgeDue() bool {
-	r := l.env.router
-	if !l.env.due(l.quiet + l.hedgeDelay()) {
+	r, since := l.env.router, l.owedSince()
+	if !l.env.due(since + l.hedgeDelay()) {
 		return false
 	}
 	sentAt, heardAt := r.progress(l.calls[len(l.calls)-1].Call)
-	switch {
-	case l.env.due(max(l.quiet, heardAt) + r.silence()):
+	if l.env.due(max(since, heardAt) + r.silence()) {
 		return true
-	case sentAt == 0:
-		return false
 	}
-	return l.env.due(max(l.quiet, sentAt)+reaskAfter) || r.afford()
+	return sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }
 
 // unheard reports whether the newest call's node has said nothing since it was made.
 func (l *leg) unheard() bool {
 	_, heardAt := l.env.router.progress(l.calls[len(l.calls)-1].Call)
-	return heardAt <= l.quiet
+	return heardAt <= l.owedSince()
 }
 
 func (l *leg) locate() {

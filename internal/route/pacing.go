@@ -31,11 +31,14 @@ type paced struct {
 
 // entrance is an operation's part. Router.mu guards it.
 type entrance struct {
+	// gate is nil once the operation has passed it.
 	gate   *flow.Window
 	ticket flow.Ticket
 	fate   flow.Fate
 	// unheard counts its calls that have had no answer.
 	unheard int
+	// delay is the longest that any of them has been held up, in line or on its way.
+	admittedAt, delay time.Duration
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
@@ -54,24 +57,32 @@ func (r *Router) unlock(now time.Duration) {
 // admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
 func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refused bool) {
 	r, in := e.router, &e.entrance
-	if e.admitted {
+	if e.admitted && (e.passed || e.now < in.admittedAt+flow.Silence) {
 		return true, false
 	}
 	r.mu.Lock()
 	defer r.unlock(e.now)
-	if gate.Advance(e.now); in.gate == nil {
+	// Those who hold places see to it that they lose them, so the many who wait need never look.
+	if e.admitted {
+		gate.Advance(e.now)
+		e.passed = in.gate == nil || e.now > in.admittedAt+2*flow.Memory
+		return true, false
+	}
+	if in.gate == nil {
 		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Fate: new(flow.Fate), Wake: e.net.Wake}
 		refused = !gate.Enter(e.now, &in.ticket)
 	}
-	e.admitted = in.ticket.Granted()
+	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
+		e.wake = in.ticket.Deadline
+	}
 	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
 }
 
 // leave follows the end of the operation.
 func (e *env) leave() {
+	e.router.mu.Lock()
+	defer e.router.unlock(e.now)
 	if in := &e.entrance; in.gate != nil {
-		e.router.mu.Lock()
-		defer e.router.unlock(e.now)
 		in.gate.Leave(e.now, &in.ticket)
 	}
 }
@@ -98,6 +109,11 @@ func (e *env) enter(call *Call) bool {
 	} else if call.ticket.Granted() {
 		call.sentAt = e.now
 	}
+	// It may never be answered, and the gate must hear of that now.
+	if in := &e.entrance; in.fate == flow.PassedOver && in.gate != nil && in.delay < flow.Memory {
+		in.delay = flow.Memory
+		in.gate.Late(e.now, in.admittedAt, false)
+	}
 	return call.ticket.Granted()
 }
 
@@ -116,9 +132,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	r.nearest = min(cmp.Or(r.nearest, flow.MaxPause), wait)
 	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
 	c.window().Answered(now, c.sentAt, wait-n.distance, report.Congested)
-	if gate := c.env.entrance.gate; gate != nil && c.Class != flow.Bulk {
-		gate.Answered(now, c.started, wait-n.distance+c.sentAt-c.started, false)
-	}
+	c.env.entrance.delay = max(c.env.entrance.delay, wait-n.distance+c.sentAt-c.started, 1)
 	c.settle(now)
 }
 
@@ -154,8 +168,10 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
-	if in.unheard--; in.unheard == 0 && in.gate != nil {
+	if in.unheard--; in.unheard == 0 && in.delay > 0 && in.gate != nil && in.fate != flow.PassedOver {
+		in.gate.Answered(now, in.admittedAt, in.delay, false)
 		in.gate.Leave(now, &in.ticket)
+		in.gate = nil
 	}
 }
 
