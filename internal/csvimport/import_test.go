@@ -199,14 +199,20 @@ func FuzzRead(f *testing.F) {
 	f.Add("title\nDate;Time;kw;\n31.01.2024;13:00;1,5;\n", "1")
 	f.Add("feeder,meter,channel,time,value\n1,2,c,2026-10-25T02:00:00,1\n", "")
 	f.Add("Time Unix a\n2024-01-31 1706706000 1\n", "1")
+	f.Add("date,period,unit,tz,w\n2026-10-25,3,kWh,+01:00,=\"1\"\n", "1")
+	f.Add(",date,01:45-02:00,02:00-02:15,02:00-02:15\n0,2026-10-25,1,2,3\n", "1")
+	f.Add("t,w\n2026-10-25 02:30-02:00,1\n2026-10-25T02:00-05:00,2\n", "1")
 	berlin, _ := time.LoadLocation("Europe/Berlin")
 	f.Fuzz(func(t *testing.T, text, meter string) {
-		_, _ = Read(strings.NewReader(text), Options{Meter: meter, Zone: berlin, SkipBadRows: true}, func(s keys.Series, at int64, _ float64) error {
-			if err := checkNames(s, true); err != nil || at == keys.MaxTime {
-				t.Fatalf("point %v at %d cannot be stored: %v", s, at, err)
-			}
-			return nil
-		})
+		for _, o := range []Options{{}, {PeriodEdge: PeriodEnd}, {PeriodEdge: PeriodStart, Period: time.Hour}, {ChannelColumns: []string{"2"}, Midnight: DayEnd}} {
+			o.Meter, o.Zone, o.SkipBadRows = meter, berlin, true
+			_, _ = Read(strings.NewReader(text), o, func(s keys.Series, at int64, _ float64) error {
+				if err := checkNames(s, true); err != nil || at == keys.MaxTime {
+					t.Fatalf("point %v at %d cannot be stored: %v", s, at, err)
+				}
+				return nil
+			})
+		}
 	})
 }
 

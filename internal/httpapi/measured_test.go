@@ -31,6 +31,7 @@ func TestAnswersOverHTTP10HaveTheirLengthOrAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		body, err := io.ReadAll(response.Body)
+		response.Body.Close()
 		if err != nil || response.StatusCode != c.status || !strings.Contains(string(body), c.says) || c.status < 400 && response.ContentLength != int64(len(body)) {
 			t.Errorf("%s: %s, %d of %d bytes, %v: %.200q", c.query, response.Status, len(body), response.ContentLength, err, body)
 		}
