@@ -68,3 +68,8 @@ in the client moves the target further off.
 
 It costs about 200 ns a point, the largest part in zstd, and 90 days of one meter take 1.4 bytes a point. It runs only in the
 command line, so it costs the nodes nothing.
+
+DuckDB 1.5 found 0 of 1,030 NaNs, since it skips row groups by bounds that leave NaN out. Values now have no bounds, and it finds all.
+
+It also cuts any time with a zone to microseconds. Writing times without a zone makes it exact, and we hoped that an Arrow schema in the footer would give
+the others their zone back. Polars took it, but pyarrow 25 did not. A zoneless time invites errors of hours, so `time` stays and `time_ns` stands beside it.

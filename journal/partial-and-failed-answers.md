@@ -30,6 +30,22 @@ speaks HTTP/1.0. CSV cut at a line end is valid, and so is an Arrow stream cut b
 optional. So each writer spoils its ending. On an interrupted export, pandas 3.0, Polars 1.44 and DuckDB 1.5 all refused the
 CSV, and pyarrow 25 and Polars refused the Arrow stream.
 
+Python's `csv` module took the unclosed quote as a last, short row. It refuses a cell over 131,072 characters, so the cell is now padded
+to that. A program that raises `field_size_limit` still gets a row of one cell.
+
+### A node that dies cannot spoil anything
+
+Through Debian's nginx 1.22 at its defaults, killing the node gave pandas 23,705 of 1,400,000 rows, with a 200 and no error.
+
+| option | |
+|---|---|
+| Refuse CSV and Arrow over HTTP/1.0 | Safe, but every query through a default nginx stops working. |
+| `SO_LINGER` 0, so that a close is a reset | Keeps streaming. But any relay in between may turn a reset into a plain close, and TLS says goodbye first. |
+| Count in a first pass, then send | Twice the work, and a window that is being written changes its length. |
+| **Gather up to 64 MiB and send its length; refuse more** | Chosen. The same kill now gives `IncompleteRead`, for CSV and Arrow. |
+
+Only the last was built. JSON still streams, as no cut of it is valid.
+
 ## Stalled readers
 
 We first budgeted 1.5 MB a query. Then 100 readers that stopped reading took a node from 44 MB to 592 MB: the client had read

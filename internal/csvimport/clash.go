@@ -11,7 +11,7 @@ import (
 	"meterline/internal/keys"
 )
 
-// clashLimits bound the memory of a clashGuard, to about 100 MB.
+// clashLimits bound the memory of a clashGuard, to about 150 MB.
 type clashLimits struct {
 	// series is how many have a span. All points of any others wait.
 	series int

@@ -4,19 +4,21 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 )
 
 // spoolBytes is how much a spool writes at a time.
-const spoolBytes = 256 << 10
+const spoolBytes = 512 << 10
 
-// spool is a sequence of bytes that moves to a temporary file as it grows.
+// spool is a sequence of entries that moves to a temporary file as it grows.
 // A failure to write shows only on reading, since most spools are never read.
 type spool struct {
-	// recent is the caller's to append to, and follows what the file has.
+	// recent follows what the file has, and ends with last.
 	recent []byte
+	last   entry
 	// older may be on its way to the file, in which case writing is set.
 	older   []byte
 	writing chan error
@@ -25,7 +27,6 @@ type spool struct {
 	err     error
 }
 
-// spill is to be called after appending.
 func (s *spool) spill() {
 	if len(s.recent) < spoolBytes {
 		return
@@ -73,13 +74,33 @@ type entry struct {
 	line   int
 }
 
-const entryBytes = 36
+// An entry is stored as a byte of these flags, its value, and the fields that the entry before it does not imply.
+const (
+	newSeries = 1 << iota
+	newTime
+	nextLine
+	otherLine
+
+	maxEntryBytes = 1 + 8 + 12 + 8 + 8
+)
 
 // add appends an entry and, after it, any names.
 func (s *spool) add(e entry, names ...string) {
-	order := binary.LittleEndian
-	s.recent = order.AppendUint64(order.AppendUint64(order.AppendUint64(order.AppendUint64(s.recent, e.series), uint64(e.time)), e.bits), uint64(e.line))
-	s.recent = order.AppendUint32(s.recent, e.feeder)
+	order, start := binary.LittleEndian, len(s.recent)
+	b, flags := order.AppendUint64(append(s.recent, 0), e.bits), byte(0)
+	if e.series != s.last.series || e.feeder != s.last.feeder {
+		b, flags = order.AppendUint32(order.AppendUint64(b, e.series), e.feeder), newSeries
+	}
+	if e.time != s.last.time {
+		b, flags = order.AppendUint64(b, uint64(e.time)), flags|newTime
+	}
+	if e.line == s.last.line+1 {
+		flags |= nextLine
+	} else if e.line != s.last.line {
+		b, flags = order.AppendUint64(b, uint64(e.line)), flags|otherLine
+	}
+	b[start] = flags
+	s.recent, s.last = b, e
 	for _, name := range names {
 		s.recent = append(append(s.recent, name...), 0) // which no name holds
 	}
@@ -95,15 +116,14 @@ func (s *spool) each(names []string, visit func(entry) error) error {
 		return failed(s.err)
 	}
 	in := bufio.NewReaderSize(io.MultiReader(io.NewSectionReader(s.file, 0, s.size), bytes.NewReader(s.recent)), blockBytes)
-	for order := binary.LittleEndian; ; {
-		b, err := in.Peek(entryBytes)
-		if len(b) == 0 && err == io.EOF {
-			return nil
-		} else if err != nil {
+	for e := (entry{}); ; {
+		b, err := in.Peek(maxEntryBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return failed(err)
+		} else if len(b) == 0 {
+			return nil
 		}
-		e := entry{order.Uint64(b), order.Uint32(b[32:]), int64(order.Uint64(b[8:])), order.Uint64(b[16:]), int(order.Uint64(b[24:]))}
-		_, _ = in.Discard(entryBytes) // they are in the buffer
+		_, _ = in.Discard(e.advance(b)) // they are in the buffer
 		for i := range names {
 			name, err := in.ReadSlice(0)
 			if err != nil {
@@ -117,4 +137,23 @@ func (s *spool) each(names []string, visit func(entry) error) error {
 			return err
 		}
 	}
+}
+
+// advance turns e into the entry that follows it, and returns that one's size.
+func (e *entry) advance(stored []byte) int {
+	order, flags := binary.LittleEndian, stored[0]
+	b := stored[9:]
+	e.bits = order.Uint64(stored[1:])
+	if flags&newSeries != 0 {
+		e.series, e.feeder, b = order.Uint64(b), order.Uint32(b[8:]), b[12:]
+	}
+	if flags&newTime != 0 {
+		e.time, b = int64(order.Uint64(b)), b[8:]
+	}
+	if flags&nextLine != 0 {
+		e.line++
+	} else if flags&otherLine != 0 {
+		e.line, b = int(order.Uint64(b)), b[8:]
+	}
+	return len(stored) - len(b)
 }
