@@ -134,7 +134,7 @@ The benchmark's own parser hid all this at first: it took three of four cores, a
 encoding/csv stayed, since it gets quoting right. With it the long form cost 370 to 660 ns a point before anything was saved, and
 a real import ran at 1.5 to 1.7 million points a second. Splitting cells on a second goroutine and remembering the last date made that
 2.3 to 2.7 million, but only 2.0 on four cores shared with the five nodes. A block with no quotation mark is now split directly, as one string,
-and is fuzzed against encoding/csv. Parsing the long form went from 371 to 221 ns a point (medians of four), and that import to 3.7 million. Only one write is in flight, so that a correction further down a file always wins.
+and is fuzzed against encoding/csv. Parsing the long form went from 371 to 221 ns a point (medians of four), and that import to 3.7 million. Only one write is in flight, so that with `--last-wins` a correction further down a file always does.
 
 We ran 180 automatically made variants of four sample files (other separators, titles, locales, encodings). None was silently misread.
 They showed that one bad cell in a Unix column got the misleading message that two time columns disagree. Reading the code then
