@@ -88,15 +88,15 @@ type LeaveProgress struct {
 // returns nil once it can be switched off. progress, if not nil, hears of each
 // change. The node goes on leaving if the context ends first.
 func (c *Client) Leave(ctx context.Context, name string, progress func(LeaveProgress)) error {
-	addr, err := c.findNode(ctx, name)
+	node, err := c.findNode(ctx, name)
 	if err != nil {
 		return err
 	}
 	var last LeaveProgress
 	for heard := time.Now(); ; {
 		var reply protocol.LeaveReply
-		if err = c.ask(ctx, addr, slowAnswer, protocol.MethodLeave, nil, &reply); err == nil {
-			err = faultError(addr, reply.Fault)
+		if err = c.ask(ctx, node.Addr, slowAnswer, protocol.MethodLeave, &protocol.LeaveRequest{Name: node.Name}, &reply); err == nil {
+			err = faultError(node.Addr, reply.Fault)
 		}
 		if err == nil {
 			now := LeaveProgress{Seats: reply.Seats, Stores: reply.Stores, Bytes: reply.Bytes, Done: reply.Done}
@@ -116,20 +116,19 @@ func (c *Client) Leave(ctx context.Context, name string, progress func(LeaveProg
 	}
 }
 
-// findNode returns the address of a live node. A name wins over an address that is spelt the same.
-func (c *Client) findNode(ctx context.Context, name string) (string, error) {
+// findNode returns a live node, with the address at which it answered. A name wins over an address that is spelt the same.
+func (c *Client) findNode(ctx context.Context, name string) (Node, error) {
 	var failure error
-	answersAs := func(addr string) (string, bool) {
+	// nodeAt gives no name if nothing answers.
+	nodeAt := func(addr string) Node {
 		hello, err := c.hello(ctx, addr)
 		failure = cmp.Or(failure, err)
-		return hello.Node.Name, err == nil
+		return Node{Name: hello.Node.Name, Addr: addr}
 	}
-	var found string
+	var found Node
 	if isAddress(name) {
-		if actual, ok := answersAs(name); actual == name {
-			return name, nil
-		} else if ok {
-			found = name
+		if found = nodeAt(name); found.Name == name {
+			return found, nil
 		}
 	}
 	var seated string
@@ -139,20 +138,20 @@ func (c *Client) findNode(ctx context.Context, name string) (string, error) {
 		return !ok
 	})
 	if seated != "" {
-		if actual, ok := answersAs(seated); ok && actual == name {
-			return seated, nil
+		if node := nodeAt(seated); node.Name == name {
+			return node, nil
 		}
-		return "", cmp.Or(failure, fmt.Errorf("%w: node %q is no longer at %s", ErrUnavailable, name, seated))
+		return Node{}, cmp.Or(failure, fmt.Errorf("%w: node %q is no longer at %s", ErrUnavailable, name, seated))
 	}
-	if found != "" {
+	if found.Name != "" {
 		return found, nil
 	}
 	err = cmp.Or(failure, err)
 	// A node with no seat is in no range, but may be among the addresses given.
 	for _, addr := range c.router.Contacts(maxContacts) {
-		if actual, ok := answersAs(addr); ok && actual == name {
-			return addr, nil
+		if node := nodeAt(addr); node.Name == name && name != "" {
+			return node, nil
 		}
 	}
-	return "", cmp.Or(err, fmt.Errorf("%w: no range has a seat on a node named %q; if it is running, give its address", ErrInvalid, name))
+	return Node{}, cmp.Or(err, fmt.Errorf("%w: no range has a seat on a node named %q; if it is running, give its address", ErrInvalid, name))
 }

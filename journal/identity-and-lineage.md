@@ -37,6 +37,21 @@ That needs one lineage for a whole node, and 70,000 cannot be sent. The root ran
 An accepted loss takes a log back, so nodes may have heard of entries past the fork. Such a branch is marked, and admits all of the branch before. That is the known hole:
 a copy of a running cluster that accepts a loss looks like its original's future. One seat writes that entry alone, so it is not passed on until a majority has committed the next branch.
 
+## The rest of the kind
+
+A review for anything else that is believed because of an address or a path found these.
+
+| believed | harm | now |
+|---|---|---|
+| The first seed to answer | A new client whose first address had passed to another cluster used that cluster. `node leave ADDRESS` even dialled the stranger before any seed. | The first five seeds vote, at the cost of one more handshake. |
+| The node at an address, through all the polls of a leave | Another node there would be told to leave, and might answer "safe to switch off". | Each poll names the node. |
+| A name met while waiting for `init` | Staging often has production's names. | Name and address must both match. |
+| `identity.json`, over the log beside it | With a neighbour's file, one seat had two processes. | The seats' own names must agree with it. |
+| Hints, in a folder with no identity | They are another cluster's routes. | They are left out. |
+| Tree messages from a second process under a live name | It could announce routes. | It is ignored altogether. |
+
+Tombstones and forwarding notes travel only inside envelopes and calls, so the checks above cover them. Folders swapped between two nodes were already safe: the name goes with the folder.
+
 ## Wrong guesses
 
 - Telling a second process to stop made things worse. The message gave it a fresh clock reading to echo, which is how a restart proves itself, so it displaced the live original.
@@ -47,5 +62,6 @@ a copy of a running cluster that accepts a loss looks like its original's future
 ## Not solved
 
 - One copied node whose original is down takes its place. That is a move, as far as anyone can know, and loses nothing.
+- `points/` names no cluster, so another cluster's, put into a sound folder by hand, is believed.
 - A Go client learns the index only when it dials. It can accept a copy taken from the running cluster since then.
 - Three processes that were each admitted in turn, replaced by their originals and then cut off together could elect a leader with no recovery, and so with no branch.

@@ -133,7 +133,7 @@ func TestCopyThatStartsCutOffNeverMixesOnceItReachesItsOriginal(t *testing.T) {
 // keepApart has two histories seek each other's nodes, and a client meet both.
 func keepApart(t *testing.T, live, copied *diary) {
 	both := addrs(slices.Concat(live.c.nodes, copied.c.nodes))
-	db := live.c.connect(live.c.nodes[0], copied.c.nodes[0])
+	db := live.c.connect(live.c.nodes[0], copied.c.nodes[0]) // it first dials while the second is down
 	for _, n := range slices.Concat(live.c.nodes, copied.c.nodes) {
 		n.join = both
 	}

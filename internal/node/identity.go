@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/format"
+	"meterline/internal/protocol"
 	"meterline/internal/vfs"
 	"meterline/internal/wal"
 )
@@ -107,3 +108,11 @@ func (n *Node) CheckFolder() error {
 
 // SaveHints stores the result of Hints for the next start. Any goroutine may call it.
 func (n *Node) SaveHints(hints []byte) error { return vfs.WriteAtomic(n.disk, hintsFile, hints) }
+
+// LeaveIfNamed is Leave, for a caller that knows the node only by its address.
+func (n *Node) LeaveIfNamed(name string) protocol.LeaveReply {
+	if name != n.Self.Name {
+		return protocol.LeaveReply{Fault: n.fault(protocol.Unavailable, "is now at the address of "+name)}
+	}
+	return n.Leave()
+}

@@ -93,7 +93,7 @@ func (n *Node) admit(e *Envelope) bool {
 // follows reports whether a node with no cluster may join the sender's. Any cluster may
 // call at an address that one of its nodes once had, so it must be one that this node has sought.
 func (n *Node) follows(e *Envelope) bool {
-	return e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || n.hasMet(e.Header.From.Name)
+	return e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || slices.Contains(n.met, e.Header.From)
 }
 
 // Unjoined says why the node has no cluster, and what to do. It is empty once it has one.
@@ -108,10 +108,6 @@ func (n *Node) Unjoined() string {
 		return "has yet to join a cluster; it is waiting for " + unheard + " to answer or to join one, so check --join"
 	}
 	return "belongs to no cluster yet; a new cluster needs `meterline init`"
-}
-
-func (j *joining) hasMet(name string) bool {
-	return slices.ContainsFunc(j.met, func(m cluster.Node) bool { return m.Name == name })
 }
 
 func (n *Node) warnRarely(message string, details ...any) {
@@ -163,6 +159,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.peers.Suggest(node)
 		n.meet(node)
 	}
+	if at := slices.IndexFunc(n.met, func(m cluster.Node) bool { return m.Name == from.Name }); at >= 0 {
+		n.met[at] = from // it may have moved
+	}
 	if g.Original != nil {
 		n.noteOriginal(*g.Original)
 	}
@@ -196,7 +195,8 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 }
 
 func (n *Node) meet(node cluster.Node) {
-	if n.settings.ID == "" && !n.hasMet(node.Name) && node.Name != n.Self.Name && len(n.met) < maxMet {
+	known := slices.ContainsFunc(n.met, func(m cluster.Node) bool { return m.Name == node.Name })
+	if n.settings.ID == "" && !known && node.Name != n.Self.Name && len(n.met) < maxMet {
 		n.met, n.partnersStale = append(n.met, node), true
 	}
 }

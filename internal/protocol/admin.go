@@ -39,6 +39,11 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 }
 
+// LeaveRequest names the node that is to leave, since another may have come to its address between two calls.
+type LeaveRequest struct {
+	Name string
+}
+
 // LeaveReply is the progress of a node that has been told to leave. The call
 // is repeated until Done, when the machine can be switched off.
 type LeaveReply struct {

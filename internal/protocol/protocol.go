@@ -23,7 +23,7 @@ const (
 	MethodCopy                      // CopyRequest: ScanFrame, ...
 	MethodStatus                    // nothing: StatusReply
 	MethodInit                      // InitRequest: Fault
-	MethodLeave                     // nothing: LeaveReply
+	MethodLeave                     // LeaveRequest: LeaveReply
 	MethodForget                    // ForgetRequest: Fault
 	MethodInspect                   // InspectRequest: InspectReply
 	MethodRoster                    // RosterRequest: RosterReply

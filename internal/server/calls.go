@@ -52,7 +52,8 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		inspect := new(protocol.InspectRequest)
 		request, run = inspect, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Inspect(inspect))) }
 	case protocol.MethodLeave:
-		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Leave())) }
+		leave := new(protocol.LeaveRequest)
+		request, run = leave, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.LeaveIfNamed(leave.Name))) }
 	case protocol.MethodInit:
 		found := new(protocol.InitRequest)
 		request, run = found, func(now time.Duration, deliver func(msgp.Marshaler)) {

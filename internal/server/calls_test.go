@@ -76,7 +76,7 @@ func FuzzCalls(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, method protocol.Method, request []byte) {
 		if method == protocol.MethodLeave {
-			return // it takes no request
+			return // it would last
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

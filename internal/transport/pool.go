@@ -27,6 +27,8 @@ type Pool struct {
 	// maxBulk bounds a node's sessions for large calls. Each has one reader, which can keep a core busy.
 	maxBulk int
 	unsent  atomic.Int64
+	// beforeDial, if set, may forbid a dial.
+	beforeDial func(addr string) error
 
 	mu      sync.Mutex
 	hosts   map[string]*host
@@ -124,6 +126,15 @@ func (p *Pool) dial(addr string) *session {
 	s := &session{pool: p, addr: addr, pending: map[uint32]*Call{}, usedAt: now()}
 	p.workers.Go(s.run)
 	return s
+}
+
+func (p *Pool) connect(addr string) (*wire, welcome, error) {
+	if p.beforeDial != nil {
+		if err := p.beforeDial(addr); err != nil {
+			return nil, welcome{}, err
+		}
+	}
+	return p.security.dial(p.ctx, addr, callsPath)
 }
 
 // retire gives a session no more calls.

@@ -40,7 +40,7 @@ type session struct {
 
 // run dials, hands out replies until the connection fails, and ends what is left.
 func (s *session) run() {
-	conn, server, err := s.pool.security.dial(s.pool.ctx, s.addr, callsPath)
+	conn, server, err := s.pool.connect(s.addr)
 	if err == nil {
 		s.out = &outbox{wire: conn, total: &s.pool.unsent}
 		defer s.out.close()

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"meterline/internal/lineage"
+)
+
+func lineOf(branches ...uint64) (line lineage.Line) {
+	for _, id := range branches {
+		line.At += 10
+		line.Branches = append(line.Branches, lineage.Branch{ID: id, From: line.At})
+	}
+	return line
+}
+
+func startMember(t *testing.T, cluster string, branches ...uint64) (addr string, member *Member) {
+	member = NewMember(func(error) {})
+	member.Set(cluster, lineOf(branches...))
+	return startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}}).addr, member
+}
+
+func mustBeRefused(t *testing.T, pool *Pool, addr, why string) {
+	t.Helper()
+	if _, err := call(t.Context(), pool, addr, write, nil); !errors.Is(err, ErrNotSent) || !strings.Contains(err.Error(), why) {
+		t.Errorf("want a refusal that says %q, got %v", why, err)
+	}
+}
+
+func TestAnOpenSessionFollowsWhatItsNodeLearns(t *testing.T) {
+	addr, member := startMember(t, "")
+	restored, _ := startMember(t, "ours", 1, 3)
+	pool := newPool(t, Security{})
+	mustEcho(t, pool, addr, write)
+	for _, line := range []lineage.Line{{}, lineOf(1), lineOf(1, 2)} {
+		member.Set("ours", line)
+		mustEcho(t, pool, addr, write)
+	}
+	mustBeRefused(t, pool, restored, "different histories")
+}
+
+func TestAnOpenSessionEndsWhenItsNodeProvesForeign(t *testing.T) {
+	ours, _ := startMember(t, "ours", 1)
+	empty, joiner := startMember(t, "")
+	forked, _ := startMember(t, "ours", 1, 2)
+	pool := newPool(t, Security{})
+	for _, addr := range []string{ours, empty} {
+		mustEcho(t, pool, addr, write)
+	}
+	joiner.Set("theirs", lineOf(9))
+	mustBeRefused(t, pool, empty, "cluster theirs is not cluster ours")
+
+	// The gateway of a copy, which met the original before the two parted.
+	gateway := NewMember(func(error) {})
+	gateway.Set("ours", lineOf(1))
+	pool = newPool(t, Security{Member: gateway})
+	mustEcho(t, pool, forked, write)
+	gateway.Set("ours", lineOf(1, 3))
+	mustBeRefused(t, pool, forked, "different histories")
+}
+
+func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
+	first, _ := startMember(t, "ours", 1)
+	second, _ := startMember(t, "ours", 1, 2)
+	stranger, _ := startMember(t, "theirs", 9)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	poolFor := func(seeds ...string) *Pool {
+		pool := NewPoolFor(Security{}, seeds)
+		t.Cleanup(pool.Close)
+		return pool
+	}
+	for _, pool := range []*Pool{poolFor(stranger, first, second), poolFor(first), poolFor(silent.Addr().String(), first)} {
+		mustBeRefused(t, pool, stranger, "cluster theirs is not cluster ours")
+		mustEcho(t, pool, first, write)
+	}
+	mustBeRefused(t, poolFor(stranger, first), first, "lead to different clusters")
+}
