@@ -102,6 +102,7 @@ func BenchmarkOutage(b *testing.B) {
 	}{
 		{"five-minutes", fiveMinutes}, {"latest", latest}, {"hot-five-minutes", fiveMinutes}, {"hot-latest", latest},
 		{"csv-five-minutes", overHTTP("&last=5m")}, {"csv-latest", overHTTP("&latest=true")},
+		{"five-minutes-of-a-list", func(q client.Query) error { q.Meters, q.Feeders = ids, nil; return fiveMinutes(q) }},
 		{"latest-of-a-list", func(q client.Query) error { q.Meters, q.Feeders = ids, nil; return latest(q) }},
 		{"total-hour-by-minute", func(q client.Query) error {
 			return summary(client.SummaryQuery{Query: q, Every: time.Minute, Total: true}, time.Hour)

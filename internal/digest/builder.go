@@ -58,6 +58,7 @@ func (b *Builder) Kind() Kind { return b.kind }
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
 	b.start, b.work = start, 0
+	b.totaler.series.Reset()
 }
 
 // Add takes the next run. No series before skipTo is of any more use.
@@ -124,6 +125,7 @@ func (b *Builder) endSeries(ended bool) (err error) {
 	case len(b.series) == 0:
 	case b.kind == Totals:
 		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
+		b.work += len(b.totaler.series.list) / pointsPerByte
 	case b.kind == Latest:
 		b.body, err = b.last.endSeries(b.body, b.series)
 	default:

@@ -15,8 +15,10 @@ import (
 //   - a reading with no feeder gives way to any at the same time that has one;
 //   - a reading whose feeder falls silent holds only until the id reports on another.
 type Lanes struct {
-	spec  *Spec
-	lanes []*lane
+	spec *Spec
+	// oneValue gives all readings at one time the value of the first, as a summary by meter does.
+	oneValue bool
+	lanes    []*lane
 	// waiting is the lanes whose last reading is the id's latest.
 	waiting []*lane
 }
@@ -40,7 +42,7 @@ type laneReading struct {
 }
 
 // NewLanes returns Lanes for one series after another.
-func NewLanes(spec *Spec) *Lanes { return &Lanes{spec: spec} }
+func NewLanes(spec *Spec, byMeter bool) *Lanes { return &Lanes{spec: spec, oneValue: byMeter} }
 
 // Add takes the id's next points, which come in time order. Of points at one time, one with no feeder comes last.
 func (l *Lanes) Add(feeder string, times []int64, values []float64) {
@@ -70,7 +72,8 @@ func (l *Lanes) add(own *lane, t int64, value float64) {
 			rival.next, rival.nextValue, l.waiting = t, value, l.waiting[:0]
 		case own.feeder == "":
 			reading.copied = true
-		case !rival.copied && math.Float64bits(other.recent.Values[last]) == math.Float64bits(value):
+		case !rival.copied && (l.oneValue || math.Float64bits(other.recent.Values[last]) == math.Float64bits(value)):
+			value = other.recent.Values[last]
 			// The feeder with more readings knows the usual interval better.
 			rival.copied = own.count >= other.count
 			reading.copied, reading.shared, rival.shared = !rival.copied, true, true

@@ -23,12 +23,10 @@ type totaler struct {
 }
 
 func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
-	before := len(t.series.list)
-	err = t.series.addRun(r, from, to)
 	if w := &t.series.spec.Window; r.Last >= w.From && r.First < w.To {
-		work = r.Count() + len(t.series.list) - before
+		work = r.Count()
 	}
-	return work, err
+	return work, t.series.addRun(r, from, to)
 }
 
 // endSeries appends a record to body, unless the series is whole.

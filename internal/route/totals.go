@@ -26,7 +26,7 @@ type totals struct {
 }
 
 func newTotals(q *Query) *totals {
-	return &totals{query: q, integrator: digest.NewIntegrator(q.digest), lanes: digest.NewLanes(q.digest)}
+	return &totals{query: q, integrator: digest.NewIntegrator(q.digest), lanes: digest.NewLanes(q.digest, q.reduction.byMeter)}
 }
 
 func (t *totals) next(out *Digested) progress {
@@ -80,13 +80,10 @@ func (t *totals) add(p *part) {
 		t.endSeries()
 		t.series = name
 	}
-	switch {
-	case p.form == keptForm:
+	if p.form == keptForm {
 		t.integrator.AddPart(&p.stretch)
-	case t.query.copies == everyFeeder:
+	} else {
 		t.lanes.Add(p.Feeder, p.points.Times, p.points.Values)
-	default:
-		t.integrator.Add(p.points.Times, p.points.Values)
 	}
 }
 

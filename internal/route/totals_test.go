@@ -123,15 +123,20 @@ func TestTotalCountsAMeterWhileItReports(t *testing.T) {
 		request := route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, ManyFeeders: true, From: c.from * second, To: c.to * second}
 		request.Digest = spec(digest.Totals, c.every)
 		request.Digest.Window.From, request.Digest.Window.To = request.From, request.To
-		var rows []routetest.Summary
-		k := w.startDigest(request, &rows)
-		w.run()
-		var got []string
-		for _, row := range rows {
-			got = append(got, fmt.Sprintf("%.3f by %d", row.Sum, row.Count))
-		}
-		if buckets := (c.to-1)/c.every - c.from/c.every + 1; k.op.Err() != nil || len(rows) != int(buckets) || fmt.Sprint(slices.Compact(got)) != c.want {
-			t.Errorf("%s: %d rows of %v and %v, want %s", name, len(rows), got, k.op.Err(), c.want)
+		for _, request.Meters = range [][]string{nil, {"a", "b"}} {
+			if request.Meters != nil && name == "one id, two meters" {
+				c.want = "[5.000 by 1]" // by meter, a reading has one value
+			}
+			var rows []routetest.Summary
+			k := w.startDigest(request, &rows)
+			w.run()
+			var got []string
+			for _, row := range rows {
+				got = append(got, fmt.Sprintf("%.3f by %d", row.Sum, row.Count))
+			}
+			if buckets := (c.to-1)/c.every - c.from/c.every + 1; k.op.Err() != nil || len(rows) != int(buckets) || fmt.Sprint(slices.Compact(got)) != c.want {
+				t.Errorf("%s, meters %q: %d rows of %v and %v, want %s", name, request.Meters, len(rows), got, k.op.Err(), c.want)
+			}
 		}
 	}
 }

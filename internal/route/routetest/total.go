@@ -29,7 +29,7 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 	totals := map[place]*Summary{}
 	for _, readings := range readingsByID(rows, request) {
 		lanes := map[string]map[int64]*share{}
-		for _, h := range holds(readings) {
+		for _, h := range holds(readings, len(request.Meters) > 0) {
 			if h.Time < window.Now {
 				h.end = min(h.end, window.Now)
 			}
@@ -74,18 +74,13 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 }
 
 // readingsByID returns the finite readings of each meter and channel, by time and then feeder.
-// In a query by meter they have one value each, and no feeder.
 func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
+	meters := request.Meters
 	request.From, request.To = request.Digest.Margins()
-	if rows = Answer(rows, request); len(request.Meters) > 0 {
-		rows = oneValueEach(rows)
-	}
+	request.Meters = nil
 	ids := map[keys.Series][]Row{}
-	for _, row := range rows {
-		if len(request.Meters) > 0 {
-			row.Feeder = ""
-		}
-		if id := (keys.Series{Meter: row.Meter, Channel: row.Channel}); row.Value-row.Value == 0 {
+	for _, row := range Answer(rows, request) {
+		if id := (keys.Series{Meter: row.Meter, Channel: row.Channel}); listed(meters, row.Meter) && !math.IsNaN(row.Value) && !math.IsInf(row.Value, 0) {
 			ids[id] = append(ids[id], row)
 		}
 	}
@@ -101,7 +96,7 @@ type hold struct {
 }
 
 // holds returns those of one id's readings that count, each with the time at which it stops.
-func holds(readings []Row) (all []hold) {
+func holds(readings []Row, byMeter bool) (all []hold) {
 	times := map[string][]int64{}
 	for _, r := range readings {
 		times[r.Feeder] = append(times[r.Feeder], r.Time)
@@ -119,6 +114,9 @@ func holds(readings []Row) (all []hold) {
 		readings = readings[n:]
 		if n > 1 && together[0].Feeder == "" {
 			together = together[1:]
+		}
+		for i := 0; byMeter && i < len(together); i++ {
+			together[i].Value = together[0].Value
 		}
 		for _, r := range together {
 			copies := slices.DeleteFunc(slices.Clone(together), func(other Row) bool { return math.Float64bits(other.Value) != math.Float64bits(r.Value) })
