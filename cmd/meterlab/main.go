@@ -27,6 +27,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	addProfileFlag(root)
 	root.AddCommand(
 		bench.Command(),
 		bench.FormatsCommand(),
