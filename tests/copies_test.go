@@ -46,9 +46,9 @@ func backUp(t *testing.T) (live, copied *diary) {
 func (d *diary) write(meter string) {
 	for _, n := range d.c.running() {
 		count := len(d.lines)
-		line := fmt.Sprintf("power,feeder=1,meter=%s-%03d kw=1 %d", meter, count, 1767225600+count)
+		line := fmt.Sprintf("power,feeder=diary,meter=%s-%03d kw=1 %d", meter, count, 1767225600+count)
 		eventually(d.c.t, "a write", func() error { return n.post(line).is(http.StatusNoContent) })
-		d.lines = append(d.lines, fmt.Sprintf("1,%s-%03d,", meter, count))
+		d.lines = append(d.lines, fmt.Sprintf("diary,%s-%03d,", meter, count))
 	}
 }
 
@@ -57,7 +57,7 @@ func (d *diary) verify() {
 	d.c.t.Helper()
 	d.c.awaitHealthy()
 	for _, n := range d.c.running() {
-		answer := n.get("/v1/points?feeder=1&format=csv")
+		answer := n.get("/v1/points?feeder=diary&format=csv")
 		check(d.c.t, answer.is(http.StatusOK, d.lines...))
 		check(d.c.t, expect(strings.Count(answer.text, "power.kw") == len(d.lines), "%s has points of another history:\n%s", n, answer.text))
 	}
@@ -130,15 +130,17 @@ func TestCopyThatStartsCutOffNeverMixesOnceItReachesItsOriginal(t *testing.T) {
 	keepApart(t, live, copied)
 }
 
-// keepApart has two histories seek each other's nodes, and a client meet both.
+// keepApart has two histories seek each other's nodes, under load, and a client meet both.
 func keepApart(t *testing.T, live, copied *diary) {
 	both := addrs(slices.Concat(live.c.nodes, copied.c.nodes))
 	db := live.c.connect(live.c.nodes[0], copied.c.nodes[0]) // it first dials while the second is down
 	for _, n := range slices.Concat(live.c.nodes, copied.c.nodes) {
 		n.join = both
 	}
+	f := live.c.fill(1).live(1)
 	copied.restartInTurn("copy")
 	live.restartInTurn("live")
+	f.finish()
 	live.verify()
 	copied.verify()
 	for _, c := range []*cluster{live.c, copied.c} {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -87,8 +88,9 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 	t.Run("taken while running", func(t *testing.T) {
 		tell(t, func(w *world) {
 			copies := w.copyOf(w.machines)
-			w.runFor(20 * time.Second) // for a pulse of the root range to be stored everywhere
-			w.underLoad(func() { w.awaitFork(copies) })
+			w.holdDice(true)
+			w.runFor(20 * time.Second) // idle, so that only the root range's pulse takes it past the fork
+			w.awaitFork(copies)
 			w.meet(copies)
 		})
 	})
@@ -132,7 +134,7 @@ func TestASecondProcessUnderALiveNameIsToldToStop(t *testing.T) {
 		w.weather.cut = links{}
 		twin.start()
 		w.underLoad(func() { w.until("the copy is refused", func() bool { return twin.node.Refusal() != nil }) })
-		if want := (node.CopyError{Original: original.self}); twin.node.Refusal() != want || original.node.Refusal() != nil {
+		if want := (node.CopyError{Original: original.self}); !errors.Is(twin.node.Refusal(), want) || original.node.Refusal() != nil {
 			w.failf("the copy is told %v, and the original %v", twin.node.Refusal(), original.node.Refusal())
 		}
 		w.requireService("beside a second process")
