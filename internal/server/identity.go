@@ -29,7 +29,7 @@ func newMember(logger *slog.Logger) *transport.Member {
 	warning := rate.Sometimes{Interval: time.Minute}
 	return transport.NewMember(func(err error) {
 		warning.Do(func() {
-			logger.Error("turning away a node or client of another cluster; check --join and --dir; "+lineage.Advice, "error", err)
+			logger.Error("turning away a node or client of another cluster; check its --join and --dir", "error", err)
 		})
 	})
 }

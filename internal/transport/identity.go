@@ -102,7 +102,7 @@ func (m *Member) recognize(other identity) (context.Context, error) {
 	case m.self.cluster != "" && other.cluster != m.self.cluster:
 		err = fmt.Errorf("cluster %s is not cluster %s", other.cluster, m.self.cluster)
 	case m.line.Judge(theirs.Mark()) == lineage.Diverged:
-		err = fmt.Errorf("the two are copies of cluster %s with different histories", other.cluster)
+		err = fmt.Errorf("the two are copies of cluster %s with different histories; %s", other.cluster, lineage.Advice)
 	case m.refused == nil:
 		m.set(other.cluster, m.line.Advance(theirs.Mark()))
 	}
