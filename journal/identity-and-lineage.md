@@ -59,6 +59,13 @@ Tombstones and forwarding notes travel only inside envelopes and calls, so the c
 - "Every message carries the branches" was the first plan. They are up to 600 bytes, so a message has only the last id and the index, about 14 bytes, and the rest for 2 s after any mismatch.
 - A client could have restarted cleanly on meeting a new history, with fresh caches and writer ids. But it cannot tell a restore from a drill at one of its addresses, and would move to the drill. It fails, and says why.
 
+## What was run
+
+The simulator's six stories of copies and old disks passed 100 seeds each. Five parts were then switched off in turn, and a story failed each time: the seats' check,
+the envelopes' check, the wait for the root range, the pulse, and the rule against displacing a live name. At first none failed without the pulse, since the
+story's load wrote to the root range anyway; it now runs idle. Of 3,500 new random seeds, none broke safety or refused a sound node. Three missed a time limit for
+service, with no sign of lineage in their traces; before this change 1 of 1,500 did. The random seeds make no copies. No copy had more than seven machines.
+
 ## Not solved
 
 - One copied node whose original is down takes its place. That is a move, as far as anyone can know, and loses nothing.
