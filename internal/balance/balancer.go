@@ -189,5 +189,5 @@ func (r *Range) count(match func(*replica.Member) bool) int {
 // healthy reports whether all seats run and all keepers are whole.
 func (r *Range) healthy() bool {
 	return r.Settled && r.count(whole) >= cluster.Copies &&
-		r.count(func(m *replica.Member) bool { return m.Running && m.Keeper == m.Whole }) == cluster.Voters
+		r.count(func(m *replica.Member) bool { return m.Running && m.Keeper == m.Whole && !m.Replaying }) == cluster.Voters
 }

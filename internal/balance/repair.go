@@ -234,7 +234,8 @@ func (b *Balancer) vacate(r *Range) bool {
 // a machine that others have relieved meanwhile is not emptied.
 func (b *Balancer) trimKeepers(r *Range) bool {
 	// A new leader has yet to hear of the reads, and of keepers that are behind.
-	if r.count(whole) <= cluster.Copies || b.now-r.since < reportsIn || b.needsKeepers(r) {
+	serving := r.count(func(m *replica.Member) bool { return m.Whole && !m.Replaying })
+	if serving <= cluster.Copies || b.now-r.since < reportsIn || b.needsKeepers(r) {
 		return false
 	}
 	// The move's own promises are set aside. They show the old keeper as relieved

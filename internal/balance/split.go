@@ -142,13 +142,13 @@ func (b *Balancer) relieveHot(r *Range) bool {
 		floor = b.policy.MinSplitBytes / hotDirectoryFloor
 	}
 	switch {
-	case r.probes < hotProbes:
+	case r.probes < hotProbes && !r.fillsKeepers():
 		return false
 	// A batch that spans the cut becomes two, so that part of the work is doubled, not shared.
 	case ok && r.Stats.Bytes >= floor && b.roomy() && b.hot(r, r.Do.Undivided(at)):
 		return (r.steady || r.probes >= tailProbes) && b.splitAt(r, at, "load")
 	}
-	return r.healthy() && b.addReader(r)
+	return r.probes >= hotProbes && r.healthy() && b.addReader(r)
 }
 
 // betweenMeters moves a cut out of a meter, to one of its ends.

@@ -36,8 +36,12 @@ const (
 
 // spread may make one change to a healthy range, for zones or for balance.
 func (b *Balancer) spread(r *Range) bool {
-	if b.now-r.since < reportsIn {
+	// A new leader would have to begin the probes for a split again.
+	if r.fillsKeepers() && r.probes < hotProbes {
 		return false
+	}
+	if moved := b.unload(r); moved || b.now-r.since < reportsIn {
+		return moved
 	}
 	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }
 	present := r.layout()
@@ -81,16 +85,23 @@ func (b *Balancer) tryLead(r *Range, to int) bool {
 	return !unwanted(c.goal[to].machine) && b.gamble(r, &c, 0, 1)
 }
 
+// targets returns the machines that could take over seat i's role, and those of them that are strangers.
+func (b *Balancer) targets(r *Range, i int) (all, strangers []*cluster.Machine) {
+	present := r.layout()
+	all, partners := b.outsiders(r)
+	strangers = all[partners:]
+	for _, p := range present {
+		if present[i].keeper && !p.keeper && !unwanted(p.machine) {
+			all = append(all, p.machine)
+		}
+	}
+	return all, strangers
+}
+
 // trySeat draws one machine that could take over seat i's role.
 func (b *Balancer) trySeat(r *Range, i int) bool {
 	present := r.layout()
-	targets, partners := b.outsiders(r)
-	strangers := targets[partners:]
-	for _, p := range present {
-		if present[i].keeper && !p.keeper && !unwanted(p.machine) {
-			targets = append(targets, p.machine)
-		}
-	}
+	targets, strangers := b.targets(r, i)
 	order := b.rand.Perm(len(targets))
 	if crowding(present[i].machine) > freePartners/2 && b.rand.IntN(2) == 0 {
 		// Few targets would save a tie, so half of the looks go to those that might.

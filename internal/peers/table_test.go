@@ -34,7 +34,7 @@ func (p *pair) restartB(incarnation Incarnation) {
 func (p *pair) run(aToB, bToA bool) {
 	carry := func(from, to *Table, works bool) {
 		for _, node := range from.Tick(p.now) {
-			if header, _ := from.Stamp(p.now, node); works {
+			if header, _ := from.Stamp(p.now, node, false); works {
 				to.Receive(p.now, &header)
 			}
 		}
@@ -59,9 +59,9 @@ func TestALinkThatWorksOneWayIsSilentAtBothEnds(t *testing.T) {
 func TestADelayedEnvelopeFromADeadStartIsNeverCurrent(t *testing.T) {
 	p := newPair()
 	p.run(true, true)
-	known, _ := p.b.Stamp(p.now, nodeA)
+	known, _ := p.b.Stamp(p.now, nodeA, false)
 	p.restartB(3)
-	unseen, _ := p.b.Stamp(p.now, nodeA)
+	unseen, _ := p.b.Stamp(p.now, nodeA, false)
 	p.restartB(4)
 	p.run(true, true)
 	for _, delayed := range []Header{known, unseen} {
@@ -87,12 +87,21 @@ func TestASecondProcessOfOneNameIsToldFromARestart(t *testing.T) {
 		p.run(true, true)
 		second := New(elsewhere, 3, beat, p.now)
 		for range 4 {
-			header, _ := second.Stamp(p.now, nodeA)
+			header, _ := second.Stamp(p.now, nodeA, false)
 			p.a.Receive(p.now, &header)
 			p.run(true, bothRun)
 		}
 		if twins := p.a.Twins(); bothRun != (len(twins) == 1 && twins[0] == Twin{nodeB, elsewhere.Addr}) {
 			t.Errorf("%s: %v", name, twins)
 		}
+	}
+}
+
+func TestBulkEnvelopesPutOffNoHeartbeat(t *testing.T) {
+	p := newPair()
+	p.run(true, true)
+	p.now += beat
+	if p.a.Stamp(p.now, nodeB, true); len(p.a.Tick(p.now)) == 0 {
+		t.Error("no heartbeat is due")
 	}
 }

@@ -96,6 +96,9 @@ func (s *seat) tickFollower() {
 	case len(s.held) > 0 && s.elections > 0:
 		s.postponeCampaign() // votes are still on their way to the disk, here and so perhaps elsewhere
 	case now >= s.campaignAt+time.Duration(min(s.turn, cluster.Copies))*2*s.roundTrip():
+		if s.lead != 0 {
+			s.host.counts.LeadersLost++
+		}
 		s.campaign()
 	}
 }

@@ -58,7 +58,7 @@ func (s *seat) noteSibling(route *cluster.Route) {
 
 func (s *seat) checkpointIfDue() {
 	tuning, u := &s.host.Tuning, &s.usage
-	long := s.log.Bytes() > tuning.MaxLogBytes/4
+	long := s.log.Bytes() > tuning.MaxLogBytes/4 || s.outrunsLearner()
 	if u.sinceCheckpoint == 0 && !long && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
 		return
 	}
@@ -74,6 +74,13 @@ func (s *seat) checkpointIfDue() {
 	if pressed || u.sinceCheckpoint >= limit || s.host.now-u.checkpointedAt >= tuning.CheckpointAge {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}
+}
+
+// outrunsLearner reports whether a new seat would do better to copy files than to replay the
+// log. Replaying is no faster than writing was, so in a range at its limit it would never end.
+func (s *seat) outrunsLearner() bool {
+	learner, moving := s.state.Descriptor.InStanding(cluster.Learner)
+	return moving && s.host.now-s.changedAt > reportGrace && !s.keepsUp(learner.ID) && s.usage.sinceCheckpoint > int64(s.host.Tuning.window())
 }
 
 // A flush and its merges cost about as much for each series as copying

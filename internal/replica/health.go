@@ -31,7 +31,7 @@ func (h *Host) Held(id cluster.RangeID) (Held, bool) {
 	}
 	return Held{
 		Route: s.route(), Stats: s.stats(), Bytes: s.reported.Bytes,
-		Copying: s.isKeeper() && !s.reported.Whole, Work: s.usage.readLoad + s.usage.writeWork().Seat(s.isKeeper(), s.leader != nil),
+		Copying: s.isKeeper() && !s.reported.Whole || s.behindOnFeed(), Work: s.usage.readLoad + s.usage.writeWork().Seat(s.isKeeper(), s.leader != nil),
 		Leading: s.leader != nil && s.hasLiveMajority(), Keeping: s.isKeeper(), Recovering: s.recovery != nil,
 	}, true
 }

@@ -16,10 +16,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint64(o, z.Flushed)
+	o = msgp.AppendBool(o, z.Replaying)
 	o = msgp.AppendBool(o, z.Pressed)
 	o = msgp.AppendBool(o, z.Draining)
 	o = msgp.AppendBool(o, z.Jammed)
@@ -37,8 +38,8 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
@@ -49,6 +50,11 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Flushed, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Flushed")
+		return
+	}
+	z.Replaying, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Replaying")
 		return
 	}
 	z.Pressed, bts, err = msgp.ReadBoolBytes(bts)
@@ -87,7 +93,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -35,6 +35,8 @@ type Member struct {
 	Machine cluster.Machine
 	// Running seats are live and have been cleared. Only they can be Whole.
 	Running, Whole bool
+	// Replaying keepers serve no reads yet.
+	Replaying bool
 	// Silence is how long the node has not answered.
 	Silence time.Duration
 	// Stalled means that its disk has lately been far too slow.
@@ -81,7 +83,7 @@ func (s *seat) member(other cluster.Seat) Member {
 		// A keeper that is behind the trimmed log has a hole, though it does not know yet.
 		stranded := s.host.now-s.leader.since > reportGrace && max(report.Flushed, s.leader.progressOf(other.ID).match) < s.log.Base().Index
 		m.Running, m.Whole, m.ReadLoad = true, report.Whole && other.Keeper && !stranded, report.ReadLoad
-		m.Bytes = report.Bytes
+		m.Bytes, m.Replaying = report.Bytes, report.Replaying
 	}
 	return m
 }
@@ -124,7 +126,9 @@ func (r *LedRange) Middle(byLoad bool) (keys.Key, bool) {
 // SplitAt cuts the range at a key inside it.
 func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	s := r.seat
-	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies {
+	// The right half can elect no leader until a majority has applied the split.
+	prompt := func(other cluster.Seat) bool { return s.keepsUp(other.ID) && !s.member(other).Replaying }
+	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}
 	right := uint64(s.host.NewSeatID()) | 1<<62 // never a founding range's small id

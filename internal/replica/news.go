@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
@@ -163,7 +165,11 @@ func (h *Host) stepWithoutSeat(from cluster.Node, m *Message) {
 	}
 	// The right half of a split often speaks just before this node applies it.
 	if len(h.early) < maxEarly && m.Kind != KindAppend {
-		h.early = append(h.early, earlyMessage{from: from, message: *m, expires: h.now + 1})
+		expires := h.now + 1
+		if vote, err := decodeRaft(m.Data); m.Kind == KindRaft && err == nil && vote.GetType() == pb.MsgPreVote {
+			expires += 2 * resendAfter // on a busy machine the split may be far back in the queue
+		}
+		h.early = append(h.early, earlyMessage{from: from, message: *m, expires: expires})
 	} else {
 		h.reply(from, m, Message{Kind: KindNoSeat})
 	}

@@ -38,7 +38,7 @@ func (s *seat) fitness(other cluster.Seat) fitness {
 		return draining
 	case !other.Keeper:
 		return witness
-	case !report.Whole:
+	case !report.Whole || report.Replaying:
 		return copyingKeeper
 	}
 	return wholeKeeper

@@ -1,5 +1,13 @@
 package replica
 
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meterline/internal/replica/rangestate"
+)
+
 // turn bounds the points that one Flush puts into the stores, which is most of its time. Megabytes
 // can commit at once, as after a slow sync, and heartbeats must not wait for them all.
 type turn struct {
@@ -35,7 +43,8 @@ func (s *seat) advance() bool {
 		t.unfinished = append(t.unfinished, s)
 		return false
 	}
-	if len(s.committed) == 0 {
+	// A split would have to feed the whole backlog in one go, so it waits for that.
+	if len(s.committed) == 0 || s.behindOnFeed() && slices.ContainsFunc(s.committed[0].GetEntries(), isSplit) {
 		return s.feed()
 	}
 	node, next := s.raft, s.committed[0]
@@ -48,4 +57,18 @@ func (s *seat) advance() bool {
 	s.deliver(next.GetResponses())
 	s.feed() // at once, since reads wait while a store is behind
 	return true
+}
+
+func isSplit(e *pb.Entry) bool {
+	command, _ := decodeEntry(storedEntry(e))
+	return command.Change != nil && command.Change.Action == rangestate.Split
+}
+
+// retainUnapplied spares Raft a read of the disk, except while there is no bound on how long they wait.
+func (s *seat) retainUnapplied() {
+	if s.behindOnFeed() && len(s.committed) > 0 {
+		s.log.Retain(0)
+	} else {
+		s.log.Retain(s.state.Applied.Index + 1)
+	}
 }

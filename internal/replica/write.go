@@ -92,16 +92,13 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case s.log.Bytes() > h.Tuning.MaxLogBytes:
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
 	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
-		h.refused++
+		h.counts.WritesRefused++
 		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
 	case len(w.Unregistered) > 0:
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: w.Unregistered}, true
 	}
 	return protocol.WriteResult{}, false
 }
-
-// Refused counts the writes that came faster than they could be taken.
-func (h *Host) Refused() int64 { return h.refused }
 
 func (s *seat) hasRoom(other cluster.Seat) bool {
 	machine, _ := s.host.Peers.Machine(other.Node.Name)

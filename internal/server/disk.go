@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
@@ -62,12 +64,16 @@ func (r *runner) syncLog(ctx context.Context) error {
 	}
 }
 
+// readLog makes a read for the loop, as work of the lowest rank. An idle loop runs on
+// the goroutine that posts to it, so the gate counts what is done with the entries too.
 func (r *runner) readLog(read replica.LogRead) {
-	if r.calls.TryRLock() {
-		read.Read()
-		r.calls.RUnlock()
-		r.postAs(node.Entries, read.Bytes(), func(time.Duration) { read.Done() })
-	}
+	r.gate.Go(flow.Bulk, admission.JobFunc(func(turn *admission.Turn) {
+		if r.calls.TryRLock() {
+			turn.Aside(read.Read)
+			r.calls.RUnlock()
+			r.postAs(node.Entries, read.Bytes(), func(time.Duration) { read.Done() })
+		}
+	}))
 }
 
 // drain runs a background step until it has no more to do.

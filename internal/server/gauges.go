@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"meterline/internal/flow"
 	"meterline/internal/node"
 )
 
@@ -31,6 +32,9 @@ func (r *runner) gauge(ctx context.Context) error {
 		began := time.Duration(r.syncBegan.Load())
 		gauges.Stalled = began != 0 && now-began > stalledAfter
 		measured := gauges
+		for class := range flow.Classes {
+			measured.Refused += r.gate.Refused(class)
+		}
 		r.post(func(time.Duration) {
 			measured.Looped = r.looped
 			r.node.SetGauges(measured)
@@ -50,6 +54,7 @@ var (
 	keptBytes    = prometheus.NewDesc("meterline_kept_bytes", "Bytes that this node's copies will take once flushed.", nil, nil)
 	loadCores    = prometheus.NewDesc("meterline_load_cores", "Cores that this node keeps busy, as the balancer estimates them.", nil, nil)
 	workCores    = prometheus.NewDesc("meterline_work_cores", "Cores that this node's counted reads and writes should take.", nil, nil)
+	leadersLost  = prometheus.NewDesc("meterline_leaders_lost_total", "Times that a seat here gave up on its leader, or resigned without handing over.", nil, nil)
 	copyingSeats = prometheus.NewDesc("meterline_copying_seats", "Keepers on this node that are still copying history.", nil, nil)
 )
 
@@ -61,11 +66,15 @@ func (c burdenCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- loadCores
 	out <- workCores
 	out <- copyingSeats
+	out <- leadersLost
 }
 
 func (c burdenCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
+	if counts, err := ask(ctx, c.runner, c.node.Seats.Counts); err == nil {
+		out <- prometheus.MustNewConstMetric(leadersLost, prometheus.CounterValue, float64(counts.LeadersLost))
+	}
 	if m, err := ask(ctx, c.runner, c.node.Machine); err == nil {
 		out <- prometheus.MustNewConstMetric(keptBytes, prometheus.GaugeValue, float64(m.Bytes))
 		out <- prometheus.MustNewConstMetric(loadCores, prometheus.GaugeValue, m.Load*float64(m.Cores))

@@ -81,9 +81,16 @@ func (c *client) restartIfStranded() (restarted bool) {
 // Open implements route.Network.
 func (c *client) Open(call *route.Call) route.Stream {
 	w, op := c.w, c.op
-	x := &exchange{w: w, method: call.Method, request: call.Request, brief: call.Class == flow.Small, deadline: c.deadline}
-	x.deliver = func(frame []byte) {
+	x := &exchange{w: w, method: call.Method, request: call.Request, class: call.Class, deadline: c.deadline}
+	x.busy = func(retryAfter time.Duration) {
+		if !call.Busy(w.now, retryAfter) {
+			call.Ended(w.now)
+			x.fail(route.Busy)
+		}
+	}
+	x.deliver = func(frame []byte, report flow.Report) {
 		c.noteAddresses(frame)
+		call.Heard(w.now, report)
 		call.Deliver(w.now, frame)
 		c.step(op)
 	}

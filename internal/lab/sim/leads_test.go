@@ -18,8 +18,13 @@ func (m *machine) leads(r *target) bool {
 // jamUntilItResigns stops the leader's entries from reaching anyone.
 func (w *world) jamUntilItResigns(r *target) {
 	w.weather.jammed.part([]*machine{r.leader}, append(r.keepers, r.witnesses...))
-	w.clients[0].write(w.spread(), func(error) {})
-	w.until("the leader resigns", func() bool { return !r.leader.leads(r) })
+	w.until("the leader resigns", func() bool {
+		// A write may end in the directory, if this machine leads that too, and bring the range no entry.
+		if c := w.clients[0]; !c.busy && r.leader.leads(r) {
+			c.write(w.spread(), func(error) {})
+		}
+		return !r.leader.leads(r)
+	})
 }
 
 // Every other disk has lately stalled, so the new leader looks for anyone to take the lead.

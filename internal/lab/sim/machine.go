@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/replica/rangestate"
@@ -62,6 +63,7 @@ type process struct {
 	onStop    []func()
 	ticks     int
 	processor
+	intake
 	wakeAt time.Duration
 	// failing means that its disk is about to return errors.
 	failing bool
@@ -257,7 +259,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 	for _, read := range m.node.Seats.LogReads() {
 		m.after(m.diskDelay(time.Millisecond), func() {
 			read.Read()
-			m.after(w.upTo(time.Millisecond), func() { m.post(node.Entries, read.Bytes(), read.Done) })
+			m.compute(flow.Bulk, w.shape.prices.moving(read.Bytes()), func() { m.post(node.Entries, read.Bytes(), read.Done) })
 		})
 	}
 	if at, wanted := m.node.Seats.WakeAt(); wanted && (at != m.wakeAt || at <= m.clock()) {
@@ -326,7 +328,7 @@ func (m *machine) tick() {
 		return
 	}
 	free, total, _ := m.disk.Space()
-	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Looped: m.looped, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
+	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Looped: m.looped, Refused: m.refused, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
 	if m.leaving && n.Leave().Done {
 		w.note("left", m)
 		m.gone = true

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"meterline/internal/flow"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
@@ -81,15 +82,19 @@ type exchange struct {
 	w       *world
 	method  protocol.Method
 	request []byte
-	// brief asks for one frame.
-	brief bool
+	// A call of the class Small asks for one frame.
+	class flow.Class
 	// deadline is when the caller gives up, on the world's clock.
 	deadline time.Duration
-	deliver  func(frame []byte)
+	deliver  func(frame []byte, report flow.Report)
+	busy     func(retryAfter time.Duration)
 	fail     func(route.Failure)
 	closed   bool
 	// arrives keeps the frames in order.
 	arrives time.Duration
+	// The node took the call at arrived, and says congested with its answer.
+	arrived   time.Duration
+	congested bool
 }
 
 func (x *exchange) later(then func()) {
@@ -112,7 +117,8 @@ func (x *exchange) send(frame []byte) {
 	if x.w.chance(x.w.weather.loss / 4) {
 		x.broken(route.Broken)
 	}
-	x.later(func() { x.deliver(frame) })
+	report := flow.Report{Explained: x.w.now - x.arrived, Congested: x.congested}
+	x.later(func() { x.deliver(frame, report) })
 }
 
 func (x *exchange) answer(reply msgp.Marshaler) {
@@ -131,44 +137,56 @@ func (w *world) call(addr string, x *exchange) {
 			return // a connection that has silently died
 		}
 		to.onStop = append(to.onStop, func() { x.broken(route.Broken) })
-		to.inProcess(func() { to.compute(w.shape.prices.call(x), func() { to.serve(x) }) })
+		to.inProcess(func() { to.admit(x) })
 	})
 }
 
-func (m *machine) serve(x *exchange) {
-	w, n := m.w, m.node
-	decode := func(request msgp.Unmarshaler) {
-		if _, err := request.UnmarshalMsg(x.request); err != nil {
-			w.failf("%s cannot decode a request: %v", m, err)
-		}
+func (m *machine) decode(x *exchange, request msgp.Unmarshaler) {
+	if _, err := request.UnmarshalMsg(x.request); err != nil {
+		m.w.failf("%s cannot decode a request: %v", m, err)
 	}
-	switch x.method {
-	case protocol.MethodLocate:
-		var request protocol.LocateRequest
-		decode(&request)
-		m.post(node.Control, 0, func() { x.answer(new(n.Locate(request.Key))) })
-	case protocol.MethodWrite:
+}
+
+func (m *machine) takeWrite(x *exchange) {
+	w, began := m.w, m.clock()
+	// Where bytes are dearer than usual, each stands for that many.
+	cost := len(x.request)*int(w.shape.prices.storedByte/usualPrices.storedByte) + 1<<10
+	m.writes.Begin(cost)
+	m.compute(flow.Write, w.shape.prices.moving(len(x.request)), func() {
 		var request protocol.WriteRequest
-		decode(&request)
-		call := n.PrepareWrite(&request, m.clock()+x.deadline-w.now)
+		m.decode(x, &request)
+		call := m.node.PrepareWrite(&request, m.clock()+x.deadline-w.now)
 		settle := func(reply *protocol.WriteReply) {
 			for i, result := range reply.Results {
 				w.logf("%s answers write %x/%d to %s since %d: code %d at %d %s", m, request.Writer, request.Sequence,
 					request.Pieces[i].Range, request.Pieces[i].Since, result.Fault.Code, result.Index, result.Fault.Message)
 			}
 			w.checkCopies(m, &request, reply)
+			m.writes.End(m.clock(), began, cost, call.Saved() > 0)
+			x.congested = m.writes.Load(m.clock()).Congested
+			m.spend(w.shape.prices.packet)
 			x.answer(reply)
 			m.replayLater(x, reply)
 		}
 		m.post(node.Calls, len(x.request), func() { call.Submit(m.clock(), settle) })
+	})
+}
+
+func (m *machine) serve(x *exchange) {
+	w, n := m.w, m.node
+	switch x.method {
+	case protocol.MethodLocate:
+		var request protocol.LocateRequest
+		m.decode(x, &request)
+		m.post(node.Control, 0, func() { x.answer(new(n.Locate(request.Key))) })
 	case protocol.MethodScan:
 		var request protocol.ScanRequest
-		decode(&request)
+		m.decode(x, &request)
 		frames := n.NewFrames()
 		granted := func(grant replica.ReadGrant) {
 			m.after(w.upTo(time.Millisecond), func() {
 				frames.Open(&request, &grant)
-				if x.brief {
+				if x.congested = m.queue.Load(m.clock(), x.class).Congested; x.class == flow.Small {
 					w.counts["brief scans"]++
 				}
 				m.stream(x, frames, 5*time.Millisecond)
@@ -177,7 +195,7 @@ func (m *machine) serve(x *exchange) {
 		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest
-		decode(&request)
+		m.decode(x, &request)
 		frames := n.NewFrames()
 		frames.OpenCopy(&request)
 		m.stream(x, frames, w.shape.slowFlush/4)
@@ -204,7 +222,7 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 
 // stream sends frames with pauses, during which the store may split, compact or be dropped.
 func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) {
-	parts, last := frames.Next(x.brief || m.w.chance(0.02))
+	parts, last := frames.Next(x.class == flow.Small || m.w.chance(0.02))
 	m.sendFrame(x, parts, func() {
 		if last || x.closed {
 			frames.Close()
@@ -216,7 +234,7 @@ func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) 
 
 func (m *machine) sendFrame(x *exchange, parts [][]byte, then func()) {
 	frame, prices := bytes.Join(parts, nil), &m.w.shape.prices
-	m.compute(prices.packet+time.Duration(len(frame))*prices.movedByte, func() {
+	m.compute(x.class, prices.packet+prices.moving(len(frame)), func() {
 		x.send(frame)
 		then()
 	})
@@ -241,7 +259,7 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 	}
 	p.mending[repair.Range] = true
 	mending, ended := node.StartMending(repair), false
-	x := &exchange{w: w, method: protocol.MethodCopy, request: mending.Request()}
+	x := &exchange{w: w, method: protocol.MethodCopy, class: flow.Bulk, request: mending.Request()}
 	end := func() {
 		if !ended {
 			ended, x.closed = true, true
@@ -257,7 +275,8 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 		}
 	}
 	x.fail = func(route.Failure) { inProcess(end) }
-	x.deliver = func(frame []byte) {
+	x.busy = func(retryAfter time.Duration) { w.after(retryAfter, func() { w.call(source, x) }) }
+	x.deliver = func(frame []byte, _ flow.Report) {
 		inProcess(func() {
 			if ended {
 				return

@@ -63,12 +63,12 @@ func (f *flood) next() {
 	c.write(points, end)
 }
 
-// briefly runs a fault of speed for a while. A lull ends it, so the check of service shows that it leaves no trace.
+// briefly runs a fault of speed for a while. A lull ends it, as healing does, so the check of service shows that it leaves no trace.
 func (w *world) briefly(length time.Duration, set func(on bool)) {
-	end := w.now + length
+	end, heals := w.now+length, w.heals
 	var watch func()
 	watch = func() {
-		on := w.now < end && !w.lull
+		on := w.now < end && !w.lull && w.heals == heals
 		if set(on); on {
 			w.after(50*time.Millisecond, watch)
 		}

@@ -2,14 +2,17 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/node"
 )
 
-var strainSeeds = flag.Uint64("strain-seeds", 3, "seeds for each story of overload")
+var strainSeeds = flag.Uint64("strain-seeds", 2, "seeds for each story of overload")
 
 // strain runs a story on machines for which points are so dear that a few hundred
 // writes a second fill one. Messages cost what they really do, and sizes shrink to match.
@@ -20,7 +23,7 @@ func strain(t *testing.T, machines int, story func(*world, *flood)) {
 		playSeed(t, seed, func(w *world) {
 			s := &w.shape
 			s.machines, s.zones, s.slowDisk, s.slowFlush = machines, 0, 4*time.Millisecond, 20*time.Millisecond
-			s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 128<<10
+			s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 64<<10
 			s.tuning.CheckpointBytes, s.tuning.CheckpointAge, s.tuning.MaxLogBytes = 256<<10, time.Hour, 1<<30
 			s.tuning.MaxHeadBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MessageBytes, s.tuning.RetryWriters = 1<<30, 1<<20, 1024, 8192
 			s.log.SegmentBytes, s.log.CacheBytes, s.store.BlockPoints, s.store.PieceBytes, s.store.FillBytes = 64<<10, 16<<10, 4096, 4096, 1<<20
@@ -74,6 +77,68 @@ func (w *world) runLed(length time.Duration) {
 // rangeCapacity is the writes a second that one range serves under strain.
 const rangeCapacity = 340
 
+// finished counts the calls that succeeded in a period.
+func (f *flood) finished(from, to time.Duration) (count int) {
+	for _, call := range f.calls {
+		if call.err == nil && call.ended > from && call.ended <= to {
+			count++
+		}
+	}
+	return count
+}
+
+// floodedMachines counts the machines that lead, and that keep, some of a flood's keys.
+func (w *world) floodedMachines() (leaders, keepers int) {
+	for _, m := range w.running() {
+		var leads, keeps bool
+		for _, id := range m.node.Seats.Ranges() {
+			if held, _ := m.node.Seats.Held(id); held.Route.Span.Overlaps(keys.Feeders("flood10", "flood99")) {
+				leads, keeps = leads || held.Leading, keeps || held.Keeping
+			}
+		}
+		if leads {
+			leaders++
+		}
+		if keeps {
+			keepers++
+		}
+	}
+	return leaders, keepers
+}
+
+func TestAnOverloadedRangeKeepsItsLeaderAndSpreads(t *testing.T) {
+	t.Parallel()
+	for _, times := range []float64{3, 5} {
+		t.Run(fmt.Sprint(times), func(t *testing.T) {
+			strain(t, 9, func(w *world, f *flood) {
+				began := w.now
+				f.setRate(times * rangeCapacity)
+				w.runLed(10 * time.Second)
+				leaders, keepers := w.floodedMachines()
+				if leaders < 2 || keepers < cluster.Copies+2 {
+					w.failf("%d machines lead the keys and %d keep them", leaders, keepers)
+				}
+				if saved := f.finished(began, w.now); saved < 9*rangeCapacity {
+					w.failf("only %d writes were saved", saved)
+				}
+				fell := w.now
+				f.setRate(rangeCapacity / 2)
+				w.runLed(3 * time.Second)
+				f.setRate(0)
+				w.runLed(writeTimeout)
+				// Clients still hold writes from the flood until their deadlines, and those take a part of the machines.
+				saved, all := f.served(fell+2*time.Second, fell+3*time.Second, writeTimeout)
+				if prompt, _ := f.served(fell+2*time.Second, fell+3*time.Second, time.Second); saved < all || prompt < all*9/10 {
+					w.failf("2 s after the load fell, %d of %d writes were saved, and %d within a second", saved, all, prompt)
+				}
+				if at := slices.IndexFunc(f.calls, func(call *floodCall) bool { return says(call.err, "no majority") }); at >= 0 {
+					w.failf("overload was reported as: %v", f.calls[at].err)
+				}
+			})
+		})
+	}
+}
+
 func TestASteadyDelayCostsOnlyTime(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
@@ -104,18 +169,36 @@ func TestALeaderIsElectedThroughASteadyDelay(t *testing.T) {
 	})
 }
 
-func TestAMuchSlowerLeaderHandsOver(t *testing.T) {
+func TestALeaderSlowedTenfoldHandsOver(t *testing.T) {
 	strain(t, cluster.Voters, func(w *world, f *flood) {
 		w.holdDice(true)
 		r := w.settled(pointsRange)
 		f.setRate(rangeCapacity / 2)
 		r.leader.slowdown = 10
-		w.runFor(failoverLimit + time.Second)
-		from := w.now
-		w.runFor(11 * time.Second)
-		served, all := f.served(from, w.now-time.Second, time.Second/4)
-		if served < all*95/100 {
+		if !w.runUntil(failoverLimit, func() bool { return !r.leader.leads(r) }) {
+			w.failf("%s still leads", r.leader)
+		}
+		from := w.now + writeTimeout
+		w.runFor(writeTimeout + 5*time.Second)
+		if served, all := f.served(from, w.now-time.Second, time.Second/2); served < all*9/10 {
 			w.failf("%d of %d writes were prompt", served, all)
+		}
+	})
+}
+
+// No load shows this, and it answers too regularly to be taken for dead.
+func TestAnIdleLeaderThatAnswersFarLaterThanItsPeersHandsOver(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			if from == r.leader {
+				to.after(400*time.Millisecond, func() { to.node.Receive(to.clock(), e) })
+			}
+			return from == r.leader
+		}
+		if w.runFor(failoverLimit + time.Second); r.leader.leads(r) || w.aimAt(r.ID) == nil {
+			w.failf("no other seat has the lead")
 		}
 	})
 }

@@ -20,12 +20,9 @@ var usualPrices = prices{
 	movedByte: 2 * time.Nanosecond, storedByte: 20 * time.Nanosecond,
 }
 
-func (p *prices) call(x *exchange) time.Duration {
-	return 2*p.packet + time.Duration(len(x.request))*p.movedByte
-}
+func (p *prices) moving(bytes int) time.Duration { return time.Duration(bytes) * p.movedByte }
 
-// processor is a process's one core. It runs tasks in order of arrival, as Go's
-// scheduler roughly does, and a turn of the node's loop is one task among them.
+// processor is a process's one core. Its tasks are turns of the node's loop and of the intake's gate, in order of arrival.
 type processor struct {
 	schedule node.Schedule
 	tasks    []func()
@@ -33,6 +30,7 @@ type processor struct {
 	looping, working bool
 	// owing is the cost of the running task so far, and used that of all before it.
 	owing, used time.Duration
+	lastTurn    time.Duration
 	// looped is how long the loop had work before loopingSince.
 	looped, loopingSince time.Duration
 	// effects happen once the running task is paid for.
@@ -44,15 +42,7 @@ func (m *machine) spend(cost time.Duration) {
 	m.owing += time.Duration(float64(cost) * max(m.slowdown, 1))
 }
 
-// compute does work off the loop. Like post, it must be called from inside the process.
-func (m *machine) compute(cost time.Duration, then func()) {
-	m.tasks = append(m.tasks, func() {
-		m.spend(cost)
-		m.effects = append(m.effects, then)
-	})
-}
-
-// post gives the loop a job.
+// post gives the loop a job. It must be called from inside the process.
 func (m *machine) post(class node.Class, bytes int, work func()) {
 	m.schedule.Add(node.Job{Class: class, Bytes: bytes, Run: func(time.Duration) { work() }})
 	m.wantTurn()
@@ -98,7 +88,7 @@ func (m *machine) takeTurn() {
 			return
 		}
 		if m.spend(prices.job); job.Class != node.Control {
-			m.spend(time.Duration(job.Bytes) * prices.movedByte)
+			m.spend(prices.moving(job.Bytes))
 		}
 	}
 	packets := p.node.Flush(m.clock())
@@ -109,9 +99,10 @@ func (m *machine) takeTurn() {
 	m.spend(prices.turn + time.Duration(p.node.Seats.FedBytes()-fed)*prices.storedByte)
 	for _, packet := range packets {
 		if m.spend(prices.packet); packet.Bulk {
-			m.spend(time.Duration(len(packet.Data)) * prices.movedByte)
+			m.spend(prices.moving(len(packet.Data)))
 		}
 	}
+	p.lastTurn = p.owing
 	p.effects = append(p.effects, func() {
 		m.dispatch(packets)
 		p.looping, p.looped = false, p.looped+m.clock()-p.loopingSince
