@@ -14,28 +14,30 @@ import (
 
 var strainSeeds = flag.Uint64("strain-seeds", 2, "seeds for each story of overload")
 
-// strain runs a story on machines for which points are so dear that a few hundred
-// writes a second fill one. Messages cost what they really do, and sizes shrink to match.
 func strain(t *testing.T, machines int, story func(*world, *flood)) {
 	t.Helper()
 	t.Parallel()
 	for seed := uint64(1); seed <= *strainSeeds; seed++ {
-		playSeed(t, seed, func(w *world) {
-			s := &w.shape
-			s.machines, s.zones, s.slowDisk, s.slowFlush = machines, 0, 4*time.Millisecond, 20*time.Millisecond
-			s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 64<<10
-			s.tuning.CheckpointBytes, s.tuning.CheckpointAge, s.tuning.MaxLogBytes = 256<<10, time.Hour, 1<<30
-			s.tuning.MaxHeadBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MessageBytes, s.tuning.RetryWriters = 1<<30, 1<<20, 1024, 8192
-			s.log.SegmentBytes, s.log.CacheBytes, s.store.BlockPoints, s.store.PieceBytes, s.store.FillBytes = 64<<10, 16<<10, 4096, 4096, 1<<20
-			w.found()
-			f := &flood{w: w}
-			f.setRate(100) // so that every meter is in the directory
-			w.runFor(3 * time.Second)
-			s.prices.movedByte, s.prices.storedByte = 1500*time.Nanosecond, 15*time.Microsecond
-			f.calls = nil
-			story(w, f)
-		})
+		playSeed(t, seed, func(w *world) { story(w, w.foundStrained(machines)) })
 	}
+}
+
+// foundStrained founds machines for which points are so dear that a few hundred writes
+// a second fill one. Messages cost what they really do, and sizes shrink to match.
+func (w *world) foundStrained(machines int) *flood {
+	s := &w.shape
+	s.machines, s.zones, s.slowDisk, s.slowFlush = machines, 0, 4*time.Millisecond, 20*time.Millisecond
+	s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 64<<10
+	s.tuning.CheckpointBytes, s.tuning.CheckpointAge, s.tuning.MaxLogBytes = 256<<10, time.Hour, 1<<30
+	s.tuning.MaxHeadBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MessageBytes, s.tuning.RetryWriters = 1<<30, 1<<20, 1024, 8192
+	s.log.SegmentBytes, s.log.CacheBytes, s.store.BlockPoints, s.store.PieceBytes, s.store.FillBytes = 64<<10, 16<<10, 4096, 4096, 1<<20
+	w.found()
+	f := &flood{w: w}
+	f.setRate(100) // so that every meter is in the directory
+	w.runFor(3 * time.Second)
+	s.prices.movedByte, s.prices.storedByte = 1500*time.Nanosecond, 15*time.Microsecond
+	f.calls = nil
+	return f
 }
 
 // served counts the calls that began in a period and succeeded within a limit, and all that began in it.
@@ -245,5 +247,35 @@ func BenchmarkFailover(b *testing.B) {
 	slices.Sort(waits)
 	for name, percent := range map[string]int{"p50-ms": 50, "p90-ms": 90, "p99-ms": 99} {
 		b.ReportMetric(waits[len(waits)*percent/100].Seconds()*1000, name)
+	}
+}
+
+// BenchmarkOverload reports simulated means for ten seconds at five times one range's capacity.
+func BenchmarkOverload(b *testing.B) {
+	sums := map[string]float64{}
+	for seed := uint64(1); b.Loop(); seed++ {
+		_, err := play(seed, nil, func(w *world) {
+			f := w.foundStrained(9)
+			began := w.now
+			f.setRate(5 * rangeCapacity)
+			w.runUntil(10*time.Second, func() bool {
+				leaders, keepers := w.floodedMachines()
+				if leaders < 2 || keepers < cluster.Copies+2 {
+					sums["s-unspread"] += 0.1
+				}
+				return false
+			})
+			sums["saved/s"] += float64(f.finished(began, w.now)) / 10
+			sums["last-saved/s"] += float64(f.finished(w.now-time.Second, w.now))
+			for _, m := range w.running() {
+				sums["leaders-lost"] += float64(m.node.Seats.Counts().LeadersLost)
+			}
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	for name, sum := range sums {
+		b.ReportMetric(sum/float64(b.N), name)
 	}
 }
