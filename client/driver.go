@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/admission"
 	"meterline/internal/route"
 	"meterline/internal/transport"
 )
@@ -17,6 +18,8 @@ type driver struct {
 	client *Client
 	ctx    context.Context
 	timer  *time.Timer
+	// turn is nil except in a node's gateway, whose work shares the cores with the node's.
+	turn *admission.Turn
 	// unflushed has the sessions on which this step has queued calls.
 	unflushed []transport.Flusher
 	spare     []event
@@ -37,7 +40,7 @@ type event struct {
 }
 
 func (c *Client) newDriver(ctx context.Context) *driver {
-	return &driver{client: c, ctx: ctx, news: make(chan struct{}, 1)}
+	return &driver{client: c, ctx: ctx, turn: admission.TurnOf(ctx), news: make(chan struct{}, 1)}
 }
 
 // Open implements route.Network.
@@ -90,14 +93,21 @@ func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
 		} else {
 			d.timer.Reset(pause)
 		}
-		select {
-		case <-d.news:
-		case <-d.timer.C:
-		case <-d.client.closed.Done():
-		case <-interrupt:
+		interrupted := false
+		d.turn.Aside(func() {
+			select {
+			case <-d.news:
+			case <-d.timer.C:
+			case <-d.client.closed.Done():
+			case <-interrupt:
+				interrupted = true
+			}
+		})
+		if interrupted {
 			return
 		}
 	}
+	d.turn.Yield()
 	if d.client.closed.Err() != nil {
 		op.Close(ErrClosed)
 		return

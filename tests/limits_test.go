@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"meterline/internal/flow"
 )
 
 // dial opens a connection to a node, and sends the text.
@@ -108,22 +110,39 @@ func TestAnswerThatFailsHalfWayBreaksTheConnection(t *testing.T) {
 	}
 }
 
-func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
-	const limit = 4096
-	c := startCluster(t, setup{})
+func TestIdleConnectionsMakeRoomAndBusyOnesAreLimited(t *testing.T) {
+	const limit = 2048 // of the least budget
+	c := startCluster(t, setup{flags: []string{"--memory=512MiB"}})
 	f := c.fill(1).live(1)
 	n := c.nodes[0]
-	f.outage.Store(true) // the load needs connections too
 	var held []net.Conn
-	for status := http.StatusNoContent; status != http.StatusServiceUnavailable; {
-		check(t, expect(len(held) <= limit, "%d connections were served", len(held)))
+	ping := func() int {
 		held = append(held, dial(t, n, getRequest("/ping")))
 		response, err := http.ReadResponse(bufio.NewReader(held[len(held)-1]), nil)
 		check(t, err)
 		response.Body.Close()
-		status = response.StatusCode
+		return response.StatusCode
 	}
-	check(t, expect(len(held) > limit-100, "only %d connections were served", len(held)))
+	for i := range limit + 500 {
+		if i == 600 {
+			time.Sleep(flow.Silence) // younger connections are spared
+		}
+		check(t, expect(ping() == http.StatusNoContent, "connection %d was refused", i))
+	}
+	_, err := held[0].Read(make([]byte, 1))
+	check(t, expect(errors.Is(err, io.EOF), "the longest idle connection was not closed: %v", err))
+	f.progress()
+
+	// A connection whose body never comes is not idle.
+	f.outage.Store(true) // the load needs connections too
+	time.Sleep(flow.Silence)
+	busy := 0
+	for ; ping() != http.StatusServiceUnavailable; busy++ {
+		check(t, expect(busy <= limit, "%d connections were served", busy))
+		_, err := io.WriteString(held[len(held)-1], "GET /ping HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+		check(t, err)
+	}
+	check(t, expect(busy > limit-100, "only %d connections were served", busy))
 	f.progress()
 	for _, conn := range held {
 		conn.Close()

@@ -88,10 +88,10 @@ func (g *Gate) Go(class flow.Class, job Job) {
 	}
 }
 
-// Enter waits for a turn, which the caller must Leave.
+// Enter waits for a turn, which the caller must Leave. After flow.LongWork it is of class Bulk.
 func (g *Gate) Enter(class flow.Class) *Turn {
-	t := &Turn{gate: g, class: class}
-	t.take()
+	t := &Turn{gate: g, class: class, entered: true}
+	t.take(slice)
 	return t
 }
 
@@ -105,6 +105,9 @@ type Turn struct {
 	// began is when the time not yet charged began, and pollAt when the network is next let in.
 	began, pollAt time.Duration
 	unflushed     []Flusher
+	// A turn that was entered is one request's, and counts the time that it has used.
+	entered bool
+	used    time.Duration
 }
 
 // slice is about the longest that a turn keeps output back, or peers' messages unread.
@@ -133,23 +136,29 @@ func (t *Turn) Leave() {
 	}
 }
 
-// Aside gives up the core while wait runs, which may block, and then waits for a core again.
+// Aside gives up the core while wait runs, which may block, and then waits for a core again. The turn may be nil.
 func (t *Turn) Aside(wait func()) {
-	t.Leave()
-	defer t.take()
+	if t != nil {
+		// Time spent away does not count, or work that often waits a moment would never let the network in.
+		defer t.take(t.pollAt - t.gate.now())
+		t.Leave()
+	}
 	wait()
 }
 
-// Yield is for long work to call between its steps. It lets others go first if they are waiting.
+// Yield is for long work to call between its steps. It lets others go first if they are waiting. The turn may be nil.
 func (t *Turn) Yield() {
-	if t.gate.now() >= t.pollAt {
+	if t != nil && t.gate.now() >= t.pollAt {
 		t.poll()
 		t.Aside(func() {})
 	}
 }
 
-func (t *Turn) take() {
+func (t *Turn) take(untilPoll time.Duration) {
 	g := t.gate
+	if t.entered && t.used > flow.LongWork {
+		t.class = flow.Bulk
+	}
 	g.mu.Lock()
 	if g.running < g.cores {
 		g.running++
@@ -161,7 +170,7 @@ func (t *Turn) take() {
 		<-granted
 	}
 	t.began = g.now()
-	t.pollAt = max(t.pollAt, t.began+slice)
+	t.pollAt = t.began + untilPoll
 }
 
 // next charges the time used, and returns the job that has the core now. If there is none, the core has been passed on.
@@ -170,7 +179,9 @@ func (t *Turn) next() (Job, flow.Class, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.began > 0 {
-		g.queue.Charge(t.class, g.now()-t.began)
+		took := g.now() - t.began
+		t.used += took
+		g.queue.Charge(t.class, took)
 	} else {
 		g.starting--
 	}

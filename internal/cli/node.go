@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meterline/internal/admission"
 	"meterline/internal/gcpace"
 	"meterline/internal/httpapi"
 	"meterline/internal/params"
@@ -17,7 +19,7 @@ import (
 )
 
 func nodeCommand() *cobra.Command {
-	config := server.Config{Version: version()}
+	config := server.Config{Version: version(), Memory: admission.DefaultBudget()}
 	var level slog.Level
 	var logFormat string
 	cmd := &cobra.Command{
@@ -34,7 +36,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 			config.HTTP = func(g server.Gateway) http.Handler {
 				return httpapi.New(httpapi.Config{
 					Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard,
-					Logger: config.Logger, Version: config.Version,
+					Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
 				})
 			}
 			ctx, stop := untilSignal(cmd.Context())
@@ -43,6 +45,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
 			config.Reload = hangups
+			gcpace.Limit(int64(config.Memory))
 			go gcpace.Run(ctx)
 			return server.Run(ctx, config)
 		},
@@ -59,12 +62,21 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
+	parsed(cmd, &config.Memory, "memory", "use at most this `size` of memory, beside the page cache (default 5/8 of the machine's, up to 8GiB)", parseBudget)
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "log-level", "log-format")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), separateCommand(), leaveCommand(), forgetCommand())
 	return cmd
+}
+
+func parseBudget(text string) (admission.Budget, error) {
+	bytes, err := params.Bytes(text)
+	if err == nil && admission.Budget(bytes) < admission.MinBudget {
+		err = fmt.Errorf("a node needs at least %dMiB", admission.MinBudget>>20)
+	}
+	return admission.Budget(bytes), err
 }
 
 func newLogger(out io.Writer, format string, level slog.Level) *slog.Logger {

@@ -57,17 +57,19 @@ type Rows interface {
 //
 // Formats with a schema need to be told that the answer mayBePartial.
 func Copy(out io.Writer, format Format, rows Rows, mayBePartial bool) (points int64, err error) {
-	return copyTo(NewWriter(out, format, mayBePartial), rows)
+	return copyTo(rows, func() Writer { return NewWriter(out, format, mayBePartial) })
 }
 
 // CopyTable is Copy for a table whose times are on the clock of zone.
 func CopyTable(out io.Writer, zone *time.Location, rows Rows) (points int64, err error) {
-	return copyTo(newTableWriter(out, zone), rows)
+	return copyTo(rows, func() Writer { return newTableWriter(out, zone) })
 }
 
-func copyTo(w Writer, rows Rows) (points int64, err error) {
+func copyTo(rows Rows, newWriter func() Writer) (points int64, err error) {
 	defer rows.Close()
-	for err == nil && rows.Next() {
+	more := rows.Next() // a query that waits for its first rows holds no buffers
+	w := newWriter()
+	for ; more; more = err == nil && rows.Next() {
 		c := rows.Columns()
 		err = w.Write(keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}, c.Times, c.Values)
 		points += int64(len(c.Times))

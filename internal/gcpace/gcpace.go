@@ -27,6 +27,13 @@ const (
 	quietIntervals = 20
 )
 
+// Limit has the collector work harder as the process nears so many bytes. It does nothing if GOMEMLIMIT is set.
+func Limit(bytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(bytes - bytes/16) // it is a soft limit, and leaves out the program itself
+	}
+}
+
 // Run paces collections until ctx ends. It does nothing if GOGC is set.
 func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {

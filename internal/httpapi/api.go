@@ -4,6 +4,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -16,19 +17,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"meterline/client"
+	"meterline/internal/admission"
 	"meterline/internal/auth"
 	"meterline/internal/console"
 	"meterline/internal/export"
+	"meterline/internal/flow"
 	"meterline/internal/setting"
 )
 
-// Config connects the gateway to its node. Only Guard may be nil.
+// Config connects the gateway to its node. Guard, Gate and Memory may be left out.
 type Config struct {
 	Client *client.Client
 	// Ready reports whether the node can route requests.
 	Ready   func() bool
 	Metrics *prometheus.Registry
 	Guard   *auth.Guard
+	Gate    *admission.Gate
+	Memory  admission.Budget
 	Logger  *slog.Logger
 	Version string
 }
@@ -46,19 +51,27 @@ type API struct {
 	buckets  *setting.Cache[client.Buckets]
 	refusals *refusals
 
-	// query and save are the client's, except in tests.
-	query func(context.Context, client.Query) export.Rows
-	save  func(context.Context, *client.Batch) error
+	// These are the client's, except in tests.
+	clusterBusy func(flow.Class) bool
+	query       func(context.Context, client.Query) export.Rows
+	save        func(context.Context, *client.Batch) error
 }
 
 // New registers the gateway's metrics and returns its handler.
 func New(config Config) *API { return newAPI(config, defaultLimits) }
 
 func newAPI(config Config, l limits) *API {
+	config.Gate, config.Memory = cmp.Or(config.Gate, admission.NewGate()), cmp.Or(config.Memory, admission.DefaultBudget())
 	a := &API{
 		config: config, mux: http.NewServeMux(), limits: l,
-		writes:  &pool{maxRequests: l.writes, maxBytes: l.writeMemory},
-		queries: &pool{maxRequests: l.queries, maxBytes: l.queryMemory},
+		writes:  &pool{limit: int64(config.Memory.HTTPWrites())},
+		queries: &pool{limit: int64(config.Memory.HTTPQueries())},
+		clusterBusy: func(class flow.Class) bool {
+			if class == flow.Write {
+				return config.Client.WritesBusy()
+			}
+			return config.Client.QueriesBusy()
+		},
 		query:   func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:    config.Client.WriteBatch,
 		buckets: setting.NewCache(config.Client.Buckets), refusals: newRefusals(config),
@@ -72,10 +85,10 @@ func newAPI(config Config, l limits) *API {
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
-	a.route("/v1/points", "GET, POST", auth.Read, a.withMeters(a.points))
-	a.route("/v1/summary", "GET, POST", auth.Read, a.withMeters(a.summary))
+	a.route("/v1/points", "GET, POST", auth.Read, a.read(a.points))
+	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
-		a.route("/v1/"+string(level), "GET", auth.Read, a.list(level))
+		a.route("/v1/"+string(level), "GET", auth.Read, a.read(a.list(level)))
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)

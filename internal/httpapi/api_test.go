@@ -21,6 +21,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/export"
+	"meterline/internal/flow"
 	"meterline/internal/setting"
 )
 
@@ -40,6 +41,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 		return client.Buckets{Names: []string{"b", "d", "raw", "telegraf"}}, nil
 	})
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
+	g.clusterBusy = func(flow.Class) bool { return false }
 	if script != nil {
 		script(g.API)
 	}
@@ -48,7 +50,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	t.Cleanup(func() {
 		server.Close()
 		for _, p := range []*pool{g.writes, g.queries} {
-			if requests, memory := p.inUse(); requests != 0 || memory != 0 {
+			if requests, memory := p.requests.Load(), p.bytes.Load(); requests != 0 || memory != 0 {
 				t.Errorf("%d requests and %d bytes were never released", requests, memory)
 			}
 		}
@@ -91,10 +93,18 @@ func (g *gateway) stall(start string) *net.TCPConn {
 
 func (g *gateway) awaitRequests(p *pool, want int) {
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
-		if requests, _ := p.inUse(); requests == want {
+		if requests := int(p.requests.Load()); requests == want {
 			return
 		} else if time.Now().After(deadline) {
 			g.t.Fatalf("%d requests are in flight, not %d", requests, want)
+		}
+	}
+}
+
+func (g *gateway) awaitAdmitted(p *pool) {
+	for deadline := time.Now().Add(10 * time.Second); p.bytes.Load() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			g.t.Fatal("no request was admitted")
 		}
 	}
 }
@@ -200,10 +210,15 @@ func TestCutBodySavesNothing(t *testing.T) {
 }
 
 func TestWriteMemoryIsBounded(t *testing.T) {
-	l := defaultLimits
-	l.writeMemory = 1 << 20
-	g := newGateway(t, l, nil)
-	if r := g.do("POST", "/write", "gzip", zipped(strings.Repeat(goodLine, 100_000))); r.status != 503 {
+	g := newGateway(t, defaultLimits, func(a *API) { a.writes.limit = 1 << 20 })
+	large := zipped(strings.Repeat(goodLine, 100_000))
+	if r := g.do("POST", "/write", "gzip", large); r.status != 204 {
+		t.Errorf("a large write alone: %d %s", r.status, r.body)
+	}
+	g.awaitRequests(g.writes, 0)
+	g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\n\r\n")
+	g.awaitAdmitted(g.writes)
+	if r := g.do("POST", "/write", "gzip", large); r.status != 503 {
 		t.Errorf("a large write: %d %s", r.status, r.body)
 	}
 	if r := g.do("POST", "/write", "", goodLine); r.status != 204 {
@@ -274,8 +289,11 @@ func TestStalledPeersAreRefusedRoomAndDropped(t *testing.T) {
 	const endless = 1 << 30
 	stallBoth := func(slowPeer time.Duration) (g *gateway, writer, reader net.Conn) {
 		l := defaultLimits
-		l.writes, l.queries, l.slowPeer = 1, 1, slowPeer
-		g = newGateway(t, l, answering(endless, nil))
+		l.slowPeer, l.patience = slowPeer, time.Hour
+		g = newGateway(t, l, func(a *API) {
+			answering(endless, nil)(a)
+			a.writes.limit, a.queries.limit = writeOverhead, queryMemory
+		})
 		reader = g.stall("GET /v1/points?meter=1 HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		if _, err := reader.Read(make([]byte, 1)); err != nil {
 			t.Fatal(err)
@@ -288,7 +306,7 @@ func TestStalledPeersAreRefusedRoomAndDropped(t *testing.T) {
 	}
 
 	g, _, _ := stallBoth(time.Hour)
-	g.awaitRequests(g.writes, 1)
+	g.awaitAdmitted(g.writes)
 	if w, q := g.do("POST", "/write", "", goodLine), g.do("GET", "/v1/points?meter=1", "", ""); w.status != 503 || q.status != 503 {
 		t.Errorf("beyond the limits, a write gets %d and a query %d", w.status, q.status)
 	}
@@ -300,10 +318,13 @@ func TestStalledPeersAreRefusedRoomAndDropped(t *testing.T) {
 	g.awaitRequests(g.queries, 0)
 }
 
-func TestStalledReadersInACrowdGoSooner(t *testing.T) {
+func TestStalledReadersGoSoonerWhenMemoryIsShort(t *testing.T) {
 	l := defaultLimits
-	l.slowPeer, l.crowd, l.slowInCrowd = time.Hour, 0, 500*time.Millisecond
-	g := newGateway(t, l, answering(1<<30, nil))
+	l.slowPeer, l.patience = time.Hour, 500*time.Millisecond
+	g := newGateway(t, l, func(a *API) {
+		answering(1<<30, nil)(a)
+		a.queries.limit = queryMemory
+	})
 	if _, err := g.stall("GET /v1/points?meter=1 HTTP/1.1\r\nHost: localhost\r\n\r\n").Read(make([]byte, 1)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 )
 
 const (
@@ -28,35 +34,58 @@ var (
 	spareGzip   = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
-// readBody takes memory as bytes arrive, so that a stalled sender holds little.
-func (a *API) readBody(r *http.Request, lease *lease) ([]byte, error) {
-	limit := a.limits.bodyBytes
-	if r.ContentLength > int64(limit) {
+// readBody returns all of a body, unzipped. It takes a turn only for that, once the bytes are here.
+func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]byte, error) {
+	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
+	zipped := encoding == "gzip" || encoding == "x-gzip"
+	if r.ContentLength > int64(a.limits.bodyBytes) {
 		return nil, errTooLarge
-	}
-	source, expected := io.Reader(r.Body), int(r.ContentLength)
-	switch strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ",")) {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		unzip := spareGzip.Get().(*gzip.Reader)
-		defer spareGzip.Put(unzip)
-		if err := unzip.Reset(http.MaxBytesReader(nil, r.Body, int64(limit))); errors.Is(err, io.EOF) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		source, expected = unzip, -1
-	default:
+	} else if !zipped && encoding != "" && encoding != "identity" {
 		return nil, errEncoding
 	}
+	body, err := a.readAll(r.Body, int(r.ContentLength), lease)
+	if err != nil {
+		return nil, err
+	}
+	// The body's deadline would cancel a long request.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	if zipped && len(body) > 0 {
+		defer keepBody(body)
+		a.inTurn(r.Context(), lease.class, func(_ context.Context, turn *admission.Turn) {
+			unzip := spareGzip.Get().(*gzip.Reader)
+			defer spareGzip.Put(unzip)
+			if err = unzip.Reset(bytes.NewReader(body)); err == nil {
+				body, err = a.readAll(yielding{unzip, turn}, -1, lease)
+			}
+		})
+	}
+	return body, err
+}
+
+// yielding is a reader that works, and never waits.
+type yielding struct {
+	io.Reader
+	turn *admission.Turn
+}
+
+func (y yielding) Read(p []byte) (int, error) {
+	y.turn.Yield()
+	return y.Reader.Read(p)
+}
+
+// readAll takes memory as bytes arrive, so that a stalled sender holds little.
+func (a *API) readAll(source io.Reader, expected int, lease *lease) ([]byte, error) {
 	if expected < 0 {
-		expected = limit
+		expected = a.limits.bodyBytes
 	}
 	var body []byte
 	for {
 		if len(body) == cap(body) {
 			// One byte more than expected leaves room to find the end.
 			size := min(max(4*len(body), 32<<10), expected+1)
+			if len(body) > maxSpareBody {
+				lease.class = flow.Bulk
+			}
 			room := spareBody(size)
 			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
 				return nil, err
@@ -102,13 +131,12 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
 		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 	}
-	_, overLimit := errors.AsType[*http.MaxBytesError](err)
 	_, networkFailed := errors.AsType[net.Error](err)
 	if !networkFailed && !errors.Is(err, errBusy) {
 		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
 	}
 	switch {
-	case overLimit || errors.Is(err, errTooLarge):
+	case errors.Is(err, errTooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
 	case errors.Is(err, errEncoding):
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())

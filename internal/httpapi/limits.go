@@ -1,87 +1,88 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
-	"sync"
+	"net/http"
+	"sync/atomic"
 	"time"
+
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 )
 
-// limits bound what requests can cost one node.
+// limits bound what one request can cost.
 type limits struct {
-	// bodyBytes bounds a write's body, before and after decompression.
+	// bodyBytes bounds a body, before and after decompression.
 	bodyBytes int
-	// writes and queries bound the requests in flight, and the two memories their buffers.
-	writes, queries          int
-	writeMemory, queryMemory int
 	// heldPoints is how much of an answer is kept while finding out whether it is partial.
 	heldPoints int
 	// slowPeer is the time to send a body, or to take one piece of an answer.
 	slowPeer time.Duration
-	// Once more than crowd queries are in flight, a reader has only slowInCrowd,
-	// so stalled readers cannot keep the rest of the places for long.
-	crowd       int
-	slowInCrowd time.Duration
-	// patience is how long a write waits for the cluster. Collectors give up after 5 s.
+	// patience is how long a write waits for the cluster, as collectors give up
+	// after 5 s, and how long a stalled reader may keep memory that is short.
 	patience time.Duration
 }
 
-var defaultLimits = limits{
-	bodyBytes: 32 << 20,
-	writes:    1024, writeMemory: 256 << 20,
-	queries: 256, queryMemory: 256 * queryOverhead,
-	heldPoints: 1 << 20,
-	slowPeer:   30 * time.Second,
-	crowd:      64, slowInCrowd: 3 * time.Second,
-	patience: 3500 * time.Millisecond,
-}
+var defaultLimits = limits{bodyBytes: 32 << 20, heldPoints: 1 << 20, slowPeer: 30 * time.Second, patience: 3500 * time.Millisecond}
 
 var errBusy = errors.New("this node is busy; try again, or try another node")
 
-// pool admits requests and lends them memory. It refuses and never waits, so
-// overload builds no queue and requests cannot deadlock over memory.
-type pool struct {
-	maxRequests, maxBytes int
-
-	mu              sync.Mutex
-	requests, bytes int
+// admit is the door. It refuses a request, before anything is spent on it, if its class
+// is behind at this node's cores or in the cluster, or if there is no memory for it.
+func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int) bool {
+	l.class = class
+	if a.config.Gate.Load(class).RetryAfter > 0 || a.clusterBusy(class) || l.grow(bytes) != nil {
+		sendJSON(w, http.StatusServiceUnavailable, newErrorBody(http.StatusServiceUnavailable, errBusy.Error()))
+		return false
+	}
+	return true
 }
+
+// inTurn runs work that needs a core. It must wait for nothing but the client, unless it sets the turn aside.
+func (a *API) inTurn(ctx context.Context, class flow.Class, work func(context.Context, *admission.Turn)) {
+	turn := a.config.Gate.Enter(class)
+	defer turn.Leave()
+	work(admission.WithTurn(ctx, turn), turn)
+}
+
+// pool lends memory. It refuses and never waits, so requests cannot deadlock over it.
+type pool struct {
+	limit           int64
+	requests, bytes atomic.Int64
+}
+
+// short reports whether the pool is half used.
+func (p *pool) short() bool { return p.bytes.Load() > p.limit/2 }
 
 // lease is one request's share of a pool.
 type lease struct {
 	pool  *pool
-	bytes int
+	class flow.Class
+	bytes int64
 }
 
-func (p *pool) admit(bytes int) (*lease, error) {
-	if err := p.add(1, bytes); err != nil {
-		return nil, err
+func (p *pool) lease() *lease {
+	p.requests.Add(1)
+	return &lease{pool: p}
+}
+
+// grow takes more memory or, if bytes is negative, gives some back. Large requests leave
+// a quarter to the others. One that is alone always has room, so no request is refused for ever.
+func (l *lease) grow(bytes int) error {
+	limit, more := l.pool.limit, int64(bytes)
+	if l.class == flow.Bulk {
+		limit -= limit / 4
 	}
-	return &lease{p, bytes}, nil
-}
-
-func (p *pool) add(requests, bytes int) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.requests+requests > p.maxRequests || p.bytes+bytes > p.maxBytes {
+	if total := l.pool.bytes.Add(more); more > 0 && total > limit && total > l.bytes+more {
+		l.pool.bytes.Add(-more)
 		return errBusy
 	}
-	p.requests, p.bytes = p.requests+requests, p.bytes+bytes
+	l.bytes += more
 	return nil
 }
 
-func (p *pool) inUse() (requests, bytes int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.requests, p.bytes
+func (l *lease) release() {
+	l.pool.bytes.Add(-l.bytes)
+	l.pool.requests.Add(-1)
 }
-
-// grow takes more memory or, if bytes is negative, gives some back.
-func (l *lease) grow(bytes int) error {
-	err := l.pool.add(0, bytes)
-	if err == nil {
-		l.bytes += bytes
-	}
-	return err
-}
-
-func (l *lease) release() { _ = l.pool.add(-1, -l.bytes) }

@@ -29,9 +29,10 @@ func newMetrics(a *API) *metrics {
 	}
 	for kind, p := range map[string]*pool{"write": a.writes, "query": a.queries} {
 		labels := prometheus.Labels{"kind": kind}
-		gauge("http_in_flight_requests", "Requests being served.", labels, func() int { n, _ := p.inUse(); return n })
-		gauge("http_in_flight_bytes", "Memory lent to requests being served.", labels, func() int { _, n := p.inUse(); return n })
+		gauge("http_in_flight_requests", "Requests being served.", labels, func() int { return int(p.requests.Load()) })
+		gauge("http_in_flight_bytes", "Memory lent to requests being served.", labels, func() int { return int(p.bytes.Load()) })
 	}
+	gauge("memory_budget_bytes", "The memory that this node may use, apart from the page cache.", nil, func() int { return int(a.config.Memory) })
 	gauge("build_info", "The version of this node.", prometheus.Labels{"version": a.config.Version}, func() int { return 1 })
 	gauge("ready", "1 while this node can route requests.", nil, func() int {
 		if a.config.Ready() {

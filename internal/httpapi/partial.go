@@ -63,11 +63,11 @@ func (h *heldRows) Err() error               { return h.err }
 func (h *heldRows) Close()                   {}
 
 // probeText does for the output of write what probe does for points, if a partial answer is allowed.
-func (a *API) probeText(allowed bool, write func(out io.Writer, partial bool) (rows int64, err error)) producer {
-	return func(out *answer, lease *lease) (int64, error) {
+func (a *API) probeText(allowed bool, write func(ctx context.Context, out io.Writer, partial bool) (rows int64, err error)) producer {
+	return func(ctx context.Context, out *answer) (int64, error) {
 		if allowed {
-			held := &heldText{lease: lease, limit: heldPointBytes * a.limits.heldPoints}
-			rows, err := write(held, true)
+			held := &heldText{lease: out.lease, limit: heldPointBytes * a.limits.heldPoints}
+			rows, err := write(ctx, held, true)
 			if out.missing, err = export.Gaps(err); err != nil {
 				return 0, err
 			}
@@ -76,7 +76,7 @@ func (a *API) probeText(allowed bool, write func(out io.Writer, partial bool) (r
 				return rows, err
 			}
 		}
-		return write(out, len(out.missing) > 0)
+		return write(ctx, out, len(out.missing) > 0)
 	}
 }
 

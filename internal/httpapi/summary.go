@@ -2,33 +2,31 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"strconv"
 
 	"meterline/client"
 	"meterline/internal/export"
+	"meterline/internal/flow"
 	"meterline/internal/params"
 )
 
 // totalOverhead is a total's memory at worst: its rows, and the meters that it remembers.
 const totalOverhead = 64 << 20
 
-func (a *API) summary(w http.ResponseWriter, r *http.Request, meters []string) {
-	query, format, err := parseSummary(r.URL.RawQuery, meters)
-	if err != nil {
-		refuse(w, http.StatusBadRequest, err.Error())
-		return
-	}
-	memory := queryOverhead
+func (a *API) summary(rawQuery string, meters []string) (plan, error) {
+	query, format, err := parseSummary(rawQuery, meters)
+	p := plan{format: format, class: max(classOf(&query.Query), flow.Scan)}
 	if query.Total || query.ByFeeder || query.Increase {
-		memory += totalOverhead
+		p.memory = totalOverhead
 	}
-	a.serveAnswer(w, r, format, memory, a.probeText(query.Partial, func(out io.Writer, partial bool) (int64, error) {
+	p.write = a.probeText(query.Partial, func(ctx context.Context, out io.Writer, partial bool) (int64, error) {
 		query.Partial = partial
-		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(r.Context(), query))
-	}))
+		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(ctx, query))
+	})
+	return p, err
 }
 
 func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, format export.Format, err error) {
@@ -48,17 +46,13 @@ func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, form
 	return q, format, err
 }
 
-func (a *API) list(level client.Level) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		query, format, err := parseList(r.URL.RawQuery, level)
-		if err != nil {
-			refuse(w, http.StatusBadRequest, err.Error())
-			return
-		}
-		a.serveAnswer(w, r, format, queryOverhead, a.probeText(query.Partial, func(out io.Writer, partial bool) (int64, error) {
+func (a *API) list(level client.Level) planner {
+	return func(rawQuery string, _ []string) (plan, error) {
+		query, format, err := parseList(rawQuery, level)
+		return plan{format: format, class: flow.Scan, write: a.probeText(query.Partial, func(ctx context.Context, out io.Writer, partial bool) (int64, error) {
 			query.Partial = partial
-			return export.CopyNames(out, format, level, a.config.Client.List(r.Context(), query))
-		}))
+			return export.CopyNames(out, format, level, a.config.Client.List(ctx, query))
+		})}, err
 	}
 }
 

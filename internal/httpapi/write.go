@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 	"meterline/internal/lineproto"
 )
 
@@ -16,7 +18,7 @@ const (
 	// writeOverhead is a write's memory apart from its body and points, mostly gzip's window.
 	writeOverhead = 64 << 10
 	// maxBatchBytes is the most that goes to the cluster at once. A larger body
-	// goes in turns, each with its own time limit, so that size alone never fails it.
+	// goes in parts, each with its own time limit, so that size alone never fails it.
 	maxBatchBytes = 8 << 20
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
@@ -32,21 +34,19 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	lease, err := a.writes.admit(writeOverhead)
-	if err != nil {
-		unavailable(w, err)
+	lease := a.writes.lease()
+	defer lease.release()
+	if !a.admit(w, lease, flow.Write, writeOverhead) {
 		return
 	}
-	defer lease.release()
 
 	// The whole body comes first: the last line of a cut one could pass for another reading.
-	body, err := a.readBody(r, lease)
+	body, err := a.readBody(w, r, lease)
 	if err != nil {
 		a.refuseBody(w, r, err)
 		return
 	}
 	defer keepBody(body)
-	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 
 	parser := lineproto.Parser{Precision: options.precision}
 	if options.stamp {
@@ -91,26 +91,39 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	if err := lease.grow(batchBytes); err != nil {
 		return err
 	}
+	a.inTurn(ctx, lease.class, func(ctx context.Context, turn *admission.Turn) {
+		parser.Yield = turn.Yield
+		err = a.saveInParts(ctx, parser, text, batchBytes, time.Until(deadline))
+	})
+	return err
+}
+
+// saveInParts gives the cluster so much patience for the first part, and the usual for each of the others.
+func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, batchBytes int, patience time.Duration) error {
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
 	for len(text) > 0 {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, true, sink, batchBytes)
-		turn, cancel := context.WithDeadline(ctx, deadline)
-		err := a.save(turn, batch)
+		deadline := time.Now().Add(patience)
+		part, cancel := context.WithDeadline(ctx, deadline)
+		err := a.save(part, batch)
 		cancel()
 		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
 			// Nothing was saved, so the same text goes again, and this time those lines are named.
 			rewind()
-			sink = unambiguous{sink, ambiguous}
+			sink, patience = unambiguous{sink, ambiguous}, time.Until(deadline)
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		text, sink, deadline = rest, batch, time.Now().Add(a.limits.patience)
+		text, sink, patience = rest, batch, a.limits.patience
 	}
 	return nil
 }

@@ -29,6 +29,8 @@ type Parser struct {
 	Precision           Precision
 	// Now is the time of lines that have none. If it is zero, they are refused.
 	Now time.Time
+	// Yield, if set, is called after every few kilobytes of text.
+	Yield func()
 
 	// Points counts the points given to sinks so far.
 	Points int
@@ -67,10 +69,15 @@ type field struct {
 const pointOverhead = 40
 
 // Parse gives sink the points of the lines at the front of text, and returns
-// the rest. It stops at the first line end after about maxBytes of points.
+// the rest. It stops at the first line end after about maxBytes of points and refusals.
 // Unless text is the final piece, it leaves a last line that may be unfinished.
 func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest []byte) {
-	for len(text) > 0 && maxBytes > 0 {
+	const yieldBytes = 4 << 10
+	for yieldAt := len(text) - yieldBytes; len(text) > 0 && maxBytes > 0; {
+		if len(text) < yieldAt && p.Yield != nil {
+			p.Yield()
+			yieldAt = len(text) - yieldBytes
+		}
 		size, lines, added := p.shapes.read(text), 1, 0
 		var err error
 		if size > 0 {
@@ -92,6 +99,7 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 		maxBytes -= added
 		if err != nil {
 			p.Refused.add(p.linesRead+1, err)
+			maxBytes -= pointOverhead
 		}
 		p.linesRead += lines
 		text = text[size:]

@@ -44,6 +44,8 @@ func (s *server) open() (r *runner, err error) {
 	_, _ = crand.Read(seed[:]) // never fails
 	policy := balance.DefaultPolicy()
 	policy.RepairAfter, policy.SplitBytes = cmp.Or(s.RepairAfter, policy.RepairAfter), cmp.Or(s.SplitBytes, policy.SplitBytes)
+	tuning := replica.DefaultTuning()
+	tuning.MaxHeadBytes = s.Memory.Heads()
 	r = &runner{
 		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
 		shortage: rate.Sometimes{Interval: time.Minute}, loop: newLoop(), syncWanted: make(chan struct{}, 1),
@@ -60,7 +62,7 @@ func (s *server) open() (r *runner, err error) {
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
-		Tuning: replica.DefaultTuning(), Policy: policy, Logger: s.Logger,
+		Tuning: tuning, Policy: policy, Logger: s.Logger,
 		Cluster: s.member.Cluster(), Announce: s.member.Set,
 	}, r.clock())
 	if err == nil {

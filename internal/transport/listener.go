@@ -1,32 +1,127 @@
 package transport
 
 import (
+	"container/list"
 	"context"
+	"crypto/tls"
 	"log"
 	"log/slog"
 	"net"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 )
 
-// countingListener keeps the server's count of connections, and enforces its hard limit.
+// connectionLimit leaves half of the process's files for the store, and for the connections that the node dials.
+func connectionLimit(wanted int) int {
+	var files unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
+		return wanted
+	}
+	return int(min(uint64(wanted), files.Cur/2))
+}
+
+// countingListener keeps the server's count of connections, and makes room for new ones.
 type countingListener struct {
 	net.Listener
 	server *Server
 }
 
 func (l countingListener) Accept() (net.Conn, error) {
-	open := &l.server.connections
+	open, limit := &l.server.connections, int64(l.server.config.MaxConnections)
 	for {
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
 		sock := &socket{Conn: conn, onClose: sync.OnceFunc(func() { open.Add(-1) })}
-		if open.Add(1) <= 2*int64(l.server.config.MaxConnections) {
+		for open.Add(1); open.Load() > limit && l.server.idle.closeOldest(); {
+		}
+		// Beyond the limit there is room for peers, and to tell others why they are refused.
+		if open.Load() <= limit+limit/4+2 {
 			return sock, nil
 		}
 		_ = sock.Close()
+	}
+}
+
+// idleSockets lists the connections that are waiting for an HTTP request, the longest idle first.
+type idleSockets struct {
+	mu      sync.Mutex
+	sockets list.List
+}
+
+// idleness is a socket's part in that.
+type idleness struct {
+	place *list.Element
+	since time.Duration
+}
+
+// note is the http.Server's ConnState.
+func (i *idleSockets) note(conn net.Conn, state http.ConnState) {
+	sock := socketUnder(conn)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if sock.idle.place != nil {
+		i.sockets.Remove(sock.idle.place)
+	}
+	if sock.idle.place = nil; state == http.StateNew || state == http.StateIdle {
+		sock.idle = idleness{i.sockets.PushBack(sock), now()}
+	}
+}
+
+// closeOldest spares a connection that has hardly had time to speak.
+func (i *idleSockets) closeOldest() (closed bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	oldest := i.sockets.Front()
+	if oldest == nil || now()-oldest.Value.(*socket).idle.since < flow.Silence {
+		return false
+	}
+	sock := i.sockets.Remove(oldest).(*socket)
+	sock.idle.place = nil
+	// Close would wait for the socket's reader to be run, and others wait for this lock.
+	sock.onClose()
+	go sock.Close()
+	return true
+}
+
+// peerProtocol is offered in the handshakes of peers, and never chosen. It proves nothing, and gains only a place in line.
+const peerProtocol = "meterline-peer"
+
+// inTurns has TLS handshakes take turns at the cores, from the client's hello to the first answer.
+func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
+	config, choose := config.Clone(), config.GetConfigForClient
+	config.NextProtos = []string{"http/1.1"}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
+		sock := hello.Conn.(*socket)
+		if !slices.Contains(hello.SupportedProtos, peerProtocol) && gate.Busy(flow.Handshake) > 0 {
+			// An alert would read as a verdict on the credentials, and the client would not try again.
+			_ = sock.Close()
+			return nil, ErrOverloaded
+		}
+		if sock.turn.Store(gate.Enter(flow.Handshake)); choose != nil {
+			chosen, err = choose(hello)
+		}
+		return chosen, err
+	}
+	return config
+}
+
+// leaveTurn ends the turn of a handshake, which always goes on to write or to close.
+func (s *socket) leaveTurn() {
+	if s.turn.Load() == nil {
+		return
+	}
+	if turn := s.turn.Swap(nil); turn != nil {
+		turn.Leave()
 	}
 }
 

@@ -7,10 +7,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"meterline/internal/admission"
 )
 
 // socket is a connection underneath TLS. It can hold back what TLS writes,
@@ -19,6 +22,9 @@ type socket struct {
 	net.Conn
 	onClose func()  // may be nil
 	direct  *direct // nil until upgraded
+	// These are for a socket that was accepted.
+	idle idleness
+	turn atomic.Pointer[admission.Turn]
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding
@@ -110,6 +116,7 @@ func (s *socket) writeParts(parts [][]byte) error {
 const largeWriteBytes = 2 * tlsRecordBytes
 
 func (s *socket) Write(b []byte) (int, error) {
+	s.leaveTurn()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
@@ -145,7 +152,7 @@ func (s *socket) flush() error {
 }
 
 func (s *socket) Close() error {
-	if s.onClose != nil {
+	if s.leaveTurn(); s.onClose != nil {
 		s.onClose()
 	}
 	return s.Conn.Close()

@@ -1,0 +1,40 @@
+package admission
+
+import "github.com/KimMachineGun/automemlimit/memlimit"
+
+// Budget is the bytes of memory that a node may use, apart from the page cache. Each thing that
+// load makes grow has a part of it. The rest is for connections, peers' messages, caches and garbage.
+type Budget int64
+
+const (
+	// MinBudget has room for the largest write and the largest total.
+	MinBudget Budget = 512 << 20
+	// Beyond maxDefault, memory does more good as page cache.
+	maxDefault Budget = 8 << 30
+)
+
+// DefaultBudget is five eighths of the machine's memory, or of its control group's if that has less.
+func DefaultBudget() Budget {
+	budget := maxDefault
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if bytes, err := limit(); err == nil {
+			budget = min(budget, Budget(bytes/8*5))
+		}
+	}
+	return max(budget, MinBudget)
+}
+
+// Heads is the part for points that are not yet in files.
+func (b Budget) Heads() int64 { return int64(b / 4) }
+
+// Calls is the part for clients' requests, and the replies not yet sent.
+func (b Budget) Calls() int64 { return int64(b / 16) }
+
+// HTTPQueries is the part for answers on their way to readers.
+func (b Budget) HTTPQueries() int { return int(b / 4) }
+
+// HTTPWrites is the part for bodies and their points.
+func (b Budget) HTTPWrites() int { return int(b / 16) }
+
+// Connections is how many may be open. One takes about 32 KiB, with TLS.
+func (b Budget) Connections() int { return int(b / 8 / (32 << 10)) }

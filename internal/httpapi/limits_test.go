@@ -1,0 +1,102 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/admission"
+	"meterline/internal/flow"
+	"meterline/internal/lineproto"
+)
+
+// takeAllCores returns once every turn is the test's.
+func takeAllCores(g *gateway) (release func()) {
+	var turns []*admission.Turn
+	for range runtime.GOMAXPROCS(0) {
+		turns = append(turns, g.config.Gate.Enter(flow.Small))
+	}
+	return func() {
+		for _, turn := range turns {
+			turn.Leave()
+		}
+	}
+}
+
+func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
+	g := newGateway(t, defaultLimits, answering(1, nil))
+	release := takeAllCores(g)
+	g.config.Gate.Go(flow.Write, admission.JobFunc(func(*admission.Turn) {}))
+	time.Sleep(3 * flow.QueueTarget)
+	response, err := http.ReadResponse(bufio.NewReader(g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\nExpect: 100-continue\r\n\r\n")), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != 503 || response.Header.Get("Retry-After") == "" {
+		t.Errorf("a write got %s and %v", response.Status, response.Header)
+	}
+	time.AfterFunc(flow.Late, release)
+	if r := g.do("GET", "/v1/points?meter=1", "", ""); r.status != 200 {
+		t.Errorf("a query got %d", r.status)
+	}
+}
+
+func TestTheDoorShutsWhileTheClusterIsBehind(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) {
+		answering(1, nil)(a)
+		a.clusterBusy = func(class flow.Class) bool { return class == flow.Write }
+	})
+	if w, q := g.do("POST", "/write", "", goodLine), g.do("GET", "/v1/points?meter=1", "", ""); w.status != 503 || q.status != 200 || g.saved.Load() != 0 {
+		t.Errorf("a write got %d and a query %d", w.status, q.status)
+	}
+}
+
+func TestStalledPeersHoldNoTurn(t *testing.T) {
+	g := newGateway(t, defaultLimits, answering(1<<30, nil))
+	if _, err := g.stall("GET /v1/points?meter=1 HTTP/1.1\r\nHost: localhost\r\n\r\n").Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Encoding: gzip\r\nContent-Length: 999\r\n\r\n" + zipped(goodLine))
+	g.awaitAdmitted(g.writes)
+	taken := make(chan func())
+	go func() { taken <- takeAllCores(g) }()
+	select {
+	case release := <-taken:
+		release()
+	case <-time.After(10 * time.Second):
+		t.Error("a core is held by a request that only waits")
+	}
+}
+
+func TestWideQueriesLeaveMemoryForOthers(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) {
+		answering(1000, nil)(a)
+		a.queries.limit, a.limits.patience = 4*queryMemory, time.Hour
+	})
+	for i, want := range []string{"200", "200", "200", "503"} {
+		if line, _ := bufio.NewReader(g.stall("GET /v1/points?feeder=1 HTTP/1.1\r\nHost: localhost\r\n\r\n")).ReadString('\n'); !strings.Contains(line, want) {
+			t.Errorf("wide query %d: %s", i, line)
+		}
+	}
+	if r := g.do("GET", "/v1/points?feeder=1&last=1h", "", ""); r.status != 200 {
+		t.Errorf("a feeder's hour beside them: %d", r.status)
+	}
+}
+
+func TestBadLinesEndWithTheirSender(t *testing.T) {
+	parts := 0
+	ctx, cancel := context.WithCancel(t.Context())
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.save = func(context.Context, *client.Batch) error { parts++; cancel(); return nil }
+	})
+	parser := new(lineproto.Parser)
+	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), 1<<20, time.Second); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
+		t.Errorf("%d lines were read in %d parts: %v", parser.LinesRead(), parts, err)
+	}
+}
