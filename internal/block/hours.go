@@ -83,7 +83,7 @@ func (b Block) AppendHours(dst []byte) []byte {
 		if v.exact() {
 			out.put(uint64(sum-int64(base)*int64(len(steps))), sumWidth)
 		} else {
-			pattern := math.Float64bits(sumOf(d.plain[cuts[i]:to]))
+			pattern := math.Float64bits(SumOf(d.plain[cuts[i]:to]))
 			out.put(pattern&math.MaxUint32, 32)
 			out.put(pattern>>32, 32)
 		}

@@ -132,13 +132,13 @@ func (d *decoder) summarize(v *valueColumn, from, to int) Summary {
 	}
 	s := v.describe(to-from, v.reduce(from, to))
 	if !v.exact() {
-		s.Sum = sumOf(d.plain[from:to])
+		s.Sum = SumOf(d.plain[from:to])
 	}
 	return s
 }
 
-// sumOf adds values that cannot overflow in four lanes, so that each addition need not wait for the last.
-func sumOf(values []float64) float64 {
+// SumOf adds values in four lanes, so that each addition need not wait for the last.
+func SumOf(values []float64) float64 {
 	var a, b, c, d float64
 	for ; len(values) >= 4; values = values[4:] {
 		a, b, c, d = a+values[0], b+values[1], c+values[2], d+values[3]

@@ -43,6 +43,22 @@ func holdEnd(times []int64, i int) (end int64, followed bool) {
 	return end, false
 }
 
+// band is some gaps that follow a reading, each of which it is sure to hold through. That spares the median.
+type band struct{ least, width uint64 }
+
+// steadyBand returns the band for the last of reach+1 times, which also serves for later readings while their gaps stay in it.
+// Most of the gaps around such a reading are at least the band's least, and so is their median.
+func steadyBand(times []int64) band {
+	least := longestInterval
+	for i := range reach {
+		least = min(least, uint64(times[i+1]-times[i]))
+	}
+	least -= least / 4
+	return band{least, holdFor(least) - least}
+}
+
+func (b band) has(gap int64) bool { return uint64(gap)-b.least <= b.width }
+
 // Margins returns the times to read for a total, since readings outside the window decide what happens inside it.
 // For a load they cover a meter that reports once in the window's length, or once an hour, up to once a day.
 // A register's step may span an outage, so for an increase they are always the widest, both ways.

@@ -105,16 +105,6 @@ func (g *Integrator) settle(from, to int64) error {
 
 func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
 
-func allFinite(values []float64) bool {
-	// Only an exponent of all ones carries into the sign.
-	const exponent, one = 0x7ff << 52, 1 << 52
-	var carries uint64
-	for _, value := range values {
-		carries |= math.Float64bits(value)&exponent + one
-	}
-	return carries>>63 == 0
-}
-
 // lastFinite returns where the last n finite values begin, or 0 if there are fewer.
 func lastFinite(values []float64, n int) (at int) {
 	for at = len(values); at > 0 && n > 0; at-- {
@@ -137,7 +127,7 @@ func (g *Integrator) Add(times []int64, values []float64) {
 	first = lastFinite(values[:first], lead)
 	r, had := &g.recent, len(g.recent.Times)
 	r.Times, r.Values = append(r.Times, times[first:end]...), append(r.Values, values[first:end]...)
-	if !allFinite(r.Values[had:]) {
+	if !finite(block.SumOf(r.Values[had:])) {
 		r.Times, r.Values = r.Times[:had], r.Values[:had]
 		for i := first; i < end; i++ {
 			if finite(values[i]) {
@@ -167,28 +157,23 @@ func (g *Integrator) integrate(limit int) {
 }
 
 func (g *Integrator) addHolds(limit int) {
-	times, values := g.recent.Times, g.recent.Values
-	// No usual interval is less than the least gap, so up to safe there is no need for a median.
-	least := longestInterval
-	for i := 1; i < len(times); i++ {
-		least = min(least, uint64(times[i]-times[i-1]))
-	}
-	safe, followed := holdFor(least), min(limit, len(times)-1)
-	for i := g.done; i < limit && len(g.list) <= MaxRows; {
-		if i < followed && uint64(times[i+1]-times[i]) <= safe {
-			g.add(times[i], times[i+1], values[i])
-		} else {
+	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
+	followed := min(limit, len(times)-1)
+	for i := g.done; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
+		if reach <= i && i < followed && times[i] >= w.From {
+			if i += g.addSteady(times[i:followed+1], values[i:followed], steadyBand(times[i-reach:i+1])); i == limit {
+				return
+			}
+		}
+		if i+1 == len(times) || times[i+1] > w.From {
 			end, _ := holdEnd(times, i)
 			g.add(times[i], end, values[i])
-		}
-		if i++; i < followed && g.spec.Window.From <= times[i] && times[i] < g.spec.Window.To {
-			i += g.addSteady(times[i:followed+1], values[i:followed], safe)
 		}
 	}
 }
 
-// addSteady is a faster add for as many readings as hold until the next, in buckets that are known and whole. It returns how many.
-func (g *Integrator) addSteady(times []int64, values []float64, safe uint64) (n int) {
+// addSteady is a faster add for as many readings as have gaps within usual, in buckets that are known and whole. It returns how many.
+func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n int) {
 	t, next, now := times[0], times[1:][:len(values)], g.spec.Window.Now
 	b := g.bucketOf(t)
 	if t >= b.to {
@@ -196,10 +181,10 @@ func (g *Integrator) addSteady(times []int64, values []float64, safe uint64) (n 
 	}
 	share := g.of(b)
 	for since, area := t, 0.0; ; n++ {
-		for to := b.to; n < len(values) && next[n] < to && uint64(next[n]-t) <= safe; n++ {
+		for to := b.to; n < len(values) && next[n] < to && usual.has(next[n]-t); n++ {
 			area, t = area+values[n]*float64(next[n]-t), next[n]
 		}
-		goesOn := n < len(values) && uint64(next[n]-t) <= safe && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
+		goesOn := n < len(values) && usual.has(next[n]-t) && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
 		if goesOn {
 			area, t = area+values[n]*float64(b.end-t), b.end
 		}

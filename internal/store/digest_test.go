@@ -258,6 +258,9 @@ func BenchmarkDigest(b *testing.B) {
 		sel.From, sel.To = total.Margins()
 		return sel
 	})
+	byDay := utcSpec(digest.Totals, 86400)
+	byDay.Window = digest.Window{From: keys.MinTime, To: keys.MaxTime, Now: keys.MaxTime}
+	measure("total90daysByDay", byDay, feederQuery(w.now-history, w.now))
 	measure("list20feeders", utcSpec(digest.Feeders, 0), everything)
 	measure("list30000meters", utcSpec(digest.Meters, 0), everything)
 }
