@@ -1,6 +1,7 @@
 # Summaries, totals and listings
 
 All timings are from a 32-core machine that other work kept at a load average of 25 to 210. Compare them only with each other.
+The totals here are sums of means, which [totals over time](figures.md) replaced.
 
 ## One scan, and the one thing that does not carry over
 

@@ -153,3 +153,29 @@ func TestSparseTotalIsBounded(t *testing.T) {
 		t.Fatalf("%d rows, and %v", len(got), k.op.Err())
 	}
 }
+
+// The second meter meets buckets that the first has made known, and so takes the fast way through them.
+func TestTotalHoldsNothingPastThePresent(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.cluster.BlockPoints, w.cluster.FrameBytes = 100, 1<<20
+	for at := int64(5); at < 300; at += 10 {
+		for meter := range 2 {
+			w.cluster.Load(row(1, meter, 0, 0).Series, []int64{at * second}, []float64{6})
+		}
+	}
+	for now, want := range map[int64]string{120: "[11 12 11]", 150: "[11 12 12]"} {
+		request := feeders(1, 1)
+		request.Digest = spec(digest.Totals, 60)
+		request.Digest.Window.To, request.Digest.Window.Now = 180*second, now*second
+		var rows []routetest.Summary
+		w.startDigest(request, &rows)
+		w.run()
+		var got []float64
+		for _, row := range rows {
+			got = append(got, row.Sum)
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("at %d s the totals are %v, want %s", now, got, want)
+		}
+	}
+}
