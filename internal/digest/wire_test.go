@@ -138,6 +138,7 @@ func FuzzCheck(f *testing.F) {
 	body := sampleBody(f)
 	f.Add(body[:len(body)-checksumSize])
 	f.Add(appendPayloadRecord([]byte{version}, sampleSeries, sampleHours()))
+	f.Add(appendPayloadRecord([]byte{version}, sampleSeries, make([]byte, 8*pointWords)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body := seal(slices.Clone(data))
 		if Check(body, Totals, keys.Everything) == nil {
@@ -146,6 +147,11 @@ func FuzzCheck(f *testing.F) {
 				if _, total := r.Total(); !total && r.ReadPart(part) {
 					series.AddPart(part)
 				}
+			}
+		}
+		if Check(body, Latest, keys.Everything) == nil {
+			for r := NewReader(body); r.Next(); {
+				r.Reading()
 			}
 		}
 		if Check(body, Summaries, keys.Everything) != nil {

@@ -74,6 +74,11 @@ func FuzzEveryNameIsReachable(f *testing.F) {
 			return
 		}
 		list := []string{regexp.MustCompile(`[[:punct:][:space:]]`).ReplaceAllString(name, `\$0`)}
+		if lines, err := MeterLines(strings.NewReader(name)); err == nil {
+			if q, err := (Selection{Meters: lines}).Query(time.Time{}); err == nil && len(q.Meters) != len(lines) {
+				t.Errorf("the lines %q became %q", lines, q.Meters)
+			}
+		}
 		q, err := Selection{Meters: list, Feeders: list, Channels: []string{`"` + name + `"`}}.Query(time.Time{})
 		if got, want := fmt.Sprintf("%q", []any{q.Meters, q.Feeders, q.Channels}), fmt.Sprintf("[[%q] [{%[1]q %[1]q}] [%[1]q]]", name); err != nil || got != want {
 			t.Errorf("got %s and %v, want %s", got, err, want)
