@@ -19,6 +19,8 @@ type Explanation struct {
 	// Points were returned, from Bytes received.
 	Points int64 `json:"points"`
 	Bytes  int64 `json:"bytes"`
+	// Followed means that the client's own copy answered, after a read check that it shared with other queries.
+	Followed bool `json:"followed,omitempty"`
 	// Visits lists the first few hundred replies that were used.
 	Visits []Visit `json:"visits"`
 }
@@ -39,7 +41,7 @@ func (r *Rows) Explain() Explanation {
 		return Explanation{}
 	}
 	t := r.query.Trace()
-	e := Explanation{Elapsed: r.ended - r.began, Hops: t.Hops, Scans: t.Scans, Hedges: t.Hedges, Retries: t.Retries, Points: t.Points, Bytes: t.Bytes}
+	e := Explanation{Elapsed: r.ended - r.began, Hops: t.Hops, Scans: t.Scans, Hedges: t.Hedges, Retries: t.Retries, Points: t.Points, Bytes: t.Bytes, Followed: t.Followed}
 	if r.driver != nil {
 		e.Elapsed = r.driver.client.now() - r.began
 	}
@@ -54,6 +56,9 @@ func (e Explanation) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d points from %d bytes in %s; hops %d, scans %d, hedges %d, retries %d",
 		e.Points, e.Bytes, e.Elapsed.Round(time.Microsecond), e.Hops, e.Scans, e.Hedges, e.Retries)
+	if e.Followed {
+		text.WriteString("\n  answered from this client's copy, after a read check")
+	}
 	for _, v := range e.Visits {
 		fmt.Fprintf(&text, "\n  range %s on %s answered in %s: %s", v.Range, v.Node, v.Wait.Round(time.Microsecond), v.Keys)
 	}

@@ -80,6 +80,16 @@ func Feeders(first, last string) Span {
 	}
 }
 
+// OneFeeder returns the feeder whose points are exactly the span, if there is one.
+func OneFeeder(span Span) (feeder string, ok bool) {
+	start := span.Start.Series
+	if len(start) < 2 || start[0] != SpacePoints || idSize(start[1:]) != len(start)-1 || span != prefixSpan([]byte(start)) {
+		return "", false
+	}
+	var text [MaxIDLength]byte
+	return string(AppendIDText(text[:0], start[1:])), true
+}
+
 // Meter returns the span of all that a meter reported under one feeder.
 func Meter(feeder, meter string) Span {
 	return prefixSpan(AppendSeries(nil, feeder, meter, ""))

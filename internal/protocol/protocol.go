@@ -29,6 +29,7 @@ const (
 	MethodRoster                    // RosterRequest: RosterReply
 	MethodResent                    // ResentRequest: Fault
 	MethodHolders                   // HoldersRequest: HoldersReply
+	MethodFollow                    // FollowRequest: FollowReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -55,4 +55,6 @@ type ScanFrame struct {
 	Route *cluster.Route
 	// Lost is set if Covered has keys that may lack acknowledged points, after an accepted loss.
 	Lost *keys.Span
+	// At is how current the frames of a scan are.
+	At Bookmark
 }

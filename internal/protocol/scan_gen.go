@@ -82,8 +82,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -113,6 +113,11 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	return
 }
 
@@ -124,8 +129,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -175,6 +180,11 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.At.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	o = bts
 	return
 }
@@ -192,6 +202,7 @@ func (z *ScanFrame) Msgsize() (s int) {
 	} else {
 		s += z.Lost.Msgsize()
 	}
+	s += z.At.Msgsize()
 	return
 }
 

@@ -45,6 +45,8 @@ type Trace struct {
 	// entries. Of those, Hedges raced a silent call and Retries followed a failed one.
 	Hops, Scans, Hedges, Retries int
 	Points, Bytes                int64
+	// Followed means that the answer came from the client's copy, after a read check that it shared.
+	Followed bool
 	// Visits lists the first maxVisits replies that were used.
 	Visits []Visit
 }

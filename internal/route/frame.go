@@ -9,6 +9,7 @@ import (
 	"meterline/internal/chunk"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 )
 
 // frame is a reply frame that is waiting to be read.
@@ -22,6 +23,7 @@ type frame struct {
 	tight bool
 	// lost is set if some of its keys may lack points.
 	lost *Gap
+	at   protocol.Bookmark
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

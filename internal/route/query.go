@@ -25,6 +25,8 @@ type Request struct {
 	From, To int64
 	// Short is a hint that one meter has few points between those times.
 	Short bool
+	// Recent is a hint that few points are later than the window, so that it may be worth following.
+	Recent bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
@@ -48,6 +50,8 @@ type Query struct {
 	copies    copyRule
 	// census, if set, must end before anything else is read.
 	census *census
+	// followed is set if a copy might answer in place of the scans.
+	followed *followed
 
 	// A query reads through all, and then through reads, which are begun in the order of meters.
 	all    *cursor
@@ -70,6 +74,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		partial:   request.Partial,
 		digest:    request.Digest,
 		done:      request.From >= request.To,
+		followed:  newFollowed(r, net, &request),
 	}
 	if q.digest != nil {
 		q.reduce(len(request.Meters) > 0)
@@ -118,7 +123,9 @@ func (q *Query) Step(now time.Duration) {
 	if q.done {
 		return
 	}
-	q.begin(now)
+	if q.begin(now); q.followed.step(q) {
+		return
+	}
 	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience); !admitted {
 		if refused {
 			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
@@ -147,7 +154,7 @@ func (q *Query) Step(now time.Duration) {
 // Next moves to the next run of points, if one has arrived.
 func (q *Query) Next() bool {
 	if q.done || !q.admitted {
-		return false
+		return !q.done && q.followed.active() && q.followed.next(q)
 	}
 	state := q.read()
 	if state == ready {
@@ -230,7 +237,7 @@ func (q *Query) Columns() *Columns { return &q.columns }
 func (q *Query) Digested() *Digested { return &q.reduction.out }
 
 // Begun reports whether the query has been let in, or has ended.
-func (q *Query) Begun() bool { return q.admitted || q.done }
+func (q *Query) Begun() bool { return q.admitted || q.done || q.followed.active() }
 
 // Done reports whether the answer has ended, in full or with an error.
 func (q *Query) Done() bool { return q.done }
@@ -246,6 +253,7 @@ func (q *Query) Close(cause error) {
 	if q.done {
 		return
 	}
+	q.followed.close(q)
 	q.done, q.err, q.columns = true, cause, Columns{}
 	if q.leave(); q.census != nil {
 		q.census.scan.close()

@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/flow"
+	"meterline/internal/follow"
 	"meterline/internal/keys"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 type Router struct {
 	seeds    []string
 	patience time.Duration
+	// shelf is nil unless the router follows.
+	shelf *follow.Shelf
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses

@@ -34,6 +34,8 @@ type scan struct {
 	blocks  blocks
 	records digest.Reader
 	reading bool
+	// opened, if set, sees each frame before its blocks are read.
+	opened func(*frame)
 }
 
 // newScan applies selection's window and channels to each of the spans. A nil spec asks for blocks.
@@ -106,6 +108,9 @@ func (s *scan) next() progress {
 }
 
 func (s *scan) open(f *frame) {
+	if s.opened != nil {
+		s.opened(f)
+	}
 	if s.reading = true; s.digest != nil {
 		s.records = digest.NewReader(f.body)
 	} else {

@@ -25,7 +25,7 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 	case protocol.MethodCopy:
 		return flow.Bulk, true
 	}
-	return flow.Small, method == protocol.MethodLocate
+	return flow.Small, method == protocol.MethodLocate || method == protocol.MethodFollow
 }
 
 // Admit implements transport.Intake. An operator's calls are few, and must work during an overload.
@@ -74,6 +74,8 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 		return nil, errStopped
 	case reply.Method == protocol.MethodScan:
 		return newScan(r, reply)
+	case reply.Method == protocol.MethodFollow:
+		return newFollowing(r, reply)
 	case reply.Method == protocol.MethodLocate:
 		return newSearch(r, reply)
 	case reply.Method == protocol.MethodCopy:
@@ -86,8 +88,18 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 
 // followUps is what a turn of the loop leaves to be done once the next may begin.
 type followUps struct {
-	scans   []*scan
+	jobs    []checkedJob
 	flushes []transport.Flusher
+}
+
+// checkedJob is one whose read checks have ended.
+type checkedJob struct {
+	class flow.Class
+	admission.Job
+}
+
+func (f *followUps) run(class flow.Class, job admission.Job) {
+	f.jobs = append(f.jobs, checkedJob{class, job})
 }
 
 // answer ends a call on the loop.
@@ -102,8 +114,8 @@ func (f followUps) do(gate *admission.Gate) {
 	for _, session := range f.flushes {
 		session.Flush()
 	}
-	for _, s := range f.scans {
-		gate.Go(s.reply.Class, s)
+	for _, job := range f.jobs {
+		gate.Go(job.class, job.Job)
 	}
 }
 

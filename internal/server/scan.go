@@ -31,7 +31,8 @@ func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 func (s *scan) begin(now time.Duration) {
 	r := s.runner
 	r.node.Seats.Read(now, s.request.Range, s.request.Selection.Span.Start, func(grant replica.ReadGrant) {
-		s.grant, r.followUps.scans = grant, append(r.followUps.scans, s)
+		s.grant = grant
+		r.followUps.run(s.reply.Class, s)
 	})
 }
 

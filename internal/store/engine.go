@@ -98,7 +98,7 @@ func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
 func (e *Engine) newHead() *head.Head { return e.heads.New() }
 
 func (e *Engine) add(id cluster.RangeID, v *view) *Store {
-	s := &Store{engine: e, id: id}
+	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}}
 	s.through.Store(v.checkpoint)
 	s.publish(v)
 	at, _ := findStore(e.Stores(), id)

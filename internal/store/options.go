@@ -27,6 +27,8 @@ type Options struct {
 	ShareAfter int
 	// ExcerptBytes bounds the memory of all excerpts.
 	ExcerptBytes int64
+	// ChangeBytes bounds the latest batches that are kept for clients who follow.
+	ChangeBytes int64
 	// Tiers says how much time one file spans, by age.
 	Tiers []Tier
 }
@@ -57,10 +59,11 @@ func (o Options) withDefaults() (Options, error) {
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
 	o.ShareAfter = cmp.Or(o.ShareAfter, 4)
 	o.ExcerptBytes = cmp.Or(o.ExcerptBytes, 64<<20)
+	o.ChangeBytes = cmp.Or(o.ChangeBytes, 32<<20)
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes)) < 0 {
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.ChangeBytes)) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

@@ -17,6 +17,7 @@ type Store struct {
 	through  atomic.Uint64
 	load     loadSampler
 	excerpts excerpts
+	changes  changes
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 
@@ -97,7 +98,7 @@ func (e *Engine) markDirty(s *Store) {
 
 // Apply adds a committed, valid batch that lies inside the span. Of two values
 // for one key the later wins. It does not keep b.
-func (s *Store) Apply(_ uint64, b batch.Batch) {
+func (s *Store) Apply(index uint64, b batch.Batch) {
 	v := s.view.Load()
 	if v.dropped {
 		return
@@ -106,6 +107,7 @@ func (s *Store) Apply(_ uint64, b batch.Batch) {
 	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
 	v.head.Apply(b, untilSample, s.load.add)
 	s.excerpts.spoil(b)
+	s.changes.add(index, b, s.engine.changeShare())
 	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
 
@@ -149,7 +151,9 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 		if span := v.span.Intersect(sides[1]); e.Store(right) == nil && !span.Empty() {
 			half := v.narrowed(span, whole.SuccessorIn(span))
 			half.flushed = 0
-			e.markDirty(e.add(right, half))
+			added := e.add(right, half)
+			added.changes.inherit(&s.changes)
+			e.markDirty(added)
 		}
 		e.ties = append(e.ties, [2]cluster.RangeID{s.id, right})
 		left := v.span.Intersect(sides[0])
@@ -162,6 +166,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 // gives every deletion among them, with its Index; to a store that is new, the last is enough.
 // If it no longer knows them all, it must make the store anew.
 func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
+	s.changes.restart(index)
 	s.restructure(func(v *view) *view {
 		if !span.Covers(v.span) {
 			v = v.narrowed(v.span.Intersect(span), s.engine.newHead())

@@ -33,6 +33,7 @@ type Config struct {
 	MaxLateness      time.Duration
 	CheckShare       float64
 	Drain            bool
+	Follow           bool
 	FinalCheck       bool
 
 	ReadVia, WriteVia string

@@ -243,6 +243,7 @@ func (r *run) describe() []string {
 	note(r.reused, "history is from an earlier run, whose live readings this one writes again")
 	note(c.CheckShare < 1, "only %g%% of the answers about a feeder's live readings were checked", 100*c.CheckShare)
 	note(c.Clients > 1, "queries were dealt among %d clients", c.Clients)
+	note(!c.Follow, "the Go client did not follow")
 	note(c.Drain, "unchecked answers were not decoded, and their points are not counted")
 	note(c.Peer != "", "answers may be unsorted, repeat live points or show them %v late; values count to three decimals", verify.VisibleWithin)
 	return lines

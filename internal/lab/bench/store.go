@@ -97,7 +97,8 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	if err != nil {
 		return nil, nil, err
 	}
-	direct, err := client.New(client.Config{Addrs: addrs, Credentials: c.Credentials})
+	config := client.Config{Addrs: addrs, Credentials: c.Credentials, NoFollow: !c.Follow}
+	direct, err := client.New(config)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -106,7 +107,7 @@ func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP
 	s.direct, s.reader, s.writer = direct, target.Client{Client: direct, Drain: c.Drain}, target.Client{Client: direct}
 	readers := target.Readers{s.reader}
 	for range c.Clients - 1 {
-		another, err := client.New(client.Config{Addrs: addrs, Credentials: c.Credentials})
+		another, err := client.New(config)
 		if err != nil {
 			return nil, nil, err
 		}

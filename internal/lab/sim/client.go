@@ -152,7 +152,7 @@ func (c *client) run(op route.Operation, limit time.Duration, poll, done func())
 }
 
 func (c *client) step(op route.Operation) {
-	if c.op != op {
+	if c.op != op || op == nil {
 		return
 	}
 	w := c.w
@@ -231,6 +231,7 @@ func (c *client) write(points []point, then func(error)) {
 		case err == nil:
 			w.counts["writes saved"]++
 			w.ledger.acknowledge(attempt)
+			w.alertWatchers(points)
 		case errors.Is(err, route.ErrRefused):
 			w.counts["writes refused"]++
 			w.complain(w.ledger.refuse(attempt))

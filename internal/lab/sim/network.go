@@ -193,6 +193,8 @@ func (m *machine) serve(x *exchange) {
 			})
 		}
 		m.post(node.Control, 0, func() { n.Seats.Read(m.clock(), request.Range, request.Selection.Span.Start, granted) })
+	case protocol.MethodFollow:
+		m.serveFollow(x)
 	case protocol.MethodCopy:
 		var request protocol.CopyRequest
 		m.decode(x, &request)

@@ -53,6 +53,31 @@ var plantedBugs = []plantedBug{
 		new: "if BUG || !xs.inUse.Load() {",
 	},
 	{
+		name: "answer from a copy by a check that was sent before the query began", file: "follow/shelf.go", old: "w.after < checked:",
+		new: "(w.after < checked || BUG && w.after == checked):",
+	},
+	{
+		name: "answer a follower with no read check", file: "node/follow.go", old: "for i, ask := range c.asks {",
+		new: `for i, ask := range c.asks {
+		if route, ok := n.Seats.Route(ask.Range); BUG && ok && n.Stores.Store(ask.Range) != nil {
+			c.grants[i] = replica.ReadGrant{Store: n.Stores.Store(ask.Range), Route: route, Branch: ask.Since.Era.Branch}
+			count()
+			continue
+		}`,
+	},
+	{
+		name: "miss a correction in a copy", file: "follow/copy.go", old: "if i >= 0 && s.times[i] == times[j] {",
+		new: "if i >= 0 && s.times[i] == times[j] {\nif BUG {\nvalues[j] = s.values[i]\n}", sign: "stale",
+	},
+	{
+		name: "keep a copy current by one half of a split", file: "node/follow.go", old: "err := store.ErrNotCovered",
+		new: "err := store.ErrNotCovered\nif BUG {\nask.Span, ask.Generation = ask.Span.Intersect(grant.Route.Span), 1<<63\n}",
+	},
+	{
+		name: "tell a follower only the changes that are still kept", file: "store/changes.go", old: "if since < c.since || since > through {",
+		new: "if since < c.since && !BUG || since > through {",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},

@@ -17,6 +17,9 @@ const healLimit = 90 * time.Second
 func Run(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
 		w.found()
+		for range pick(w, 0, 1, 1, 2) {
+			w.addWatcher()
+		}
 		w.storm()
 		w.heal()
 		w.requireService("after healing")

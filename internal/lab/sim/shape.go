@@ -57,6 +57,10 @@ func drawShape(w *world) shape {
 	if s.store.BlockPoints == 64 {
 		s.store.ShareAfter = 1
 	}
+	// A store keeps a sixteenth of this, so in half of the runs followers often fall too far behind.
+	if s.store.PieceBytes == 100 {
+		s.store.ChangeBytes = 8 << 10
+	}
 	// Runs with very many ranges or operations cost ten times the rest, so they are few and short.
 	switch w.rand.IntN(20) {
 	case 0:

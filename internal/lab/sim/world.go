@@ -54,6 +54,7 @@ type world struct {
 	byAddr   map[string]*machine
 	weather  weather
 	clients  []*client
+	watchers []*watcher
 	ledger   ledger
 	counts   Counts
 	commits  map[cluster.RangeID]*commit

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -45,6 +46,8 @@ type Shape struct {
 	Aged bool `json:"aged"`
 	// Outage gives the stricken feeders as much history as the PastFeeders.
 	Outage bool `json:"outage"`
+	// StrickenPercent of the feeders are stricken, or with zero the usual 2%.
+	StrickenPercent int `json:"stricken_percent,omitempty"`
 	// Shards is the number of drivers. Each owns every Shards-th feeder.
 	Shards int `json:"shards"`
 }
@@ -60,6 +63,8 @@ func (s Shape) Validate() error {
 		return errors.New("history must be 1 day to 10 years for meters, and 1 hour to 1 year for feeders")
 	case s.Aged && (s.Shards > 1 || s.LongMeters > 0 || s.PastFeeders > 0):
 		return errors.New("an aged store has one driver, and the same history for every meter")
+	case s.StrickenPercent < 0 || s.StrickenPercent > 60:
+		return errors.New("up to 60% of the feeders can be stricken")
 	case s.Shards < 1:
 		return errors.New("there must be at least one shard")
 	}
@@ -101,7 +106,7 @@ func spread(count, over int) subset {
 func (s subset) at(i int) int        { return i*s.step + s.step/2 }
 func (s subset) contains(x int) bool { return x%s.step == s.step/2 && x/s.step < s.count }
 
-const strickenPercent = 2
+const usualStrickenPercent = 2
 
 // NewDataset lays out the data for one shard.
 func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
@@ -123,7 +128,7 @@ func NewDataset(shape Shape, epoch meters.Slot, shard int) (*Dataset, error) {
 		long: spread(shape.LongMeters, shape.Meters), past: spread(shape.PastFeeders, feeders),
 	}
 	d.strickenFirst = feeders / 3
-	d.strickenEnd = d.strickenFirst + (feeders*strickenPercent+99)/100
+	d.strickenEnd = d.strickenFirst + (feeders*cmp.Or(shape.StrickenPercent, usualStrickenPercent)+99)/100
 	for feeder := shard; feeder < feeders; feeder += shape.Shards {
 		first, end := fleet.Members(feeder)
 		d.ownedBefore = append(d.ownedBefore, d.Owned()+end-first)

@@ -99,6 +99,8 @@ type Read struct {
 	Gaps      []Interval
 	// Garbled marks an HTTP answer that ended as a whole one does, and could not be read.
 	Garbled bool
+	// Followed marks an answer that a Go client gave from its own copy.
+	Followed bool
 }
 
 // Range is one range and the addresses of its seats.

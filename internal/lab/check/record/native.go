@@ -58,6 +58,7 @@ func (n native) read(ctx context.Context, r *history.Read) error {
 		}
 	}
 	err := rows.Err()
+	r.Followed = rows.Explain().Followed
 	if partial, ok := errors.AsType[*client.PartialError](err); ok {
 		markPartial(r, partial.Missing)
 	} else if err == nil {

@@ -109,11 +109,13 @@ func (r *Recorder) Load(ctx context.Context) {
 		loops.Go(func() { pace(ctx, perSecond, func() { call(r.out.Elapsed()) }) })
 	}
 	each(writes, func(now time.Duration) { r.write(r.workload.nextWrite(now), nil) })
-	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0) })
-	each(max(reads/8, leastCrowd), func(now time.Duration) { r.read(r.workload.crowdQuery(now), 0) })
+	each(reads, func(now time.Duration) { r.read(r.workload.nextQuery(now), 0, nil) })
+	each(max(reads/8, leastCrowd), func(now time.Duration) { r.read(r.workload.crowdQuery(now), 0, nil) })
 	each(writes/100, r.volley)
 	each(writes/100, func(time.Duration) { r.write(r.workload.archiveWrite(), nil) })
-	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0) })
+	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0, nil) })
+	each(writes/4, func(now time.Duration) { r.write(r.workload.liveWrite(now), nil) })
+	each(max(reads/3, leastFollowed), func(now time.Duration) { r.read(r.workload.liveQuery(now), 0, r.follower()) })
 	loops.Go(func() { r.watchLayout(ctx) })
 	loops.Wait()
 }
@@ -125,7 +127,7 @@ func (r *Recorder) Audit() {
 	for range auditors {
 		readers.Go(func() {
 			for q := range queries {
-				r.read(q, auditTimeout)
+				r.read(q, auditTimeout, nil)
 			}
 		})
 	}
@@ -176,10 +178,10 @@ func (r *Recorder) write(runs []history.Run, via caller) {
 	r.out.Writes.Add(w)
 }
 
-func (r *Recorder) read(q history.Query, timeout time.Duration) {
+func (r *Recorder) read(q history.Query, timeout time.Duration, via caller) {
 	read := &history.Read{Query: q}
 	read.Outcome = history.Failed
-	r.call(&read.Call, timeout, nil, func(ctx context.Context, via caller) error { return via.read(ctx, read) })
+	r.call(&read.Call, timeout, via, func(ctx context.Context, via caller) error { return via.read(ctx, read) })
 	r.out.Reads.Add(read)
 }
 
@@ -197,6 +199,10 @@ func (r *Recorder) call(c *history.Call, timeout time.Duration, via caller, do f
 		via = native{client: r.clients[rand.IntN(len(r.clients))]}
 	}
 	switch n := rand.IntN(100); {
+	case via == firstGateway{r.web}:
+		if c.Gateway = (*r.nodes.Load())[0]; c.Hasty {
+			via = r.hastyWeb
+		}
 	case given:
 	case n < 40:
 		nodes := *r.nodes.Load()

@@ -32,6 +32,8 @@ type Report struct {
 	Summaries, Buckets, ExactBuckets int
 	// LargeAnswers came whole by HTTP.
 	LargeAnswers int
+	// FollowedFeeders and FollowedMeters count the answers that Go clients gave from their copies.
+	FollowedFeeders, FollowedMeters int
 
 	// mu guards the violations and the counts of summaries, which several cores add to.
 	mu      sync.Mutex
@@ -110,6 +112,11 @@ func (r *Report) countAnswer(read *history.Read) {
 	if read.Gateway != "" && read.Outcome == history.Complete && countPoints(read.Runs) >= largeAnswerPoints {
 		r.LargeAnswers++
 	}
+	if read.Followed && len(read.Query.Meters) > 0 {
+		r.FollowedMeters++
+	} else if read.Followed {
+		r.FollowedFeeders++
+	}
 }
 
 func (r *Report) countSummary(buckets, exact int) {
@@ -152,6 +159,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "faults    %d: %s\n", faults, counts(r.Faults))
 	fmt.Fprintf(&b, "writes    %s\n          %d could reach no majority\n", &r.Writes, r.MinorityWrites)
 	fmt.Fprintf(&b, "reads     %s\n          %d whole answers by HTTP had %d points or more\n", &r.Reads, r.LargeAnswers, largeAnswerPoints)
+	fmt.Fprintf(&b, "followed  %d answers for feeders and %d for meters came from Go clients' copies\n", r.FollowedFeeders, r.FollowedMeters)
 	fmt.Fprintf(&b, "summaries %d, of %d buckets; %d of those had one right answer\n", r.Summaries, r.Buckets, r.ExactBuckets)
 	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
 	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {

@@ -1,0 +1,105 @@
+package follow
+
+import (
+	"hash/crc32"
+	"math"
+	"time"
+)
+
+// Each query that finds no copy heats its feeder, and heat drains by a second a second. A feeder
+// is followed once it is hot: after two quick queries for it, or four for its meters.
+const (
+	hot                   = time.Second
+	feederHeat, meterHeat = 800 * time.Millisecond, 300 * time.Millisecond
+	// shunFor is how long a feeder is left alone after a fill has failed, perhaps for its size.
+	shunFor = 10 * time.Second
+	// heatSlots is how many feeders' heat is known. Two that share a slot cool each other.
+	heatSlots = 4096
+)
+
+// Fills are paid for, so that a load which only seems to repeat loses little. The unit is the work of fetching a byte.
+// A fill costs twice its bytes. An answer from a copy earns about what it saved, and a plain one 1/plainShare of its cost.
+const (
+	queryBytes     = 8 << 10
+	plainShare     = 32
+	usualFillBytes = 256 << 10
+	maxDebt        = 128 << 20
+)
+
+const noAsk = math.MaxInt64
+
+// demand decides which feeders are worth a copy.
+type demand struct {
+	eager bool
+	debt  int64
+	slots *[heatSlots]heat
+}
+
+type heat struct {
+	feeder uint32
+	// coldAt is when it will have drained.
+	coldAt, shunnedUntil time.Duration
+	// from is the earliest time asked for since it was cold.
+	from int64
+}
+
+func (d *demand) slot(feeder string) *heat {
+	if d.slots == nil {
+		d.slots = new([heatSlots]heat)
+	}
+	sum := crc32.ChecksumIEEE([]byte(feeder))
+	h := &d.slots[sum%heatSlots]
+	if h.feeder != sum {
+		*h = heat{feeder: sum}
+	}
+	return h
+}
+
+// ask reports whether the feeder should now get a copy, and from when.
+func (d *demand) ask(now time.Duration, feeder string, from int64, heat time.Duration) (earliest int64, often bool) {
+	h := d.slot(feeder)
+	if h.coldAt <= now {
+		h.coldAt, h.from = now, from
+	}
+	h.coldAt, h.from = min(h.coldAt+heat, now+2*hot), min(h.from, from)
+	return h.from, (d.eager || h.coldAt > now+hot && now >= h.shunnedUntil) && d.affords()
+}
+
+func (d *demand) shun(now time.Duration, feeder string) { d.slot(feeder).shunnedUntil = now + shunFor }
+
+// widen allows for callers whose clocks differ a little, or who round their windows.
+func widen(from int64) int64 {
+	const margin = int64(15 * time.Second)
+	return max(from, math.MinInt64+margin) - margin
+}
+
+func (d *demand) earn(bytes int64) { d.debt = max(d.debt-bytes, 0) }
+func (d *demand) affords() bool    { return d.debt < maxDebt }
+
+// crowd tells whether holding back a wave would gather more queries. Callers who wait for each answer
+// before they ask again cannot be more than have lately waited at once, so for them nothing is held back.
+type crowd struct {
+	// joined have come since the last wave, and waiting includes those of earlier ones.
+	joined, waiting int
+	// expected is how many waited when the last wave had its first answer. Until then it is departing.
+	expected  int
+	departing bool
+}
+
+// join reports whether the caller is the first for its wave, or the last expected.
+func (c *crowd) join() bool {
+	c.joined, c.waiting = c.joined+1, c.waiting+1
+	if c.departing {
+		c.expected++
+	}
+	return c.joined == 1 || c.joined == c.expected && !c.departing
+}
+
+func (c *crowd) leave() { c.waiting, c.departing = c.waiting-1, false }
+
+// again asks for a wave on behalf of queries that came too late for a fill.
+func (c *crowd) again() { c.joined = max(c.joined, 1) }
+
+func (c *crowd) complete() bool { return c.joined >= c.expected }
+
+func (c *crowd) depart() { c.expected, c.joined, c.departing = c.waiting, 0, true }

@@ -1,0 +1,95 @@
+package follow
+
+import (
+	"slices"
+	"sync"
+
+	"meterline/internal/keys"
+)
+
+// A reader fetches up to fetchSeries series or about fetchPoints points at a time, which stay in the processor's cache.
+const fetchSeries, fetchPoints = 64, 1024
+
+// Run is the selected points of one series. There is at least one.
+type Run struct {
+	Meter, Channel string
+	Times          []int64
+	Values         []float64
+}
+
+// Reader yields a selection of a copy in key order. Its caller may be slow, and may
+// write to what it is given, so it copies points out and holds no lock between calls.
+type Reader struct {
+	copy *Copy
+	sel  keys.Selection
+	// last is the key of the last series that was looked at, and at its place then, plus one.
+	last string
+	at   int
+	done bool
+
+	runs   []Run
+	next   int
+	times  []int64
+	values []float64
+}
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+// Read starts a reader. The selection's span is the feeder's or a meter's, and its window begins no sooner than the copy.
+func (c *Copy) Read(sel keys.Selection) *Reader {
+	r := readers.Get().(*Reader)
+	*r = Reader{copy: c, sel: sel, runs: r.runs[:0], times: r.times, values: r.values}
+	return r
+}
+
+// Next returns nil at the end. A run is valid until the next call.
+func (r *Reader) Next() *Run {
+	for r.next == len(r.runs) {
+		if r.done {
+			return nil
+		}
+		r.fetch()
+	}
+	r.next++
+	return &r.runs[r.next-1]
+}
+
+func (r *Reader) fetch() {
+	r.copy.mu.RLock()
+	defer r.copy.mu.RUnlock()
+	all, sel := r.copy.series, &r.sel
+	if r.at == 0 {
+		r.at = seek(all, sel.Span.Start.Series)
+	} else if all[r.at-1].key != r.last {
+		r.at = seek(all, r.last) + 1
+	}
+	list := all[r.at:min(r.at+fetchSeries, len(all))]
+	if r.done = len(list) == 0 || list[len(list)-1].key >= sel.Span.End.Series; r.done {
+		list = list[:seek(list, sel.Span.End.Series)]
+	}
+	runs, times, values := r.runs[:0], r.times[:0], r.values[:0]
+	for i := range list {
+		if len(times) >= fetchPoints {
+			r.done = false
+			break
+		}
+		s, n := &list[i], len(times)
+		if r.at++; len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
+			continue
+		}
+		if times, values = s.appendPoints(times, values, sel.From, sel.To); len(times) > n {
+			runs = append(runs, Run{s.meter, s.channel, times[n:len(times):len(times)], values[n:len(values):len(values)]})
+		}
+	}
+	if !r.done {
+		r.last = all[r.at-1].key
+	}
+	r.runs, r.next, r.times, r.values = runs, 0, times, values
+}
+
+// Close must be called once.
+func (r *Reader) Close() {
+	clear(r.runs[:cap(r.runs)])
+	r.copy = nil
+	readers.Put(r)
+}

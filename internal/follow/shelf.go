@@ -1,0 +1,433 @@
+package follow
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/batch"
+)
+
+const (
+	// idleAfter is how long a copy is kept with no query, and busyFor how long one is safe from newcomers.
+	idleAfter, busyFor = 30 * time.Second, 3 * time.Second
+	// A copy in use is fetched again after renewAfter, and up to as long again, which drops its old points.
+	renewAfter = time.Minute
+	// restFor is how long a feeder's queries go the plain way after its keepers have failed the copy.
+	restFor = 500 * time.Millisecond
+	// A copy may take 1/copyShare of the budget.
+	copyShare = 4
+)
+
+// Round numbers read checks in the order in which they were sent for.
+type Round uint64
+
+// Waiter is a query that waits for a copy to be checked.
+type Waiter struct {
+	// One of Feeder and Meter is set.
+	Feeder, Meter string
+	From          int64
+	// Wake is called at most once, and must not block.
+	Wake func()
+
+	// after is the last round that was sent for before it came.
+	after   Round
+	copy    *Copy
+	decided atomic.Bool
+}
+
+// Outcome returns the copy that may answer, or nil if the query must go the plain way.
+func (w *Waiter) Outcome() (c *Copy, decided bool) {
+	if !w.decided.Load() {
+		return nil, false
+	}
+	return w.copy, true
+}
+
+// feeder is one that has a copy, or is getting one.
+type feeder struct {
+	name string
+	copy *Copy
+	// fill is set from when a new copy is wanted until it is there.
+	fill *Fill
+	// waiters is in order of arrival.
+	waiters []*Waiter
+	// awaited means that it is in Shelf.awaited.
+	awaited                    bool
+	usedAt, renewAt, restUntil time.Duration
+	// asked is the earliest From since the copy was made.
+	asked int64
+	bytes int64
+}
+
+// Fill is the order for a new copy.
+type Fill struct {
+	Feeder string
+	From   int64
+	round  Round
+	bytes  int64
+}
+
+// Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
+// Note, Served and Stats. The rest is for the one that makes the calls.
+type Shelf struct {
+	budget int64
+	// wake tells that goroutine that there is work.
+	wake func()
+
+	mu      sync.Mutex
+	feeders map[string]*feeder
+	// all and awaited keep an order, which a map does not.
+	all, awaited []*feeder
+	meters       map[string]*feeder
+	orders       []*Fill
+	demand       demand
+	round        Round
+	crowd        crowd
+	stats        Stats
+}
+
+// Stats counts what following has done.
+type Stats struct {
+	// Feeders and Bytes are what is kept now.
+	Feeders int
+	Bytes   int64
+	// Answers counts the queries that a copy answered, and Fills the copies made.
+	Answers, Fills int64
+}
+
+// NewShelf returns a shelf that keeps at most budget bytes. An eager one follows whatever it is asked for, which suits tests.
+func NewShelf(budget int64, eager bool, wake func()) *Shelf {
+	return &Shelf{budget: budget, wake: wake, feeders: map[string]*feeder{}, meters: map[string]*feeder{}, demand: demand{eager: eager}}
+}
+
+// Stats returns the counts so far.
+func (s *Shelf) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stats.Feeders = len(s.all)
+	return s.stats
+}
+
+// Join reports whether a query that has just begun is to wait for a copy.
+func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.meters[w.Meter]
+	if w.Meter == "" {
+		if f = s.feeders[w.Feeder]; !f.serves(w.From) && !f.awaits(w.From) {
+			f = s.miss(now, w.Feeder, w.From, feederHeat)
+		}
+	}
+	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
+		return false
+	}
+	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
+	if !f.awaited {
+		f.awaited, s.awaited = true, append(s.awaited, f)
+	}
+	if s.crowd.join() {
+		s.wake()
+	}
+	return true
+}
+
+func (f *feeder) serves(from int64) bool { return f != nil && f.copy != nil && f.copy.From <= from }
+func (f *feeder) awaits(from int64) bool { return f != nil && f.fill != nil && f.fill.From <= from }
+
+// Note hears of a query that went the plain way and took so many bytes. For a meter's, it names the feeder that had the points.
+func (s *Shelf) Note(now time.Duration, metersFeeder string, from, bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.demand.earn((queryBytes + bytes) / plainShare)
+	if f := s.feeders[metersFeeder]; metersFeeder != "" && !f.serves(from) && !f.awaits(from) {
+		s.miss(now, metersFeeder, from, meterHeat)
+	}
+}
+
+// Served hears of a query that a copy answered.
+func (s *Shelf) Served(points int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stats.Answers++
+	s.demand.earn(queryBytes/2 + points)
+}
+
+// miss orders a copy, or a wider one, if the feeder is asked for often enough.
+func (s *Shelf) miss(now time.Duration, name string, from int64, heat time.Duration) *feeder {
+	f := s.feeders[name]
+	// The query can wait for a wider copy of a busy feeder, which then costs little more than its answer.
+	if f != nil && heat == feederHeat && now < f.usedAt+hot {
+		heat += hot
+	}
+	from, often := s.demand.ask(now, name, from, heat)
+	if !often || f != nil && f.fill != nil || !s.hasRoom(now) {
+		return f
+	}
+	if f == nil {
+		f = &feeder{name: name, usedAt: now, asked: from}
+		s.feeders[name], s.all = f, append(s.all, f)
+	}
+	s.order(f, from)
+	return f
+}
+
+// hasRoom keeps a newcomer from pushing out copies that are in use.
+func (s *Shelf) hasRoom(now time.Duration) bool {
+	left := s.stats.Bytes - (s.budget - s.budget/8)
+	for i := 0; left > 0 && i < len(s.all); i++ {
+		if f := s.all[i]; now > f.usedAt+busyFor {
+			left -= f.bytes
+		}
+	}
+	return left <= 0
+}
+
+func (s *Shelf) order(f *feeder, from int64) {
+	f.fill = &Fill{Feeder: f.name, From: widen(from)}
+	s.demand.earn(-usualFillBytes)
+	s.orders = append(s.orders, f.fill)
+	s.wake()
+}
+
+// NextFill returns an order, if there is one. Its scan must be sent afterwards, and so is a read check for all who wait now.
+func (s *Shelf) NextFill() *Fill {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.orders) == 0 {
+		return nil
+	}
+	fill := s.orders[0]
+	s.round++
+	s.orders, fill.round = s.orders[1:], s.round
+	return fill
+}
+
+// Grow makes room for a fill that has reached so many bytes, and reports whether it may go on.
+func (s *Shelf) Grow(fill *Fill, bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes > s.budget/copyShare {
+		return false
+	}
+	s.stats.Bytes, fill.bytes = s.stats.Bytes+bytes-fill.bytes, bytes
+	return s.trim()
+}
+
+// trim drops the copies that were used longest ago, and reports whether that was enough.
+func (s *Shelf) trim() bool {
+	for s.stats.Bytes > s.budget {
+		var oldest *feeder
+		for _, f := range s.all {
+			if f.copy != nil && (oldest == nil || f.usedAt < oldest.usedAt) {
+				oldest = f
+			}
+		}
+		if oldest == nil {
+			return false
+		}
+		s.replace(oldest, nil)
+		s.settle(oldest)
+	}
+	return true
+}
+
+// Filled ends a fill that fetched so many bytes. It has failed if c is nil. Chance, in [0, 1), spreads renewals.
+func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, chance float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.feeders[fill.Feeder]
+	f.fill, f.renewAt = nil, now+renewAfter+time.Duration(chance*float64(renewAfter))
+	s.stats.Bytes -= fill.bytes
+	s.demand.earn(usualFillBytes - 2*fetched)
+	if c == nil {
+		s.demand.shun(now, f.name)
+	} else {
+		for _, p := range c.Parts {
+			p.Checked = fill.round
+		}
+		s.replace(f, c)
+		s.stats.Fills++
+		f.restUntil, f.asked = 0, noAsk
+	}
+	s.settle(f)
+	if s.trim(); len(f.waiters) > 0 {
+		s.crowd.again()
+	}
+}
+
+func (s *Shelf) replace(f *feeder, c *Copy) {
+	if f.copy != nil {
+		for i := range f.copy.series {
+			if meter := f.copy.series[i].meter; s.meters[meter] == f {
+				delete(s.meters, meter)
+			}
+		}
+	}
+	if f.copy = c; c != nil {
+		for i := range c.series {
+			s.meters[c.series[i].meter] = f
+		}
+	}
+	s.count(f)
+}
+
+func (s *Shelf) count(f *feeder) {
+	s.stats.Bytes -= f.bytes
+	if f.bytes = 0; f.copy != nil {
+		f.bytes = f.copy.bytes
+	}
+	s.stats.Bytes += f.bytes
+}
+
+// settle decides for the waiters that have had their check, or that no copy will serve.
+func (s *Shelf) settle(f *feeder) {
+	var checked Round
+	if f.copy != nil {
+		checked = f.copy.checked()
+	}
+	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
+		switch {
+		case f.serves(w.From) && w.after < checked:
+			s.decide(w, f.copy)
+		case !f.serves(w.From) && !f.awaits(w.From):
+			s.decide(w, nil)
+		}
+		return w.decided.Load()
+	})
+	if f.copy == nil && f.fill == nil {
+		delete(s.feeders, f.name)
+		s.all = slices.DeleteFunc(s.all, func(other *feeder) bool { return other == f })
+	}
+}
+
+func (s *Shelf) decide(w *Waiter, c *Copy) {
+	w.copy = c
+	w.decided.Store(true)
+	s.crowd.leave()
+	w.Wake()
+}
+
+// holder returns nil if c is no longer kept.
+func (s *Shelf) holder(c *Copy) *feeder {
+	if f := s.feeders[c.Feeder]; f != nil && f.copy == c {
+		return f
+	}
+	return nil
+}
+
+// Need is a part that some queries wait for.
+type Need struct {
+	Copy *Copy
+	Part *Part
+}
+
+// NextRound appends the parts that need a call which is not yet out. Calls sent afterwards belong to the round.
+// Unless it is a wave, it leaves out those that have had no trouble.
+func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.awaited = slices.DeleteFunc(s.awaited, func(f *feeder) bool {
+		for _, w := range slices.Backward(f.waiters) {
+			if f.serves(w.From) {
+				for _, p := range f.copy.Parts {
+					if max(p.Checked, p.Asked) <= w.after && (wave || len(p.Tried) > 0) {
+						needs = append(needs, Need{f.copy, p})
+					}
+				}
+				break
+			}
+		}
+		f.awaited = len(f.waiters) > 0
+		return !f.awaited
+	})
+	if s.round++; wave {
+		s.crowd.depart()
+	}
+	return needs, s.round
+}
+
+// Crowd reports whether any query waits for the next wave, and whether all that are expected do.
+func (s *Shelf) Crowd() (some, all bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.crowd.joined > 0, s.crowd.complete()
+}
+
+// Recall asks for another wave, for queries that the last one could not ask for.
+func (s *Shelf) Recall() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.crowd.again()
+}
+
+// Checked brings a part through index, by the valid batch of a round's reply.
+func (s *Shelf) Checked(now time.Duration, need Need, round Round, index uint64, points batch.Batch) {
+	c, p := need.Copy, need.Part
+	var meters []string
+	// Replies may pass each other, and an older one would undo a correction.
+	if index > p.At.Index {
+		if p.At.Index = index; len(points) > 0 {
+			meters = c.apply(points)
+		}
+	}
+	p.Checked = max(p.Checked, round)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.holder(c)
+	if f == nil {
+		return
+	}
+	for _, meter := range meters {
+		s.meters[meter] = f
+	}
+	s.settle(f)
+	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
+		s.order(f, f.asked)
+	}
+	s.trim()
+}
+
+// Stale drops a copy that its keeper cannot bring up to date. Its waiters get a new one.
+func (s *Shelf) Stale(c *Copy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.holder(c)
+	if f == nil {
+		return
+	}
+	if s.replace(f, nil); f.fill == nil && len(f.waiters) > 0 && s.demand.affords() {
+		from := f.asked
+		for _, w := range f.waiters {
+			from = min(from, w.From)
+		}
+		s.order(f, from)
+	}
+	s.settle(f)
+}
+
+// Rest sends a copy's queries the plain way for a while, since that can search, retry and explain.
+func (s *Shelf) Rest(now time.Duration, c *Copy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.holder(c); f != nil {
+		for _, w := range f.waiters {
+			s.decide(w, nil)
+		}
+		f.waiters, f.restUntil = nil, now+restFor
+	}
+}
+
+// Age drops the copies that are no longer asked for, and reports whether any is left.
+func (s *Shelf) Age(now time.Duration) (some bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range slices.Clone(s.all) {
+		if now > f.usedAt+idleAfter {
+			s.replace(f, nil)
+			s.settle(f)
+		}
+	}
+	return len(s.all) > 0
+}

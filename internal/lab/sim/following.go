@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// watcher is a client that follows feeders, and has many queries for the same few at once. It
+// asks just after others' writes are acknowledged, when a stale copy is most likely to show.
+type watcher struct {
+	// driver runs the follower. Each query is run by another client with the same router.
+	driver   *client
+	follower *route.Follower
+	// favourite is the first of the feeders that it asks for most.
+	favourite int
+	asking    int
+}
+
+const maxWatcherQueries = 8
+
+func (w *world) addWatcher() *watcher {
+	c := w.newClient()
+	// The smallest budget holds about two feeders.
+	config := route.Following{Bytes: pick[int64](w, 64<<10, 256<<10, 16<<20), Cores: pick(w, 1, 32), Eager: w.chance(0.8)}
+	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: w.rand.IntN(feeders)}
+	c.run(v.follower, math.MaxInt64/2, func() {
+		if stats := v.follower.Stats(); stats.Bytes > config.Bytes {
+			w.failf("copies take %d bytes of a budget of %d", stats.Bytes, config.Bytes)
+		}
+	}, func() {})
+	w.watchers = append(w.watchers, v)
+	return v
+}
+
+// alertWatchers has each ask a few times, mostly for some of the points.
+func (w *world) alertWatchers(points []point) {
+	for _, v := range w.watchers {
+		for range w.rand.IntN(4) {
+			p := pick(w, points...)
+			if w.chance(0.5) {
+				p.Feeder = strconv.Itoa((v.favourite + w.rand.IntN(2)) % feeders)
+			}
+			request := route.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: w.chance(0.1)}
+			if w.chance(0.3) {
+				request.From = p.time - w.rand.Int64N(50)*int64(10*time.Minute)
+			}
+			if w.chance(0.2) {
+				request.To = p.time + w.rand.Int64N(2)
+			}
+			if w.chance(0.4) {
+				request.Meters = []string{p.Meter}
+			} else {
+				request.Spans = []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}
+			}
+			w.after(w.upTo(pick(w, time.Microsecond, 3*time.Millisecond, 300*time.Millisecond)), func() { v.ask(request, func(error) {}) })
+		}
+	}
+}
+
+func (v *watcher) ask(request route.Request, then func(error)) {
+	if v.asking == maxWatcherQueries {
+		return
+	}
+	w, answers := v.driver.w, v.follower.Stats().Answers
+	c := &client{w: w, number: v.driver.number, router: v.driver.router}
+	v.asking++
+	c.query(request, func(err error) {
+		if v.asking--; v.follower.Stats().Answers > answers {
+			w.counts["queries of copies"]++
+		}
+		then(err)
+	})
+}
+
+func (m *machine) serveFollow(x *exchange) {
+	var request protocol.FollowRequest
+	m.decode(x, &request)
+	m.post(node.Control, 0, func() {
+		m.node.CheckFollow(m.clock(), &request, func(checked *node.FollowCall) {
+			m.after(m.w.upTo(time.Millisecond), func() {
+				frame, _ := checked.Reply().MarshalMsg(nil)
+				m.sendFrame(x, [][]byte{frame}, func() {})
+			})
+		})
+	})
+}

@@ -1,0 +1,351 @@
+package route
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/flow"
+	"meterline/internal/follow"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+// Calls go at once while they are few. Beyond that they go in waves, which only ever delay a start.
+const (
+	// callGap is the time that a core earns a call in, and callBurst how much of it may be saved up.
+	callGap, callBurst = 5 * time.Millisecond, 100 * time.Millisecond
+	maxWaveGap         = 40 * time.Millisecond
+	// A part that has been in two slow calls may be their cause, and is asked for alone.
+	aloneAfter = 2
+)
+
+// Following sets up a Follower.
+type Following struct {
+	// Bytes is the budget for copies.
+	Bytes int64
+	// Cores is how many the client has, and one if zero.
+	Cores int
+	// Eager follows whatever is asked for, which suits tests.
+	Eager bool
+}
+
+// Follower keeps a router's copies current for the queries that wait for them. See package follow.
+// It is an Operation that never ends by itself, and has a driver of its own, since a query's caller may dawdle.
+type Follower struct {
+	env
+	shelf   *follow.Shelf
+	callGap time.Duration
+	calls   []*followCall
+	fills   []*fill
+	// paidAt is when the calls so far will have been earned, and waveAt when the last wave left.
+	paidAt, waveAt time.Duration
+	ageAt          time.Duration
+	// troubled means that some part must be asked of another keeper.
+	troubled bool
+	needs    []follow.Need
+	done     bool
+}
+
+// followCall asks one node for some parts.
+type followCall struct {
+	*Call
+	// env is its own, as that of an operation with one call.
+	env     env
+	addr    string
+	round   follow.Round
+	needs   []follow.Need
+	request protocol.FollowRequest
+	alone   bool
+	// hedged means that its parts have been given to other keepers.
+	hedged bool
+}
+
+// Follow makes the router's later queries use copies. Call it at most once, before any query.
+func (r *Router) Follow(network Network, config Following) *Follower {
+	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
+	return &Follower{env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1))}
+}
+
+// Stats counts what it has done. Any goroutine may call it.
+func (f *Follower) Stats() follow.Stats { return f.shelf.Stats() }
+
+// Step takes in replies and makes the calls that are due.
+func (f *Follower) Step(now time.Duration) {
+	if f.done {
+		return
+	}
+	f.now, f.wake = now, math.MaxInt64
+	f.calls = slices.DeleteFunc(f.calls, f.collect)
+	f.calls = slices.DeleteFunc(f.calls, f.outlived)
+	f.stepFills()
+	some, all := f.shelf.Crowd()
+	if wave := some && (all || f.due(min(f.paidAt-callBurst, f.waveAt+maxWaveGap))); wave || f.troubled {
+		f.ask(wave)
+	}
+	if now >= f.ageAt && f.shelf.Age(now) {
+		f.ageAt = now + flow.Memory
+	}
+	if now < f.ageAt {
+		f.due(f.ageAt)
+	}
+}
+
+// ask sends a round of calls, one to a node.
+func (f *Follower) ask(wave bool) {
+	var round follow.Round
+	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
+	first := len(f.calls)
+	for i := 0; i < len(f.needs); i++ {
+		need := f.needs[i]
+		c, p := need.Copy, need.Part
+		at := f.router.lookup(p.Span.Start)
+		if at.route != nil && at.span.End.Less(p.Span.End) {
+			left, right := c.Split(p, at.span.End)
+			f.needs = append(f.needs, follow.Need{Copy: c, Part: left}, follow.Need{Copy: c, Part: right})
+		} else if call := f.callFor(p, at, first); call != nil {
+			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
+			call.request.Asks = append(call.request.Asks, protocol.FollowAsk{
+				Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, From: c.From, Since: p.At,
+			})
+		} else if p.Open == 0 {
+			p.Tried = nil
+			f.shelf.Rest(f.now, c)
+		}
+	}
+	clear(f.needs)
+	for _, call := range f.calls[first:] {
+		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake}
+		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
+		f.wake = min(call.env.wake, f.now+f.router.hedgeDelay())
+		f.paidAt = min(max(f.paidAt, f.now)+f.callGap, f.now+callBurst+maxWaveGap)
+	}
+	if f.troubled = false; wave {
+		f.waveAt = f.now
+	}
+}
+
+// callFor returns the call, among those from first on, that is to ask for a part, or nil if no keeper is left to ask.
+func (f *Follower) callFor(p *follow.Part, at place, first int) *followCall {
+	if at.route == nil {
+		return nil
+	}
+	var buffer [cluster.Voters + 1]string
+	keepers := buffer[:0]
+	for _, seat := range at.route.Seats {
+		if seat.Keeper && !slices.Contains(p.Tried, seat.Node.Addr) {
+			keepers = append(keepers, seat.Node.Addr)
+		}
+	}
+	if len(keepers) > 1 && f.now < at.shunnedUntil {
+		keepers = slices.DeleteFunc(keepers, func(addr string) bool { return addr == at.shunned })
+	}
+	if len(keepers) == 0 {
+		return nil
+	}
+	alone := len(p.Tried) >= aloneAfter
+	var shared *followCall
+	for _, call := range f.calls[first:] {
+		if !alone && !call.alone && len(call.needs) < protocol.MaxFollowAsks && slices.Contains(keepers, call.addr) {
+			// A range's parts go together, and then share their read check.
+			if shared = cmp.Or(shared, call); slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
+				return call
+			}
+		}
+	}
+	if shared == nil {
+		addr, _ := f.router.pick(f.now, keepers)
+		shared = &followCall{addr: addr, alone: alone}
+		f.calls = append(f.calls, shared)
+	}
+	return shared
+}
+
+// collect takes in a call's outcome, and reports whether it has one.
+func (f *Follower) collect(call *followCall) bool {
+	if !call.ended() {
+		return false
+	}
+	var reply protocol.FollowReply
+	if call.decode(&reply) {
+		call.err = checkFollowReply(&call.request, &reply)
+	}
+	if call.err == nil {
+		f.router.served(f.now, call.Call)
+		for i := range reply.Results {
+			f.take(call, call.needs[i], &reply.Results[i])
+		}
+	}
+	f.hangUp(call)
+	return true
+}
+
+func checkFollowReply(request *protocol.FollowRequest, reply *protocol.FollowReply) error {
+	if len(reply.Results) != len(request.Asks) {
+		return errors.New("bad reply: it does not answer what was asked")
+	}
+	for i, result := range reply.Results {
+		if points := batch.Batch(result.Points); len(points) > 0 {
+			if err := points.Validate(); err != nil {
+				return err
+			}
+			if !points.Within(request.Asks[i].Span) {
+				return errors.New("bad reply: it has points that were not asked for")
+			}
+		}
+	}
+	return nil
+}
+
+func (f *Follower) take(call *followCall, need follow.Need, result *protocol.FollowResult) {
+	f.router.learn(call.addr, result.Fault.Routes...)
+	switch p := need.Part; {
+	case p.Span.Empty(): // it has been split, and the halves are asked for anew
+	case result.Stale:
+		f.shelf.Stale(need.Copy)
+	case result.Fault.Code == protocol.OK:
+		f.shelf.Checked(f.now, need, call.round, result.Index, result.Points)
+		if len(p.Tried) > 0 {
+			p.Tried = nil
+			f.shelf.Recall()
+		}
+	default:
+		if at := f.router.lookup(p.Span.Start); at.route != nil && at.span.Covers(p.Span) {
+			f.router.update(at.route, func(e *entry) { e.shunned, e.shunnedUntil = call.addr, f.now+shunTime })
+		}
+	}
+}
+
+// outlived ends a silent call that nobody needs any more or that is too old, and hedges one that is slow.
+func (f *Follower) outlived(call *followCall) bool {
+	r := f.router
+	needed := slices.ContainsFunc(call.needs, call.owes)
+	if call.hedged && !needed || f.due(call.started+r.followPatience()) {
+		r.overtaken(f.now, call.Call)
+		f.hangUp(call)
+		return true
+	}
+	if !call.hedged && f.due(call.started+r.hedgeDelay()) {
+		call.env.now = f.now
+		if sentAt, _ := r.progress(call.Call); !needed || f.due(call.started+r.silence()) || sentAt > 0 && r.afford() {
+			f.passOn(call)
+		}
+	}
+	return false
+}
+
+func (c *followCall) owes(need follow.Need) bool {
+	return need.Part.Checked < c.round && !need.Part.Span.Empty()
+}
+
+// passOn has the parts that a call has not served asked of other keepers.
+func (f *Follower) passOn(call *followCall) {
+	call.hedged = true
+	for _, need := range call.needs {
+		if p := need.Part; call.owes(need) {
+			if f.troubled = true; !slices.Contains(p.Tried, call.addr) {
+				p.Tried = append(p.Tried, call.addr)
+			}
+			if p.Asked == call.round {
+				p.Asked = 0
+			}
+		}
+	}
+}
+
+func (f *Follower) hangUp(call *followCall) {
+	for _, need := range call.needs {
+		need.Part.Open--
+	}
+	f.passOn(call)
+	call.env.now = f.now
+	call.env.end(call.Call)
+}
+
+// followPatience is how long a query waits for a copy before it goes the plain way.
+func (r *Router) followPatience() time.Duration { return r.patience / 4 }
+
+// Done reports whether it has been closed.
+func (f *Follower) Done() bool { return f.done }
+
+// Err is always nil.
+func (f *Follower) Err() error { return nil }
+
+// Close ends its calls. Queries that wait for it go the plain way in the end.
+func (f *Follower) Close(cause error) {
+	for _, call := range f.calls {
+		f.hangUp(call)
+	}
+	for _, fill := range f.fills {
+		fill.query.Close(cause)
+	}
+	f.done, f.calls, f.fills = true, nil, nil
+}
+
+// maxFills is how many copies are fetched at once.
+const maxFills = 8
+
+// fill fetches a new copy by an ordinary scan.
+type fill struct {
+	order   *follow.Fill
+	query   *Query
+	builder *follow.Builder
+}
+
+func (f *Follower) stepFills() {
+	f.fills = slices.DeleteFunc(f.fills, f.stepFill)
+	for len(f.fills) < maxFills {
+		order := f.shelf.NextFill()
+		if order == nil {
+			return
+		}
+		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From)}
+		next.query = f.router.Query(f.net, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})
+		// It does not stand in line behind the queries that it will relieve.
+		next.query.admitted, next.query.passed, next.query.all.scan.opened = true, true, next.cover
+		if !f.stepFill(next) {
+			f.fills = append(f.fills, next)
+		}
+	}
+}
+
+func (fl *fill) cover(f *frame) { fl.builder.Cover(f.selection.Span, f.at) }
+
+var errNoRoom = errors.New("the copy is too large")
+
+// stepFill reports whether the fill has ended.
+func (f *Follower) stepFill(fl *fill) bool {
+	q := fl.query
+	q.Step(f.now)
+	state := waiting
+	for s := q.all.scan; q.err == nil; {
+		if state = s.next(); state != ready {
+			break
+		}
+		b := &s.blocks.clipped
+		q.waiting, q.err = false, fl.builder.Add(b.series, b.block, b.from, b.to)
+	}
+	if !f.shelf.Grow(fl.order, fl.builder.Bytes()) {
+		q.fail(errNoRoom)
+	}
+	if state != finished && q.err == nil {
+		f.wake = min(f.wake, q.Wake())
+		return false
+	}
+	made, err := fl.builder.Finish()
+	if q.Close(q.err); err != nil || q.err != nil {
+		made = nil
+	}
+	f.shelf.Filled(f.now, fl.order, made, q.trace.Bytes, f.router.chance())
+	return true
+}
+
+func (r *Router) chance() float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rand.Float64()
+}

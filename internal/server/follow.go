@@ -1,0 +1,48 @@
+package server
+
+import (
+	"time"
+
+	"meterline/internal/admission"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
+)
+
+// following is like a scan, but has a read check for each of many ranges, and one frame.
+type following struct {
+	runner  *runner
+	reply   *transport.Reply
+	request protocol.FollowRequest
+	checked *node.FollowCall
+}
+
+func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
+	f := &following{runner: r, reply: reply}
+	_, err := f.request.UnmarshalMsg(reply.Request)
+	return f, err
+}
+
+func (f *following) begin(now time.Duration) {
+	r := f.runner
+	r.node.CheckFollow(now, &f.request, func(checked *node.FollowCall) {
+		f.checked = checked
+		r.followUps.run(f.reply.Class, f)
+	})
+}
+
+// Run implements admission.Job.
+func (f *following) Run(turn *admission.Turn) {
+	r, reply := f.runner, f.reply
+	if reply.DeferIfFull(func() { r.gate.Go(reply.Class, f) }) {
+		return
+	}
+	defer turn.FlushSoon(reply.Flusher())
+	if reply.DropIfExpired() {
+		return
+	}
+	reply.Congested = r.gate.Load(reply.Class).Congested
+	frame, _ := f.checked.Reply().MarshalMsg(nil) // cannot fail: all fields are plain
+	reply.End(reply.Queue(true, frame))
+	r.metrics.follows.Inc()
+}
