@@ -66,6 +66,13 @@ func (g *Gate) Load(class flow.Class) flow.Load {
 	return g.queue.Load(g.now(), class)
 }
 
+// Crowded is the door for work whose sender would take a refusal for a failure.
+func (g *Gate) Crowded(class flow.Class) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.queue.Len() > 0 && g.queue.Crowded(g.now(), class)
+}
+
 // Refuse counts work that was turned away for another reason.
 func (g *Gate) Refuse(class flow.Class) { g.refused[class].Add(1) }
 

@@ -32,7 +32,7 @@ var errBusy = errors.New("this node is busy; try again, or try another node")
 // is behind at this node's cores or in the cluster, or if there is no memory for it.
 func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int) bool {
 	l.class = class
-	if a.config.Gate.Load(class).RetryAfter > 0 || a.clusterBusy(class) || l.grow(bytes) != nil {
+	if a.config.Gate.Crowded(class) || a.clusterBusy(class) || l.grow(bytes) != nil {
 		sendJSON(w, http.StatusServiceUnavailable, newErrorBody(http.StatusServiceUnavailable, errBusy.Error()))
 		return false
 	}

@@ -31,7 +31,11 @@ func takeAllCores(g *gateway) (release func()) {
 func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
 	g := newGateway(t, defaultLimits, answering(1, nil))
 	release := takeAllCores(g)
-	g.config.Gate.Go(flow.Write, admission.JobFunc(func(*admission.Turn) {}))
+	nothing := admission.JobFunc(func(*admission.Turn) {})
+	for range flow.Few + 1 {
+		g.config.Gate.Go(flow.Write, nothing)
+	}
+	g.config.Gate.Go(flow.Scan, nothing) // a hold-up, and no crowd
 	time.Sleep(3 * flow.QueueTarget)
 	response, err := http.ReadResponse(bufio.NewReader(g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\nExpect: 100-continue\r\n\r\n")), nil)
 	if err != nil {

@@ -10,5 +10,5 @@ func (r *Router) Busy(now time.Duration, writes bool) bool {
 	if writes {
 		gate = &r.writeGate
 	}
-	return gate.Load(now).RetryAfter > 0
+	return gate.Crowded(now)
 }

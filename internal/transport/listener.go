@@ -102,7 +102,8 @@ func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
 	config.NextProtos = []string{"http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
 		sock := hello.Conn.(*socket)
-		if !slices.Contains(hello.SupportedProtos, peerProtocol) && gate.Busy(flow.Handshake) > 0 {
+		if !slices.Contains(hello.SupportedProtos, peerProtocol) && gate.Crowded(flow.Handshake) {
+			gate.Refuse(flow.Handshake)
 			// An alert would read as a verdict on the credentials, and the client would not try again.
 			_ = sock.Close()
 			return nil, ErrOverloaded

@@ -17,7 +17,9 @@ func TestHandshakesBeyondCapacityAreDroppedButPeersGetIn(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		turns = append(turns, gate.Enter(flow.Small))
 	}
-	gate.Go(flow.Handshake, admission.JobFunc(func(*admission.Turn) {}))
+	for range flow.Few + 1 {
+		gate.Go(flow.Handshake, admission.JobFunc(func(*admission.Turn) {}))
+	}
 	time.Sleep(3 * flow.QueueTarget)
 
 	if _, err := call(t.Context(), newPool(t, security), n.addr, read, nil); !errors.Is(err, ErrNotSent) || errors.Is(err, ErrDenied) {

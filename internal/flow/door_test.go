@@ -1,0 +1,28 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALineIsCrowdedOnlyIfLongOldAndMoving(t *testing.T) {
+	var w Window
+	now := time.Second
+	enter := func(count int) {
+		for range count {
+			w.Enter(now, &Ticket{Deadline: time.Minute, Fate: new(Fate), Wake: func() {}})
+		}
+	}
+	if enter(firstWidth + Few); w.Crowded(now + Late) {
+		t.Error("a few are a crowd")
+	}
+	if enter(1); w.Crowded(now) {
+		t.Error("a burst that has only just come is a crowd")
+	}
+	if !w.Crowded(now + Late) {
+		t.Error("many have waited long, and are no crowd")
+	}
+	if w.Crowded(now + 2*Silence) {
+		t.Error("an outage is taken for overload")
+	}
+}
