@@ -32,6 +32,8 @@ type client struct {
 	heardOf []string
 	// latest is the time of its newest readings.
 	latest int64
+	// answer is that of its last query.
+	answer []reading
 	busy   bool
 	// active is set while it works. naps counts its pauses, so that a pause can be cut short.
 	active bool
@@ -274,6 +276,7 @@ func (c *client) query(request route.Request, then func(error)) {
 	}
 	c.run(query, math.MaxInt64/2, collect, func() {
 		err := query.Err()
+		c.answer = answer
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
 		w.complain(w.ledger.see(&request, answer))
 		switch {

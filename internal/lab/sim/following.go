@@ -20,21 +20,26 @@ type watcher struct {
 	// favourite is the first of the feeders that it asks for most.
 	favourite int
 	asking    int
+	// answer is the latest.
+	answer []reading
 }
 
 const maxWatcherQueries = 8
 
-func (w *world) addWatcher() *watcher {
-	c := w.newClient()
+func (w *world) addWatcher() {
 	// The smallest budget holds about two feeders.
 	config := route.Following{Bytes: pick[int64](w, 64<<10, 256<<10, 16<<20), Cores: pick(w, 1, 32), Eager: w.chance(0.8)}
+	w.watchers = append(w.watchers, w.newWatcher(config))
+}
+
+func (w *world) newWatcher(config route.Following) *watcher {
+	c := w.newClient()
 	v := &watcher{driver: c, follower: c.router.Follow(c, config), favourite: w.rand.IntN(feeders)}
 	c.run(v.follower, math.MaxInt64/2, func() {
 		if stats := v.follower.Stats(); stats.Bytes > config.Bytes {
 			w.failf("copies take %d bytes of a budget of %d", stats.Bytes, config.Bytes)
 		}
 	}, func() {})
-	w.watchers = append(w.watchers, v)
 	return v
 }
 
@@ -74,6 +79,7 @@ func (v *watcher) ask(request route.Request, then func(error)) {
 		if v.asking--; v.follower.Stats().Answers > answers {
 			w.counts["queries of copies"]++
 		}
+		v.answer = c.answer
 		then(err)
 	})
 }

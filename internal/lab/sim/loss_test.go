@@ -49,10 +49,14 @@ func (w *world) sayResent() {
 // A keeper with all the earlier history survives, and never stops.
 func (w *world) emptyMajority() {
 	w.complain(w.write(w.clients[0], w.spread()))
-	r := w.settled(pointsRange)
+	w.emptyMajorityOf(w.settled(pointsRange), func() {})
+}
+
+func (w *world) emptyMajorityOf(r *target, beforeLoss func()) {
 	majority := append(r.witnesses, r.leader)
 	w.weather.cut.part(r.keepers, majority)
 	w.until("a write is saved on three seats", func() bool { return w.write(w.clients[0], w.spread()) == nil })
+	beforeLoss()
 	w.lossAccepted = true
 	for _, m := range majority {
 		m.stop(true)

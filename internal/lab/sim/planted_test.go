@@ -78,6 +78,10 @@ var plantedBugs = []plantedBug{
 		new: "if since < c.since && !BUG || since > through {",
 	},
 	{
+		name: "keep a copy through an accepted loss", file: "node/follow.go", old: "return protocol.Era{",
+		new: "if BUG {\nreturn protocol.Era{}\n}\nreturn protocol.Era{", story: "TestNoCopyAnswersOnceALossIsAccepted",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},

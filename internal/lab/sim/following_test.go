@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+func feederRequest(feeder int) route.Request {
+	name := strconv.Itoa(feeder)
+	return route.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Spans: []keys.Span{keys.Feeders(name, name)}}
+}
+
+// quietWatcher asks only when a story tells it to, and has room for everything.
+func (w *world) quietWatcher() *watcher {
+	v := w.newWatcher(route.Following{Bytes: 16 << 20, Eager: true})
+	v.requireCopies()
+	return v
+}
+
+func (v *watcher) read(request route.Request) error {
+	return v.driver.w.await(func(then func(error)) { v.ask(request, then) })
+}
+
+// requireCopies reads every feeder until a copy answers. The ledger checks each answer.
+func (v *watcher) requireCopies() {
+	w := v.driver.w
+	for feeder := range feeders {
+		for tries, answers := 0, v.follower.Stats().Answers; v.follower.Stats().Answers == answers; tries++ {
+			if w.runFor(time.Duration(tries) * 200 * time.Millisecond); tries == 5 {
+				w.failf("no copy answers for feeder %d", feeder)
+			}
+			w.complain(v.read(feederRequest(feeder)))
+		}
+	}
+}
+
+func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes = 0 }, func(w *world) {
+		v := w.quietWatcher()
+		for _, event := range []func(r *target){
+			func(r *target) { w.insist(r.ID, "a split begins", (*target).split); w.rightOf(r) },
+			func(r *target) { r.keepers[0].paused = true },
+			func(r *target) { r.keepers[0].stop(true); w.replace(r.ID, r.keepers[0], w.spare(), true) },
+		} {
+			r := w.settled(pointsRange)
+			w.complain(w.write(w.clients[0], w.spread()))
+			event(r)
+			w.complain(w.write(w.clients[0], w.spread()))
+			fills := v.follower.Stats().Fills
+			// A new keeper's log may begin after the copy's index.
+			if v.requireCopies(); v.follower.Stats().Fills != fills && len(w.machines) == cluster.Voters {
+				w.failf("a copy was fetched again")
+			}
+			w.heal()
+			v.requireCopies()
+		}
+	})
+}
+
+func TestNoCopyAnswersOnceALossIsAccepted(t *testing.T) {
+	script(t, func(w *world) {
+		during, after := w.quietWatcher(), w.quietWatcher()
+		// Both see the write that is about to be lost.
+		w.complain(w.write(w.clients[0], w.spread()))
+		r := w.settled(pointsRange)
+		w.emptyMajorityOf(r, func() { during.requireCopies(); after.requireCopies() })
+		w.heal()
+		for feeder := range feeders {
+			if err := during.read(feederRequest(feeder)); !says(err, "meterline loss resent") {
+				w.failf("a query of feeder %d should name the loss: %v", feeder, err)
+			}
+		}
+		w.ledger.writeOff()
+		w.sayResent()
+		w.underLoad(func() { w.runFor(time.Second) }) // so that the log passes the copies' indexes
+		after.requireCopies()
+		w.requireCopiesMatch(after)
+	})
+}
+
+// requireCopiesMatch fails if a copy has a point that the keepers lack, which the ledger allows.
+func (w *world) requireCopiesMatch(v *watcher) {
+	for feeder := range feeders {
+		w.complain(v.read(feederRequest(feeder)))
+		copied, c := v.answer, w.newClient()
+		w.complain(w.await(func(then func(error)) { c.query(feederRequest(feeder), then) }))
+		if !slices.Equal(copied, c.answer) {
+			w.failf("the copy of feeder %d has %d points, and the keepers have %d", feeder, len(copied), len(c.answer))
+		}
+	}
+}
+
+// countCalls counts by method from now on.
+func (w *world) countCalls() map[protocol.Method]int {
+	calls := map[protocol.Method]int{}
+	w.weather.intercept = func(_ *machine, x *exchange) bool {
+		calls[x.method]++
+		return false
+	}
+	return calls
+}
+
+func TestABurstSharesItsCalls(t *testing.T) {
+	script(t, func(w *world) {
+		const queries = 2000
+		v := w.newWatcher(route.Following{Bytes: 16 << 20})
+		calls, answered, slowest := w.countCalls(), 0, time.Duration(0)
+		for range queries {
+			w.after(w.upTo(2*time.Second), func() {
+				began, c := w.now, &client{w: w, router: v.driver.router}
+				c.query(feederRequest(w.rand.IntN(feeders)), func(err error) {
+					w.complain(err)
+					answered, slowest = answered+1, max(slowest, w.now-began)
+				})
+			})
+		}
+		w.until("all are answered", func() bool { return answered == queries })
+		if made := calls[protocol.MethodScan] + calls[protocol.MethodFollow]; made > queries/4 || slowest > 60*time.Millisecond {
+			w.failf("%d queries made %d calls, and the slowest took %v", queries, made, slowest)
+		}
+	})
+}
+
+func TestACallerWhoWaitsForEachAnswerIsNotHeldBack(t *testing.T) {
+	script(t, func(w *world) {
+		timed := func(read func() error) time.Duration {
+			began := w.now
+			for range 200 {
+				w.complain(read())
+			}
+			return w.now - began
+		}
+		v, c := w.quietWatcher(), w.newClient()
+		plain := timed(func() error { return w.await(func(then func(error)) { c.query(feederRequest(0), then) }) })
+		if followed := timed(func() error { return v.read(feederRequest(0)) }); followed > plain+plain/20 {
+			w.failf("200 queries took %v from a copy, and %v without", followed, plain)
+		}
+	})
+}
