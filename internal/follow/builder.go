@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -14,9 +15,14 @@ const (
 	decodedPoints, decodedRoom = 36, 48
 	// Memory comes in slabs of up to slabSeries, so that neighbours lie together.
 	slabSeries = 128
+	// A series is decoded whole, so a feeder with a longer one is not followed.
+	maxSeriesPoints = 4 * block.MaxPoints
 	// indexBytes is about what a meter costs in the shelf's index.
 	indexBytes = 48
 )
+
+// ErrTooLarge ends a fill that is not worth its memory.
+var ErrTooLarge = errors.New("the copy is too large")
 
 // Builder makes a copy from the frames of a scan.
 type Builder struct {
@@ -24,6 +30,7 @@ type Builder struct {
 	names namer
 	// The last series of the copy is not yet finished. Its blocks are here.
 	blocks []byte
+	points int
 	// These are what is left of the current slabs.
 	timeSlab  []int64
 	valueSlab []float64
@@ -55,6 +62,9 @@ func (b *Builder) Add(key []byte, blk block.Block, from, to int64) error {
 			return err
 		}
 		c.series = append(c.series, b.names.series(key))
+	}
+	if b.points += blk.Count(); b.points > maxSeriesPoints {
+		return ErrTooLarge
 	}
 	// A frame's bound may fall inside a series, and the block's other points are then not to be trusted.
 	if first, last := blk.Times(); last >= to || first < from && from > c.From {
@@ -96,7 +106,7 @@ func (b *Builder) finishSeries() (err error) {
 	}
 	s.times = append(carve(&b.timeSlab, decodedRoom, slab, &c.bytes, pointBytes/2), b.times[first:end]...)
 	s.values = append(carve(&b.valueSlab, decodedRoom, slab, &c.bytes, pointBytes/2), b.values[first:end]...)
-	b.blocks, c.bytes = b.blocks[:0], c.bytes+s.fixedBytes()
+	b.blocks, b.points, c.bytes = b.blocks[:0], 0, c.bytes+s.fixedBytes()
 	return nil
 }
 

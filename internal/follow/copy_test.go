@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -66,7 +67,7 @@ func read(t *testing.T, c *Copy, sel keys.Selection, between func()) model {
 	r := c.Read(sel)
 	defer r.Close()
 	for run := r.Next(); run != nil; run = r.Next() {
-		if len(run.Times) == 0 || len(run.Times) != len(run.Values) {
+		if len(run.Times) == 0 || len(run.Times) > block.MaxPoints || len(run.Times) != len(run.Values) {
 			t.Fatalf("a run has %d times and %d values", len(run.Times), len(run.Values))
 		}
 		for i, at := range run.Times {
@@ -136,6 +137,25 @@ func TestACopyAnswersAsAMapWould(t *testing.T) {
 			}
 			write()
 		}
+	}
+}
+
+func TestALongSeriesComesInRunsOrIsNotCopied(t *testing.T) {
+	long := model{}
+	for at := range int64(maxSeriesPoints) {
+		long[keys.Key{Series: seriesKey("7", 1, "kw"), Time: at}] = 1
+	}
+	c := long.fill(t, "7", 0, block.MaxPoints, nil)
+	if got := read(t, c, keys.All(keys.Feeders("7", "7")), func() {}); !maps.Equal(got, long) {
+		t.Errorf("%d of %d points came back", len(got), len(long))
+	}
+	b, one := NewBuilder("7", 0), block.Append(nil, []int64{1}, []float64{1})
+	var err error
+	for range maxSeriesPoints + 1 {
+		err = b.Add([]byte(c.series[0].key), one, 0, keys.MaxTime)
+	}
+	if !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a longer series gave %v", err)
 	}
 }
 

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"sync"
 
+	"meterline/internal/block"
 	"meterline/internal/keys"
 )
 
 // A reader fetches up to fetchSeries series or about fetchPoints points at a time, which stay in the processor's cache.
 const fetchSeries, fetchPoints = 64, 1024
 
-// Run is the selected points of one series. There is at least one.
+// Run is from one to block.MaxPoints points of one series.
 type Run struct {
 	Meter, Channel string
 	Times          []int64
@@ -77,8 +78,9 @@ func (r *Reader) fetch() {
 		if r.at++; len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
 			continue
 		}
-		if times, values = s.appendPoints(times, values, sel.From, sel.To); len(times) > n {
-			runs = append(runs, Run{s.meter, s.channel, times[n:len(times):len(times)], values[n:len(values):len(values)]})
+		for times, values = s.appendPoints(times, values, sel.From, sel.To); n < len(times); n += block.MaxPoints {
+			end := min(n+block.MaxPoints, len(times))
+			runs = append(runs, Run{s.meter, s.channel, times[n:end:end], values[n:end:end]})
 		}
 	}
 	if !r.done {

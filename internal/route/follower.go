@@ -11,7 +11,6 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/flow"
 	"meterline/internal/follow"
-	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
@@ -284,68 +283,4 @@ func (f *Follower) Close(cause error) {
 		fill.query.Close(cause)
 	}
 	f.done, f.calls, f.fills = true, nil, nil
-}
-
-// maxFills is how many copies are fetched at once.
-const maxFills = 8
-
-// fill fetches a new copy by an ordinary scan.
-type fill struct {
-	order   *follow.Fill
-	query   *Query
-	builder *follow.Builder
-}
-
-func (f *Follower) stepFills() {
-	f.fills = slices.DeleteFunc(f.fills, f.stepFill)
-	for len(f.fills) < maxFills {
-		order := f.shelf.NextFill()
-		if order == nil {
-			return
-		}
-		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From)}
-		next.query = f.router.Query(f.net, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})
-		// It does not stand in line behind the queries that it will relieve.
-		next.query.admitted, next.query.passed, next.query.all.scan.opened = true, true, next.cover
-		if !f.stepFill(next) {
-			f.fills = append(f.fills, next)
-		}
-	}
-}
-
-func (fl *fill) cover(f *frame) { fl.builder.Cover(f.selection.Span, f.at) }
-
-var errNoRoom = errors.New("the copy is too large")
-
-// stepFill reports whether the fill has ended.
-func (f *Follower) stepFill(fl *fill) bool {
-	q := fl.query
-	q.Step(f.now)
-	state := waiting
-	for s := q.all.scan; q.err == nil; {
-		if state = s.next(); state != ready {
-			break
-		}
-		b := &s.blocks.clipped
-		q.waiting, q.err = false, fl.builder.Add(b.series, b.block, b.from, b.to)
-	}
-	if !f.shelf.Grow(fl.order, fl.builder.Bytes()) {
-		q.fail(errNoRoom)
-	}
-	if state != finished && q.err == nil {
-		f.wake = min(f.wake, q.Wake())
-		return false
-	}
-	made, err := fl.builder.Finish()
-	if q.Close(q.err); err != nil || q.err != nil {
-		made = nil
-	}
-	f.shelf.Filled(f.now, fl.order, made, q.trace.Bytes, f.router.chance())
-	return true
-}
-
-func (r *Router) chance() float64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.rand.Float64()
 }
