@@ -105,7 +105,7 @@ func Run(ctx context.Context, name string, config Config, out io.Writer) ([]Wind
 		return nil, err
 	}
 	defer cluster.Stop()
-	store, err := client.New(client.Config{Addrs: cluster.Addrs()})
+	store, err := client.New(client.Config{Addrs: cluster.Addrs(), NoFollow: true}) // so that every query loads the nodes
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (s *site) open(ctx context.Context) (err error) {
 }
 
 func (s *site) newClient() (*client.Client, error) {
-	c, err := client.New(client.Config{Addrs: s.cluster.Addrs()})
+	c, err := client.New(client.Config{Addrs: s.cluster.Addrs(), NoFollow: true}) // so that every query loads the nodes
 	if err == nil {
 		s.closers = append(s.closers, c.Close)
 	}
