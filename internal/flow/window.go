@@ -81,7 +81,7 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 		w.place(now, t)
 	case w.line.size == 0 || now >= w.oldUntil:
 		w.line.push(t)
-	case *t.Fate == Undecided && w.express.size < int(w.width)/2, *t.Fate == Favoured && w.express.size < 2*int(w.width):
+	case *t.Fate == Undecided && w.express.size < int(w.width), *t.Fate == Favoured && w.express.size < 2*int(w.width):
 		*t.Fate = Favoured
 		w.express.push(t)
 	case hopeless:

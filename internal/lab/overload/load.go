@@ -53,6 +53,8 @@ type stream struct {
 	site *site
 	name string
 	do   request
+	// outstanding is its own, so that one flood leaves the other streams their room.
+	outstanding atomic.Int64
 
 	mu       sync.Mutex
 	outcomes []outcome
@@ -100,13 +102,13 @@ func (s *stream) offer(ctx context.Context, rate float64, during span) {
 	site, gap := s.site, time.Duration(float64(time.Second)/rate)
 	for due := during.from; due < during.to && ctxtime.Sleep(ctx, due-site.now()) == nil; due += gap {
 		// A driver that is this late would only run on into the next phase.
-		if site.outstanding.Load() >= maxOutstanding || site.now()-due > time.Second {
+		if s.outstanding.Load() >= maxOutstanding || site.now()-due > time.Second {
 			s.note(outcome{due: due, failed: true, unsent: true}, nil)
 			continue
 		}
-		site.outstanding.Add(1)
+		s.outstanding.Add(1)
 		site.requests.Go(func() {
-			defer site.outstanding.Add(-1)
+			defer s.outstanding.Add(-1)
 			s.run(ctx, due)
 		})
 	}

@@ -34,12 +34,11 @@ type site struct {
 	pages *target.HTTP
 	start time.Time
 
-	requests    sync.WaitGroup
-	outstanding atomic.Int64
-	ledger      ledger
-	refusals    waits
-	wrong       atomic.Pointer[error]
-	closers     []func()
+	requests sync.WaitGroup
+	ledger   ledger
+	refusals waits
+	wrong    atomic.Pointer[error]
+	closers  []func()
 }
 
 func (s *site) now() time.Duration { return time.Since(s.start) }
