@@ -52,7 +52,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Any)
 	case protocol.MethodScan, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
-	case protocol.MethodWrite, protocol.MethodHolders:
+	case protocol.MethodWrite, protocol.MethodHolders, protocol.MethodLookUp:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent:
 		return r.check(Admin)

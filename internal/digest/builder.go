@@ -37,6 +37,8 @@ type Builder struct {
 	totaler totaler
 	last    lastReading
 	key     []byte
+	// wanted is the meters whose entries may still come.
+	wanted []string
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -45,7 +47,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
-	b.folder.edges = b.folder.edges[:0]
+	b.folder.edges, b.wanted = b.folder.edges[:0], spec.Meters
 	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
@@ -63,6 +65,9 @@ func (b *Builder) Begin(start keys.Key) {
 
 // Add takes the next run. No series before skipTo is of any more use.
 func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
+	if b.kind == Entries {
+		return b.addEntry(r.Series), nil
+	}
 	if b.kind.Lists() {
 		b.body = appendRecord(b.body, r.Series, nil)
 		b.work += bytesPerName
@@ -155,7 +160,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 // Close gives the builder's memory to the next one.
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
-	b.last = lastReading{decoded: b.last.decoded}
+	b.last, b.wanted = lastReading{decoded: b.last.decoded}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)
 }

@@ -6,6 +6,7 @@ package digest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meterline/internal/keys"
@@ -30,6 +31,8 @@ const (
 	Channels
 	// Latest gives the last reading of each series.
 	Latest
+	// Entries gives the keys of the directory entries of Meters.
+	Entries
 )
 
 // Lists reports whether the kind gives names alone.
@@ -47,6 +50,8 @@ type Spec struct {
 	Group  Group
 	// Increase adds up the growth of registers, in place of loads.
 	Increase bool
+	// Meters is for Entries. Each is the start of a meter's keys in the directory, and they ascend.
+	Meters []string
 }
 
 // Group says which series of a channel are added up.
@@ -101,8 +106,10 @@ const (
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
 	switch {
-	case s.Kind < Summaries || s.Kind > Latest:
+	case s.Kind < Summaries || s.Kind > Entries:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
+	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !keys.IsDirectoryPrefix(meter) }):
+		return errors.New("a meter to look up is malformed")
 	case !s.Kind.Buckets():
 		return nil
 	case s.Group > EachMeter:

@@ -109,6 +109,11 @@ func Directory(meter string) Span {
 	return prefixSpan(AppendID([]byte{SpaceDirectory}, meter))
 }
 
+// IsDirectoryPrefix reports whether a key is where some meter's entries start.
+func IsDirectoryPrefix(key string) bool {
+	return len(key) > 1 && key[0] == SpaceDirectory && idSize(key[1:]) == len(key)-1
+}
+
 // Setting returns the span of a setting's values. Its start is the series less the value.
 func Setting(name string) Span {
 	return prefixSpan(AppendID(AppendID([]byte{SpaceSettings}, name), ""))
@@ -117,7 +122,11 @@ func Setting(name string) Span {
 // Space returns the span of one of the spaces.
 func Space(space byte) Span { return prefixSpan([]byte{space}) }
 
+// Under returns the span of the series that begin with a prefix of whole ids.
+func Under(prefix string) Span { return Span{Start: First(prefix), End: First(prefix + "\xff")} }
+
 // prefixSpan relies on 0xff being neither an id's tag nor a byte of UTF-8.
 func prefixSpan(prefix []byte) Span {
-	return Span{Start: First(string(prefix)), End: First(string(prefix) + "\xff")}
+	end := string(append(prefix, 0xff))
+	return Span{Start: First(end[:len(prefix)]), End: First(end)}
 }

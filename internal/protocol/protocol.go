@@ -11,7 +11,7 @@ import (
 //msgp:tuple Fault LocateRequest LocateReply
 //msgp:limit arrays:65536
 
-// Method names a call. Every call but MethodScan and MethodCopy has one reply frame.
+// Method names a call. Every call but MethodScan, MethodLookUp and MethodCopy has one reply frame.
 type Method = uint8
 
 // The calls, with their requests and replies.
@@ -30,6 +30,7 @@ const (
 	MethodResent                    // ResentRequest: Fault
 	MethodHolders                   // HoldersRequest: HoldersReply
 	MethodFollow                    // FollowRequest: FollowReply
+	MethodLookUp                    // ScanRequest for digest.Entries, which the write right allows: ScanFrame, ...
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

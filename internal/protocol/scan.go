@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"errors"
+
 	"meterline/internal/cluster"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
@@ -28,6 +30,16 @@ type ScanRequest struct {
 	Digest *digest.Spec
 	// Bytes bounds the reply. Zero is MaxReplyBytes.
 	Bytes uint32
+	// Whereabouts asks a scan of one meter for its other feeders.
+	Whereabouts bool
+}
+
+// CheckLookUp refuses a request that would show a writer more than the feeders of the meters that it names.
+func (r *ScanRequest) CheckLookUp() error {
+	if r.Digest == nil || r.Digest.Kind != digest.Entries || r.Whereabouts {
+		return errors.New("a look-up can only ask for directory entries")
+	}
+	return nil
 }
 
 // CopyRequest asks a present or former keeper for history, without a read
@@ -57,4 +69,9 @@ type ScanFrame struct {
 	Lost *keys.Span
 	// At is how current the frames of a scan are.
 	At Bookmark
+	// Epoch tells that loss from the range's others.
+	Epoch uint64
+	// Vouched, on a first frame, says that the meter has no points but under this feeder and Others.
+	Vouched bool
+	Others  []string
 }

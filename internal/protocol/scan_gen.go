@@ -82,8 +82,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -118,6 +118,12 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "At")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendBool(o, z.Vouched)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+	for za0001 := range z.Others {
+		o = msgp.AppendString(o, z.Others[za0001])
+	}
 	return
 }
 
@@ -129,8 +135,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -185,6 +191,38 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "At")
 		return
 	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.Vouched, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouched")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Others")
+		return
+	}
+	if zb0002 > z37cb29f1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Others) >= int(zb0002) {
+		z.Others = (z.Others)[:zb0002]
+	} else {
+		z.Others = make([]string, zb0002)
+	}
+	for za0001 := range z.Others {
+		z.Others[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -202,15 +240,18 @@ func (z *ScanFrame) Msgsize() (s int) {
 	} else {
 		s += z.Lost.Msgsize()
 	}
-	s += z.At.Msgsize()
+	s += z.At.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Others {
+		s += msgp.StringPrefixSize + len(z.Others[za0001])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -232,6 +273,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Whereabouts)
 	return
 }
 
@@ -243,8 +285,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -283,6 +325,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Bytes")
 		return
 	}
+	z.Whereabouts, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Whereabouts")
+		return
+	}
 	o = bts
 	return
 }
@@ -295,6 +342,6 @@ func (z *ScanRequest) Msgsize() (s int) {
 	} else {
 		s += z.Digest.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.BoolSize
 	return
 }

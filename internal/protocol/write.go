@@ -3,10 +3,13 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple WriteRequest WritePiece WriteReply WriteResult
+//msgp:replace whereabouts.Kind with:uint8
+//msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:4194304
 
 // Limits on one write call, in bytes of encoded batches.
@@ -46,10 +49,11 @@ type WritePiece struct {
 	// answers Forgotten. The piece may then go again with a newer Since, unless
 	// an earlier attempt may have been saved: that outcome stays unknown.
 	Since uint64
-	// Registered vouches that the directory entries which the leader asked for
-	// have been acknowledged. Without it, the leader answers Unregistered if
-	// the piece has a (feeder, meter) pair that it does not already store.
-	Registered bool
+	// Registered vouches that the meters which the leader asked for, at this stamp, have been
+	// registered. With zero, the leader answers Unregistered if the piece has
+	// a (feeder, meter) pair that it does not already store.
+	Registered whereabouts.Stamp
+	Kind       whereabouts.Kind
 	Batch      []byte
 }
 
@@ -61,7 +65,7 @@ type WriteReply struct {
 // WriteResult is the outcome of one piece.
 type WriteResult struct {
 	Fault Fault
-	// Index is the range's applied log index, with OK and Forgotten.
+	// Index is the range's applied log index, with OK and Forgotten. With Unregistered it is a stamp.
 	Index uint64
 	// Unregistered lists the series that need a directory entry, by their
 	// position among the batch's series.

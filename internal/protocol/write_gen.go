@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/whereabouts"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -28,7 +30,8 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Since)
-	o = msgp.AppendBool(o, z.Registered)
+	o = msgp.AppendUint64(o, uint64(z.Registered))
+	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
 	return
 }
@@ -41,8 +44,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -65,39 +68,52 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
-	z.Registered, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Registered")
-		return
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registered")
+			return
+		}
+		z.Registered = whereabouts.Stamp(zb0002)
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		z.Kind = whereabouts.Kind(zb0003)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batch")
 		return
 	}
-	if zb0002 > z1ada6268limitArrays {
+	if zb0004 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0002 {
-		z.Batch = make([]byte, zb0002)
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0004 {
+		z.Batch = make([]byte, zb0004)
 	} else {
-		z.Batch = z.Batch[:zb0002]
+		z.Batch = z.Batch[:zb0004]
 	}
-	if uint32(len(bts)) < zb0002 {
+	if uint32(len(bts)) < zb0004 {
 		err = msgp.ErrShortBytes
 		return
 	}
-	copy(z.Batch, bts[:zb0002])
-	bts = bts[zb0002:]
+	copy(z.Batch, bts[:zb0004])
+	bts = bts[zb0004:]
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 

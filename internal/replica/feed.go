@@ -9,6 +9,7 @@ import (
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/store"
 	"meterline/internal/wal"
+	"meterline/internal/whereabouts"
 )
 
 // keeper feeds applied entries to the range's store. The feed runs behind the
@@ -98,6 +99,7 @@ func (s *seat) attachStore() bool {
 		s.openStore()
 	}
 	s.dropWrittenOff()
+	s.store.RaiseEdition(uint64(s.state.Whereabouts.Version()))
 	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
 		s.meta.FedIn = epoch
 		s.saveMeta()
@@ -139,11 +141,13 @@ func (s *seat) feedEntry(e wal.Entry) {
 	case note.right != nil:
 		s.store.Split(e.Index, note.right.Span.Start, note.right.ID)
 	case note.checkpoint:
-		s.store.Checkpoint(e.Index)
+		if s.store.Checkpoint(e.Index); e.Index == s.state.LossAccepted {
+			s.store.ForgetNames()
+		}
 	default:
 		command, _ := decodeEntry(e)
 		for i, w := range command.Writes {
-			if note.verdicts == nil || note.verdicts[i] == rangestate.Saved {
+			if w.Kind == whereabouts.Points && (note.verdicts == nil || note.verdicts[i] == rangestate.Saved) {
 				s.store.Apply(e.Index, batch.Batch(w.Batch))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/store"
+	"meterline/internal/whereabouts"
 )
 
 // Rough costs in CPU-seconds, which turn counts into one comparable load. The
@@ -108,7 +109,7 @@ func (u *usage) noteWrites(command *rangestate.Command) {
 		points := batch.Batch(w.Batch).Len()
 		u.points += points
 		u.unflushed += int64(points)
-		if u.writes++; u.writes%extentEvery == 0 {
+		if u.writes++; u.writes%extentEvery == 0 && w.Kind == whereabouts.Points {
 			extent := &u.extents[u.writes/extentEvery%len(u.extents)]
 			extent.Start, extent.End = batch.Batch(w.Batch).Bounds()
 		}

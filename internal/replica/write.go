@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/whereabouts"
 )
 
 // Write is one validated piece of a client's write.
@@ -21,6 +23,8 @@ type Write struct {
 	rangestate.Write
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
+	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
+	Stored uint64
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
@@ -76,8 +80,11 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.End.Less(s.state.Descriptor.Span.End) {
 		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
 	}
+	if w.Stored != 0 {
+		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
+	}
 	// What is applied is committed, so any seat can give these verdicts.
-	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten) {
+	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten && verdict != rangestate.Stale) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -95,9 +102,24 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		h.counts.WritesRefused++
 		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
 	case len(w.Unregistered) > 0:
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: w.Unregistered}, true
+		return s.unregistered(w.Unregistered), true
 	}
 	return protocol.WriteResult{}, false
+}
+
+func (s *seat) unregistered(positions []uint32) protocol.WriteResult {
+	return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: uint64(s.state.Stamp()), Unregistered: positions}
+}
+
+// PointSeries returns the positions of all series in a batch that need a directory entry.
+func PointSeries(points batch.Batch) (positions []uint32) {
+	reader := points.Reader()
+	for at := uint32(0); reader.Next(); at++ {
+		if reader.Series()[0] == keys.SpacePoints {
+			positions = append(positions, at)
+		}
+	}
+	return positions
 }
 
 func (s *seat) hasRoom(other cluster.Seat) bool {
@@ -115,6 +137,8 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 	switch verdict {
 	case rangestate.Outside:
 		result.Fault = s.fault(protocol.Moved, "the keys are outside the range")
+	case rangestate.Stale:
+		return s.unregistered(PointSeries(w.Batch))
 	case rangestate.Forgotten:
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
 	case rangestate.Superseded:

@@ -40,6 +40,8 @@ type cursor struct {
 	// names is an arena for the strings in Columns, which would otherwise cost
 	// an allocation each. A Builder never changes what it has handed out.
 	names strings.Builder
+	// lesson is set while the meters of this feeder are being learnt.
+	lesson *lesson
 }
 
 // fill makes sure that the cursor holds a point.
@@ -90,10 +92,24 @@ func (c *cursor) name(series []byte) {
 	var text [keys.MaxIDLength]byte
 	if !bytes.HasPrefix(c.series, series[:1+len(feeder)]) {
 		c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
+		if q := c.scan.query; c == q.all && series[0] == keys.SpacePoints {
+			if c.endLesson(); q.router.guesses.wants(c.Feeder) {
+				c.lesson = &lesson{feeder: c.Feeder}
+			}
+		}
 	}
 	c.series = append(c.series[:0], series...)
 	c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
-	c.rename(&c.Channel, channel)
+	if c.rename(&c.Channel, channel); c.lesson != nil {
+		c.lesson.add(c.Meter)
+	}
+}
+
+func (c *cursor) endLesson() {
+	if c.lesson != nil {
+		c.scan.query.router.guesses.teach(c.lesson)
+		c.lesson = nil
+	}
 }
 
 // nextPart moves the next record of a digest into out.
@@ -145,6 +161,7 @@ func (c *cursor) drop(n int) { c.Times, c.Values = c.Times[n:], c.Values[n:] }
 
 func (c *cursor) close() {
 	c.scan.close()
+	c.endLesson()
 	if c.buffer != nil {
 		decodedPool.Put(c.buffer)
 	}

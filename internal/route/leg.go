@@ -43,6 +43,8 @@ type leg struct {
 	long bool
 	// follows is set for the directory.
 	follows bool
+	// word, if set, takes what the range can say of the meter's other feeders.
+	word *word
 	// start is where the leg began.
 	start  keys.Key
 	frames []frame
@@ -85,6 +87,7 @@ type Gap struct {
 	Reason string
 	// Lost means that the keys were read, but may lack points since a loss was accepted.
 	Lost bool
+	loss lossID
 }
 
 func (l *leg) fetched() bool { return l.gap != nil || l.selection.Span.Empty() }
@@ -105,6 +108,9 @@ func (l *leg) step() (rest keys.Span, err error) {
 		if l.held && len(l.calls) > 0 || 2*l.heldBytes() > l.replyBytes() {
 			return rest, nil
 		}
+	}
+	if l.skipUnwanted(); l.fetched() {
+		return rest, nil
 	}
 	span := &l.selection.Span
 	at := l.env.router.lookup(span.Start)
@@ -204,8 +210,9 @@ func (l *leg) call(at place) {
 	addr := l.choose(keepers)
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
-	call := l.env.send(&Call{Addr: addr, Method: protocol.MethodScan, Class: l.class()}, &protocol.ScanRequest{
-		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest, Bytes: uint32(l.replyBytes()),
+	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
+		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
+		Whereabouts: l.word.wanted(),
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
@@ -328,7 +335,8 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 				return err
 			}
 		}
-		f.noteLoss(head.Lost, call.route)
+		f.noteLoss(head, call.route)
+		l.word.hear(head)
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End
 		if head.Last && head.Route == nil { // any keys that are left did not fit

@@ -7,6 +7,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/whereabouts"
 )
 
 // piece is the points of one round that go to one range.
@@ -36,7 +37,8 @@ type piece struct {
 
 	// unregistered lists the series whose directory entries are being written, by position.
 	unregistered []uint32
-	registered   bool
+	// askedAt is when the leader asked for them. registered is the same, once they are done.
+	askedAt, registered whereabouts.Stamp
 
 	route *cluster.Route
 	// tried lists the nodes that have refused the piece since the last pause.
@@ -170,14 +172,14 @@ func (p *piece) locate(e *env) {
 }
 
 // prepare returns the next attempt.
-func (p *piece) prepare(at place, repeatable bool) protocol.WritePiece {
+func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protocol.WritePiece {
 	// Whatever this range saves from now on has a greater index than known. The
 	// index of another range says nothing here, as two halves count on separately.
 	known := max(at.index, at.route.Changed.Index)
 	if repeatable || !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
-	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Registered: p.registered, Batch: p.batch}
+	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Registered: p.registered, Kind: kind, Batch: p.batch}
 }
 
 func (p *piece) sent(e *env, call *Call) {

@@ -1,61 +1,197 @@
 package route
 
 import (
-	"bytes"
+	"fmt"
 	"slices"
 
 	"meterline/internal/batch"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
-// register writes the directory entries that leaders have asked for, and then
-// lets their pieces go again. The entries take a writer of their own, because
-// they may fall in a range to which this round sends points.
+// registration does all that must come before the first point of a meter under a feeder:
+//
+//  1. It writes the directory entry.
+//  2. It then reads the meter's entries. Of two writers with two feeders, at least one finds the other.
+//  3. It tells each of those feeders of this one, and this one of them.
+//
+// Each step is safe to repeat, so a writer that dies leaves nothing to mend.
+type registration struct {
+	env     *env
+	pieces  []*piece
+	entries []string
+	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
+	listing *rounds
+	lookUp  *lookUp
+	alarm   *alarm
+	telling *rounds
+	// rows are what is to be told. trouble is why the last look-up failed.
+	rows    *batch.Builder
+	trouble string
+	failure error
+}
+
+// register lets the pieces whose leaders have asked for it go again, once their meters are registered.
 func (r *rounds) register() {
-	if r.registration != nil {
-		r.registration.step(true)
-		r.fail(r.registration.failure)
-		if !r.registration.complete() {
+	if g := r.registration; g != nil {
+		done := g.step()
+		if r.fail(g.failure); !done {
 			return
 		}
-		for _, p := range r.registering {
-			p.unregistered, p.registered = nil, true
+		for _, p := range g.pieces {
+			p.unregistered, p.registered = nil, p.askedAt
 			p.tried, p.nextAt, p.relayed = nil, 0, false
 		}
-		r.registration.close()
-		r.registration, r.registering = nil, nil
+		g.close()
+		r.registration = nil
 	}
+	var pieces []*piece
 	for _, p := range r.pieces {
 		if p.unregistered != nil {
-			r.registering = append(r.registering, p)
+			pieces = append(pieces, p)
 		}
 	}
-	if len(r.registering) == 0 {
+	if len(pieces) == 0 {
 		return
 	}
 	entries := new(batch.Builder)
-	for _, p := range r.registering {
+	for _, p := range pieces {
 		addEntries(entries, p.batch, p.unregistered)
 	}
-	r.registration = &rounds{repeatable: true}
-	r.registration.init(r.env, entries)
-	r.registration.step(true)
+	g := &registration{env: r.env, pieces: pieces, listing: newRepeatable(r.env, whereabouts.Points, entries)}
+	g.entries, r.registration = seriesOf(entries), g
+	if g.step() {
+		r.env.stepAgain()
+	}
+}
+
+// newRepeatable begins a write that does no harm if it is saved twice.
+func newRepeatable(env *env, kind whereabouts.Kind, points *batch.Builder) *rounds {
+	r := &rounds{repeatable: true, kind: kind}
+	r.init(env, points)
+	return r
 }
 
 // addEntries adds the directory entries of the series at the given positions in a batch.
 func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) {
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
-	var entry, last []byte
+	var entry []byte
 	reader := points.Reader()
 	for i := uint32(0); len(positions) > 0 && reader.Next(); i++ {
-		if i != positions[0] {
-			continue
-		}
-		positions = positions[1:]
-		if entry = keys.AppendDirectoryEntry(entry[:0], reader.Series()); !bytes.Equal(entry, last) {
+		if i == positions[0] {
+			positions, entry = positions[1:], keys.AppendDirectoryEntry(entry[:0], reader.Series())
 			entries.Add(entry, 0, 0)
-			entry, last = last, entry
+		}
+	}
+}
+
+// seriesOf returns the keys of sorted entries, in one piece of memory.
+func seriesOf(entries *batch.Builder) []string {
+	var all []byte
+	for i := range entries.Len() {
+		series, _, _ := entries.Point(i)
+		all = append(all, series...)
+	}
+	list, rest := make([]string, entries.Len()), string(all)
+	for i := range list {
+		series, _, _ := entries.Point(i)
+		list[i], rest = rest[:len(series)], rest[len(series):]
+	}
+	return list
+}
+
+func (g *registration) step() (done bool) {
+	if g.listing != nil {
+		if !g.finish(g.listing) {
+			return false
+		}
+		g.listing.close()
+		g.listing, g.lookUp = nil, newLookUp(g.env, g.entries, true)
+	}
+	if g.lookUp != nil && !g.stepLookUp() {
+		return false
+	}
+	if g.alarm != nil {
+		if done, g.failure = g.alarm.step(g.env); !done {
+			return false
+		}
+		g.alarm = nil
+	}
+	if g.rows.Len() == 0 {
+		return true
+	}
+	if g.telling == nil {
+		g.telling = newRepeatable(g.env, whereabouts.Notice, g.rows)
+	}
+	return g.finish(g.telling)
+}
+
+func (g *registration) finish(write *rounds) bool {
+	write.step(true)
+	g.failure = write.failure
+	return write.complete()
+}
+
+func (g *registration) stepLookUp() (done bool) {
+	l := g.lookUp
+	if !l.step(g.env) {
+		return false
+	}
+	l.scan.close()
+	if g.failure = l.query.err; g.failure != nil {
+		return false
+	}
+	if gap := l.unread(); gap != nil {
+		g.trouble, g.lookUp = gap.Reason, newLookUp(g.env, g.entries, true)
+		g.env.due(g.env.now + seatPatience)
+		return false
+	}
+	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
+	for _, gap := range l.query.gaps {
+		if g.alarm == nil {
+			g.alarm = new(alarm)
+		}
+		g.alarm.losses = append(g.alarm.losses, gap.loss)
+		for _, entry := range g.entries {
+			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(meterOfEntry(entry))) {
+				l.add(feeder, meter, feeder)
+			}
+		}
+	}
+	g.lookUp, g.rows = nil, l.rows
+	return true
+}
+
+func (g *registration) explain(cause error) error {
+	switch {
+	case g.listing != nil:
+		return fmt.Errorf("listing new meters in the directory: %w", g.listing.explain(cause))
+	case g.lookUp != nil:
+		for _, l := range g.lookUp.scan.legs[:min(1, len(g.lookUp.scan.legs))] {
+			if l.giveUp(); len(l.complaints) > 0 || g.trouble == "" {
+				g.trouble = l.gap.Reason
+			}
+		}
+		return fmt.Errorf("looking new meters up in the directory: %w: %s", cause, g.trouble)
+	case g.alarm != nil && g.alarm.wave != nil:
+		return fmt.Errorf("telling every range that the directory has lost entries: %w", g.alarm.wave.explain(cause))
+	case g.telling != nil:
+		return fmt.Errorf("telling a meter's other feeders of its new one: %w", g.telling.explain(cause))
+	}
+	return cause
+}
+
+func (g *registration) close() {
+	if g.lookUp != nil {
+		g.lookUp.scan.close()
+	}
+	if g.alarm != nil {
+		g.alarm.close()
+	}
+	for _, write := range []*rounds{g.listing, g.telling} {
+		if write != nil {
+			write.close()
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/whereabouts"
 )
 
 const (
@@ -38,16 +39,17 @@ type rounds struct {
 	attempts      []*attempt
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
-	reviewAt   time.Duration
+	kind       whereabouts.Kind
+	// reached is the spans of the ranges that have saved a doubt.
+	reached  []keys.Span
+	reviewAt time.Duration
 	// width is the most calls that have been out at once.
 	width int
 	// saved means that some piece was.
 	saved bool
 	// failure is an error that trying again cannot mend.
-	failure error
-	// registration writes the directory entries that the pieces in registering need.
-	registration *rounds
-	registering  []*piece
+	failure      error
+	registration *registration
 }
 
 // attempt is one call, with the pieces that one node was thought to lead.
@@ -136,7 +138,7 @@ func (r *rounds) send() {
 			filling[to], due = a, append(due, a)
 		}
 		a.redirects = a.redirects || redirected
-		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable))
+		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable, r.kind))
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
 	}
 	r.width = max(r.width, len(r.attempts)+len(due))
@@ -282,14 +284,16 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 				r.env.router.overtaken(r.env.now, call)
 			}
 		}
-		p.search.close()
+		if p.search.close(); r.kind == whereabouts.Doubt {
+			r.reached = append(r.reached, spanWhenSaved(route, fault.Routes))
+		}
 		r.saved, p.settled = true, true
 	case protocol.Unregistered:
 		r.env.router.heardFromLeader(route, leader, 0)
-		if p.registered || len(result.Unregistered) == 0 {
+		if whereabouts.Stamp(result.Index) <= p.registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.unregistered == nil {
-			p.unregistered = result.Unregistered
+			p.unregistered, p.askedAt = result.Unregistered, whereabouts.Stamp(result.Index)
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, leader, result.Index)
@@ -330,7 +334,7 @@ func (r *rounds) explain(cause error) error {
 	case r.failure != nil:
 		return r.failure
 	case r.registration != nil:
-		return fmt.Errorf("listing new meters in the directory: %w", r.registration.explain(cause))
+		return r.registration.explain(cause)
 	case len(r.pieces) == 0:
 		return cause
 	}
@@ -352,7 +356,7 @@ func (r *rounds) hangUp() {
 	if r.registration != nil {
 		r.registration.close()
 	}
-	r.attempts, r.registration, r.registering = nil, nil, nil
+	r.attempts, r.registration = nil, nil
 }
 
 func (r *rounds) close() {

@@ -36,6 +36,7 @@ type Router struct {
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
+	alarmed alarmed
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
 	slowRead, usualWrite wait
 

@@ -50,7 +50,7 @@ func FuzzCalls(f *testing.F) {
 		spec := &digest.Spec{Kind: kind, Buckets: digest.Buckets{Seconds: 3600, Zone: []digest.Shift{{}, {At: 9000, Offset: 3600}}}}
 		add(protocol.MethodScan, &protocol.ScanRequest{Range: pointRange, Selection: selection, Digest: spec})
 	}
-	write := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: pointRange, End: keys.Everything.End, Registered: true, Batch: onePoint()}}}
+	write := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: pointRange, End: keys.Everything.End, Registered: 1, Batch: onePoint()}}}
 	add(protocol.MethodWrite, write)
 	add(protocol.MethodCopy, &protocol.CopyRequest{Span: span, Through: 1})
 	add(protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start})

@@ -20,7 +20,7 @@ func classOf(method uint8, asked flow.Class) (class flow.Class, taken bool) {
 	switch method {
 	case protocol.MethodWrite:
 		return flow.Write, true
-	case protocol.MethodScan:
+	case protocol.MethodScan, protocol.MethodLookUp:
 		return max(asked, flow.Small), true
 	case protocol.MethodCopy:
 		return flow.Bulk, true
@@ -72,7 +72,7 @@ func (r *runner) take(reply *transport.Reply) (loopCall, error) {
 	switch {
 	case r == nil:
 		return nil, errStopped
-	case reply.Method == protocol.MethodScan:
+	case reply.Method == protocol.MethodScan || reply.Method == protocol.MethodLookUp:
 		return newScan(r, reply)
 	case reply.Method == protocol.MethodFollow:
 		return newFollowing(r, reply)

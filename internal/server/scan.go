@@ -22,6 +22,9 @@ type scan struct {
 func newScan(r *runner, reply *transport.Reply) (*scan, error) {
 	s := &scan{runner: r, reply: reply}
 	_, err := s.request.UnmarshalMsg(reply.Request)
+	if err == nil && reply.Method == protocol.MethodLookUp {
+		err = s.request.CheckLookUp()
+	}
 	if reply.Class == flow.Small && (s.request.Digest != nil || s.request.Bytes > protocol.SmallReplyBytes) {
 		reply.Class = flow.Scan
 	}

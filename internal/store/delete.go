@@ -40,19 +40,12 @@ func (s *Store) addDeletion(v *view, d Deletion) {
 	if d.Selection.From >= d.Selection.To {
 		return
 	}
-	if d.endsSeries() {
-		v.head = s.engine.newHead() // one that has not inherited their names
-	}
+	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty
 	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *Deletion) bool {
 		sel := &old.Selection
 		return old.Index <= d.Index && (old.Lazy || !d.Lazy) && d.covers(sel.Span, window{sel.From, sel.To - 1})
 	})
 	v.deletions = append(v.deletions, &d)
-}
-
-// endsSeries reports whether d is for all time, so that its meters may have left the directory.
-func (d *Deletion) endsSeries() bool {
-	return d.Selection.From == keys.MinTime && d.Selection.To == keys.MaxTime
 }
 
 func (d *Deletion) covers(span keys.Span, times window) bool {

@@ -15,6 +15,7 @@ type Store struct {
 	id       cluster.RangeID
 	view     atomic.Pointer[view]
 	through  atomic.Uint64
+	edition  atomic.Uint64
 	load     loadSampler
 	excerpts excerpts
 	changes  changes
@@ -113,6 +114,19 @@ func (s *Store) Apply(index uint64, b batch.Batch) {
 
 // Advance says that every entry through index has been given.
 func (s *Store) Advance(index uint64) { s.through.Store(max(index, s.through.Load())) }
+
+// Through returns the index up to which all entries have been given.
+func (s *Store) Through() uint64 { return max(s.through.Load(), s.view.Load().checkpoint) }
+
+// RaiseEdition is for the feeder, which calls it before it gives any entry that depends on a new edition of its own state.
+func (s *Store) RaiseEdition(edition uint64) {
+	if edition > s.edition.Load() {
+		s.edition.Store(edition)
+	}
+}
+
+// Edition returns the latest. No point that was read before the call is from a later one.
+func (s *Store) Edition() uint64 { return s.edition.Load() }
 
 // Checkpoint advances to index, freezes the head and queues its flush.
 func (s *Store) Checkpoint(index uint64) {

@@ -25,28 +25,46 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
 	var unknown strangers
 	v.head.Strangers(b, unknown.add)
-	if len(unknown.list) == 0 {
-		return nil
-	}
-	unknown.dropKnown(v.head)
-	m := scanPool.Get().(*scanMemory)
-	defer scanPool.Put(m)
-	for _, l := range slices.Backward(v.layers) {
-		switch {
-		case len(unknown.list) == 0:
-		case l.head != nil:
-			if !slices.ContainsFunc(v.deletions, func(d *Deletion) bool { return d.endsSeries() && d.hides(l) }) {
-				unknown.dropKnown(l.head)
-			}
-		case straysShare*l.file.index.Series >= int64(v.series):
-			unknown.dropStored(s.engine, l, v.deletions, &m.reader)
-		}
-	}
+	unknown.dropHeld(s.engine, v)
 	var positions []uint32
 	for _, stranger := range unknown.list {
 		positions = append(positions, stranger.position)
 	}
 	return positions
+}
+
+// Holds reports whether the store is known to hold a pair, given as the start of its series' keys.
+func (s *Store) Holds(pair []byte) bool {
+	unknown := strangers{list: []stranger{{pair: pair}}}
+	unknown.dropHeld(s.engine, s.view.Load())
+	return len(unknown.list) == 0
+}
+
+// ForgetNames must follow a checkpoint after which a pair may turn out to have no points left.
+func (s *Store) ForgetNames() {
+	s.restructure(func(v *view) *view {
+		v.head = s.engine.newHead()
+		return v
+	})
+}
+
+func (s *strangers) dropHeld(e *Engine, v *view) {
+	if s.dropKnown(v.head); len(s.list) == 0 {
+		return
+	}
+	m := scanPool.Get().(*scanMemory)
+	defer scanPool.Put(m)
+	for _, l := range slices.Backward(v.layers) {
+		switch {
+		case len(s.list) == 0:
+		case l.head != nil:
+			if !slices.ContainsFunc(v.deletions, func(d *Deletion) bool { return d.hides(l) }) {
+				s.dropKnown(l.head)
+			}
+		case straysShare*l.file.index.Series >= int64(v.series):
+			s.dropStored(e, l, v.deletions, &m.reader)
+		}
+	}
 }
 
 // strangers are the series of a batch whose pairs have not been found, in key order.

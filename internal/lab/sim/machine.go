@@ -62,6 +62,8 @@ type process struct {
 	mending   map[cluster.RangeID]bool
 	onStop    []func()
 	ticks     int
+	// prover is the node's own client.
+	prover *client
 	processor
 	intake
 	wakeAt time.Duration
@@ -336,6 +338,7 @@ func (m *machine) tick() {
 		return
 	}
 	m.startRepairs()
+	m.prove()
 	var err error
 	switch w.rand.IntN(16) {
 	case 0:

@@ -179,7 +179,7 @@ func (m *machine) serve(x *exchange) {
 		var request protocol.LocateRequest
 		m.decode(x, &request)
 		m.post(node.Control, 0, func() { x.answer(new(n.Locate(request.Key))) })
-	case protocol.MethodScan:
+	case protocol.MethodScan, protocol.MethodLookUp:
 		var request protocol.ScanRequest
 		m.decode(x, &request)
 		frames := n.NewFrames()

@@ -43,11 +43,13 @@ func (a *agenda) Pop() any {
 
 // world is one run.
 type world struct {
-	rand   *rand.Rand
-	now    time.Duration
-	agenda agenda
-	events uint64
-	trace  io.Writer
+	// unproving stops the nodes from completing their records of whereabouts.
+	unproving bool
+	rand      *rand.Rand
+	now       time.Duration
+	agenda    agenda
+	events    uint64
+	trace     io.Writer
 
 	shape    shape
 	machines []*machine

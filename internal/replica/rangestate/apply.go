@@ -7,6 +7,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
+	"meterline/internal/whereabouts"
 )
 
 // Effect is what applying one entry did.
@@ -37,7 +38,9 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	for i := range command.Writes {
 		w := &command.Writes[i]
 		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
-			s.Retries.record(w, at.Index)
+			if s.Retries.record(w, at.Index); w.Kind != whereabouts.Points {
+				s.note(w)
+			}
 		}
 	}
 	s.Retries.evict()
@@ -46,10 +49,14 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 
 // Judge returns the verdict that w would get as the next entry.
 func (s *State) Judge(w *Write) Verdict {
-	if !batch.Batch(w.Batch).Within(s.Descriptor.Span) {
+	if w.Kind != whereabouts.Doubt && !batch.Batch(w.Batch).Within(s.Descriptor.Span) {
 		return Outside
 	}
-	return s.Retries.Judge(w)
+	verdict := s.Retries.Judge(w)
+	if verdict == Saved && w.Checked != 0 && !s.Whereabouts.Accepts(w.Checked) {
+		return Stale
+	}
+	return verdict
 }
 
 // edit starts a new version of the descriptor, with slices of its own.
@@ -113,6 +120,8 @@ func (s *State) change(c *Change) {
 		s.Descriptor.Seats, s.Descriptor.Former, s.Replaces = c.Seats, nil, 0
 	case Rewind:
 		s.acceptLoss(c.Span)
+	case Prove:
+		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
 		if c.Number == s.LossAccepted {
 			s.Lost = keys.Span{}
@@ -123,7 +132,7 @@ func (s *State) change(c *Change) {
 func (s *State) acceptLoss(span keys.Span) {
 	s.edit().Epoch++
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
-	s.Lost = s.Lost.Hull(span)
+	s.Lost, s.Whereabouts = s.Lost.Hull(span), s.Whereabouts.Doubting(s.Stamp())
 }
 
 // Loss returns the range's own part of Lost, which both halves of a split inherit whole.
@@ -164,5 +173,6 @@ func (s *State) split(c *Change) *State {
 	right.Descriptor.ID, right.Descriptor.Level = s.Sibling, c.Level
 	right.Descriptor.Span = keys.Span{Start: c.At, End: span.End}
 	right.Retries.Writers = slices.Clone(s.Retries.Writers)
+	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	return &right
 }

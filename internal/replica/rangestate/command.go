@@ -3,11 +3,14 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Command Write
-//msgp:vartuple Change
+//msgp:tuple Command
+//msgp:vartuple Change Write
+//msgp:replace whereabouts.Kind with:uint8
+//msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:16777216
 
 // Command is the content of one log entry: point writes, or one Change.
@@ -22,6 +25,10 @@ type Command struct {
 type Write struct {
 	Writer, Sequence, Since uint64
 	Batch                   []byte `msg:",zerocopy"`
+	// Kind and Checked are absent in format 1.
+	Kind whereabouts.Kind
+	// Checked, unless zero, is when the points' meters were found to be stored, or their registration was asked for.
+	Checked whereabouts.Stamp
 }
 
 // Action is the kind of a Change. The numbers are stored.
@@ -57,6 +64,8 @@ const (
 	Resent
 	// Branch starts the branch with id Number, after a recovery with no leader. So do Reseat and Rewind.
 	Branch
+	// Prove completes the record of whereabouts in Span, by a search that began at the stamp in Number.
+	Prove
 )
 
 // Change is any entry other than point writes.

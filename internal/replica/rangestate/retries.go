@@ -24,6 +24,8 @@ const (
 	Forgotten
 	// Outside: some key is not in the range.
 	Outside
+	// Stale: the record of whereabouts has been doubted since the points were checked.
+	Stale
 )
 
 // Retries makes each write take effect at most once, so that a delayed copy

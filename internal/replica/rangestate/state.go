@@ -12,6 +12,7 @@ import (
 	"meterline/internal/format"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
+	"meterline/internal/whereabouts"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -48,6 +49,8 @@ type State struct {
 	Lost keys.Span
 	// Branches tells this history of the range from that of a copy. The right half of a split inherits it.
 	Branches []lineage.Branch
+	// Whereabouts lists the other feeders of the meters that have moved.
+	Whereabouts *whereabouts.Record
 }
 
 // Genesis returns the first state of a founding range.

@@ -4,6 +4,7 @@ package rangestate
 
 import (
 	"meterline/internal/lineage"
+	"meterline/internal/whereabouts"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -16,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -63,6 +64,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Branches[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Branches", za0001)
+			return
+		}
+	}
+	if z.Whereabouts == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Whereabouts.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Whereabouts")
 			return
 		}
 	}
@@ -199,6 +209,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Whereabouts = nil
+		} else {
+			if z.Whereabouts == nil {
+				z.Whereabouts = new(whereabouts.Record)
+			}
+			bts, err = z.Whereabouts.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Whereabouts")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -216,6 +245,11 @@ func (z *State) Msgsize() (s int) {
 	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Branches {
 		s += z.Branches[za0001].Msgsize()
+	}
+	if z.Whereabouts == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Whereabouts.Msgsize()
 	}
 	return
 }

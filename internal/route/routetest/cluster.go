@@ -179,7 +179,7 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
-	case protocol.MethodScan:
+	case protocol.MethodScan, protocol.MethodLookUp:
 		scan := Decode[protocol.ScanRequest](request)
 		if scan.Digest != nil {
 			return bounded(digestFrames(scan, c.scan(addr, scan)), scan)

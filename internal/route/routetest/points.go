@@ -11,6 +11,7 @@ import (
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/whereabouts"
 )
 
 type series struct {
@@ -116,8 +117,11 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	case !remembered && piece.Since < s.evicted:
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: s.index}
 	}
-	if missing := c.unregistered(points); len(missing) > 0 && !piece.Registered {
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Unregistered: missing}
+	if piece.Kind != whereabouts.Points {
+		return protocol.WriteResult{Index: s.index} // the model's ranges never vouch
+	}
+	if missing := c.unregistered(points); len(missing) > 0 && piece.Registered == 0 {
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: s.index + 1, Unregistered: missing}
 	} else if len(missing) > 0 {
 		c.faults = append(c.faults, fmt.Sprintf("a piece from %s vouched for entries that are not in the directory", first))
 	}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"errors"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/store"
+	"meterline/internal/whereabouts"
+)
+
+// noPoints stands in the log for the batch of a doubt, whose keys need not be those of any series.
+var noPoints = func() batch.Batch {
+	var b batch.Builder
+	b.Add(keys.AppendSeries(nil, "", "", ""), 0, 0)
+	encoded, _ := b.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+	return encoded
+}()
+
+// checkKind takes a valid batch.
+func checkKind(kind whereabouts.Kind, points batch.Batch) (err error) {
+	switch {
+	case kind > whereabouts.Doubt:
+		return errors.New("it is of an unknown kind")
+	case kind != whereabouts.Notice:
+		return nil
+	}
+	for reader := points.Reader(); reader.Next(); {
+		if _, _, other, _ := keys.Cut(reader.Series()); reader.Series()[0] != keys.SpacePoints || len(other) > keys.MaxIDLength {
+			err = errors.New("a notice must name a feeder, a meter and another feeder")
+		}
+	}
+	return err
+}
+
+// vouch tells in a frame which other feeders a meter has been on, if the range can say.
+// The frame's piece is of that meter alone, and has been read.
+func vouch(frame *protocol.ScanFrame, piece *store.Piece, grant *replica.ReadGrant) {
+	start := piece.Covered.Start.Series
+	_, _, channel, ok := keys.Cut(start)
+	if !ok || start[0] != keys.SpacePoints {
+		return
+	}
+	pair := start[:len(start)-len(channel)]
+	meter := keys.Under(pair)
+	// The record says nothing of a meter that is not here.
+	if meter.Covers(piece.Covered) && (piece.Runs > 0 || grant.Store.Holds([]byte(pair))) {
+		frame.Others, frame.Vouched = grant.Whereabouts().Others(meter)
+	}
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/whereabouts"
+)
+
+// Proof is keys whose meters a leader must look up in the directory, before their range can say where they are.
+type Proof struct {
+	Range cluster.RangeID
+	Span  keys.Span
+	// Began is where the log was before the search.
+	Began whereabouts.Stamp
+}
+
+// DueProofs lists what is unproven in the ranges that this machine leads.
+func (h *Host) DueProofs() (due []Proof) {
+	for _, s := range h.ordered {
+		// Once it has applied an entry of its own term, no point of an earlier release can still be on its way.
+		if s.leader == nil || s.state.Applied.Term != s.leader.term {
+			continue
+		}
+		if span := s.state.Whereabouts.Unproven(s.state.Descriptor.Span); !span.Empty() {
+			due = append(due, Proof{Range: s.rangeID, Span: span, Began: s.state.Stamp()})
+		}
+	}
+	return due
+}
+
+// Prove proposes that a range's record is complete in a span. If that fails, the span stays due.
+func (h *Host) Prove(now time.Duration, proof Proof) {
+	h.now = now
+	if s := h.seats[proof.Range]; s != nil && s.leader != nil {
+		s.proposeChange(&rangestate.Change{Action: rangestate.Prove, Span: proof.Span, Number: uint64(proof.Began)})
+	}
+}
+
+// Whereabouts returns the range's record, for use with points that have already been read from the store.
+// It is nil if the record has changed since the grant, as the store may then have points that the record is too old for.
+func (g *ReadGrant) Whereabouts() *whereabouts.Record {
+	if g.Store == nil || g.Store.Edition() != uint64(g.record.Version()) {
+		return nil
+	}
+	return g.record
+}

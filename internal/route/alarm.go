@@ -1,0 +1,99 @@
+package route
+
+import (
+	"slices"
+	"sync"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
+)
+
+// rangesPerWave bounds how many ranges an alarm writes to at once.
+const rangesPerWave = 256
+
+var pointSpace = keys.Space(keys.SpacePoints)
+
+// lossID names one accepted loss, as one range knows it.
+type lossID struct {
+	in    cluster.RangeID
+	epoch uint64
+}
+
+// alarm has every range take back the proof of its record. A writer that finds
+// entries lost cannot tell which ranges hold its meters, so it tells them all.
+// They cannot prove those meters again until the directory is mended.
+type alarm struct {
+	losses []lossID
+	wave   *rounds
+}
+
+// alarmed is how far along the keys each loss has been told. It outlasts a write, which may be too short to tell all.
+type alarmed struct {
+	mu      sync.Mutex
+	reached map[lossID]keys.Key
+}
+
+// advance notes that the spans have been told, and returns the first key that has not.
+func (a *alarmed) advance(loss lossID, told []keys.Span) keys.Key {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.reached == nil {
+		a.reached = map[lossID]keys.Key{}
+	}
+	reached, begun := a.reached[loss]
+	if !begun {
+		reached = pointSpace.Start
+	}
+	for _, span := range union(told) {
+		if span.Contains(reached) {
+			reached = span.End
+		}
+	}
+	a.reached[loss] = reached
+	return reached
+}
+
+func (a *alarm) step(e *env) (done bool, err error) {
+	for {
+		var told []keys.Span
+		if a.wave != nil {
+			if a.wave.step(true); !a.wave.complete() {
+				return false, a.wave.failure
+			}
+			told = a.wave.reached
+			a.close()
+		}
+		next := pointSpace.End
+		for _, loss := range a.losses {
+			next = slices.MinFunc([]keys.Key{next, e.router.alarmed.advance(loss, told)}, keys.Key.Compare)
+		}
+		if next == pointSpace.End {
+			return true, nil
+		}
+		starts := new(batch.Builder)
+		for known := true; known && starts.Len() < rangesPerWave && next.Less(pointSpace.End); {
+			starts.Add([]byte(next.Series), next.Time, 0)
+			at := e.router.lookup(next)
+			known, next = at.route != nil, at.span.End
+		}
+		a.wave = newRepeatable(e, whereabouts.Doubt, starts)
+	}
+}
+
+func (a *alarm) close() {
+	if a.wave != nil {
+		a.wave.close()
+		a.wave = nil
+	}
+}
+
+// spanWhenSaved returns keys that a range held when it saved a piece. If the route was old, the reply has a newer.
+func spanWhenSaved(route *cluster.Route, newer []cluster.Route) keys.Span {
+	span := route.Span
+	for _, each := range newer {
+		span = span.Intersect(each.Span)
+	}
+	return span
+}
