@@ -31,7 +31,7 @@ func TestASeatRelaysAWriteOnlyIfAsked(t *testing.T) {
 	pool := transport.NewPool(transport.Security{})
 	defer pool.Close()
 	write := func(addr string, writer uint64, relay bool) protocol.WriteResult {
-		piece := protocol.WritePiece{Range: cluster.RootRange + 1, End: keys.Everything.End, Registered: true, Batch: onePoint()}
+		piece := protocol.WritePiece{Range: cluster.RootRange + 1, End: keys.Everything.End, Registered: 1, Batch: onePoint()}
 		var reply protocol.WriteReply
 		must(pool.Ask(ctx, addr, protocol.MethodWrite, &protocol.WriteRequest{Writer: writer, Sequence: 1, Relay: relay, Pieces: []protocol.WritePiece{piece}}, &reply))
 		return reply.Results[0]

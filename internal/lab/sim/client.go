@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -43,6 +44,9 @@ type client struct {
 	deadline time.Duration
 	poll     func()
 	wakeAt   time.Duration
+	// detains, if set, says which calls are to be held up on their way. timeout takes the place of writeTimeout.
+	detains func(*route.Call) bool
+	timeout time.Duration
 }
 
 func (w *world) newClient() *client {
@@ -100,7 +104,7 @@ func (c *client) Open(call *route.Call) route.Stream {
 		call.Fail(failure, errConnection)
 		c.step(op)
 	}
-	return &stream{exchange: x, call: call}
+	return &stream{exchange: x, client: c, call: call}
 }
 
 // Wake implements route.Network.
@@ -112,12 +116,15 @@ func (c *client) Wake() {
 // stream is a client's side of an exchange.
 type stream struct {
 	*exchange
+	client          *client
 	call            *route.Call
 	sent, withdrawn bool
 }
 
 func (s *stream) Send() {
-	if !s.withdrawn {
+	if detains := s.client.detains; !s.withdrawn && detains != nil && detains(s.call) {
+		s.SendAfter(10 * time.Millisecond)
+	} else if !s.withdrawn {
 		s.sent = true
 		s.w.call(s.call.Addr, s.exchange)
 	}
@@ -183,6 +190,9 @@ func (c *client) workAfter(pause time.Duration) {
 		if w.chance(0.5) {
 			c.write(c.drawPoints(), next)
 		} else {
+			if m := pick(w, w.machines...); m.answers() && w.chance(0.3) {
+				m.after(0, m.checkWhereabouts)
+			}
 			c.query(c.drawQuery(), next)
 		}
 	})
@@ -215,6 +225,10 @@ func (c *client) drawPoints() []point {
 		}
 		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(w, "kw", "kw", "v")}, at * int64(10*time.Minute)}
 	}
+	if w.chance(0.2) {
+		meter, feeder := w.roamer()
+		points[0].Series = keys.Series{Feeder: feeder, Meter: meter, Channel: "of " + strconv.Itoa(c.number)}
+	}
 	return points
 }
 
@@ -225,8 +239,9 @@ func (c *client) write(points []point, then func(error)) {
 	for i, p := range attempt.points {
 		builder.Add([]byte(p.Key()), p.time, attempt.values[i])
 	}
-	write := c.router.Write(c, &builder, writeTimeout)
-	c.run(write, writeTimeout, func() {}, func() {
+	timeout := cmp.Or(c.timeout, writeTimeout)
+	write := c.router.Write(c, &builder, timeout)
+	c.run(write, timeout, func() {}, func() {
 		err := write.Err()
 		w.logf("client %d wrote %v from %v: %v", c.number, attempt.points, attempt.values[0], err)
 		switch {
@@ -252,6 +267,9 @@ func (c *client) drawQuery() route.Request {
 	}
 	if w.chance(0.5) {
 		meter, _ := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+		if w.chance(0.3) {
+			meter, _ = w.roamer()
+		}
 		request.Meters, request.Short = []string{meter}, w.chance(0.7)
 	} else {
 		first := w.rand.IntN(feeders)

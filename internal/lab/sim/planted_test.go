@@ -105,6 +105,55 @@ var plantedBugs = []plantedBug{
 		sign: "a point is missing",
 	},
 	{
+		name: "tell no other feeder of a meter's new one", file: "route/lookup.go", old: "if l.add(own, meter, other); l.mutual {",
+		new: "if l.add(own, meter, other); l.mutual && !BUG {",
+	},
+	{
+		name: "tell a meter's new feeder of no other", file: "route/lookup.go", old: "func (l *lookUp) add(feeder, meter, other []byte) {",
+		new: "func (l *lookUp) add(feeder, meter, other []byte) {\nif BUG && l.mutual && string(feeder) == l.entries[0][len(l.meter):] {\nreturn\n}",
+	},
+	{
+		name: "look a meter up before its entry is saved", file: "route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
+		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.lookUp = newLookUp(g.env, g.entries, true)\n}\n" +
+			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.listing) {\nreturn false\n}\ng.listing = nil\n}\nif g.listing != nil {\nif !g.finish(g.listing) {",
+		story: "TestTwoWritersPutANewMeterOnTwoFeeders",
+	},
+	{
+		name: "write a moved meter's point before its notices are saved", file: "route/register.go", old: "return g.finish(g.telling)",
+		new: "return g.finish(g.telling) || BUG", story: "TestTwoWritersPutANewMeterOnTwoFeeders",
+	},
+	{
+		name: "vouch for a meter that the range does not hold", file: "node/whereabouts.go", old: "piece.Runs > 0 ||", new: "BUG || piece.Runs > 0 ||",
+	},
+	{
+		name: "vouch by a record that is older than the points", file: "replica/proof.go", old: "g.Store == nil ||", new: "g.Store == nil || !BUG &&",
+		story: "TestARecordIsNeverOlderThanThePointsThatItComesWith",
+	},
+	{
+		name: "vouch before the record is proven", file: "whereabouts/record.go", old: "if r == nil || r.Proven.Empty() || !r.Proven.Covers(meter) {",
+		new: "if BUG && r == nil {\nreturn nil, true\n} else if r == nil || !BUG && (r.Proven.Empty() || !r.Proven.Covers(meter)) {", story: "TestOldDataIsProvenBeforeItIsVouchedFor",
+	},
+	{
+		name: "prove a record without its rows", file: "route/proof.go", old: "p.telling = newRepeatable(",
+		new: "if BUG {\nl.rows.Reset()\n}\np.telling = newRepeatable(", story: "TestOldDataIsProvenBeforeItIsVouchedFor",
+	},
+	{
+		name: "vouch for a meter that a split has cut", file: "whereabouts/record.go", old: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {",
+		new: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {\nif BUG && r != nil {\nmeter = meter.Intersect(r.Proven)\n}", story: "TestAMeterThatASplitHasCutIsLookedUp",
+	},
+	{
+		name: "raise no alarm when the directory has lost entries", file: "route/register.go", old: "if g.alarm != nil {\n\t\tif done,",
+		new: "if g.alarm != nil && !BUG {\nif done,", story: "TestNoRangeVouchesForAMeterWhoseEntriesWereLost",
+	},
+	{
+		name: "accept a registration from before a doubt", file: "replica/rangestate/apply.go", old: "w.Checked != 0 &&", new: "w.Checked != 0 && !BUG &&",
+		story: "TestALostNoticeIsSentAgain",
+	},
+	{
+		name: "keep a record's proof through a loss", file: "replica/rangestate/apply.go", old: "func (s *State) acceptLoss(span keys.Span) {",
+		new: "func (s *State) acceptLoss(span keys.Span) {\nif kept := s.Whereabouts; BUG {\ndefer func() { s.Whereabouts = kept }()\n}", story: "TestALostNoticeIsSentAgain",
+	},
+	{
 		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {", new: "if v.unsettled && !BUG {",
 		story: "TestRecoveryCountsNoRepliesFromNodesThatHaveSinceRestarted",
 	},

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/route"
+)
+
+const (
+	proofTimeout = 5 * time.Second
+	// A new meter appears this often, which all clients write, each under feeders of its own choice.
+	roamerEvery = time.Second
+)
+
+// roamer returns one of the latest of those meters, and a feeder for it.
+func (w *world) roamer() (meter, feeder string) {
+	number := 1000 + int(w.now/roamerEvery) - pick(w, 0, 0, 1, w.rand.IntN(10))
+	return strconv.Itoa(number), strconv.Itoa((number + pick(w, 0, 0, 0, 3, 3, 1)) % feeders)
+}
+
+// askWhereabouts puts to a machine the question of a client that guesses the given feeder,
+// whatever its reason. It reads the store when open is called, and checks the answer.
+func (m *machine) askWhereabouts(feeder, meter string, granted func(open func() (vouched bool))) {
+	w, n, span := m.w, m.node, keys.Meter(feeder, meter)
+	owed := w.ledger.owed(&route.Request{Meters: []string{meter}, From: keys.MinTime, To: keys.MaxTime})
+	request := protocol.ScanRequest{Selection: keys.Selection{Span: span, To: pick[int64](w, 1, keys.MaxTime)}, Whereabouts: true}
+	for _, id := range n.Seats.Ranges() {
+		if held, _ := n.Seats.Route(id); held.Span.Contains(span.Start) {
+			request.Range = id
+		}
+	}
+	n.Seats.Read(m.clock(), request.Range, span.Start, func(grant replica.ReadGrant) {
+		granted(func() bool {
+			var frame protocol.ScanFrame
+			frames := n.NewFrames()
+			defer frames.Close()
+			frames.Open(&request, &grant)
+			parts, _ := frames.Next(true)
+			_, err := frame.UnmarshalMsg(bytes.Join(parts, nil))
+			if w.complain(err); !frame.Vouched {
+				return false
+			}
+			w.counts["whereabouts vouched for"]++
+			for _, r := range owed {
+				if r.Feeder != feeder && !slices.Contains(frame.Others, r.Feeder) {
+					w.failf("%s says that meter %s is only on feeder %s and %v, but %v was acknowledged or seen", m, meter, feeder, frame.Others, r)
+				}
+			}
+			return true
+		})
+	})
+}
+
+// checkWhereabouts asks about some meter, since few of the clients' guesses are wrong.
+func (m *machine) checkWhereabouts() {
+	w := m.w
+	meter, feeder := w.roamer()
+	if len(w.ledger.ordered) > 0 && w.chance(0.3) {
+		meter = pick(w, w.ledger.ordered...).Meter
+	}
+	m.askWhereabouts(feeder, meter, func(open func() bool) {
+		m.after(w.upTo(pick(w, time.Millisecond, 300*time.Millisecond)), func() { open() })
+	})
+}
+
+// prove does what package server does for the records of whereabouts, with a pause in which the proof can go stale.
+func (m *machine) prove() {
+	w, p := m.w, m.process
+	due := m.node.Seats.DueProofs()
+	if len(due) == 0 || w.unproving || p.prover != nil && p.prover.busy {
+		return
+	}
+	if p.prover == nil {
+		p.prover = w.newClient()
+	}
+	proof := pick(w, due...)
+	op := p.prover.router.Prove(p.prover, proof.Span, pick(w, 2, 1000), proofTimeout)
+	p.prover.run(op, proofTimeout, func() {}, func() {
+		if proof.Span = op.Proven(); op.Err() == nil && m.process == p {
+			w.counts["proofs"]++
+			m.after(w.upTo(pick(w, time.Millisecond, time.Second)), func() { m.node.Seats.Prove(m.clock(), proof) })
+		}
+	})
+}
