@@ -68,7 +68,9 @@ func TestALateRejoinLiftsNoFence(t *testing.T) {
 		rest := []*machine{loser, r.leader, r.keepers[1]}
 		var rejoins, appends []*node.Envelope
 		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
-			if from == forgotten && to == late && carries(e, replica.KindRejoin) {
+			// The late seat's machine may lead the root range, which must take the restarted node back.
+			rejoin := slices.ContainsFunc(e.Seats, func(m replica.Message) bool { return m.Kind == replica.KindRejoin && m.Range == pointsRange })
+			if from == forgotten && to == late && rejoin {
 				rejoins = append(rejoins, e)
 				return true
 			}
