@@ -27,7 +27,8 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one node, or retire one",
 		Long: `Run one node. The same command line serves for the first start and every later one.
 One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
-SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens and certificates.`,
+SIGTERM or Ctrl-C hands over leadership, waits a while if a range cannot spare this node, then stops.
+SIGHUP reloads the tokens and certificates.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			log := newLogBuffer(cmd.ErrOrStderr())
@@ -35,7 +36,7 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 			config.Logger = newLogger(log, logFormat, level)
 			config.HTTP = func(g server.Gateway) http.Handler {
 				return httpapi.New(httpapi.Config{
-					Client: g.Client, Ready: g.Ready, Metrics: g.Metrics, Guard: g.Guard,
+					Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
 					Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
 				})
 			}
@@ -63,9 +64,10 @@ SIGTERM or Ctrl-C hands over leadership, then stops. SIGHUP reloads the tokens a
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
 	parsed(cmd, &config.Memory, "memory", "use at most this `size` of memory, beside the page cache (default 5/8 of the machine's, up to 8GiB)", parseBudget)
+	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "log-level", "log-format")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), separateCommand(), leaveCommand(), forgetCommand())
 	return cmd

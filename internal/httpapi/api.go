@@ -28,14 +28,14 @@ import (
 // Config connects the gateway to its node. Guard, Gate and Memory may be left out.
 type Config struct {
 	Client *client.Client
-	// Ready reports whether the node can route requests.
-	Ready   func() bool
-	Metrics *prometheus.Registry
-	Guard   *auth.Guard
-	Gate    *admission.Gate
-	Memory  admission.Budget
-	Logger  *slog.Logger
-	Version string
+	// Ready reports whether the node can route requests, and Cleared whether all its seats vote too.
+	Ready, Cleared func() bool
+	Metrics        *prometheus.Registry
+	Guard          *auth.Guard
+	Gate           *admission.Gate
+	Memory         admission.Budget
+	Logger         *slog.Logger
+	Version        string
 }
 
 // API serves the gateway's routes.
@@ -85,6 +85,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
+	a.route("/ready", "GET", open, a.ready)
 	a.route("/v1/points", "GET, POST", auth.Read, a.read(a.points))
 	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
@@ -136,5 +137,5 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /health and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /health, /ready and /metrics")
 }

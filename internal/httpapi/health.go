@@ -20,6 +20,14 @@ func (a *API) health(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
+func (a *API) ready(w http.ResponseWriter, _ *http.Request) {
+	if a.config.Cleared() {
+		sendJSON(w, http.StatusOK, health{"meterline", "pass", "all of this node's seats are cleared"})
+	} else {
+		sendJSON(w, http.StatusServiceUnavailable, health{"meterline", "fail", "this node is stopping, or its seats are not all cleared; restart no other yet"})
+	}
+}
+
 func (a *API) status(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
 	defer cancel()

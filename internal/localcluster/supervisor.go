@@ -106,7 +106,7 @@ func (s *supervisor) start(argv, env []string, logPath string) (*process, error)
 	result := make(chan error, 1)
 	spawn := func() {
 		pid, err := syscall.ForkExec(argv[0], argv, &syscall.ProcAttr{
-			Env: env, Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: s.tether.attributes,
+			Env: append(slices.Clip(env), stopWait), Files: []uintptr{null.Fd(), log.Fd(), log.Fd()}, Sys: s.tether.attributes,
 		})
 		if err == nil {
 			s.mu.Lock()
@@ -151,3 +151,6 @@ func (p *process) alive() bool {
 		return true
 	}
 }
+
+// stopWait keeps a node's wait for its ranges well within stopGrace.
+const stopWait = "METERLINE_STOP_WAIT=2s"

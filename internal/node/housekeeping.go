@@ -12,6 +12,9 @@ const (
 	// unknownRoom stands in for a disk that does not tell its size.
 	unknownRoom = 1 << 40
 
+	// seatsShowIn is how long a node that has lost its disk takes to hear of all its seats, idle ones included.
+	seatsShowIn = 3 * time.Second
+
 	describeEvery = 500 * time.Millisecond
 )
 
@@ -30,9 +33,11 @@ type Gauges struct {
 }
 
 type housekeeping struct {
-	gauges        Gauges
-	machine       cluster.Machine
-	full          bool
+	gauges  Gauges
+	machine cluster.Machine
+	full    bool
+	// seatsKnownAt is when a node that started with no seat will have heard of all that it has.
+	seatsKnownAt  time.Duration
 	departure     departure
 	partnersStale bool
 	room          int64 // free bytes beyond the reserve
@@ -67,7 +72,13 @@ func (n *Node) SetGauges(g Gauges) {
 // Machine returns what the node tells others of itself.
 func (n *Node) Machine() cluster.Machine { return n.machine }
 
+// Cleared reports whether the node is Ready and all its seats vote, so that another may be restarted.
+func (n *Node) Cleared() bool { return n.Ready() && n.now >= n.seatsKnownAt && n.Seats.Cleared() }
+
 func (n *Node) keepHouse() {
+	if !n.departure.wasSeated && len(n.Seats.Ranges()) == 0 && (n.seatsKnownAt == 0 || !n.Ready()) {
+		n.seatsKnownAt = n.now + seatsShowIn
+	}
 	if n.partnersStale {
 		n.partnersStale = false
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))

@@ -259,6 +259,131 @@ func (z *Excerpt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Farewell) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Start)
+	o, err = z.Standing.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o, err = z.Voters[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0002 := range z.Holders {
+		o, err = z.Holders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	bts, err = z.Standing.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Standing")
+		return
+	}
+	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Voters) >= int(zb0002) {
+		z.Voters = (z.Voters)[:zb0002]
+	} else {
+		z.Voters = make([]cluster.SeatID, zb0002)
+	}
+	for za0001 := range z.Voters {
+		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holders")
+		return
+	}
+	if zb0003 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Holders) >= int(zb0003) {
+		z.Holders = (z.Holders)[:zb0003]
+	} else {
+		z.Holders = make([]cluster.SeatID, zb0003)
+	}
+	for za0002 := range z.Holders {
+		bts, err = z.Holders[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Farewell) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Standing.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Voters {
+		s += z.Voters[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Holders {
+		s += z.Holders[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -536,8 +661,8 @@ func (z *Lack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -616,6 +741,16 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Lossy)
+	o = msgp.AppendUint64(o, z.Rejoin)
+	if z.Farewell == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Farewell.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Farewell")
+			return
+		}
+	}
 	o = msgp.AppendUint64(o, z.Challenge)
 	o = msgp.AppendDuration(o, z.Consent)
 	return
@@ -629,8 +764,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	{
@@ -784,6 +919,27 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lossy")
 		return
 	}
+	z.Rejoin, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejoin")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Farewell = nil
+	} else {
+		if z.Farewell == nil {
+			z.Farewell = new(Farewell)
+		}
+		bts, err = z.Farewell.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Farewell")
+			return
+		}
+	}
 	z.Challenge, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Challenge")
@@ -825,7 +981,13 @@ func (z *Message) Msgsize() (s int) {
 	for za0001 := range z.Forgotten {
 		s += z.Forgotten[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize
+	s += msgp.BoolSize + msgp.Uint64Size
+	if z.Farewell == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Farewell.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
@@ -931,6 +1093,91 @@ func (z *Report) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Vote)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
+	for za0001 := range z.Fenced {
+		o, err = z.Fenced[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vote")
+		return
+	}
+	bts, err = z.Last.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fenced")
+		return
+	}
+	if zb0002 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Fenced) >= int(zb0002) {
+		z.Fenced = (z.Fenced)[:zb0002]
+	} else {
+		z.Fenced = make([]cluster.SeatID, zb0002)
+	}
+	for za0001 := range z.Fenced {
+		bts, err = z.Fenced[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Standing) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Fenced {
+		s += z.Fenced[za0001].Msgsize()
 	}
 	return
 }

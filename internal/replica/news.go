@@ -48,7 +48,9 @@ func (h *Host) Found(descriptor cluster.Descriptor) {
 
 // Learn takes the answer to a search of the tree.
 func (h *Host) Learn(now time.Duration, route *cluster.Route) {
-	h.now = now
+	if h.now = now; h.hasParted() {
+		return
+	}
 	h.learn(route)
 	h.checkOrphans(route)
 	for _, s := range h.ordered {

@@ -27,9 +27,9 @@ type runner struct {
 	epoch time.Time
 	*loop
 	// calls is held for reading by each call, which must end before the files are closed.
-	calls  sync.RWMutex
-	ready  atomic.Bool
-	writes writeBacklog
+	calls          sync.RWMutex
+	ready, cleared atomic.Bool
+	writes         writeBacklog
 
 	syncWanted chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.
@@ -136,20 +136,4 @@ func collect[T any](ctx context.Context, r *runner, results <-chan T) (result T,
 // ask runs a question on the loop.
 func ask[T any](ctx context.Context, r *runner, question func() T) (T, error) {
 	return await(ctx, r, func(_ time.Duration, deliver func(T)) { deliver(question()) })
-}
-
-// handOver passes on the node's leaderships, so that a planned stop costs no election.
-func (r *runner) handOver() {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownPatience)
-	defer cancel()
-	for {
-		leads, err := ask(ctx, r, func() int {
-			r.node.Seats.SetDraining(true)
-			return len(r.node.Seats.Led(r.clock()))
-		})
-		if err != nil || leads == 0 || !sleep(ctx, replica.TickInterval/2) {
-			break
-		}
-	}
-	r.saveHints(ctx, nil)
 }

@@ -84,6 +84,15 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 			w.meet(copies)
 		})
 	})
+	t.Run("taken after clean stops", func(t *testing.T) {
+		tell(t, func(w *world) {
+			w.stopCleanly(w.machines...)
+			copies := w.copyOf(w.machines)
+			startAll(w.machines)
+			w.underLoad(func() { w.awaitFork(copies) })
+			w.meet(copies)
+		})
+	})
 	// The original never recovers, so it stays on the branch that the copy leaves.
 	t.Run("taken while running", func(t *testing.T) {
 		tell(t, func(w *world) {

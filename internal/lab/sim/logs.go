@@ -52,6 +52,16 @@ func (c *commit) note(log *wal.Group) (contradicted cluster.Position, agrees boo
 	return contradicted, contradicted.Index == 0
 }
 
+// latestIn returns the latest committed entry that a log holds.
+func (c *commit) latestIn(log *wal.Group) cluster.Position {
+	for index := min(log.Last().Index, c.at.Index); index > log.Base().Index; index-- {
+		if term, _ := log.Term(index); term == c.terms[index] {
+			return cluster.Position{Term: term, Index: index}
+		}
+	}
+	return log.Base()
+}
+
 // noteCommits returns the seats of running machines, valid until its next call.
 func (w *world) noteCommits(machines ...*machine) []seatView {
 	w.seats = w.seats[:0]
@@ -60,6 +70,7 @@ func (w *world) noteCommits(machines ...*machine) []seatView {
 			route, _ := m.node.Seats.Route(id)
 			log := m.node.Log.Group(id)
 			w.seats, m.hasHeld[id] = append(w.seats, seatView{m, route, log}), true
+			w.noteHeir(&w.seats[len(w.seats)-1])
 			c := w.commits[id]
 			if c == nil {
 				c = &commit{terms: map[uint64]uint64{}}
@@ -91,7 +102,7 @@ func (w *world) checkLogs(seats []seatView) {
 	for i := range seats {
 		s := &seats[i]
 		id := s.route.ID
-		if owed := s.on.owed[id]; owed.Index > 0 && !holds(s.log, owed) && s.votes() {
+		if owed := w.owedBy(s); owed.Index > 0 && !holds(s.log, owed) && s.votes() {
 			w.failf("%s votes in range %s without entry %v, which was committed before it started", s.on, id, owed)
 		}
 		c := w.commits[id]

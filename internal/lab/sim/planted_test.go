@@ -200,6 +200,22 @@ var plantedBugs = []plantedBug{
 		new: "case v.lossy && !BUG:", story: "TestNoAnswerLooksWholeWhileALossIsBeingAccepted",
 	},
 	{
+		name: "vouch for a second start", file: "replica/farewell.go", old: "if f.heir == 0 {", new: "if f.heir == 0 || BUG {",
+		story: "TestAFarewellIsGoodForOneStart",
+	},
+	{
+		name: "vouch although the seat has rejoined", file: "replica/farewell.go", old: "if s.log.Base().Index > f.Applied ||",
+		new: "if BUG {\n} else if s.log.Base().Index > f.Applied ||", story: "TestAFarewellIsVoidAfterARejoin",
+	},
+	{
+		name: "resume on the word of half the holders", file: "replica/farewell.go", old: "2*vouching <= len(f.Holders)",
+		new: "!BUG && 2*vouching <= len(f.Holders)", story: "TestHalfOfItsHoldersClearNoSeat",
+	},
+	{
+		name: "resume from an older disk", file: "replica/farewell.go", old: "!f.Standing.equal(s.standing())",
+		new: "!BUG && !f.Standing.equal(s.standing())", story: "TestAFarewellClearsNoOlderDisk",
+	},
+	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",

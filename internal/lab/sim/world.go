@@ -60,6 +60,7 @@ type world struct {
 	ledger   ledger
 	counts   Counts
 	commits  map[cluster.RangeID]*commit
+	partings map[place]*parting
 	seats    []seatView // reused by noteCommits
 	// lull holds every fault as it is: none begins and none ends.
 	lull bool
@@ -79,7 +80,7 @@ type Counts map[string]int
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
-		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{},
+		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, weather: weather{cut: links{}, jammed: links{}},
 	}
 	w.shape = drawShape(w)

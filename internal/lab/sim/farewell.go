@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"time"
+
+	"meterline/internal/cluster"
+)
+
+// parting is a seat's clean stop. The first later process to be cleared may resume from
+// there, so it owes only what the seat held then. Any other owes all that was committed.
+type parting struct {
+	by, heir *process
+	held     cluster.Position
+}
+
+// part has a process say farewell, and ends it after a while.
+func (m *machine) part(lingers time.Duration, then func()) {
+	w := m.w
+	m.now(func() {
+		w.note("clean stop", m)
+		for _, s := range w.noteCommits(m) {
+			if s.votes() {
+				w.partings[place{m, s.route.ID}] = &parting{by: m.process, held: w.commits[s.route.ID].latestIn(s.log)}
+			}
+		}
+		m.node.Seats.Part(m.clock())
+		m.after(lingers, func() {
+			m.stop(w.chance(0.5))
+			then()
+		})
+	})
+}
+
+// noteHeir must be called for each seat before its process ends.
+func (w *world) noteHeir(s *seatView) {
+	if p := w.partings[place{s.on, s.route.ID}]; p != nil && p.heir == nil && p.by != s.on.process && s.votes() {
+		p.heir = s.on.process
+	}
+}
+
+// owedBy returns the latest entry that a seat must hold if it votes.
+func (w *world) owedBy(s *seatView) cluster.Position {
+	if p := w.partings[place{s.on, s.route.ID}]; p != nil && p.heir == s.on.process {
+		return p.held
+	}
+	return s.on.owed[s.route.ID]
+}
+
+// restartCleanly stops some machines together. Each leaves an image, which is the one that could pass for current.
+func restartCleanly(w *world) {
+	share := pick(w, 0.15, 0.4)
+	for _, m := range w.running() {
+		if w.chance(share) {
+			m.part(w.upTo(300*time.Millisecond), func() {
+				m.images = append(m.images, m.disk.Clone())
+				w.later(w.outage(), m.start)
+			})
+		}
+	}
+}

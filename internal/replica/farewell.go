@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/peers"
+	"meterline/internal/replica/rangestate"
+)
+
+// A disk cannot show that it is current, but running peers can. A seat that stops
+// cleanly tells them where its log ends, and they keep that in memory. If its next
+// start finds just that on its disk, it resumes as after a pause, provided that no
+// start in between was cleared, and so may have acknowledged more. At least two
+// voters, and most of those that were told, must each vouch for that:
+//
+//   - A rejoin commits on three of the other four voters, so one of any two has its entry.
+//     So it has the entry that begins a change of voters, after which others could commit one.
+//   - A survey asks them all, or counts those that it skips among the two lost disks.
+//   - An earlier use of the farewell had most of the same holders, and each vouches for one start only.
+
+// farewells is a seat's part in the clean stops of the others, and in its own.
+type farewells struct {
+	// kept is by the node's name.
+	kept map[string]*keptFarewell
+	// own is the farewell that this seat has given, and vouched those that have come back to it, by their holders.
+	own     *Farewell
+	vouched map[cluster.SeatID]*Farewell
+}
+
+type keptFarewell struct {
+	Farewell
+	// heir is the first later start that has asked, if any.
+	heir peers.Incarnation
+}
+
+// steadyVoters returns the voters, unless the log shows that they are changing.
+func (s *seat) steadyVoters() (ids []cluster.SeatID) {
+	_, joint := s.state.Descriptor.InStanding(cluster.Outgoing)
+	if joint || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), func(c *rangestate.Change) bool { return c.Action == rangestate.EnterJoint }) {
+		return nil
+	}
+	for _, other := range voters(&s.state.Descriptor) {
+		ids = append(ids, other.ID)
+	}
+	return ids
+}
+
+// standing is all that a seat's disk must not lose.
+func (s *seat) standing() Standing {
+	hard := s.log.HardState()
+	return Standing{Term: hard.Term, Vote: hard.Vote, Last: s.log.Last(), Fenced: s.meta.Fenced}
+}
+
+func (a Standing) equal(b Standing) bool {
+	return a.Term == b.Term && a.Vote == b.Vote && a.Last == b.Last && slices.Equal(a.Fenced, b.Fenced)
+}
+
+// part stops the seat for good, and draws up its farewell.
+func (s *seat) part() {
+	if s.recovery != nil {
+		return
+	}
+	h := s.host
+	s.recoverAgain()
+	s.raiseBarrier()
+	f := &Farewell{
+		Start: uint64(h.Peers.Incarnation(h.Self.Name)), Standing: s.standing(),
+		Applied: s.state.Applied.Index, Epoch: s.state.Descriptor.Epoch, Voters: s.steadyVoters(),
+	}
+	for _, other := range voters(&s.state.Descriptor) {
+		if other.ID != s.id && h.Peers.Alive(other.Node.Name) {
+			f.Holders = append(f.Holders, other.ID)
+		}
+	}
+	s.farewells.own = f
+}
+
+func (s *seat) sayFarewell() {
+	if f := s.farewells.own; f != nil {
+		s.broadcast(Message{Kind: KindFarewell, Farewell: f})
+	}
+}
+
+func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
+	s.leadsNoLonger(sender.ID)
+	old := s.farewells.kept[sender.Node.Name]
+	if f == nil || old != nil && old.Start == f.Start || !slices.Contains(f.Voters, sender.ID) || !slices.Contains(f.Holders, s.id) {
+		return
+	}
+	if s.farewells.kept == nil {
+		s.farewells.kept = map[string]*keptFarewell{}
+	}
+	maps.DeleteFunc(s.farewells.kept, func(name string, _ *keptFarewell) bool {
+		_, seated := s.known().SeatOn(name)
+		return !seated
+	})
+	s.farewells.kept[sender.Node.Name] = &keptFarewell{Farewell: *f}
+}
+
+// vouch returns an asker's farewell, if all that this seat has seen says that it has not been cleared since.
+// It must see every survey that this seat answers. The asker's own request to rejoin is known by its nonce.
+func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
+	f := s.farewells.kept[asker.Node.Name]
+	if f == nil {
+		return nil
+	}
+	start := s.host.Peers.Incarnation(asker.Node.Name)
+	if f.heir == 0 {
+		f.heir = start
+	}
+	if f.heir != start || s.recovery != nil || s.state.Descriptor.Epoch != f.Epoch || !slices.Equal(s.steadyVoters(), f.Voters) {
+		return nil
+	}
+	rejoins := func(c *rangestate.Change) bool {
+		return c.Action == rangestate.Rejoin && c.Seat.ID == asker.ID && c.Number != 0 && c.Number != nonce
+	}
+	// What a snapshot has replaced may have held a rejoin.
+	if s.log.Base().Index > f.Applied || s.admissions[asker.ID].at.Index > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
+		return nil
+	}
+	return &f.Farewell
+}
+
+// resume clears a seat whose disk is just as it left it, once enough holders have vouched. It reports whether it has.
+func (s *seat) resume(holder cluster.SeatID, f *Farewell) bool {
+	// A seat that has been stopped by a fence needs more than a current disk.
+	if f == nil || s.clearedAt != 0 || s.state == nil || s.meta.Intact.Empty() || !slices.Contains(f.Voters, s.id) ||
+		!f.Standing.equal(s.standing()) || s.awaitsRoot() {
+		return false
+	}
+	if s.farewells.vouched == nil {
+		s.farewells.vouched = map[cluster.SeatID]*Farewell{}
+	}
+	s.farewells.vouched[holder] = f
+	vouching := 0
+	for _, id := range f.Holders {
+		if other := s.farewells.vouched[id]; other != nil && other.Start == f.Start {
+			vouching++
+		}
+	}
+	if vouching < 2 || 2*vouching <= len(f.Holders) {
+		return false
+	}
+	s.farewells.vouched = nil
+	s.logger.Debug("resuming on the word of its peers")
+	s.oweBranch()
+	s.run()
+	return true
+}
