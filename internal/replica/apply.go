@@ -117,7 +117,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		return
 	}
 	// An earlier start may have applied this split, and voted in the right half.
-	fresh := s.recovery == nil && right.Applied.Index > s.clearedAt
+	fresh := s.recovery == nil && right.Applied.Index > s.splitsSeenTo
 	half := h.addSeat(seatMeta{
 		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Fenced: slices.Clone(s.meta.Fenced),
 		Intact: h.intactSpan(s.id, &right.Descriptor),

@@ -124,16 +124,17 @@ func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
 }
 
 // resume clears a seat whose disk is just as it left it, once enough holders have vouched. It reports whether it has.
-func (s *seat) resume(holder cluster.SeatID, f *Farewell) bool {
+func (s *seat) resume(holder cluster.SeatID, f *Farewell, held *Holding) bool {
 	// A seat that has been stopped by a fence needs more than a current disk.
-	if f == nil || s.clearedAt != 0 || s.state == nil || s.meta.Intact.Empty() || !slices.Contains(f.Voters, s.id) ||
+	if f == nil || held == nil || s.clearedAt != 0 || s.state == nil || s.meta.Intact.Empty() || !slices.Contains(f.Voters, s.id) ||
 		!f.Standing.equal(s.standing()) || s.awaitsRoot() {
 		return false
 	}
 	if s.farewells.vouched == nil {
 		s.farewells.vouched = map[cluster.SeatID]*Farewell{}
 	}
-	s.farewells.vouched[holder] = f
+	// A start in between may have been cleared in a right half alone. One of any two holders has then applied its split.
+	s.farewells.vouched[holder], s.splitsSeenTo = f, max(s.splitsSeenTo, f.Applied, held.Commit)
 	vouching := 0
 	for _, id := range f.Holders {
 		if other := s.farewells.vouched[id]; other != nil && other.Start == f.Start {

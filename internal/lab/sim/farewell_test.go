@@ -139,6 +139,29 @@ func TestAFarewellClearsNoOlderDisk(t *testing.T) {
 	})
 }
 
+// The start in between is wiped, and is heard only in the right half of a split that came after the farewell.
+func TestAFarewellStartsNoRightHalfThatHasRunSince(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		restored, d, e := r.witnesses[0], r.witnesses[1], r.keepers[0]
+		image := w.stopCleanly(restored)[0]
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			// With no reports, the floor stays below the farewell.
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+				return m.Range == pointsRange && (from == restored || to == restored || m.Kind == replica.KindReport)
+			})
+			return false
+		}
+		w.insist(pointsRange, "a split", (*target).split)
+		right := w.rightOf(r)
+		restored.disk, restored.lost = vfs.NewMemory(), true
+		restored.start()
+		w.until("the right half is cleared", func() bool { return restored.serves(right) })
+		w.runFor(time.Second)
+		w.tryImage(restored, image, d, e, r.keepers[1])
+	})
+}
+
 // The copy has the disks that the farewells describe, and meets their holders before the originals are back.
 func TestACopyOfCleanlyStoppedNodesLosesNoWrite(t *testing.T) {
 	script(t, func(w *world) {

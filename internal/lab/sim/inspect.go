@@ -94,11 +94,6 @@ func (w *world) inspect() {
 		m.lookAtStores()
 	}
 	seats := w.noteCommits(running...)
-	for i := range seats {
-		if s := &seats[i]; s.on.recovered[s.route.ID] == 0 && s.votes() {
-			s.on.recovered[s.route.ID] = s.log.Last().Index
-		}
-	}
 	if !w.lossAccepted {
 		w.checkLogs(seats)
 		w.checkFloors(seats)

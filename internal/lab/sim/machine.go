@@ -76,8 +76,6 @@ type process struct {
 	unlucky bool
 	// owed is what had been committed when it began.
 	owed map[cluster.RangeID]cluster.Position
-	// recovered is where each log ended when its seat was first seen to be cleared.
-	recovered map[cluster.RangeID]uint64
 	// syncedEnds is where each log ended at the latest sync.
 	syncedEnds map[cluster.RangeID]cluster.Position
 	// bases caches what the snapshots at the bases of its logs say.
@@ -137,7 +135,7 @@ func (m *machine) start() {
 	m.process = &process{
 		began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
-		recovered: map[cluster.RangeID]uint64{}, syncedEnds: map[cluster.RangeID]cluster.Position{},
+		syncedEnds: map[cluster.RangeID]cluster.Position{},
 	}
 	random, seeds := w.fork(), m.seeds
 	if seeds == nil {

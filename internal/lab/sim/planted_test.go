@@ -216,6 +216,10 @@ var plantedBugs = []plantedBug{
 		new: "!BUG && !f.Standing.equal(s.standing())", story: "TestAFarewellClearsNoOlderDisk",
 	},
 	{
+		name: "start a right half on a farewell from before its split", file: "replica/farewell.go", old: "s.farewells.vouched = nil\n",
+		new: "if s.farewells.vouched = nil; BUG {\ns.splitsSeenTo = f.Applied\n}\n", story: "TestAFarewellStartsNoRightHalfThatHasRunSince",
+	},
+	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",

@@ -18,8 +18,6 @@ type premise struct {
 	down   map[place]bool
 	// doomed machines were running, with a disk error or a trap set to stop them.
 	doomed []*machine
-	// unborn seats are right halves of splits that came, uncommitted, with a recovery. They start out recovering.
-	unborn []place
 }
 
 type place struct {
@@ -36,14 +34,6 @@ func (w *world) notePremise() *premise {
 		}
 	}
 	p.doomed = slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
-	for _, m := range w.running() {
-		for _, id := range m.node.Seats.Ranges() {
-			log := m.node.Log.Group(id)
-			for _, right := range splitsIn(log, log.HardState().Commit+1, min(m.recovered[id], log.Last().Index)) {
-				p.unborn = append(p.unborn, place{m, right})
-			}
-		}
-	}
 	return p
 }
 
@@ -62,10 +52,7 @@ func splitsIn(log *wal.Group, from, through uint64) (rights []cluster.RangeID) {
 }
 
 // lateLoss names the fault that has since taken a seat down, if any has. The range was part of parent.
-func (p *premise) lateLoss(m *machine, route, parent *cluster.Route) string {
-	if m.sound() && slices.Contains(p.unborn, place{m, route.ID}) {
-		return "third seat down: split in a recovered log"
-	}
+func (p *premise) lateLoss(m *machine, parent *cluster.Route) string {
 	if _, seated := parent.SeatOn(m.self.Name); !seated && m.process == nil && slices.Contains(p.doomed, m) {
 		return "third seat down: moved to a failing machine"
 	}
@@ -85,7 +72,7 @@ func (p *premise) stoppedBy(w *world, route *cluster.Route) (cause string) {
 		if seat.Standing == cluster.Learner || m.serves(route.ID) || p.down[place{m, parent.ID}] {
 			continue
 		}
-		if cause = p.lateLoss(m, route, parent); cause == "" {
+		if cause = p.lateLoss(m, parent); cause == "" {
 			break
 		}
 	}

@@ -55,9 +55,7 @@ func (w *world) tryService(when string) error {
 	short := w.shortOfKeepers()
 	saved := call(write)
 	// The tiny limits of some runs reach two stated refusals, neither of which may last.
-	// If it is the directory that has evicted the writer, no point was sent, so the write is refused.
-	doubtful := errors.Is(saved, route.ErrUnknown) || says(saved, "listing new meters")
-	if doubtful && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
+	if errors.Is(saved, route.ErrUnknown) && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
 		w.counts["evicted writers"]++
 		saved = call(write)
 	}

@@ -60,3 +60,26 @@ func TestASplitCommittedOnHearsayStartsItsRightHalf(t *testing.T) {
 		w.requireService("with two machines lost")
 	})
 }
+
+// The split is on every disk and committed on none when the power fails. Two machines are lost again before it is.
+func TestASplitInARecoveredLogStartsItsRightHalf(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == r.leader && len(e.Seats) > 0 }
+		w.insist(pointsRange, "a split", (*target).split)
+		w.runFor(200 * time.Millisecond)
+		w.blackout()
+		w.withholdAll(replica.KindRaft)
+		startAll(w.machines)
+		w.until("every seat is cleared", func() bool {
+			return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.node.Seats.Cleared() })
+		})
+		for _, m := range r.witnesses {
+			m.stop(true)
+		}
+		w.weather.withhold = nil
+		w.runFor(failoverLimit)
+		w.rightOf(r)
+		w.requireService("with two machines lost")
+	})
+}
