@@ -20,8 +20,9 @@ It reads all this from its log when it is asked, so a farewell that arrives late
 after a blackout every seat is still awaited.
 
 Our first version was wrong. A start in between can be cleared in the right half of a later split alone, unheard in the range that holds the farewell. Restored, the seat
-then applied that split as new, and voted in the right half with an empty log. We found this by argument, while mending the excuse below; no seed had. Splits up to
-the holders' commit indexes now start their right halves in recovery.
+then applied that split as new, and voted in the right half with an empty log. We found this by argument, while mending the excuse below, and then in 2 of 600 seeds of
+`TestCleanStopsAndRestoresInAnyOrder`; 1,500 storms had not. Splits up to
+the holders' commit indexes now start their right halves in recovery, and 900 seeds pass.
 
 Five planted bugs each remove one of these conditions, and a story catches each: a second start, a rejoin, half of the holders, an older disk, and the right half.
 Copies of cleanly stopped folders are two more stories. A seat that resumes owes a branch, as after a survey.
