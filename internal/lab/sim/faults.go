@@ -19,7 +19,7 @@ var allFaults = []func(*world){
 	crashOne, crashOne, crashSeveral, crashInDiskStep, pause, partition, badWeather,
 	takeImage, oldDisk, rollBackNewest, corruptSegment, corruptLog, fillDisk, stallDisk,
 	join, leave, destroy, stirRanges, stirRanges, newClient,
-	jamLinks, loseNarrowCommit, dieInChange, replaceAbsentKeeper, forgetByMistake, restartCleanly,
+	jamLinks, loseNarrowCommit, dieInChange, replaceAbsentKeeper, forgetByMistake,
 	slowMachine, steadyDelay, overload,
 }
 

@@ -73,5 +73,9 @@ func drawShape(w *world) shape {
 			s.faults = append(s.faults, fault)
 		}
 	}
+	// Clean stops come in two runs of three. They take no draw, which would change the shape of every story.
+	if s.faultGap < 3*time.Second {
+		s.faults = append(s.faults, restartCleanly, restartCleanly)
+	}
 	return s
 }
