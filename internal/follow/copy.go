@@ -15,6 +15,7 @@ import (
 	"meterline/internal/block"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/whereabouts"
 )
 
 // Copy has all of one feeder's points at times from From on. One goroutine changes it, and any may read.
@@ -35,6 +36,8 @@ type Copy struct {
 type Part struct {
 	Span keys.Span
 	At   protocol.Bookmark
+	// Record says which meters have been on other feeders too. It is no older than the points, or nil.
+	Record *whereabouts.Record
 	// Checked is the latest round whose read check it has had, and Asked the latest that may yet bring one.
 	Checked, Asked Round
 	// Tried has the keepers that have failed it or been slow since the last check, and Open counts its calls.
@@ -58,8 +61,8 @@ const (
 
 // Split puts two parts in the place of p, whose span becomes empty. Both are as current as it was.
 func (c *Copy) Split(p *Part, at keys.Key) (left, right *Part) {
-	left = &Part{Span: keys.Span{Start: p.Span.Start, End: at}, At: p.At, Checked: p.Checked}
-	right = &Part{Span: keys.Span{Start: at, End: p.Span.End}, At: p.At, Checked: p.Checked}
+	left = &Part{Span: keys.Span{Start: p.Span.Start, End: at}, At: p.At, Record: p.Record, Checked: p.Checked}
+	right = &Part{Span: keys.Span{Start: at, End: p.Span.End}, At: p.At, Record: p.Record, Checked: p.Checked}
 	i := slices.Index(c.Parts, p)
 	c.Parts = slices.Replace(c.Parts, i, i+1, left, right)
 	p.Span = keys.Span{}
@@ -72,6 +75,18 @@ func (c *Copy) checked() Round {
 		least = min(least, p.Checked)
 	}
 	return least
+}
+
+// hasAllOf reports whether a meter is known to be on no other feeder. Only a range that has its points can know.
+func (c *Copy) hasAllOf(meter string) bool {
+	span := keys.Meter(c.Feeder, meter)
+	at := slices.IndexFunc(c.Parts, func(p *Part) bool { return p.Span.Covers(span) })
+	if at < 0 {
+		return false
+	}
+	others, known := c.Parts[at].Record.Others(span)
+	first := seek(c.series, span.Start.Series)
+	return known && len(others) == 0 && first < len(c.series) && c.series[first].meter == meter && len(c.series[first].times) > 0
 }
 
 // apply writes a valid batch into the copy, and returns the meters of the series that are new.

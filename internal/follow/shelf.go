@@ -1,12 +1,15 @@
 package follow
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/whereabouts"
 )
 
 const (
@@ -53,6 +56,8 @@ type feeder struct {
 	fill *Fill
 	// waiters is in order of arrival.
 	waiters []*Waiter
+	// Until unprovenUntil, its ranges are not expected to say where else its meters have been.
+	unprovenUntil time.Duration
 	// awaited means that it is in Shelf.awaited.
 	awaited                    bool
 	usedAt, renewAt, restUntil time.Duration
@@ -120,7 +125,7 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 			f = s.miss(now, w.Feeder, w.From, feederHeat)
 		}
 	}
-	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
+	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil || w.Meter != "" && now < f.unprovenUntil {
 		return false
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
@@ -247,6 +252,11 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 		for _, p := range c.Parts {
 			p.Checked = fill.round
 		}
+		for _, w := range f.waiters {
+			if w.Meter != "" {
+				w.after = s.round // a scan brings no record
+			}
+		}
 		s.replace(f, c)
 		s.stats.Fills++
 		f.restUntil, f.asked = 0, noAsk
@@ -290,7 +300,11 @@ func (s *Shelf) settle(f *feeder) {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
 		switch {
 		case f.serves(w.From) && w.after < checked:
-			s.decide(w, f.copy)
+			if w.Meter == "" || f.copy.hasAllOf(w.Meter) {
+				s.decide(w, f.copy)
+			} else {
+				s.decide(w, nil)
+			}
 		case !f.serves(w.From) && !f.awaits(w.From):
 			s.decide(w, nil)
 		}
@@ -321,6 +335,8 @@ func (s *Shelf) holder(c *Copy) *feeder {
 type Need struct {
 	Copy *Copy
 	Part *Part
+	// Record is the part's when it was asked for.
+	Record *whereabouts.Record
 }
 
 // NextRound appends the parts that need a call which is not yet out. Calls sent afterwards belong to the round.
@@ -329,14 +345,11 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.awaited = slices.DeleteFunc(s.awaited, func(f *feeder) bool {
-		for _, w := range slices.Backward(f.waiters) {
-			if f.serves(w.From) {
-				for _, p := range f.copy.Parts {
-					if max(p.Checked, p.Asked) <= w.after && (wave || len(p.Tried) > 0) {
-						needs = append(needs, Need{f.copy, p})
-					}
+		if after, some := f.lastServed(); some {
+			for _, p := range f.copy.Parts {
+				if max(p.Checked, p.Asked) <= after && (wave || len(p.Tried) > 0) {
+					needs = append(needs, Need{f.copy, p, p.Record})
 				}
-				break
 			}
 		}
 		f.awaited = len(f.waiters) > 0
@@ -346,6 +359,16 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 		s.crowd.depart()
 	}
 	return needs, s.round
+}
+
+// lastServed returns the round that the latest waiter for the present copy came after.
+func (f *feeder) lastServed() (after Round, some bool) {
+	for _, w := range f.waiters {
+		if f.serves(w.From) {
+			after, some = max(after, w.after), true
+		}
+	}
+	return after, some
 }
 
 // Crowd reports whether any query waits for the next wave, and whether all that are expected do.
@@ -362,14 +385,17 @@ func (s *Shelf) Recall() {
 	s.crowd.again()
 }
 
-// Checked brings a part through index, by the valid batch of a round's reply.
-func (s *Shelf) Checked(now time.Duration, need Need, round Round, index uint64, points batch.Batch) {
+// Checked brings a part up to date by a round's result, whose batch is valid.
+func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *protocol.FollowResult) {
 	c, p := need.Copy, need.Part
 	var meters []string
 	// Replies may pass each other, and an older one would undo a correction.
-	if index > p.At.Index {
-		if p.At.Index = index; len(points) > 0 {
-			meters = c.apply(points)
+	if result.Index > p.At.Index && len(result.Points) > 0 {
+		meters = c.apply(result.Points)
+	}
+	if result.Index >= p.At.Index {
+		if p.At.Index, p.Record = result.Index, nil; result.Vouches {
+			p.Record = cmp.Or(result.Record, need.Record)
 		}
 	}
 	p.Checked = max(p.Checked, round)
@@ -382,11 +408,26 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, index uint64,
 	for _, meter := range meters {
 		s.meters[meter] = f
 	}
+	if result.Record != nil {
+		s.unlist(f, result.Record)
+	}
+	if p.Record == nil || p.Record.Proven.Empty() {
+		f.unprovenUntil = now + restFor
+	}
 	s.settle(f)
 	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
 		s.order(f, f.asked)
 	}
 	s.trim()
+}
+
+// unlist spares the meters that have moved a wait for a copy that cannot answer them.
+func (s *Shelf) unlist(f *feeder, record *whereabouts.Record) {
+	for _, row := range record.Rows {
+		if series, err := keys.ParseSeries(row); err == nil && s.meters[series.Meter] == f {
+			delete(s.meters, series.Meter)
+		}
+	}
 }
 
 // Stale drops a copy that its keeper cannot bring up to date. Its waiters get a new one.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -38,6 +39,8 @@ type FollowAsk struct {
 	Span       keys.Span
 	From       int64
 	Since      Bookmark
+	// Record is the version of the range's record that the sender has.
+	Record whereabouts.Stamp
 }
 
 // FollowReply has a result for each ask.
@@ -54,4 +57,7 @@ type FollowResult struct {
 	// Points is empty, or a batch with the last value of each key written after Since and through Index.
 	Index  uint64
 	Points []byte
+	// Vouches says that the range's record goes with the points. Record is its part for the span, unless the sender has that.
+	Vouches bool
+	Record  *whereabouts.Record
 }

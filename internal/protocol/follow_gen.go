@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/whereabouts"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -128,8 +130,8 @@ func (z Era) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -147,6 +149,11 @@ func (z *FollowAsk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
 	return
 }
 
@@ -158,8 +165,8 @@ func (z *FollowAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -187,13 +194,18 @@ func (z *FollowAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
+	bts, err = z.Record.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowAsk) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Span.Msgsize() + msgp.Int64Size + z.Since.Msgsize()
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Span.Msgsize() + msgp.Int64Size + z.Since.Msgsize() + z.Record.Msgsize()
 	return
 }
 
@@ -326,8 +338,8 @@ func (z *FollowRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -336,6 +348,16 @@ func (z *FollowResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Stale)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendBytes(o, z.Points)
+	o = msgp.AppendBool(o, z.Vouches)
+	if z.Record == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
 	return
 }
 
@@ -347,8 +369,8 @@ func (z *FollowResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -387,12 +409,38 @@ func (z *FollowResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Points, bts[:zb0002])
 	bts = bts[zb0002:]
+	z.Vouches, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Vouches")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Record = nil
+	} else {
+		if z.Record == nil {
+			z.Record = new(whereabouts.Record)
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowResult) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Points)
+	s = 1 + z.Fault.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Points) + msgp.BoolSize
+	if z.Record == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Record.Msgsize()
+	}
 	return
 }

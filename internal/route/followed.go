@@ -26,7 +26,7 @@ func newFollowed(r *Router, network Network, request *Request) *followed {
 	f := &followed{waiter: follow.Waiter{From: request.From, Wake: network.Wake}}
 	switch {
 	case len(request.Meters) == 1 && len(request.Spans) == 0:
-		f.waiter.Meter, f.plain = request.Meters[0], true
+		f.waiter.Meter = request.Meters[0]
 	case len(request.Meters) == 0 && len(request.Spans) == 1:
 		var whole bool
 		if f.waiter.Feeder, whole = keys.OneFeeder(request.Spans[0]); !whole {

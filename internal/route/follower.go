@@ -105,11 +105,11 @@ func (f *Follower) ask(wave bool) {
 		at := f.router.lookup(p.Span.Start)
 		if at.route != nil && at.span.End.Less(p.Span.End) {
 			left, right := c.Split(p, at.span.End)
-			f.needs = append(f.needs, follow.Need{Copy: c, Part: left}, follow.Need{Copy: c, Part: right})
+			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
 		} else if call := f.callFor(p, at, first); call != nil {
 			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
 			call.request.Asks = append(call.request.Asks, protocol.FollowAsk{
-				Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, From: c.From, Since: p.At,
+				Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, From: c.From, Since: p.At, Record: need.Record.Version(),
 			})
 		} else if p.Open == 0 {
 			p.Tried = nil
@@ -207,7 +207,7 @@ func (f *Follower) take(call *followCall, need follow.Need, result *protocol.Fol
 	case result.Stale:
 		f.shelf.Stale(need.Copy)
 	case result.Fault.Code == protocol.OK:
-		f.shelf.Checked(f.now, need, call.round, result.Index, result.Points)
+		f.shelf.Checked(f.now, need, call.round, result)
 		if len(p.Tried) > 0 {
 			p.Tried = nil
 			f.shelf.Recall()

@@ -78,8 +78,8 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 	if err := errors.Join(err, checkErr); err != nil {
 		t.Fatal(err)
 	}
-	if report.FollowedFeeders == 0 {
-		t.Error("no answer came from a client's copy")
+	if report.FollowedFeeders == 0 || report.FollowedMeters == 0 {
+		t.Errorf("clients' copies answered for %d feeders and %d meters", report.FollowedFeeders, report.FollowedMeters)
 	}
 	if report.Violations[verify.Missing] == nil {
 		t.Errorf("the loss of %s at %d went unnoticed", lost.Series, lost.Times[0])

@@ -82,6 +82,9 @@ var plantedBugs = []plantedBug{
 		new: "if BUG {\nreturn protocol.Era{}\n}\nreturn protocol.Era{", story: "TestNoCopyAnswersOnceALossIsAccepted",
 	},
 	{
+		name: "answer from one feeder's copy for a meter that has moved", file: "follow/copy.go", old: "known && len(others) == 0", new: "known && (BUG || len(others) == 0)",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},
