@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 	"meterline/internal/route"
 )
 
@@ -64,6 +66,37 @@ func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
 	})
 }
 
+func TestACopyFollowsBothHalvesOfItsFeeder(t *testing.T) {
+	script(t, func(w *world) {
+		v, r := w.quietWatcher(), w.settled(pointsRange)
+		w.insist(r.ID, "a split begins", func(t *target) bool {
+			return t.order(func(r *replica.LedRange) bool { return r.SplitAt(keys.Meter("0", "100").Start, 0) })
+		})
+		w.rightOf(r)
+		w.complain(w.write(w.clients[0], w.spread()))
+		v.requireCopies()
+	})
+}
+
+func TestAQueryNeverUsesACheckThatWasSentBeforeItBegan(t *testing.T) {
+	script(t, func(w *world) {
+		v := w.quietWatcher()
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if deliver := x.deliver; x.method == protocol.MethodFollow {
+				x.deliver = func(frame []byte, report flow.Report) {
+					w.after(150*time.Millisecond, func() { deliver(frame, report) })
+				}
+			}
+			return false
+		}
+		for range 20 {
+			v.ask(feederRequest(0), w.complain)
+			w.after(5*time.Millisecond, func() { w.clients[0].write(w.spread(), func(error) { v.ask(feederRequest(0), w.complain) }) })
+			w.runFor(500 * time.Millisecond)
+		}
+	})
+}
+
 func TestNoCopyAnswersOnceALossIsAccepted(t *testing.T) {
 	script(t, func(w *world) {
 		during, after := w.quietWatcher(), w.quietWatcher()
@@ -108,7 +141,8 @@ func (w *world) countCalls() map[protocol.Method]int {
 }
 
 func TestABurstSharesItsCalls(t *testing.T) {
-	script(t, func(w *world) {
+	// With tiny frames, each of which the simulator delays, the first scans alone would take the time allowed.
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.PieceBytes = 4096 }, func(w *world) {
 		const queries = 2000
 		v := w.newWatcher(route.Following{Bytes: 16 << 20})
 		calls, answered, slowest := w.countCalls(), 0, time.Duration(0)

@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "answer from a copy by a check that was sent before the query began", file: "follow/shelf.go", old: "w.after < checked:",
-		new: "(w.after < checked || BUG && w.after == checked):",
+		new: "(w.after < checked || BUG && w.after == checked):", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
 	},
 	{
 		name: "answer a follower with no read check", file: "node/follow.go", old: "for i, ask := range c.asks {",
@@ -71,7 +71,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "keep a copy current by one half of a split", file: "node/follow.go", old: "err := store.ErrNotCovered",
-		new: "err := store.ErrNotCovered\nif BUG {\nask.Span, ask.Generation = ask.Span.Intersect(grant.Route.Span), 1<<63\n}",
+		new: "err := store.ErrNotCovered\nif BUG {\nask.Span, ask.Generation = ask.Span.Intersect(grant.Route.Span), 1<<63\n}", story: "TestACopyFollowsBothHalvesOfItsFeeder",
 	},
 	{
 		name: "tell a follower only the changes that are still kept", file: "store/changes.go", old: "if since < c.since || since > through {",
