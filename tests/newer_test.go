@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the manifest": "3", "a range's snapshot": "3", "a log entry": "3"}[what], "2")
+	next := cmp.Or(map[string]string{"the manifest": "3", "the segment file": "3", "a range's snapshot": "3", "a log entry": "3"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }
@@ -139,7 +139,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 		"the segment file": func(f folder) {
 			f.edit(f.last("points/*.seg"), func(b []byte) []byte {
 				footer := b[len(b)-48:]
-				footer[40]++
+				footer[40] = 3
 				seal(footer[44:], footer[:44])
 				return b
 			})

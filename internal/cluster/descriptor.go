@@ -10,7 +10,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Position Node Seat Descriptor Route
+//msgp:vartuple Seat
+//msgp:tuple Position Node Descriptor Route
 //msgp:limit arrays:65536
 
 const (
@@ -63,6 +64,21 @@ const (
 	Outgoing
 )
 
+// Order is how a keeper lays out its old history. A meter's months and a feeder's hour want opposite
+// orders, so a range's three keepers have one each, and a query goes to the one that suits it.
+// It affects only speed. The numbers are stored.
+type Order uint8
+
+// The orders. See journal/old-data.md.
+const (
+	// AnyOrder is for a fourth keeper, which leaves its files as they come until an order falls vacant.
+	AnyOrder Order = iota
+	BySeries
+	ByTime
+	// InTiles is second best for both kinds of query, and serves them while the best is away.
+	InTiles
+)
+
 // Seat is one node's place in a range. A keeper stores the points; any other
 // seat is a witness and stores only the log.
 type Seat struct {
@@ -70,6 +86,7 @@ type Seat struct {
 	Node     Node
 	Standing Standing
 	Keeper   bool
+	Order    Order
 }
 
 // Descriptor says what a range is. Only the range's own log changes it. It is
@@ -112,6 +129,31 @@ func (d *Descriptor) find(match func(Seat) bool) (Seat, bool) {
 		return d.Seats[i], true
 	}
 	return Seat{}, false
+}
+
+// Vacancy returns a keeper with no order, given one that no keeper has.
+func (d *Descriptor) Vacancy() (Seat, bool) {
+	// Ranges that begin on the same machines should not all give each the same work.
+	for i := range Copies {
+		order := BySeries + Order((uint64(d.ID)+uint64(i))%Copies)
+		if !slices.ContainsFunc(d.Seats, func(s Seat) bool { return s.Order == order }) {
+			seat, ok := d.find(func(s Seat) bool { return s.Keeper && s.Order == AnyOrder })
+			seat.Order = order
+			return seat, ok
+		}
+	}
+	return Seat{}, false
+}
+
+// Turned returns the seats with each order moved on by some steps.
+func (d *Descriptor) Turned(steps uint64) []Seat {
+	seats := slices.Clone(d.Seats)
+	for i, s := range seats {
+		if s.Order != AnyOrder {
+			seats[i].Order = BySeries + (s.Order+Order(steps%Copies))%Copies
+		}
+	}
+	return seats
 }
 
 // Moving reports whether a seat move is under way.

@@ -100,6 +100,8 @@ func (s *seat) attachStore() bool {
 	}
 	s.dropWrittenOff()
 	s.store.RaiseEdition(uint64(s.state.Whereabouts.Version()))
+	self, _ := s.state.Descriptor.Seat(s.id)
+	s.store.SetOrder(self.Order)
 	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
 		s.meta.FedIn = epoch
 		s.saveMeta()
@@ -191,14 +193,18 @@ func (h *Host) Repairs() []Repair {
 func (s *seat) repair(hole store.Hole) Repair {
 	h, d := s.host, s.known()
 	nodes := slices.Clone(d.Former)
-	for _, other := range d.Seats {
+	seats := slices.Clone(d.Seats)
+	h.Rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	// A copy goes series by series, so the keeper by time is the slowest source, and is tried after the others.
+	if at := slices.IndexFunc(seats, func(other cluster.Seat) bool { return other.Order == cluster.ByTime }); at > 0 {
+		seats[0], seats[at] = seats[at], seats[0]
+	}
+	for _, other := range seats {
 		if other.Keeper && other.ID != s.id && h.Peers.Alive(other.Node.Name) {
 			nodes = append(nodes, other.Node)
 		}
 	}
-	present := nodes[len(d.Former):]
-	h.Rand.Shuffle(len(present), func(i, j int) { present[i], present[j] = present[j], present[i] })
-	urgent := len(present) < 2 || len(d.Former) >= 2
+	urgent := len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2
 	slices.Reverse(nodes) // former keepers are probably down
 	return Repair{
 		Range: s.rangeID, Store: s.store, Hole: hole, Sources: nodes, Urgent: urgent,

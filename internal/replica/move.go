@@ -132,8 +132,16 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 		return false
 	}
 	right := uint64(s.host.NewSeatID()) | 1<<62 // never a founding range's small id
-	return s.proposeChange(&rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level})
+	change := rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level}
+	if r.Stats.Bytes < cheapToReorder {
+		change.Seats = s.state.Descriptor.Turned(right)
+	}
+	return s.proposeChange(&change)
 }
+
+// The right half of a range of under cheapToReorder bytes deals its keepers' orders anew. A
+// young cluster's ranges all come from one, and one machine would get every query of a kind.
+const cheapToReorder = 256 << 20
 
 // Replace starts to move a seat to another node, as a keeper or as a witness.
 func (r *LedRange) Replace(id cluster.SeatID, to cluster.Node, keeper bool) bool {
@@ -153,7 +161,7 @@ func (r *LedRange) SetKeeper(id cluster.SeatID, keeper bool) bool {
 	if !seated || other.Keeper == keeper || !keeper && !s.mayLoseKeeper(id) {
 		return false
 	}
-	other.Keeper = keeper
+	other.Keeper, other.Order = keeper, cluster.AnyOrder
 	return s.proposeChange(&rangestate.Change{Action: rangestate.SetRole, Seat: other})
 }
 
@@ -175,7 +183,7 @@ func (s *seat) recordAddresses() {
 	}
 }
 
-// continueMove takes the next step of a move, whichever leader began it.
+// continueMove takes the next step of a move, whichever leader began it. The last is to give a new keeper its order.
 func (s *seat) continueMove() {
 	h, d := s.host, &s.state.Descriptor
 	if _, joint := d.InStanding(cluster.Outgoing); joint {
@@ -184,6 +192,9 @@ func (s *seat) continueMove() {
 	}
 	learner, moving := d.InStanding(cluster.Learner)
 	if !moving {
+		if keeper, ok := d.Vacancy(); ok {
+			s.proposeChange(&rangestate.Change{Action: rangestate.SetRole, Seat: keeper})
+		}
 		return
 	}
 	p := s.leader.progressOf(learner.ID)

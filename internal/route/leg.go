@@ -56,7 +56,9 @@ type leg struct {
 
 // trouble is what a leg has been through since it last made progress.
 type trouble struct {
-	begun bool
+	// suited means that the newest call went to a keeper for its order.
+	suited bool
+	begun  bool
 	// since is the reading of env.waited then.
 	since time.Duration
 	// quiet is when the leg last had a frame, or an excuse for having none.
@@ -207,7 +209,7 @@ func (l *leg) call(at place) {
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
 	}
-	addr := l.choose(keepers)
+	addr := l.choose(at.route, keepers)
 	l.env.trace.Scans++
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
@@ -223,11 +225,17 @@ func (l *leg) owedSince() time.Duration { return max(l.quiet, l.calls[len(l.call
 
 // choose picks a keeper. A directory scan follows the brief scan before it if
 // it can, so that the two share their messages and their node's wave of read checks.
-func (l *leg) choose(keepers []string) string {
+func (l *leg) choose(route *cluster.Route, keepers []string) string {
 	if l.follows && l.env.briefAt == l.env.now && slices.Contains(keepers, l.env.briefTo) {
 		return l.env.briefTo
 	}
-	addr, _ := l.env.router.pick(l.env.now, keepers)
+	r := l.env.router
+	costs := costsOf(&l.selection, l.digest, r.timeOfDay())
+	l.suited = costs != nil && !l.follows && slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return s.Order != cluster.AnyOrder })
+	if l.suited {
+		keepers = r.suited(route, keepers, costs)
+	}
+	addr, _ := r.pick(l.env.now, keepers)
 	if l.brief && !l.follows {
 		l.env.briefTo, l.env.briefAt = addr, l.env.now
 	}
@@ -249,7 +257,11 @@ func (l *leg) untried(at place, keepers []string) []string {
 }
 
 func (l *leg) hedgeDelay() time.Duration {
-	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
+	delay := l.env.router.hedgeDelay()
+	if l.suited {
+		delay = max(delay, suitedHedgeDelay)
+	}
+	return min(delay<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
 
 // hedgeDue races no call that is only in line, which would multiply the lines, unless its node has fallen silent.

@@ -24,6 +24,8 @@ type Config struct {
 	Patience time.Duration
 	// MaxRoutes bounds the cache of ranges. The default is 65,536.
 	MaxRoutes int
+	// TimeOfDay, if set, gives nanoseconds since 1970. It tells recent windows from old ones, which affects only speed.
+	TimeOfDay func() int64
 }
 
 // Router is all that a client remembers between operations. All of it but the
@@ -32,7 +34,8 @@ type Router struct {
 	seeds    []string
 	patience time.Duration
 	// shelf is nil unless the router follows.
-	shelf *follow.Shelf
+	shelf     *follow.Shelf
+	timeOfDay func() int64
 
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
@@ -75,6 +78,9 @@ func New(config Config) *Router {
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
 		searching: map[keys.Key]int{},
+	}
+	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {
+		r.timeOfDay = func() int64 { return keys.MaxTime }
 	}
 	r.slowRead.init(flow.Percentile{OneIn: 20, Value: 5 * time.Millisecond, Least: time.Millisecond, Most: flow.MaxPause})
 	r.usualWrite.init(flow.Percentile{OneIn: 5, Value: flow.Late, Least: flow.Late, Most: time.Minute})

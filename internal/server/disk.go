@@ -20,6 +20,8 @@ const (
 	// scrubEvery paces the scrub, which reads one bounded piece at a time.
 	scrubEvery = time.Second
 	hintsEvery = 10 * time.Second
+	// rearrangingRest leaves queries that many times the disk and CPU that changing the order of files takes.
+	rearrangingRest = 2
 )
 
 const shortageMessage = "short of disk space, quota, file descriptors or memory; trying again until there is enough"
@@ -118,7 +120,11 @@ func (r *runner) untilNext(interval time.Duration) time.Duration {
 func (r *runner) compact(ctx context.Context) error {
 	return r.every(ctx, 500*time.Millisecond, func() error {
 		return r.drain(ctx, "compacting", func() (bool, error) {
+			began := r.clock()
 			more, err := r.node.Stores.Compact()
+			if more && r.node.Stores.Rearranging() {
+				sleep(ctx, rearrangingRest*(r.clock()-began))
+			}
 			if vfs.Shortage(err) {
 				return false, nil // it can wait, and must not use up the ballast
 			}

@@ -54,7 +54,11 @@ func (e *Engine) nextCompaction() *compaction {
 			continue
 		}
 		v := s.view.Load()
-		inputs := e.plan(v)
+		inputs := s.plan(v)
+		rearranging := inputs == nil
+		if rearranging {
+			inputs = s.planRearranging(v)
+		}
 		if inputs == nil {
 			continue
 		}
@@ -62,13 +66,14 @@ func (e *Engine) nextCompaction() *compaction {
 		if !e.hasRoomFor(inputs) {
 			continue
 		}
-		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(v.clock)}
+		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(s.layout(v.clock), contentsOf(inputs...))}
 		c.reader.engine, c.reader.sel, c.reader.deletions = e, keys.All(keys.Everything), v.deletions
 		if slices.ContainsFunc(inputs, func(l *layer) bool { return !c.reader.hold(l) }) {
 			c.reader.close()
 			continue
 		}
 		e.lastCompacted = s.id
+		e.rearranging.Store(rearranging)
 		return c
 	}
 	return nil

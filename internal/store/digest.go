@@ -59,7 +59,6 @@ func (r *reader) nextFrom(series []byte) (*run.Run, error) {
 	// Opening the cursors again borrows each file a second time.
 	borrowed := len(r.borrowed)
 	r.skipping = true
-	r.segments, r.inputs, r.nHeads = r.segments[:0], r.inputs[:0], 0
 	err := r.start()
 	for _, f := range r.borrowed[borrowed:] {
 		f.giveBack()

@@ -60,6 +60,8 @@ type Engine struct {
 	saveMu   sync.Mutex
 	manifest *manifest.Manifest
 
+	rearranging atomic.Bool
+
 	compactMu     sync.Mutex
 	compaction    *compaction
 	lastCompacted cluster.RangeID

@@ -211,10 +211,11 @@ func (x *excerpt) spoil(series []byte, first, last int64) {
 	}
 }
 
-// Age forgets the excerpts that are no longer much asked for, and the changes that are over a store's share.
+// Age forgets the excerpts that are no longer much asked for, and the changes that are over a store's share. It notes which stores are at rest.
 func (e *Engine) Age() {
 	var bytes int64
 	for _, s := range e.Stores() {
+		s.ageArrangement()
 		s.changes.trim(e.changeShare())
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}

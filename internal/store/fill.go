@@ -107,7 +107,7 @@ func (f *Filler) commit() error {
 	if !v.lacks(filled) {
 		return ErrHoleGone
 	}
-	files, err := e.writeHead(f.buffer, filled.Span.Intersect(v.span), v.clock)
+	files, err := s.writeHead(f.buffer, filled.Span.Intersect(v.span))
 	if err != nil {
 		return err
 	}
@@ -134,6 +134,7 @@ func (f *Filler) install(filled Hole, files []*file) error {
 	filled.Span = filled.Span.Intersect(v.span)
 	v.insert(layersOf(files, filled, filled.Through), filled.Through)
 	v.closeHoles(filled)
+	s.arrangement.idleAges.Store(0)
 	v.clock = v.clock.after(f.buffer)
 	s.change(v)
 	return nil

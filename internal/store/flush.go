@@ -34,13 +34,13 @@ func (e *Engine) flushOldest() (bool, error) {
 	}
 	h := e.frozen[0]
 	var span keys.Span
-	var owner *view
+	var owner *Store
 	for _, s := range e.Stores() {
 		v := s.view.Load()
 		if at := indexOfHead(v, h); at >= 0 && owner != nil {
 			span = span.Hull(v.layers[at].span)
 		} else if at >= 0 {
-			span, owner = v.layers[at].span, v
+			span, owner = v.layers[at].span, s
 		}
 	}
 	e.mu.Unlock()
@@ -48,7 +48,7 @@ func (e *Engine) flushOldest() (bool, error) {
 	var files []*file
 	if owner != nil {
 		var err error
-		if files, err = e.writeHead(h, span, owner.clock); err != nil {
+		if files, err = owner.writeHead(h, span); err != nil {
 			return false, err
 		}
 		defer releaseFiles(files)
@@ -62,11 +62,13 @@ func indexOfHead(v *view, h *head.Head) int {
 }
 
 // writeHead writes the points of h in span to synced files, which the caller then holds.
-func (e *Engine) writeHead(h *head.Head, span keys.Span, before clock) ([]*file, error) {
+func (s *Store) writeHead(h *head.Head, span keys.Span) ([]*file, error) {
 	if h.Series() == 0 {
 		return nil, nil
 	}
-	p := e.newPacker(before.after(h))
+	e := s.engine
+	// With no contents given, the files are not tiled: that is left to the merges that follow.
+	p := e.newPacker(s.layout(s.view.Load().clock.after(h)), contents{})
 	defer p.abandon()
 	var cursor head.Cursor
 	cursor.Reset(h, keys.All(span))
@@ -104,7 +106,9 @@ func (e *Engine) replaceHead(h *head.Head, files []*file) {
 		v := s.view.Load().edit()
 		frozen := v.layers[at]
 		v.layers = slices.Replace(v.layers, at, at+1, layersOf(files, Hole{frozen.span, frozen.since, frozen.through}, frozen.asOf)...)
-		v.clock = v.clock.after(h)
+		if v.clock = v.clock.after(h); len(files) > 1 {
+			s.arrangement.idleAges.Store(0)
+		}
 		s.change(v)
 	}
 }

@@ -43,11 +43,15 @@ type window struct{ first, last int64 }
 
 func (w window) contains(t int64) bool { return w.first <= t && t <= w.last }
 
+func (w window) length() float64 { return float64(uint64(w.last-w.first)) + 1 }
+
 // layout divides all time into windows: narrow near the present, so that a
 // feeder's hour is contiguous, and wide far from it, so that a meter's months are.
 type layout struct {
 	tiers []Tier
 	now   int64
+	// slicePoints, unless 0, has merges write tiled files of at least minSeries.
+	slicePoints, minSeries int
 }
 
 func (l layout) window(t int64) window {

@@ -29,6 +29,10 @@ type Options struct {
 	ExcerptBytes int64
 	// ChangeBytes bounds the latest batches that are kept for clients who follow.
 	ChangeBytes int64
+	// SlicePoints and TilePoints are the least that a series has in one slice, on a keeper by time and on one in tiles.
+	SlicePoints, TilePoints int
+	// TiledSeries is the least number of series for which a file is tiled.
+	TiledSeries int
 	// Tiers says how much time one file spans, by age.
 	Tiers []Tier
 }
@@ -60,10 +64,13 @@ func (o Options) withDefaults() (Options, error) {
 	o.ShareAfter = cmp.Or(o.ShareAfter, 4)
 	o.ExcerptBytes = cmp.Or(o.ExcerptBytes, 64<<20)
 	o.ChangeBytes = cmp.Or(o.ChangeBytes, 32<<20)
+	o.SlicePoints = cmp.Or(o.SlicePoints, 256)
+	o.TilePoints = cmp.Or(o.TilePoints, 1800)
+	o.TiledSeries = cmp.Or(o.TiledSeries, 8)
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.ChangeBytes)) < 0 {
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

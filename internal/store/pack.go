@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"meterline/internal/block"
 	"meterline/internal/run"
@@ -16,13 +17,15 @@ import (
 // layout that they touch. It joins small runs, and copies a block as it is if
 // it is large or has no neighbour.
 type packer struct {
-	engine  *Engine
-	layout  layout
-	outputs []*output // by time
+	engine   *Engine
+	layout   layout
+	contents contents
+	outputs  []*output // by time
 
-	// What is waiting to be written belongs to one series and one output.
+	// What is waiting to be written belongs to one series and one slot: the window of an output, or a slice of it.
 	series  []byte
 	current *output
+	slot    window
 	lone    block.Block
 	points  run.Points
 
@@ -35,20 +38,27 @@ type output struct {
 	blockPoints int
 	number      uint64
 	handle      vfs.File
-	writer      *segment.Writer
+	sliceWidth  time.Duration
+	writer      fileWriter
 	synced      int64
 	index       *segment.Index
 }
 
-func (e *Engine) newPacker(c clock) *packer {
-	return &packer{engine: e, layout: layout{e.options.Tiers, c.now}}
+type fileWriter interface {
+	Add(series []byte, b block.Block) error
+	Size() int64
+	Finish() (*segment.Index, error)
+}
+
+func (e *Engine) newPacker(l layout, c contents) *packer {
+	return &packer{engine: e, layout: l, contents: c}
 }
 
 func (p *packer) add(r *run.Run) error {
 	if err := p.moveTo(r.Series, r.First); err != nil {
 		return err
 	}
-	if count := r.Count(); r.Block != nil && r.Last <= p.current.last && count <= p.current.blockPoints {
+	if count := r.Count(); r.Block != nil && r.Last <= p.slot.last && count <= p.current.blockPoints {
 		large := 2*count > p.current.blockPoints
 		if large || p.lone == nil && len(p.points.Times) == 0 {
 			if err := p.drain(); err != nil {
@@ -61,7 +71,7 @@ func (p *packer) add(r *run.Run) error {
 		}
 	}
 	p.scratch.Reset()
-	if r.Last <= p.current.last {
+	if r.Last <= p.slot.last {
 		return p.gather(r)
 	}
 	if err := p.scratch.Append(r); err != nil {
@@ -72,7 +82,7 @@ func (p *packer) add(r *run.Run) error {
 		if err := p.moveTo(r.Series, first); err != nil {
 			return err
 		}
-		inside := p.scratch.Between(first, p.current.last+1)
+		inside := p.scratch.Between(first, p.slot.last+1)
 		part := run.OfPoints(r.Series, inside.Times, inside.Values)
 		if err := p.gather(&part); err != nil {
 			return err
@@ -82,7 +92,7 @@ func (p *packer) add(r *run.Run) error {
 	return nil
 }
 
-// gather adds a run that lies in the current window to the waiting points.
+// gather adds a run that lies in the current slot to the waiting points.
 func (p *packer) gather(r *run.Run) error {
 	if p.lone != nil {
 		lone := run.Run{Block: p.lone}
@@ -150,35 +160,47 @@ func (p *packer) pause() error {
 // hold recent days, whose single hours are often read, and a read takes whole blocks.
 const longBlockWindow = 7 * day
 
-// moveTo makes the series and the output for time current.
+// moveTo makes the series and the slot for time current.
 func (p *packer) moveTo(series []byte, time int64) error {
-	inWindow := p.current != nil && p.current.contains(time)
-	if inWindow && bytes.Equal(series, p.series) {
+	inSlot := p.current != nil && p.slot.contains(time)
+	if inSlot && bytes.Equal(series, p.series) {
 		return nil
 	}
 	if err := p.drain(); err != nil {
 		return err
 	}
-	if p.series = series; inWindow {
+	if p.series = series; inSlot {
 		return nil
 	}
 	at, _ := slices.BinarySearchFunc(p.outputs, time, func(o *output, t int64) int { return cmp.Compare(o.last, t) })
 	if at == len(p.outputs) || !p.outputs[at].contains(time) {
-		files := p.engine.files
-		number := files.lastNumber.Add(1)
-		handle, err := files.fs.Create(files.name(number))
+		o, err := p.create(p.layout.window(time))
 		if err != nil {
 			return err
 		}
-		writer := segment.NewWriter(handle, p.engine.options.PageBytes)
-		o := &output{window: p.layout.window(time), blockPoints: p.engine.options.BlockPoints, number: number, handle: handle, writer: writer}
-		if !apart(o.first, o.last, longBlockWindow) {
-			o.blockPoints = (o.blockPoints + 1) / 2
-		}
 		p.outputs = slices.Insert(p.outputs, at, o)
 	}
-	p.current = p.outputs[at]
+	if p.current, p.slot = p.outputs[at], p.outputs[at].window; p.current.sliceWidth > 0 {
+		slice := align(time, p.current.sliceWidth)
+		p.slot = window{max(p.slot.first, slice.first), min(p.slot.last, slice.last)}
+	}
 	return nil
+}
+
+func (p *packer) create(w window) (_ *output, err error) {
+	files, options := p.engine.files, &p.engine.options
+	o := &output{window: w, blockPoints: options.BlockPoints, number: files.lastNumber.Add(1)}
+	if o.handle, err = files.fs.Create(files.name(o.number)); err != nil {
+		return nil, err
+	}
+	if tiling := p.layout.tiling(p.contents, w, options.PageBytes); tiling.SliceWidth > 0 {
+		o.sliceWidth, o.writer = time.Duration(tiling.SliceWidth), segment.NewTileWriter(o.handle, tiling)
+		return o, nil
+	}
+	if o.writer = segment.NewWriter(o.handle, options.PageBytes); !apart(w.first, w.last, longBlockWindow) {
+		o.blockPoints = (o.blockPoints + 1) / 2
+	}
+	return o, nil
 }
 
 // finish makes the files and their names durable. The caller then holds them.

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/chunk"
+	"meterline/internal/keys"
 	"meterline/internal/run"
 )
 
@@ -22,10 +23,35 @@ type pieceBuilder struct {
 
 	series        []byte
 	bytes, points int
+
+	decoded run.Points
 }
 
 func (b *pieceBuilder) reset() {
-	*b = pieceBuilder{parts: emptied(b.parts), buffer: b.buffer[:0]}
+	*b = pieceBuilder{parts: emptied(b.parts), buffer: b.buffer[:0], decoded: b.decoded}
+}
+
+// minExcess is how many unwanted points make a stored block worth cutting. Hourly files, which take the bursts, never have as many.
+const minExcess = 700
+
+// addWithin is add, but leaves out the times that sel does not want if they are most of a long block.
+func (b *pieceBuilder) addWithin(r *run.Run, sel *keys.Selection) error {
+	if r.Record == nil || sel.From <= r.First && r.Last < sel.To {
+		b.add(r)
+		return nil
+	}
+	count := r.Count()
+	if excess := count - r.CountBetween(sel.From, sel.To); excess < minExcess || 2*excess < count {
+		b.add(r)
+		return nil
+	}
+	b.decoded.Reset()
+	err := b.decoded.Append(r)
+	if wanted := b.decoded.Between(sel.From, sel.To); len(wanted.Times) > 0 {
+		cut := run.OfPoints(r.Series, wanted.Times, wanted.Values)
+		b.add(&cut)
+	}
+	return err
 }
 
 func (b *pieceBuilder) add(r *run.Run) {

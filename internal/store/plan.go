@@ -33,18 +33,18 @@ type group struct {
 }
 
 // plan returns the layers of v that most need merging, in order, or nil.
-func (e *Engine) plan(v *view) []*layer {
+func (s *Store) plan(v *view) []*layer {
 	if v.behindBarrier() {
 		return nil
 	}
 	var best []*layer
-	l := layout{e.options.Tiers, v.clock.now}
+	l := s.layout(v.clock)
 	for _, g := range v.groups(l) {
 		// A file that was written far from the present may be too wide now. Merging
 		// only what lies above it would give back as many files, without end.
 		inputs := g.layers
 		if len(inputs) == 1 || g.window == l.window(g.first) {
-			inputs = g.choose(e, v)
+			inputs = g.choose(s.engine, v)
 		}
 		if len(inputs) > len(best) {
 			best = inputs

@@ -54,7 +54,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.options = Options{
 		BlockPoints: 2 << rng.IntN(8), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(12),
 		FillBytes: 1 << rng.IntN(18), StepPoints: 1 << (8 + rng.IntN(10)), OpenFiles: 1 + rng.IntN(20),
-		ShareAfter: 1 + int(seed%2)*100,
+		ShareAfter: 1 + int(seed%2)*100, SlicePoints: 1, TilePoints: 3, TiledSeries: 1,
 	}
 	for range 3 {
 		k := &keeper{disk: vfs.NewMemory()}
@@ -372,6 +372,10 @@ func (w *world) harm(k *keeper) {
 func (w *world) step(crashOneIn int) {
 	k, id := w.keepers[w.rng.IntN(len(w.keepers))], w.randomRange()
 	s, faulty := k.engine.Store(id), k != w.keepers[0]
+	if s != nil {
+		s.SetOrder(cluster.Order((slices.Index(w.keepers, k) + w.written/500) % 4))
+		s.ageArrangement()
+	}
 	background := func(step func() (bool, error)) {
 		w.withCrashes(k, crashOneIn, func() (err error) {
 			for n := w.rng.IntN(6); n >= 0 && err == nil; n-- {

@@ -34,14 +34,24 @@ type reader struct {
 	// newestOnly says that only each series' last point is wanted.
 	newestOnly bool
 	borrowed   []*file
-	segments   []segment.Cursor
-	pagers     []pager // of the segments
-	fetcher    fetcher
-	heads      []*head.Cursor
-	nHeads     int
-	inputs     []run.Cursor
-	merger     run.Merger
-	runs       run.Cursor
+	// files has the cursors in segments and tiles, which own their memory.
+	files    []fileCursor
+	segments []segment.Cursor
+	tiles    []segment.TileCursor
+	pagers   []pager
+	fetcher  fetcher
+	heads    []*head.Cursor
+	nHeads   int
+	inputs   []run.Cursor
+	merger   run.Merger
+	runs     run.Cursor
+}
+
+type fileCursor interface {
+	WantTables()
+	WantPages()
+	Unchanged() bool
+	Fault() *segment.DamageError
 }
 
 // hold adds a layer above the earlier ones. It fails if the layer's file has
@@ -77,8 +87,8 @@ func (r *reader) guard(work func() error) (err error) {
 		}
 		return work()
 	}
-	for i := 0; i < len(r.segments) && !r.unpaused; i++ {
-		if !r.segments[i].Unchanged() {
+	for i := 0; i < len(r.files) && !r.unpaused; i++ {
+		if !r.files[i].Unchanged() {
 			return errFault
 		}
 	}
@@ -90,8 +100,8 @@ func (r *reader) explainFault(cause any) error {
 	if _, fault := cause.(interface{ Addr() uintptr }); !fault {
 		panic(cause)
 	}
-	for i := range r.segments {
-		if damage := r.segments[i].Fault(); damage != nil {
+	for _, cursor := range r.files {
+		if damage := cursor.Fault(); damage != nil {
 			return damage
 		}
 	}
@@ -102,7 +112,9 @@ func (r *reader) explainFault(cause any) error {
 const aheadBytes, minAheadBytes = 2 << 20, 64 << 10
 
 func (r *reader) start() error {
-	r.segments, r.pagers = slices.Grow(r.segments, len(r.layers)), slices.Grow(r.pagers[:0], len(r.layers))
+	n := len(r.layers)
+	r.segments, r.tiles, r.pagers = slices.Grow(r.segments[:0], n), slices.Grow(r.tiles[:0], n), slices.Grow(r.pagers[:0], n)
+	r.files, r.inputs, r.nHeads = r.files[:0], r.inputs[:0], 0
 	var total float64
 	for _, l := range r.layers {
 		total += l.bytesBetween(r.sel.From, r.sel.To)
@@ -118,12 +130,12 @@ func (r *reader) start() error {
 		}
 		r.inputs = append(r.inputs, run.Clip(run.Except(cursor, hidden(r.deletions, l, &sel)), sel.Span))
 	}
-	for i := range r.segments {
-		r.segments[i].WantTables()
+	for _, cursor := range r.files {
+		cursor.WantTables()
 	}
 	r.fetcher.fetch()
-	for i := range r.segments {
-		r.segments[i].WantPages()
+	for _, cursor := range r.files {
+		cursor.WantPages()
 	}
 	r.fetcher.fetch()
 	if len(r.inputs) == 1 {
@@ -165,10 +177,20 @@ func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, er
 		mapping.Ahead = ahead
 	}
 	r.borrowed = append(r.borrowed, l.file)
+	if l.file.index.SliceWidth > 0 {
+		r.tiles = r.tiles[:len(r.tiles)+1]
+		cursor := &r.tiles[len(r.tiles)-1]
+		if r.files = append(r.files, cursor); r.skipping {
+			cursor.Skip(mapping, sel)
+		} else {
+			cursor.Reset(l.file.index, mapping, sel)
+		}
+		return cursor, nil
+	}
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
 	cursor.Reset(l.file.index, mapping, sel)
-	cursor.HoursFirst = r.hoursFirst
+	cursor.HoursFirst, r.files = r.hoursFirst, append(r.files, cursor)
 	return cursor, nil
 }
 
@@ -207,6 +229,10 @@ func (r *reader) close() {
 	for _, cursor := range r.heads[:r.nHeads] {
 		cursor.Reset(nil, keys.Selection{})
 	}
+	for i := range r.tiles {
+		r.tiles[i].Reset(nil, segment.Mapping{}, keys.Selection{})
+	}
+	r.files, r.tiles = emptied(r.files), r.tiles[:0]
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}

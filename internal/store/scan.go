@@ -201,9 +201,10 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 			sample, sampleAt = *sc.next, sc.store.load.nextCandidate(i)
 		}
 		if d == nil {
-			before := b.points
-			b.add(sc.next)
-			returned.add(sc.next, b.points-before, &r.sel)
+			if err := b.addWithin(sc.next, &r.sel); err != nil {
+				return err
+			}
+			returned.add(sc.next, sc.next.Count(), &r.sel)
 			size, sc.next = b.bytes, r.runs.Next()
 			continue
 		}

@@ -11,14 +11,15 @@ import (
 
 // Store holds the points of one range. Its indexes are those of the range's log.
 type Store struct {
-	engine   *Engine
-	id       cluster.RangeID
-	view     atomic.Pointer[view]
-	through  atomic.Uint64
-	edition  atomic.Uint64
-	load     loadSampler
-	excerpts excerpts
-	changes  changes
+	engine      *Engine
+	id          cluster.RangeID
+	view        atomic.Pointer[view]
+	through     atomic.Uint64
+	edition     atomic.Uint64
+	load        loadSampler
+	excerpts    excerpts
+	changes     changes
+	arrangement arrangement
 	// tidy says that nothing has changed since Compact last found nothing to merge.
 	tidy atomic.Bool
 

@@ -90,13 +90,12 @@ func (l *layer) meets(sel *keys.Selection) bool {
 	return l.span.Start.Less(sel.Span.End) && sel.Span.Start.Less(l.span.End)
 }
 
-// bytesBetween estimates a file layer's bytes at the times from <= t < to, which it meets.
+// bytesBetween estimates a file layer's bytes at the times from <= t < to.
 func (l *layer) bytesBetween(from, to int64) float64 {
-	if l.file == nil {
+	if l.file == nil || from >= to || l.times.first >= to || l.times.last < from {
 		return 0
 	}
-	inside := float64(min(l.times.last, to-1)) - float64(max(l.times.first, from))
-	return float64(l.bytes) * (max(inside, 0) + 1) / (float64(l.times.last) - float64(l.times.first) + 1)
+	return float64(l.bytes) * window{max(l.times.first, from), min(l.times.last, to-1)}.length() / l.times.length()
 }
 
 // restrict narrows span to l, but only where l leaves out some of its file:

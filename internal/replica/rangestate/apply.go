@@ -104,7 +104,7 @@ func (s *State) change(c *Change) {
 		s.editSeat(incoming.ID, func(seat *cluster.Seat) { seat.Standing = cluster.Voter })
 		s.removeSeat(cluster.Outgoing)
 	case SetRole:
-		s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Keeper = c.Seat.Keeper })
+		s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Keeper, seat.Order = c.Seat.Keeper, c.Seat.Order })
 		if seat.Keeper && !c.Seat.Keeper {
 			s.keeperLeft(seat.Node)
 		}
@@ -172,6 +172,9 @@ func (s *State) split(c *Change) *State {
 	right.Sibling = 0
 	right.Descriptor.ID, right.Descriptor.Level = s.Sibling, c.Level
 	right.Descriptor.Span = keys.Span{Start: c.At, End: span.End}
+	for _, turned := range c.Seats {
+		right.editSeat(turned.ID, func(seat *cluster.Seat) { seat.Order = turned.Order })
+	}
 	right.Retries.Writers = slices.Clone(s.Retries.Writers)
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	return &right

@@ -40,7 +40,7 @@ const (
 	Checkpoint Action = iota + 1
 	// RaiseFloor records that three whole keepers have flushed through Number.
 	RaiseFloor
-	// Split gives the keys from At on to a new range, with id Number and Level.
+	// Split gives the keys from At on to a new range, with id Number and Level, and the orders in Seats if any.
 	Split
 	// AddLearner begins a move: Seat is to replace the seat whose id is Number.
 	AddLearner
@@ -50,7 +50,7 @@ const (
 	EnterJoint
 	// LeaveJoint ends a move.
 	LeaveJoint
-	// SetRole makes Seat a keeper or a witness.
+	// SetRole makes Seat a keeper or a witness, and gives it its Order.
 	SetRole
 	// Rejoin records the address of Seat, and names a start of it by the nonce in Number, if any.
 	Rejoin

@@ -158,14 +158,7 @@ func (c *Cursor) openSeries(i int) *run.Run {
 	if s.sealed == 0 && hasTail {
 		return &c.tail
 	}
-	c.runs = c.runs[:0]
-	for at := s.sealed; at != 0; {
-		b, earlier := sealedBlock(&c.arena, at)
-		if r := run.OfBlock(s.name, b); r.First < to && r.Last >= from {
-			c.runs = append(c.runs, r)
-		}
-		at = earlier
-	}
+	c.runs = appendSealed(c.runs[:0], &c.arena, s.sealed, s.name, from, to)
 	slices.Reverse(c.runs)
 	if hasTail {
 		c.runs = append(c.runs, c.tail)

@@ -7,7 +7,6 @@ package head
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -248,10 +247,7 @@ func (h *Head) addBlock(s *stream, b block.Block) {
 	if s.empty() {
 		h.streams++
 	}
-	at, room := h.arena.alloc(linkBytes + len(b))
-	binary.LittleEndian.PutUint32(room, uint32(s.sealed))
-	copy(room[linkBytes:], b)
-	s.sealed = at
+	s.sealed = pushSealed(&h.arena, s.sealed, b)
 }
 
 // Samples returns keys that are spread evenly over the points, and the number of points.
@@ -281,22 +277,12 @@ func (h *Head) Present() int64 {
 		}
 		latest := s.newest
 		if s.count == 0 {
-			b, _ := sealedBlock(&h.arena, s.sealed)
-			_, latest = b.Times()
+			_, latest = sealedRecord(h.arena.at(s.sealed)).block().Times()
 		}
 		times, i = append(times, latest), i+gap-1
 	}
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
-}
-
-func sealedBlock(a *arena, at ref) (b block.Block, earlier ref) {
-	record := a.at(at)
-	b, _, err := block.Cut(record[linkBytes:])
-	if err != nil {
-		panic("head: " + err.Error())
-	}
-	return b, ref(binary.LittleEndian.Uint32(record))
 }
 
 // lockedSeries bounds the series that a reader visits without letting the writer in.

@@ -18,7 +18,7 @@ type stream struct {
 	newest  int64 // the greatest time of any loose point
 	number  int64 // the last value to arrive, in form
 	spilled ref   // earlier tokens: a link and a copy of tokens
-	sealed  ref   // the series' blocks, newest first: a link and a block
+	sealed  ref   // the series' blocks, newest first
 	count   uint16
 	form    form
 	used    uint8

@@ -74,7 +74,7 @@ func (c *Cursor) WantPages() {
 func (c *Cursor) wantLeaves(i int) {
 	root, w := &c.index.root, wishes{file: &c.file}
 	for ; i < root.len() && !w.enough() && root.before(i, c.sel.Span.End); i++ {
-		if c.wanted(root, i) {
+		if root.wanted(i, &c.sel) {
 			w.add(root.offset(i), root.offset(i+1))
 		}
 	}
@@ -93,13 +93,13 @@ func (c *Cursor) wantPages(i int, needed bool) {
 			if w.enough() || !leaf.before(i, c.sel.Span.End) {
 				return
 			}
-			if needed || c.wanted(&leaf, i) && (all || !leaf.mayGoUnread(i)) {
+			if needed || leaf.wanted(i, &c.sel) && (all || !leaf.mayGoUnread(i)) {
 				w.add(leaf.offset(i), leaf.offset(i+1))
 				c.pagesAhead = leaf.offset(i + 1)
 			}
 			c.allAhead = all
 		}
-		for next < c.leavesAhead && !c.wanted(root, next) {
+		for next < c.leavesAhead && !root.wanted(next, &c.sel) {
 			next++
 		}
 		// A fault in a later leaf would be blamed on this one, so it must be in memory.

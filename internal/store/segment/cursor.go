@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"bytes"
-
 	"meterline/internal/chunk"
 	"meterline/internal/keys"
 	"meterline/internal/run"
@@ -52,8 +50,7 @@ type Cursor struct {
 
 // Reset starts a read of file, whose index is x.
 func (c *Cursor) Reset(x *Index, file Mapping, sel keys.Selection) {
-	start := sel.Span.Start
-	start.Time = max(start.Time, sel.From)
+	start := startOf(sel)
 	*c = Cursor{index: x, file: file, sel: sel, start: start, nextLeaf: x.root.search(start)}
 }
 
@@ -129,19 +126,6 @@ func (c *Cursor) damaged(span keys.Span) {
 	c.done, c.err = true, &DamageError{c.index, span}
 }
 
-// wanted reports whether extent i of t may hold a selected point.
-func (c *Cursor) wanted(t *table, i int) bool {
-	if t.minTime(i) >= c.sel.To || t.maxTime(i) < c.sel.From {
-		return false
-	}
-	series := t.series(i)
-	if string(series) == c.sel.Span.End.Series || len(c.sel.Channels) > 0 && bytes.Equal(series, t.series(i+1)) {
-		from, to := c.sel.Window(series)
-		return from < to
-	}
-	return true
-}
-
 func (c *Cursor) nextPage() {
 	if !c.seek() {
 		return
@@ -156,7 +140,7 @@ func (c *Cursor) seek() bool {
 	for !c.done {
 		if c.next >= c.leaf.len() {
 			c.openLeaf()
-		} else if c.done = !c.leaf.before(c.next, c.sel.Span.End); !c.done && c.wanted(&c.leaf, c.next) {
+		} else if c.done = !c.leaf.before(c.next, c.sel.Span.End); !c.done && c.leaf.wanted(c.next, &c.sel) {
 			return true
 		} else {
 			c.next++
@@ -171,7 +155,7 @@ func (c *Cursor) openLeaf() {
 		return
 	}
 	c.nextLeaf++
-	if !c.wanted(root, i) {
+	if !root.wanted(i, &c.sel) {
 		return
 	}
 	c.awaitLeaf(i)

@@ -3,6 +3,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	magic      = "MTRLSEG\n"
-	version    = 1
+	magic = "MTRLSEG\n"
+	// A file that is not tiled still has version 1.
+	version    = 2
 	footerSize = 48
 	entrySize  = 48
 )
@@ -129,6 +131,24 @@ func (t *table) before(i int, k keys.Key) bool {
 // search returns the first extent that ends after k, or t.len().
 func (t *table) search(k keys.Key) int {
 	return sort.Search(t.len(), func(i int) bool { return t.after(i+1, k) })
+}
+
+// wanted reports whether extent i may hold a selected point.
+func (t *table) wanted(i int, sel *keys.Selection) bool {
+	if t.minTime(i) >= sel.To || t.maxTime(i) < sel.From {
+		return false
+	}
+	series := t.series(i)
+	if string(series) == sel.Span.End.Series || len(sel.Channels) > 0 && bytes.Equal(series, t.series(i+1)) {
+		from, to := sel.Window(series)
+		return from < to
+	}
+	return true
+}
+
+// startOf returns the least key that sel can select.
+func startOf(sel keys.Selection) keys.Key {
+	return keys.Key{Series: sel.Span.Start.Series, Time: max(sel.Span.Start.Time, sel.From)}
 }
 
 // extent returns the bytes of extent i, with capacity to the end of the file,

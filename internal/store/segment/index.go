@@ -10,7 +10,7 @@ import (
 )
 
 // Index is the part of a file that stays in memory: a row for about every
-// 200 KB. Its methods never touch the disk.
+// 200 KB, or a thousandth of a tiled file. Its methods never touch the disk.
 type Index struct {
 	// Size is the file's length, and Sum tells it from any other file.
 	Size int64
@@ -19,21 +19,25 @@ type Index struct {
 	Points, Series   int64
 	Span             keys.Span // from the first point to just after the last
 	MinTime, MaxTime int64     // inclusive
+	// SliceWidth is 0 unless the file is tiled.
+	SliceWidth int64
 
-	root table
+	root  table
+	cells []byte
 }
 
 type footer struct {
 	points, series     int64
 	rootBytes, rootSum uint32
+	sliceWidth         int64
 }
 
 func (f footer) appendTo(dst []byte) []byte {
 	start := len(dst)
 	dst = order.AppendUint64(order.AppendUint64(dst, uint64(f.points)), uint64(f.series))
 	dst = order.AppendUint32(order.AppendUint32(dst, f.rootBytes), f.rootSum)
-	dst = order.AppendUint64(dst, 0) // reserved for further sections
-	dst = order.AppendUint32(append(dst, magic...), version)
+	dst = order.AppendUint64(dst, uint64(f.sliceWidth))
+	dst = order.AppendUint32(append(dst, magic...), 1+uint32(min(f.sliceWidth, 1)))
 	return order.AppendUint32(dst, checksum(dst[start:]))
 }
 
@@ -44,7 +48,7 @@ func parseFooter(b []byte) (footer, error) {
 	if v := order.Uint32(b[40:]); v > version {
 		return footer{}, format.Check("the segment file", v, version)
 	}
-	return footer{int64(order.Uint64(b)), int64(order.Uint64(b[8:])), order.Uint32(b[16:]), order.Uint32(b[20:])}, nil
+	return footer{int64(order.Uint64(b)), int64(order.Uint64(b[8:])), order.Uint32(b[16:]), order.Uint32(b[20:]), int64(order.Uint64(b[24:]))}, nil
 }
 
 // ReadIndex reads and checks the root and footer of a file of the given size.
@@ -87,7 +91,10 @@ func parseIndex(tail []byte, size int64) (*Index, error) {
 	x := &Index{
 		Size: size, Sum: f.rootSum, Points: f.points, Series: f.series,
 		Span:    keys.Span{Start: root.key(0), End: root.key(root.len())},
-		MinTime: keys.MaxTime, MaxTime: keys.MinTime, root: root,
+		MinTime: keys.MaxTime, MaxTime: keys.MinTime, SliceWidth: f.sliceWidth, root: root,
+	}
+	if x.SliceWidth != 0 && !x.parseCells() {
+		return nil, fmt.Errorf("%w: bad list of cells", ErrCorrupt)
 	}
 	for i := range root.len() {
 		x.MinTime, x.MaxTime = min(x.MinTime, root.minTime(i)), max(x.MaxTime, root.maxTime(i))

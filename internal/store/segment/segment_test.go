@@ -25,7 +25,14 @@ func (m *memoryFile) WriteAt(b []byte, offset int64) (int, error) {
 // sample returns a file and its keys. Each point's value is its time.
 func sample(t testing.TB) (file []byte, all []keys.Key) {
 	var out memoryFile
-	w := NewWriter(&out, 80)
+	all = writeSample(t, NewWriter(&out, 80))
+	return out, all
+}
+
+func writeSample(t testing.TB, w interface {
+	Add([]byte, block.Block) error
+	Finish() (*Index, error)
+}) (all []keys.Key) {
 	for meter := range 40 {
 		series := keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}.Key()
 		for first := int64(0); first <= int64(meter%5)*10; first += 10 {
@@ -38,7 +45,7 @@ func sample(t testing.TB) (file []byte, all []keys.Key) {
 	if _, err := w.Finish(); err != nil {
 		t.Fatal(err)
 	}
-	return out, all
+	return all
 }
 
 func readIndex(file []byte) (*Index, error) {
@@ -50,8 +57,7 @@ func readAround(x *Index, file []byte, span keys.Span) (found []keys.Key, lost [
 	if span.Empty() {
 		return nil, nil, nil
 	}
-	var c Cursor
-	c.Reset(x, Mapping{Bytes: file}, keys.All(span))
+	c := cursorOver(x, file, keys.All(span))
 	for r := c.Next(); r != nil; r = c.Next() {
 		times, values, err := r.Block.Decode(nil, nil)
 		for i, time := range times {
@@ -191,7 +197,9 @@ func TestNewerVersionIsRefused(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	file, _ := sample(f)
 	withHours, _, _ := sampleWithHours(f)
+	tiled, _ := tiledSample(f)
 	f.Add(file)
+	f.Add(tiled)
 	f.Add([]byte(withHours))
 	f.Fuzz(func(_ *testing.T, file []byte) {
 		file = slices.Clone(file)
@@ -210,6 +218,11 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		x.Share(keys.Feeders("1", "1"))
+		if x.SliceWidth > 0 {
+			for c := cursorOver(x, file, keys.All(keys.Everything)); c.Next() != nil; {
+			}
+			return
+		}
 		var c Cursor
 		for _, hoursFirst := range []bool{false, true} {
 			c.Reset(x, Mapping{Bytes: file}, keys.All(keys.Everything))

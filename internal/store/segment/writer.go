@@ -37,9 +37,32 @@ type Writer struct {
 	pageContinues bool
 	frames        []byte
 
+	sequence
+}
+
+// sequence is what a writer knows of its blocks so far.
+type sequence struct {
 	series         []byte // of the last block
 	last           int64
 	nSeries, total int64
+}
+
+// take counts the next block, and reports whether it begins a series.
+func (s *sequence) take(series []byte, b block.Block) (fresh bool) {
+	first, last := b.Times()
+	place := bytes.Compare(series, s.series)
+	if place < 0 || place == 0 && first <= s.last {
+		panic(fmt.Sprintf("segment: block at %s is out of order", keys.Key{Series: string(series), Time: first}))
+	}
+	if s.last, s.total = last, s.total+int64(b.Count()); place > 0 {
+		s.series, s.nSeries = append(s.series[:0], series...), s.nSeries+1
+	}
+	return place > 0
+}
+
+// seal appends the footer to a root.
+func (s *sequence) seal(root []byte, sliceWidth int64) []byte {
+	return footer{s.total, s.nSeries, uint32(len(root)), checksum(root), sliceWidth}.appendTo(root)
 }
 
 // NewWriter returns a Writer that closes a page once it has pageBytes.
@@ -50,25 +73,17 @@ func NewWriter(out io.WriterAt, pageBytes int) *Writer {
 // Add appends a verified block, which must follow all earlier ones.
 func (w *Writer) Add(series []byte, b block.Block) error {
 	first, last := b.Times()
-	named := series
-	place := bytes.Compare(series, w.series)
-	switch {
-	case place > 0:
-		// A page with the end of one long series and the start of the next
-		// would span all of the file's time, and be read for every window.
-		if w.pageRecords > 0 && w.pageContinues {
-			w.closePage()
-		}
-		w.series = append(w.series[:0], series...)
-		w.nSeries++
-	case place < 0 || first <= w.last:
-		panic(fmt.Sprintf("segment: block at %s is out of order", keys.Key{Series: string(series), Time: first}))
-	case w.pageRecords > 0:
+	named, fresh := series, w.take(series, b)
+	// A page with the end of one long series and the start of the next
+	// would span all of the file's time, and be read for every window.
+	if w.pageRecords > 0 && fresh && w.pageContinues {
+		w.closePage()
+	} else if w.pageRecords > 0 && !fresh {
 		named = nil
 	}
 	if w.pageRecords == 0 {
 		w.page = entry{offset: w.Size(), time: first, minTime: first, maxTime: last}
-		w.pageSeries, w.pageContinues = append(w.pageSeries[:0], series...), place == 0
+		w.pageSeries, w.pageContinues = append(w.pageSeries[:0], series...), !fresh
 	}
 	w.page.minTime, w.page.maxTime = min(w.page.minTime, first), max(w.page.maxTime, last)
 	start := len(w.buffer)
@@ -76,8 +91,6 @@ func (w *Writer) Add(series []byte, b block.Block) error {
 	w.frames = addFrame(w.frames, w.buffer[start:], len(b))
 	w.buffer = append(w.buffer, b...)
 	w.hours.add(w.pageRecords, b)
-	w.last = last
-	w.total += int64(b.Count())
 	w.pageRecords++
 	if w.pageRecords < maxPageRecords && w.Size()-w.page.offset < int64(w.pageBytes) {
 		return nil
@@ -134,8 +147,7 @@ func (w *Writer) Finish() (*Index, error) {
 	}
 	root.add(w.series, entry{offset: w.Size(), time: w.last + 1, extra: uint64(dataBytes)})
 
-	tail := root.appendTo(nil)
-	tail = footer{points: w.total, series: w.nSeries, rootBytes: uint32(len(tail)), rootSum: checksum(tail)}.appendTo(tail)
+	tail := w.seal(root.appendTo(nil), 0)
 	w.buffer = append(w.buffer, tail...)
 	if err := w.write(); err != nil {
 		return nil, err

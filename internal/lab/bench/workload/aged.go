@@ -14,8 +14,8 @@ import (
 func (d *Dataset) historyInOrder(batchPoints int) iter.Seq[[]Stretch] {
 	perBatch := max(1, batchPoints/d.Channels/int(meters.SlotsPerHour))
 	return func(yield func([]Stretch) bool) {
-		for from, to := d.fleetStart(), meters.Slot(0); from < d.Epoch; from = to {
-			to = min((from/meters.SlotsPerHour+1)*meters.SlotsPerHour, d.Epoch)
+		for from := d.fleetStart(); from < d.Epoch; from = nextHour(from) {
+			to := min(nextHour(from), d.Epoch)
 			for first := 0; first < d.Meters; first += perBatch {
 				var batch []Stretch
 				for meter := first; meter < min(first+perBatch, d.Meters); meter++ {
@@ -59,3 +59,5 @@ func (d *Dataset) agedHour(card int) Query {
 	to := (d.Epoch/meters.SlotsPerHour - meters.Slot(card/feeders)) * meters.SlotsPerHour
 	return FeederQuery(card%feeders, to-meters.SlotsPerHour, to)
 }
+
+func nextHour(s meters.Slot) meters.Slot { return (s/meters.SlotsPerHour + 1) * meters.SlotsPerHour }
