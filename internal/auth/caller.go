@@ -49,6 +49,9 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodLeave:  "leave",
 	protocol.MethodForget: "forget",
 	protocol.MethodResent: "resent",
+	protocol.MethodDelete: "delete",
+	protocol.MethodRetain: "retention",
+	protocol.MethodPurge:  "purge",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.
@@ -76,7 +79,7 @@ type poll struct {
 }
 
 func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool {
-	if method != protocol.MethodInit && method != protocol.MethodLeave {
+	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge {
 		return false
 	}
 	c, _ := by.(caller)

@@ -54,7 +54,8 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Read)
 	case protocol.MethodWrite, protocol.MethodHolders, protocol.MethodLookUp:
 		return r.check(Write)
-	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent:
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent,
+		protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge:
 		return r.check(Admin)
 	}
 	return r.check(Peer)

@@ -97,6 +97,9 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 	case err != nil:
 		return fmt.Errorf("%w\nstopped with at least %s saved; it is safe to import the file again", err, count(l.saved, "point"))
 	}
+	if l.expired > 0 {
+		return l.tooOld()
+	}
 	summary := fmt.Sprintf("saved %s from %s", count(l.saved, "point"), count(report.Rows, "row"))
 	if report.EmptyCells > 0 {
 		summary += fmt.Sprintf("; %s had no reading", count(report.EmptyCells, "cell"))

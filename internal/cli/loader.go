@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -22,9 +24,10 @@ type loader struct {
 	// batch is the caller's to fill; the other one may be in flight.
 	batch, other *client.Batch
 	outcome      chan error
-	// inFlight and saved count points.
-	inFlight, saved int
-	lastSent        time.Time
+	// inFlight, saved and expired count points. expiry names one of the last kind.
+	inFlight, saved, expired int
+	expiry                   *client.ExpiredError
+	lastSent                 time.Time
 }
 
 func newLoader(ctx context.Context, c *client.Client) *loader {
@@ -46,12 +49,22 @@ func (l *loader) send() error {
 // wait returns once no write is in flight.
 func (l *loader) wait() (err error) {
 	if l.inFlight > 0 {
-		if err = <-l.outcome; err == nil {
+		err = <-l.outcome
+		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
+			l.saved, l.expired, l.expiry, err = l.saved-len(expired.Points), l.expired+len(expired.Points), expired, nil
+			expired.Points = expired.Points[:1]
+		}
+		if err == nil {
 			l.saved += l.inFlight
 		}
 		l.inFlight = 0
 	}
 	return err
+}
+
+// tooOld is the error of a load that has saved all but the points that are older than the retention.
+func (l *loader) tooOld() error {
+	return fmt.Errorf("refused %s for their age, and saved %s; for one, %w", count(l.expired, "point"), count(l.saved, "point"), l.expiry)
 }
 
 // flush saves everything.

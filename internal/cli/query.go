@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"meterline/client"
 	"meterline/internal/export"
@@ -42,13 +43,8 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&o.Meters, "meter", nil, "meter `ids`, as in 8812,8813")
-	flags.StringVar(&o.meterFile, "meter-file", "", "a `file` of meter ids, one a line; - is standard input")
-	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
+	o.addSelectionFlags(flags)
 	flags.BoolVar(&o.All, "all", false, "every feeder")
-	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
-	flags.StringVar(&o.From, "from", "", "the first `time`")
-	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
 	flags.StringVar(&o.Last, "last", "", "the `duration` that ends now, or at --to")
 	flags.BoolVar(&o.Latest, "latest", false, "only each series' last reading before --to or now, however old")
 	flags.StringVar(&o.summary.Every, "every", "", "summarize in buckets of this `length`, such as 15m, 1h, 1d or 1mo")
@@ -62,6 +58,16 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags.BoolVar(&o.explain, "explain", false, "print hops, ranges and times to standard error")
 	strict(flags)
 	return connected(cmd, 3*time.Second, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
+}
+
+// addSelectionFlags adds the flags that a query shares with a delete.
+func (o *queryOptions) addSelectionFlags(flags *pflag.FlagSet) {
+	flags.StringArrayVar(&o.Meters, "meter", nil, "meter `ids`, as in 8812,8813")
+	flags.StringVar(&o.meterFile, "meter-file", "", "a `file` of meter ids, one a line; - is standard input")
+	flags.StringArrayVar(&o.Feeders, "feeder", nil, "feeder `ids` and inclusive spans, as in 9,14..20")
+	flags.StringArrayVar(&o.Channels, "channel", nil, "only this `channel`; may be repeated")
+	flags.StringVar(&o.From, "from", "", "the first `time`")
+	flags.StringVar(&o.To, "to", "", "the `time` to stop before")
 }
 
 func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {

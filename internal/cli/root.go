@@ -40,7 +40,8 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		SilenceUsage:  true,
 	}
 	root.AddCommand(upCommand(), nodeCommand(), initCommand(), writeCommand(), importCommand(),
-		queryCommand(), listCommand(), statusCommand(), lossCommand(), bucketsCommand(), credentialsCommand(), versionCommand())
+		queryCommand(), listCommand(), statusCommand(), lossCommand(), bucketsCommand(),
+		deleteCommand(), retentionCommand(), purgeCommand(), credentialsCommand(), versionCommand())
 
 	// Whatever fails before a command starts is a mistake in the command line.
 	started := false

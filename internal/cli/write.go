@@ -58,6 +58,8 @@ func writeCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w\nstopped with at least %s saved; %s", name, err, count(l.saved, "point"), parser.RetryAdvice())
+		case l.expired > 0:
+			return fmt.Errorf("%s: %w", name, l.tooOld())
 		case parser.Refused.Count > 0:
 			return fmt.Errorf("%s: refused all or part of %s, and saved %s", name, count(parser.Refused.Count, "line"), count(l.saved, "point"))
 		}

@@ -86,7 +86,8 @@ func newAPI(config Config, l limits) *API {
 	a.route("/ping", "GET", open, a.ping)
 	a.route("/health", "GET", open, a.health)
 	a.route("/ready", "GET", open, a.ready)
-	a.route("/v1/points", "GET, POST", auth.Read, a.read(a.points))
+	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.deletePoints)
+	a.route("/v1/points", "GET, POST, DELETE", auth.Read, a.read(a.points))
 	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
 		a.route("/v1/"+string(level), "GET", auth.Read, a.read(a.list(level)))
@@ -95,6 +96,9 @@ func newAPI(config Config, l limits) *API {
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
 	a.route("/v1/buckets", "GET, PUT", auth.Read, a.getBuckets)
 	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.putBuckets)
+	a.route("/v1/retention", "GET, PUT", auth.Read, a.getRetention)
+	a.route("PUT /v1/retention", "PUT", auth.Admin, a.putRetention)
+	a.route("/v1/purge", "GET", auth.Admin, a.purge)
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
 	console.Register(config.Client, a.route)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
@@ -137,5 +141,5 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

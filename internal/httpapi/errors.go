@@ -19,12 +19,15 @@ type errorBody struct {
 
 	RefusedLines int                 `json:"refused_lines,omitempty"`
 	Lines        []lineproto.Refusal `json:"lines,omitempty"`
+	// Points is how many a request that lacks consent would remove.
+	Points *int64 `json:"points,omitempty"`
 }
 
 var errorCodes = map[int]string{
 	http.StatusBadRequest:            "invalid",
 	http.StatusNotFound:              "not found",
 	http.StatusMethodNotAllowed:      "method not allowed",
+	http.StatusConflict:              "conflict",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",
 	http.StatusServiceUnavailable:    "unavailable",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -120,7 +121,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 			sink, patience = unambiguous{sink, ambiguous}, time.Until(deadline)
 			continue
 		}
-		if err != nil {
+		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
+			// The rest is saved, so the same text is read again only to name those lines.
+			rewind()
+			batch.Reset()
+			parser.Parse(text[:len(text)-len(rest)], true, newUnexpired(sink, expired), math.MaxInt)
+		} else if err != nil {
 			return err
 		}
 		text, sink, patience = rest, batch, a.limits.patience

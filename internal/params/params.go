@@ -42,6 +42,15 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	return q, q.Validate()
 }
 
+// Deletion is Query for the points to delete.
+func (s Selection) Deletion(now time.Time) (client.Query, error) {
+	if len(s.Meters)+len(s.Feeders) == 0 {
+		return client.Query{}, errors.New("give a meter or a feeder")
+	}
+	q, err := s.Query(now)
+	return q, cmp.Or(err, q.ValidateDelete())
+}
+
 // Location returns the zone, which is UTC unless one is given.
 func (s Selection) Location() (*time.Location, error) {
 	if s.Zone == "Local" {

@@ -31,6 +31,9 @@ const (
 	MethodHolders                   // HoldersRequest: HoldersReply
 	MethodFollow                    // FollowRequest: FollowReply
 	MethodLookUp                    // ScanRequest for digest.Entries, which the write right allows: ScanFrame, ...
+	MethodDelete                    // EraseRequest: WriteResult
+	MethodRetain                    // EraseRequest: WriteResult
+	MethodPurge                     // nothing: PurgeReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown
@@ -56,6 +59,8 @@ const (
 	Forgotten
 	// Unknown: the write was proposed, and may or may not take effect.
 	Unknown
+	// Outdated: there has been a delete since. No attempt was saved before WriteResult.Index, so send it again with that as Since.
+	Outdated
 )
 
 // Fault is the outcome of a request. The zero value is success.

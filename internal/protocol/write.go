@@ -72,4 +72,6 @@ type WriteResult struct {
 	Unregistered []uint32
 	// Relayed says that this is the leader's answer, and that the node which gave it does not lead.
 	Relayed bool
+	// Horizon is set with OK if there is a retention. The points from before it were left out.
+	Horizon *int64
 }

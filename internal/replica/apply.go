@@ -13,6 +13,7 @@ import (
 type checkpoint struct {
 	at       cluster.Position
 	span     keys.Span
+	erased   rangestate.Erased
 	snapshot []byte
 }
 
@@ -23,18 +24,21 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.state, s.checkpoints = state, nil
-	s.keeper = keeper{baseSpan: state.Descriptor.Span}
+	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
 	s.descriptorChanged()
 	return nil
 }
 
 // install replaces the whole log by a snapshot of committed state.
 func (s *seat) install(state *rangestate.State) {
-	snapshot := state.Snapshot()
+	snapshot, had, base := state.Snapshot(), s.state != nil, s.log.Base()
 	s.log.Reset(state.Applied, snapshot)
 	s.raiseCommit(state.Applied)
 	if err := s.restore(snapshot); err != nil {
 		panic(err)
+	}
+	if had {
+		s.noteDropped(base.Index, state.LastSplit > base.Index)
 	}
 }
 
@@ -65,11 +69,11 @@ func (s *seat) apply(e wal.Entry) {
 	command, voters := decodeEntry(e)
 	effect := s.state.Apply(at, &command)
 
-	s.noteForFeed(at.Index, &effect)
+	s.noteForFeed(at.Index, &command, &effect)
 	s.usage.noteWrites(&command)
 	s.noteApplied(at.Index, &command)
 	if s.state.Checkpoint == at.Index {
-		s.checkpoints = append(s.checkpoints, checkpoint{at: at, span: s.state.Descriptor.Span, snapshot: s.state.Snapshot()})
+		s.checkpoints = append(s.checkpoints, checkpoint{at: at, span: s.state.Descriptor.Span, erased: s.state.Erased, snapshot: s.state.Snapshot()})
 		s.usage.sinceCheckpoint, s.usage.checkpointedAt = 0, s.host.now
 	}
 	if effect.Changed && voters != nil && s.raft != nil {

@@ -20,5 +20,8 @@
 //	floor.go     how far the log may be trimmed
 //	feed.go      committed entries into the store, and when a keeper is whole
 //	news.go      learning of descriptors: new seats, lost seats, tombstones
+//	erase.go     deletes, and a store that has missed one
+//	retention.go moving the horizon, by three clocks
+//	purge.go     taking deleted points out of the log's files
 //	orphans.go   when a former keeper's files may be deleted
 package replica

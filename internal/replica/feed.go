@@ -21,8 +21,9 @@ type keeper struct {
 	fed   uint64
 	// flushedEarly is the latest flush that was made for lack of memory.
 	flushedEarly uint64
-	// baseSpan is the range's span at the log's base.
-	baseSpan keys.Span
+	// baseSpan and baseErased are the range's at the log's base.
+	baseSpan   keys.Span
+	baseErased rangestate.Erased
 	// notes holds, by ascending index, what the feed cannot read from an entry itself.
 	notes []feedNote
 }
@@ -32,12 +33,16 @@ type feedNote struct {
 	verdicts   []rangestate.Verdict // nil if all writes were saved
 	checkpoint bool
 	right      *cluster.Descriptor
+	deletions  []store.Deletion
 }
 
-func (s *seat) noteForFeed(index uint64, effect *rangestate.Effect) {
+func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *rangestate.Effect) {
 	note := feedNote{index: index, checkpoint: s.state.Checkpoint == index}
 	if slices.ContainsFunc(effect.Verdicts, func(v rangestate.Verdict) bool { return v != rangestate.Saved }) {
 		note.verdicts = effect.Verdicts
+	}
+	if effect.Changed {
+		note.deletions = s.deletionsBy(command.Change)
 	}
 	if effect.Right != nil {
 		right := effect.Right.Descriptor
@@ -129,7 +134,7 @@ func (s *seat) openStore() {
 	case base == Genesis:
 		s.store.Checkpoint(base.Index)
 	default:
-		s.store.Skip(base.Index, s.baseSpan)
+		s.skipTo(base.Index, s.baseSpan)
 	}
 	s.fed = max(s.fed, s.log.Base().Index)
 }
@@ -142,6 +147,8 @@ func (s *seat) feedEntry(e wal.Entry) {
 	switch {
 	case note.right != nil:
 		s.store.Split(e.Index, note.right.Span.Start, note.right.ID)
+	case note.deletions != nil:
+		s.store.Delete(e.Index, note.deletions...)
 	case note.checkpoint:
 		if s.store.Checkpoint(e.Index); e.Index == s.state.LossAccepted {
 			s.store.ForgetNames()
@@ -150,7 +157,7 @@ func (s *seat) feedEntry(e wal.Entry) {
 		command, _ := decodeEntry(e)
 		for i, w := range command.Writes {
 			if w.Kind == whereabouts.Points && (note.verdicts == nil || note.verdicts[i] == rangestate.Saved) {
-				s.store.Apply(e.Index, batch.Batch(w.Batch))
+				s.feedBatch(e.Index, batch.Batch(w.Batch))
 			}
 		}
 		s.store.Advance(e.Index)

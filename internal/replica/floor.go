@@ -117,9 +117,11 @@ func (s *seat) trim() {
 	if passed == 0 {
 		return
 	}
-	base := s.checkpoints[passed-1]
+	base, was := s.checkpoints[passed-1], s.log.Base()
 	s.log.Trim(base.at, base.snapshot)
-	s.baseSpan = base.span
+	splits := s.baseSpan != base.span
+	s.baseSpan, s.baseErased = base.span, base.erased
+	s.noteDropped(was.Index, splits)
 	s.checkpoints = slices.Delete(s.checkpoints, 0, passed)
 	kept, _ := s.noteAt(base.at.Index + 1)
 	s.notes = slices.Delete(s.notes, 0, kept)
@@ -130,6 +132,7 @@ func (s *seat) trim() {
 // When memory runs short it flushes the largest heads at once: that must not
 // wait for an entry, since a machine that is short of memory takes none.
 func (h *Host) relievePressure() {
+	h.expungeIfDue()
 	pinning := h.Log.Maintain(h.relog)
 	var fed []*seat
 	for _, s := range h.ordered {

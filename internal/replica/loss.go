@@ -146,7 +146,7 @@ func (s *seat) dropWrittenOff() {
 	}
 	s.host.Stores.Drop(s.rangeID)
 	s.store = s.host.Stores.Create(s.rangeID, state.Descriptor.Span)
-	s.store.Skip(state.LossAccepted, state.Descriptor.Span)
+	s.skipTo(state.LossAccepted, state.Descriptor.Span)
 	s.fed = state.LossAccepted
 }
 

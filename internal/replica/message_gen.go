@@ -994,8 +994,8 @@ func (z *Message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1016,6 +1016,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.Lacks.Since)
 	}
+	o = msgp.AppendInt64(o, z.Clock)
 	return
 }
 
@@ -1027,8 +1028,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -1082,6 +1083,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Clock, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
+		return
+	}
 	o = bts
 	return
 }
@@ -1094,6 +1100,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.Int64Size
 	return
 }
 

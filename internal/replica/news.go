@@ -120,6 +120,7 @@ func (s *seat) retire(successor cluster.Route) {
 
 	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, Earlier: s.meta.Earlier, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn}
 	s.log.Reset(cluster.Position{}, nil)
+	h.expungeWithin(expungeAfterMove)
 	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
 	s.log.SetMeta(tombstone.encode())
 	h.tombstones[s.rangeID] = tombstone

@@ -84,7 +84,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
 	}
 	// What is applied is committed, so any seat can give these verdicts.
-	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict != rangestate.Forgotten && verdict != rangestate.Stale) {
+	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict.Final()) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -141,9 +141,14 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 		return s.unregistered(PointSeries(w.Batch))
 	case rangestate.Forgotten:
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
+	case rangestate.Outdated:
+		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.state.Erased.Deleted
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
 	default:
+		if retention := s.state.Erased.Retention; retention.Period != 0 {
+			result.Horizon = new(retention.Horizon)
+		}
 		// A client that only ever reached the leader would know no live seat when that fails.
 		if w.Generation < s.state.Descriptor.Generation() {
 			result.Fault.Routes = []cluster.Route{s.route()}

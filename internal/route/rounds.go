@@ -46,7 +46,8 @@ type rounds struct {
 	// width is the most calls that have been out at once.
 	width int
 	// saved means that some piece was.
-	saved bool
+	saved   bool
+	expired *ExpiredError
 	// failure is an error that trying again cannot mend.
 	failure      error
 	registration *registration
@@ -261,7 +262,7 @@ func (r *rounds) receive(a *attempt) {
 // savedNothing reports whether a code shows that the attempt it answers had no effect.
 func savedNothing(code protocol.Code) bool {
 	switch code {
-	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable:
+	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated:
 		return true
 	default:
 		return false
@@ -287,7 +288,15 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		if p.search.close(); r.kind == whereabouts.Doubt {
 			r.reached = append(r.reached, spanWhenSaved(route, fault.Routes))
 		}
-		r.saved, p.settled = true, true
+		if r.saved, p.settled = true, true; result.Horizon != nil && r.kind == whereabouts.Points {
+			r.noteExpired(p, *result.Horizon)
+		}
+	case protocol.Outdated:
+		r.env.router.heardFromLeader(route, leader, result.Index)
+		if p.complaints.note(addr, FaultText(fault)); p.route != nil && p.route.ID == route.ID {
+			p.since = max(p.since, result.Index)
+		}
+		p.nextAt, p.relayed = 0, false
 	case protocol.Unregistered:
 		r.env.router.heardFromLeader(route, leader, 0)
 		if whereabouts.Stamp(result.Index) <= p.registered || len(result.Unregistered) == 0 {

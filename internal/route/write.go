@@ -80,7 +80,7 @@ func (w *Write) Stop(cause error) {
 func (w *Write) Done() bool { return w.done }
 
 // Err is nil if every point was saved. Otherwise it is ErrRefused if none was
-// or ever will be, and ErrUnknown if some may be.
+// or ever will be, ErrUnknown if some may be, and an *ExpiredError if all are but those too old.
 func (w *Write) Err() error { return w.err }
 
 // Close ends the write. What has been sent may still be saved, until a later
@@ -102,6 +102,8 @@ func (w *Write) Close(cause error) {
 			outcome = ErrUnknown
 		}
 		w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
+	} else if expired := w.rounds.expired; expired != nil {
+		w.err = expired
 	}
 	w.rounds.close()
 }

@@ -78,6 +78,13 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			n.Seats.Resent(now, resent.Losses)
 			deliver(new(protocol.Fault))
 		}
+	case protocol.MethodDelete, protocol.MethodRetain:
+		erase := new(protocol.EraseRequest)
+		request, run = erase, func(now time.Duration, deliver func(msgp.Marshaler)) {
+			n.Erase(now, method, erase, func(result protocol.WriteResult) { deliver(&result) })
+		}
+	case protocol.MethodPurge:
+		return r.purge(ctx)
 	default:
 		return nil, fmt.Errorf("unknown call %d; upgrade this node", method)
 	}

@@ -63,7 +63,7 @@ func (s *server) open() (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Tuning: tuning, Policy: policy, Logger: s.Logger,
-		Cluster: s.member.Cluster(), Announce: s.member.Set,
+		Cluster: s.member.Cluster(), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {
 		s.current.Store(r)
@@ -86,7 +86,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 // run returns when ctx ends or the disk fails.
 func (r *runner) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.tick, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.keepIdentity, r.guardFiles, r.gauge, r.repair, r.prove} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.tick, r.syncLog, r.flush, r.compact, r.scrub, r.tidy, r.keepIdentity, r.guardFiles, r.gauge, r.repair, r.prove, r.followRetention} {
 		group.Go(func() error { return work(ctx) })
 	}
 	err := group.Wait()

@@ -35,20 +35,20 @@ type State struct {
 	IsSet bool
 	// Proposals are the values that were offered as the first.
 	Proposals []string
-
-	version int64
+	// Version rises with each Set.
+	Version int64
 }
 
 // Get returns a setting's state.
 func Get(ctx context.Context, log Log) (State, error) {
 	entries, err := log.Read(ctx)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Value, b.Value)) })
-	state := State{version: adopted}
+	state := State{Version: adopted}
 	for _, e := range entries {
 		if e.Version == proposed {
 			state.Proposals = append(state.Proposals, e.Value)
 		} else {
-			state.Value, state.IsSet, state.version = e.Value, true, e.Version
+			state.Value, state.IsSet, state.Version = e.Value, true, e.Version
 		}
 	}
 	return state, err
@@ -61,7 +61,7 @@ func Set(ctx context.Context, log Log, value string) error {
 		return err
 	}
 	// The clock only orders this after an earlier attempt that failed, and may yet arrive.
-	return log.Add(ctx, Entry{max(state.version+1, time.Now().UnixNano()), value})
+	return log.Add(ctx, Entry{max(state.Version+1, time.Now().UnixNano()), value})
 }
 
 // Propose gives a setting its first value, unless it has one or another has been proposed.

@@ -68,7 +68,7 @@ func (l *Log) Maintain(fetch func(*Fetch)) (pinning []cluster.RangeID) {
 		}
 		pinned := costBelow(boundary) - copied
 		waste := l.end() + copied - goal - live - l.options.SegmentBytes
-		costly := pinned > (boundary-goal)/cheapShare
+		costly := pinned > (boundary-goal)/cheapShare && goal >= l.stream.expunged.Load()
 		if costly && waste > live/2 && pinning == nil {
 			pinning = l.largeGroupsBelow(groups, boundary)
 		}
@@ -92,6 +92,7 @@ func (l *Log) Maintain(fetch func(*Fetch)) (pinning []cluster.RangeID) {
 		keep = goal
 	}
 	l.raiseKeep(keep)
+	l.closeExpunged()
 	l.maintained = l.end()
 	return pinning
 }

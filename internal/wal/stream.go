@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 // stream is the sealed part of the log: files, followed by a queue of units.
@@ -11,10 +12,14 @@ type stream struct {
 	folder  folder
 	options Options
 
+	// expunged is the position below which no file is to begin. It only rises.
+	expunged atomic.Int64
+
 	// syncing is held by sync and close, and guards what only they use.
 	syncing sync.Mutex
-	failure error // final
-	marked  bool  // a closing mark would prove nothing new, or could be false
+	failure error    // final
+	retired *segment // takes no more units, since it is to be expunged
+	marked  bool     // a closing mark would prove nothing new, or could be false
 
 	// cleaning is held by clean and close.
 	cleaning sync.Mutex

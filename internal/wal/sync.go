@@ -91,7 +91,10 @@ func (s *stream) writableSegment(keep int64) (seg *segment, limit int64, err err
 		seg = s.segments[n-1]
 	}
 	s.mu.Unlock()
-	if seg != nil && s.synced-seg.start < limit {
+	if expunged := s.expunged.Load(); seg != nil && seg.start < expunged && expunged <= s.synced {
+		s.retired = seg
+	}
+	if seg != nil && s.synced-seg.start < limit && seg != s.retired {
 		return seg, limit, nil
 	}
 	// If this fails the file may still exist, so the last one must not grow. It

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"meterline/internal/batch"
@@ -244,6 +245,15 @@ func (c *client) write(points []point, then func(error)) {
 	c.run(write, timeout, func() {}, func() {
 		err := write.Err()
 		w.logf("client %d wrote %v from %v: %v", c.number, attempt.points, attempt.values[0], err)
+		w.ledger.end(attempt)
+		expired, _ := errors.AsType[*route.ExpiredError](err)
+		if w.admin != nil && (err == nil || expired != nil) {
+			w.complain(w.ledger.expire(attempt, expired, w.admin.horizons))
+		}
+		if expired != nil {
+			w.counts["writes too old"]++
+			err = nil
+		}
 		switch {
 		case err == nil:
 			w.counts["writes saved"]++
@@ -280,12 +290,15 @@ func (c *client) drawQuery() route.Request {
 
 func (c *client) query(request route.Request, then func(error)) {
 	w := c.w
-	owed := w.ledger.owed(&request)
+	owed, began := w.ledger.owed(&request), w.ledger.tick()
 	var answer []reading
 	query := c.router.Query(c, request)
 	collect := func() {
 		for query.Next() {
 			run := query.Columns()
+			if strings.HasPrefix(run.Channel, secretChannel) {
+				continue
+			}
 			for i, at := range run.Times {
 				series := keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}
 				answer = append(answer, reading{point{series, at}, run.Values[i]})
@@ -296,7 +309,7 @@ func (c *client) query(request route.Request, then func(error)) {
 		err := query.Err()
 		c.answer = answer
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
-		w.complain(w.ledger.see(&request, answer))
+		w.complain(w.ledger.see(&request, began, answer))
 		switch {
 		case err != nil:
 			w.counts["queries failed"]++
@@ -306,7 +319,7 @@ func (c *client) query(request route.Request, then func(error)) {
 			w.counts["queries whole"]++
 		}
 		if err == nil {
-			w.complain(checkComplete(&request, owed, answer, query.Gaps()))
+			w.complain(checkComplete(&request, w.ledger.undisturbed(owed, began), answer, query.Gaps()))
 		}
 		then(err)
 	})

@@ -16,27 +16,33 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace bool
+	var trace, erase bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			out := command.OutOrStdout()
+			run := Run
+			if erase {
+				run = RunErasing
+			}
 			if trace {
-				_, err := Run(first, out)
+				_, err := run(first, out)
 				return err
 			}
-			return runMany(command, out, first, runs)
+			return runMany(command, run, first, runs, erase)
 		},
 	}
 	command.Flags().Uint64Var(&first, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&runs, "runs", 1000, "number of consecutive seeds")
 	command.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print what happens")
+	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
 	return command
 }
 
-func runMany(command *cobra.Command, out io.Writer, first, runs uint64) error {
+func runMany(command *cobra.Command, run func(uint64, io.Writer) (Counts, error), first, runs uint64, erase bool) error {
+	out := command.OutOrStdout()
 	// A run holds a few megabytes, so the collector would otherwise run all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var lock sync.Mutex
@@ -45,7 +51,7 @@ func runMany(command *cobra.Command, out io.Writer, first, runs uint64) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+runs && command.Context().Err() == nil; seed++ {
 		group.Go(func() error {
-			counts, err := Run(seed, nil)
+			counts, err := run(seed, nil)
 			lock.Lock()
 			defer lock.Unlock()
 			for what, n := range counts {
@@ -53,7 +59,7 @@ func runMany(command *cobra.Command, out io.Writer, first, runs uint64) error {
 			}
 			if finished++; err != nil {
 				failed++
-				fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed))
+				fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed, erase))
 			}
 			return nil
 		})
@@ -69,6 +75,10 @@ func runMany(command *cobra.Command, out io.Writer, first, runs uint64) error {
 }
 
 // ReplayCommand returns the command line that repeats a seed's run with a trace.
-func ReplayCommand(seed uint64) string {
-	return fmt.Sprintf("go run ./cmd/meterlab sim --seed %d --trace", seed)
+func ReplayCommand(seed uint64, erase bool) string {
+	command := fmt.Sprintf("go run ./cmd/meterlab sim --seed %d --trace", seed)
+	if erase {
+		command += " --erase"
+	}
+	return command
 }

@@ -28,7 +28,9 @@ type ledger struct {
 	entries map[point]*entry
 	ordered []*entry
 	// values[v] is the fate of value v.
-	values []fate
+	values   []fate
+	erasures []*erasure
+	clock    moment
 }
 
 type entry struct {
@@ -41,17 +43,20 @@ type entry struct {
 type fate struct {
 	entry         *entry
 	refused, seen bool
+	// ended is when its write did. No query that begins after gone may see it.
+	ended, gone moment
 }
 
 type attempt struct {
 	points []point
 	values []float64
+	began  moment
 }
 
 func newLedger() ledger { return ledger{entries: map[point]*entry{}} }
 
 func (l *ledger) begin(points []point) attempt {
-	a := attempt{points: points}
+	a := attempt{points: points, began: l.tick()}
 	for _, p := range points {
 		e := l.entries[p]
 		if e == nil {
@@ -66,7 +71,16 @@ func (l *ledger) begin(points []point) attempt {
 
 func (l *ledger) acknowledge(a attempt) {
 	for i, p := range a.points {
-		l.entries[p].settled = max(l.entries[p].settled, a.values[i])
+		if e := l.entries[p]; !l.disturbed(e, a.began) {
+			e.settled = max(e.settled, a.values[i])
+		}
+	}
+}
+
+// end notes that a write is over, whatever its outcome.
+func (l *ledger) end(a attempt) {
+	for _, value := range a.values {
+		l.values[int(value)].ended = l.tick()
 	}
 }
 
@@ -105,7 +119,7 @@ func (l *ledger) owed(request *route.Request) []reading {
 }
 
 // see checks that an answer, whole or not, is in order and has only points that were written.
-func (l *ledger) see(request *route.Request, answer []reading) error {
+func (l *ledger) see(request *route.Request, began moment, answer []reading) error {
 	for i, r := range answer {
 		if r.value < 0 || int(r.value) >= len(l.values) || l.values[int(r.value)].entry.point != r.point {
 			return fmt.Errorf("a query invented %v", r)
@@ -114,12 +128,16 @@ func (l *ledger) see(request *route.Request, answer []reading) error {
 		switch {
 		case f.refused:
 			return fmt.Errorf("a refused write appeared: %v", r)
+		case f.gone != 0 && f.gone < began:
+			return fmt.Errorf("a deleted or expired point appeared: %v", r)
 		case !selects(request, f.entry):
 			return fmt.Errorf("a query returned %v, which it did not ask for", r)
 		case i > 0 && compareRows(request, answer[i-1].point, r.point) >= 0:
 			return fmt.Errorf("out of order or repeated: %v then %v", answer[i-1], r)
 		}
-		f.seen, f.entry.settled = true, max(f.entry.settled, r.value)
+		if f.seen = true; !l.disturbed(f.entry, began) {
+			f.entry.settled = max(f.entry.settled, r.value)
+		}
 	}
 	return nil
 }

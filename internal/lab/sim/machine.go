@@ -145,6 +145,7 @@ func (m *machine) start() {
 	m.node, err = node.Open(node.Config{
 		Self: m.self, Seeds: seeds, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: w.logger(m.self.Name),
+		WallClock: m.wallClock,
 	}, m.clock())
 	if err != nil {
 		m.process = nil

@@ -128,6 +128,7 @@ func (x *exchange) answer(reply msgp.Marshaler) {
 
 func (w *world) call(addr string, x *exchange) {
 	to := w.byAddr[addr]
+	w.straggle(addr, x)
 	w.after(w.latency(), func() {
 		if to.process == nil {
 			x.broken(route.NotSent)
@@ -201,6 +202,8 @@ func (m *machine) serve(x *exchange) {
 		frames := n.NewFrames()
 		frames.OpenCopy(&request)
 		m.stream(x, frames, w.shape.slowFlush/4)
+	case protocol.MethodDelete, protocol.MethodRetain:
+		m.takeErase(x)
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))
 	}
@@ -215,10 +218,7 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 		}
 	}
 	if w.chance(w.weather.duplication) {
-		w.after(w.upTo(2*time.Second), func() {
-			w.counts["late retries"]++
-			w.call(m.self.Addr, &exchange{w: w, method: x.method, request: x.request, deadline: w.now + time.Second, closed: true})
-		})
+		w.after(w.upTo(2*time.Second), func() { w.resend(m.self.Addr, x) })
 	}
 }
 

@@ -28,6 +28,34 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
+		name: "keep a store that has missed a delete", file: "replica/erase.go", old: "0 < through && through < erased.Deleted",
+		new: "!BUG && 0 < through && through < erased.Deleted", story: "TestAnOldDiskBringsBackNoDeletedPoint",
+	},
+	{
+		name: "apply a delete twice", file: "replica/rangestate/erase.go", old: "s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index",
+		new: "s.Checkpoint = s.Applied.Index\nif !BUG {\ns.Erased.Deleted = s.Applied.Index\n}", story: "TestADelayedDeleteSparesLaterWrites",
+	},
+	{
+		name: "let a write cross a delete", file: "replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
+		new: "w.Since < s.Erased.Deleted && !BUG", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint",
+	},
+	{
+		name: "leave deleted points in the log's files", file: "replica/purge.go", old: "h.Log.Expunge(e.through)",
+		new: "if !BUG {\nh.Log.Expunge(e.through)\n}", story: "TestDeletedBytesLeaveEveryDiskUnasked",
+	},
+	{
+		name: "call a store purged before it is rewritten", file: "store/delete.go", old: "func (v *view) purging() (index uint64) {",
+		new: "func (v *view) purging() (index uint64) {\nif BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\nreturn 0\n}", story: "TestErasingSeeds",
+	},
+	{
+		name: "expire by the fastest clock", file: "replica/retention.go", old: "slices.Sort(clocks)",
+		new: "slices.Sort(clocks)\nif BUG {\nreturn clocks[len(clocks)-1], true\n}", story: "TestTwoFastClocksRemoveNothingEarly",
+	},
+	{
+		name: "store points that have expired", file: "replica/erase.go", old: "points = points.From(retention.Horizon)",
+		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestErasingSeeds",
+	},
+	{
 		name: "acknowledge on two copies", file: "replica/ready.go", old: "_ = s.raft.Step(m) // fails only for a sender",
 		new: `_ = s.raft.Step(m)
 		if l := s.leader; BUG && l != nil && m.GetType() == pb.MsgAppResp && !m.GetReject() && s.durable == s.log.Last() && m.GetIndex() == s.durable.Index && len(l.proposed) == 1 {

@@ -11,7 +11,7 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := Run(seed, nil); err != nil {
-				t.Fatalf("%v\nreplay: %s", err, ReplayCommand(seed))
+				t.Fatalf("%v\nreplay: %s", err, ReplayCommand(seed, false))
 			}
 		})
 	}

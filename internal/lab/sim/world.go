@@ -57,6 +57,7 @@ type world struct {
 	weather  weather
 	clients  []*client
 	watchers []*watcher
+	admin    *admin // nil in most runs
 	ledger   ledger
 	counts   Counts
 	commits  map[cluster.RangeID]*commit

@@ -31,6 +31,12 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			right := s.split(c)
 			return Effect{Changed: right != nil, Right: right}
 		}
+		if c.Action == Delete {
+			return Effect{Changed: s.delete(c)}
+		}
+		if c.Action == Retain {
+			return Effect{Changed: c.Retention != nil && s.retain(*c.Retention)}
+		}
 		s.change(c)
 		return Effect{Changed: true}
 	}
@@ -53,6 +59,9 @@ func (s *State) Judge(w *Write) Verdict {
 		return Outside
 	}
 	verdict := s.Retries.Judge(w)
+	if verdict == Saved && w.Since < s.Erased.Deleted {
+		return Outdated
+	}
 	if verdict == Saved && w.Checked != 0 && !s.Whereabouts.Accepts(w.Checked) {
 		return Stale
 	}

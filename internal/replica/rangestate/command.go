@@ -66,6 +66,10 @@ const (
 	Branch
 	// Prove completes the record of whereabouts in Span, by a search that began at the stamp in Number.
 	Prove
+	// Delete removes the points in Selections, unless there has been another delete since index Number.
+	Delete
+	// Retain adopts a later Retention, and removes the points before its horizon.
+	Retain
 )
 
 // Change is any entry other than point writes.
@@ -79,8 +83,10 @@ type Change struct {
 	Seats      []cluster.Seat
 	At         keys.Key
 	Level      uint8
-	// Span is absent in format 1.
-	Span keys.Span
+	// These are absent in format 1.
+	Span       keys.Span
+	Selections []keys.Selection
+	Retention  *Retention
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

@@ -4,6 +4,7 @@ package rangestate
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/whereabouts"
 
 	"github.com/tinylib/msgp/msgp"
@@ -45,8 +46,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Number)
@@ -73,6 +74,23 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selections)))
+	for za0002 := range z.Selections {
+		o, err = z.Selections[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Selections", za0002)
+			return
+		}
+	}
+	if z.Retention == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
 	}
 	return
 }
@@ -171,6 +189,50 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selections")
+			return
+		}
+		if zb0004 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Selections) >= int(zb0004) {
+			z.Selections = (z.Selections)[:zb0004]
+		} else {
+			z.Selections = make([]keys.Selection, zb0004)
+		}
+		for za0002 := range z.Selections {
+			bts, err = z.Selections[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selections", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Retention = nil
+		} else {
+			if z.Retention == nil {
+				z.Retention = new(Retention)
+			}
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -189,7 +251,15 @@ func (z *Change) Msgsize() (s int) {
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}
-	s += z.At.Msgsize() + msgp.Uint8Size + z.Span.Msgsize()
+	s += z.At.Msgsize() + msgp.Uint8Size + z.Span.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Selections {
+		s += z.Selections[za0002].Msgsize()
+	}
+	if z.Retention == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Retention.Msgsize()
+	}
 	return
 }
 

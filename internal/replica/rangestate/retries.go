@@ -26,7 +26,12 @@ const (
 	Outside
 	// Stale: the record of whereabouts has been doubted since the points were checked.
 	Stale
+	// Outdated: it was sent before the sender knew of the range's last delete, and has not been saved.
+	Outdated
 )
+
+// Final reports whether the piece is not to be sent to the same range again. If it is, only the leader says how.
+func (v Verdict) Final() bool { return v != Forgotten && v != Stale && v != Outdated }
 
 // Retries makes each write take effect at most once, so that a delayed copy
 // cannot undo a later correction. A writer has one write outstanding, so its

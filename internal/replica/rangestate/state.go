@@ -51,6 +51,7 @@ type State struct {
 	Branches []lineage.Branch
 	// Whereabouts lists the other feeders of the meters that have moved.
 	Whereabouts *whereabouts.Record
+	Erased      Erased
 }
 
 // Genesis returns the first state of a founding range.

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -75,6 +75,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Whereabouts")
 			return
 		}
+	}
+	o, err = z.Erased.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Erased")
+		return
 	}
 	return
 }
@@ -228,6 +233,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Erased.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -251,5 +264,6 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Whereabouts.Msgsize()
 	}
+	s += z.Erased.Msgsize()
 	return
 }

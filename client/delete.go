@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// Count returns how many points a query would give. The keepers do the counting.
+func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
+	years := c.Summarize(ctx, SummaryQuery{Query: q, Months: 12})
+	defer years.Close()
+	for years.Next() {
+		for _, year := range years.Run().Summaries {
+			points += year.Count
+		}
+	}
+	return points, years.Err()
+}
+
+// Delete removes the points that a query by meter or feeder selects, for good, and needs the admin right.
+// Once it has returned nil, no query shows a point that was written before the call. Later writes are kept.
+//
+// It gives up when the context ends, or no range has taken its part for Config.Timeout. The error is
+// then ErrRefused if nothing was deleted, and otherwise ErrUnknown. It is safe to call it again.
+func (c *Client) Delete(ctx context.Context, q Query) error {
+	if err := q.ValidateDelete(); err != nil {
+		return unfinished{ErrRefused, "nothing was deleted", err}
+	}
+	read := q.request()
+	spans, err := c.spansOf(ctx, &read)
+	if err != nil {
+		return unfinished{ErrRefused, "nothing was deleted", fmt.Errorf("looking for the meters' feeders: %w", err)}
+	}
+	err = c.erase(ctx, protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels})
+	switch failure, failed := errors.AsType[*route.EraseError](err); {
+	case !failed:
+		return err
+	case failure.Touched:
+		return unfinished{ErrUnknown, fmt.Sprintf("the delete is unfinished, and safe to repeat; points may remain in %s", describeLeft(failure.Left)), err}
+	}
+	return unfinished{ErrRefused, "nothing was deleted", err}
+}
+
+// ValidateDelete returns the ErrInvalid that deleting the query's points would, if any.
+func (q Query) ValidateDelete() error {
+	switch {
+	case q.All || len(q.Meters)+len(q.Feeders) == 0:
+		return invalid(errors.New("a delete needs a meter or a feeder"))
+	case q.Latest || q.Partial:
+		return invalid(errors.New("a delete cannot be partial, or of the latest readings"))
+	case len(q.Channels) > protocol.MaxEraseChannels:
+		return invalid(fmt.Errorf("%d channels are listed; the limit for a delete is %d", len(q.Channels), protocol.MaxEraseChannels))
+	}
+	return q.Validate()
+}
+
+// describe is for the admin log, which cuts long lines, so the ids come last.
+func (q *Query) describe() string {
+	const shown = 20
+	words := []string{"all times"}
+	if !q.From.IsZero() || !q.To.IsZero() {
+		words[0] = "from " + keys.TimeText(nanoseconds(q.From, keys.MinTime)) + " to " + keys.TimeText(nanoseconds(q.To, keys.MaxTime))
+	}
+	var feeders []string
+	for _, span := range q.Feeders {
+		feeders = append(feeders, strings.Join(slices.Compact([]string{span.First, span.Last}), ".."))
+	}
+	for i, ids := range [][]string{q.Channels, feeders, q.Meters} {
+		if len(ids) > 0 {
+			words = append(words, fmt.Sprintf("%s (%d): %s", [...]string{"channels", "feeders", "meters"}[i], len(ids), strings.Join(ids[:min(len(ids), shown)], " ")))
+		}
+	}
+	return strings.Join(words, "; ")
+}
+
+// spansOf returns the keys that a request reads. For a meter they lie under every feeder that the directory lists.
+func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys.Span, err error) {
+	if len(read.Meters) == 0 {
+		return read.Spans, nil
+	}
+	entries := route.Request{From: keys.MinTime, To: keys.MaxTime}
+	for _, meter := range read.Meters {
+		entries.Spans = append(entries.Spans, keys.Directory(meter))
+	}
+	rows := c.read(ctx, entries)
+	for rows.Next() {
+		span := keys.Meter(rows.Columns().Meter, rows.Columns().Feeder) // an entry has its two ids the other way round
+		if len(read.Spans) == 0 || slices.ContainsFunc(read.Spans, span.Overlaps) {
+			spans = append(spans, span)
+		}
+	}
+	return spans, rows.Err()
+}
+
+func (c *Client) erase(ctx context.Context, request protocol.EraseRequest) error {
+	d := c.newDriver(ctx)
+	defer d.end()
+	erase := c.router.Erase(d, request, c.timeout)
+	for !erase.Done() {
+		d.advance(erase)
+	}
+	return erase.Err()
+}
+
+func describeLeft(left []keys.Span) string {
+	if len(left) == 1 {
+		return left[0].String()
+	}
+	return fmt.Sprintf("%s and %d more spans", left[0], len(left)-1)
+}
+
+// unfinished is ErrRefused or ErrUnknown, in words that suit an act other than a write.
+type unfinished struct {
+	outcome error
+	words   string
+	cause   error
+}
+
+func (e unfinished) Error() string   { return e.words + ": " + e.cause.Error() }
+func (e unfinished) Unwrap() []error { return []error{e.outcome, e.cause} }

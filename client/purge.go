@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"meterline/internal/protocol"
+)
+
+// Unpurged is a node whose disk may still hold the bytes of deleted points.
+type Unpurged struct {
+	Node
+	// Where says in words what holds them.
+	Where string `json:"where"`
+}
+
+// Unpurged lists by name the nodes that may still hold the bytes of points that were deleted before
+// the call, and has them hurry. A node that is silent is listed for as long as it has a seat. It needs the admin right.
+func (c *Client) Unpurged(ctx context.Context) ([]Unpurged, error) {
+	left, _, err := c.unpurged(ctx)
+	return left, err
+}
+
+// AwaitPurge returns nil once no node holds such bytes. progress, if not nil, hears of each change.
+func (c *Client) AwaitPurge(ctx context.Context, progress func([]Unpurged)) error {
+	var last []Unpurged
+	for settled := false; ; {
+		left, spreading, err := c.unpurged(ctx)
+		if err == nil {
+			// Moves leave new remnants all the time. Once no range has the points, those cannot hold any.
+			if settled {
+				left = slices.DeleteFunc(left, func(u Unpurged) bool {
+					return !slices.ContainsFunc(last, func(was Unpurged) bool { return was.Name == u.Name })
+				})
+			}
+			if len(left) == 0 {
+				return nil
+			}
+			if progress != nil && !slices.Equal(left, last) {
+				progress(left)
+			}
+			last, settled = left, settled || !spreading
+			err = fmt.Errorf("%d nodes may still hold deleted points, such as %s (%s)", len(left), left[0].Name, left[0].Where)
+		} else if !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+			return err
+		}
+		if err := pause(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// unpurged also reports whether some range's log or store, which a move could copy, may hold the points.
+func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool, err error) {
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	var mu sync.Mutex
+	replies := map[string]*protocol.PurgeReply{}
+	var group errgroup.Group
+	group.SetLimit(nodesAtOnce)
+	for _, node := range nodes {
+		if node.State == NodeSilent {
+			continue
+		}
+		group.Go(func() error {
+			reply := new(protocol.PurgeReply)
+			err := c.ask(ctx, node.Addr, quickAnswer, protocol.MethodPurge, nil, reply)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				replies[node.Name] = reply
+			} else if !errors.Is(err, ErrUnavailable) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, false, err
+	}
+	deletes := protocol.LatestDeletes(slices.Collect(maps.Values(replies)))
+	left = []Unpurged{}
+	for _, node := range nodes {
+		where := []string{"it does not answer"}
+		if reply := replies[node.Name]; reply != nil {
+			where = deletes.HeldBy(reply)
+			if spreading = spreading || len(where) > 0; len(deletes) > 0 {
+				where = append(where, reply.Remnants...)
+			}
+		} else {
+			spreading = true
+		}
+		if len(where) > 0 {
+			left = append(left, Unpurged{node.Node, strings.Join(where, "; ")})
+		}
+	}
+	return left, spreading, nil
+}

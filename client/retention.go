@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/setting"
+)
+
+const retentionSetting = "retention"
+
+// Retention is the age beyond which points are removed.
+type Retention struct {
+	// Period is zero if points are kept for good, which is the default.
+	Period time.Duration
+	// Version rises with each change.
+	Version int64
+}
+
+// Retention returns the cluster's setting.
+func (c *Client) Retention(ctx context.Context) (r Retention, err error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	state, err := setting.Get(ctx, settingLog{c, retentionSetting})
+	if err == nil && state.IsSet {
+		r.Version = state.Version
+		r.Period, err = time.ParseDuration(state.Value)
+	}
+	return r, err
+}
+
+// Expiring counts the points that are older than period now, by this machine's clock.
+func (c *Client) Expiring(ctx context.Context, period time.Duration) (points int64, err error) {
+	if err := checkRetention(period); err != nil || period == 0 {
+		return 0, err
+	}
+	return c.Count(ctx, Query{All: true, To: time.Now().Add(-period), TrustTimes: true})
+}
+
+func checkRetention(period time.Duration) error {
+	if period < 0 || period%time.Second != 0 {
+		return invalid(fmt.Errorf("the retention must be a positive number of whole seconds, not %s", period))
+	}
+	return nil
+}
+
+// SetRetention removes for good the points that are older than period, now and from now on, and has
+// writes of such points refused. Zero turns that off. It needs the admin right. Expiring says first how much will go.
+//
+// It returns nil once every range has followed. After ErrUnknown it is safe to call it again.
+func (c *Client) SetRetention(ctx context.Context, period time.Duration) error {
+	if err := checkRetention(period); err != nil {
+		return err
+	}
+	setCtx, cancel := c.bounded(ctx)
+	defer cancel()
+	if err := setting.Set(setCtx, settingLog{c, retentionSetting}, period.String()); errors.Is(err, ErrUnknown) {
+		return unfinished{ErrUnknown, "the retention may or may not be set; set it again", err}
+	} else if err != nil {
+		return unfinished{ErrRefused, "the retention is unchanged", err}
+	}
+	latest, err := c.Retention(ctx)
+	if err == nil {
+		err = c.erase(ctx, protocol.EraseRequest{
+			Note: "keep " + latest.Period.String(), Spans: []keys.Span{keys.Space(keys.SpacePoints)},
+			Retention: &protocol.Retention{Version: latest.Version, Period: latest.Period},
+		})
+	}
+	if err != nil {
+		return unfinished{ErrUnknown, "the retention is set, but some ranges go by the old one until they can be reached", err}
+	}
+	return nil
+}
+
+// ExpiredError names the points of a write that were older than the retention. All its other
+// points are saved. It matches ErrInvalid, and ErrRefused if there were no others, or else ErrUnknown.
+type ExpiredError struct {
+	// Points have no values.
+	Points []Point
+	// Horizon is the earliest time that is kept.
+	Horizon time.Time
+
+	outcome error
+}
+
+func newExpiredError(expired *route.ExpiredError, written int) *ExpiredError {
+	e := &ExpiredError{Horizon: time.Unix(0, expired.Horizon), outcome: ErrUnknown}
+	if len(expired.Points) == written {
+		e.outcome = ErrRefused
+	}
+	for _, key := range expired.Points {
+		name, _ := keys.ParseSeries(key.Series) // checked when it was added
+		e.Points = append(e.Points, Point{Feeder: name.Feeder, Meter: name.Meter, Channel: name.Channel, Time: key.Time})
+	}
+	return e
+}
+
+func (e *ExpiredError) Error() string {
+	p := e.Points[0]
+	text := fmt.Sprintf("meter %q's reading of %q at %s is older than the retention, which keeps nothing from before %s",
+		p.Meter, p.Channel, keys.TimeText(p.Time), e.Horizon.UTC().Format(time.RFC3339))
+	if len(e.Points) > 1 {
+		text += fmt.Sprintf("; so are %d more points", len(e.Points)-1)
+	}
+	return text
+}
+
+// Unwrap returns the errors that it matches.
+func (e *ExpiredError) Unwrap() []error { return []error{e.outcome, ErrInvalid} }

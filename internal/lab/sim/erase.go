@@ -1,0 +1,339 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/vfs"
+)
+
+const (
+	// Readings of secretChannel have values that can be looked for on the disks. No retention reaches their time.
+	secretChannel = "secret"
+	secretTime    = keys.MaxTime / 2
+	// clockLag bounds the age of the clocks' readings that a leader goes by.
+	clockLag   = 12 * time.Second
+	purgeLimit = 5 * time.Minute
+)
+
+// admin deletes points and changes the retention, one act after another, and repeats each until it succeeds.
+type admin struct {
+	*client
+	idle bool
+	// skews are the errors of at most two machines' clocks.
+	skews     map[*machine]int64
+	retention protocol.Retention
+	// expiry is the erasure that retention amounts to, from its first setting until it is off everywhere.
+	expiry *erasure
+	// shortest is the least period that any range may go by.
+	shortest time.Duration
+	horizons horizons
+	secrets  []secret
+}
+
+// horizons bounds those of all ranges. The lowest holds for writes that began after since.
+type horizons struct {
+	lowest, highest int64
+	since           moment
+}
+
+type secret struct {
+	entry
+	value   float64
+	deleted bool
+}
+
+// RunErasing is Run with an admin at work, who deletes points and changes the retention.
+func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
+	return play(seed, trace, func(w *world) {
+		w.found()
+		a := w.hireAdmin()
+		for range 2 {
+			a.skews[pick(w, w.machines...)] = pick[int64](w, 0, 1, 1, -1) * int64(pick(w, time.Hour, 100*365*24*time.Hour))
+		}
+		a.active = true
+		a.work()
+		w.storm()
+		a.active = false
+		w.heal()
+		if !w.runUntil(healLimit, func() bool { return a.idle }) {
+			w.failf("the admin's last act never ended")
+		}
+		w.requirePurge(purgeLimit, true)
+		a.requireExpiry()
+		w.requireService("after healing")
+		w.loseTwo()
+	})
+}
+
+func (w *world) hireAdmin() *admin {
+	w.admin = &admin{client: w.newClient(), idle: true, skews: map[*machine]int64{}, horizons: horizons{lowest: keys.MinTime, highest: keys.MinTime}}
+	return w.admin
+}
+
+// timeOfDay runs about as fast as the times of the clients' readings.
+func (w *world) timeOfDay(at time.Duration) int64 {
+	return int64(at) * int64(5*time.Minute/w.shape.think)
+}
+
+func (m *machine) wallClock() int64 {
+	now := m.w.timeOfDay(m.w.now)
+	if a := m.w.admin; a != nil {
+		if a.expiry != nil {
+			a.horizons.highest = max(a.horizons.highest, now-int64(a.shortest))
+			a.expiry.To = max(a.expiry.To, now-int64(a.shortest))
+		}
+		now += a.skews[m]
+	}
+	return now
+}
+
+func (m *machine) takeErase(x *exchange) {
+	w, request := m.w, new(protocol.EraseRequest)
+	m.decode(x, request)
+	m.post(node.Control, 0, func() {
+		m.node.Erase(m.clock(), x.method, request, func(result protocol.WriteResult) {
+			w.logf("%s answers erase of %v in %s since %d: code %d at %d %s", m, request.Spans, request.Range, request.Since, result.Fault.Code, result.Index, result.Fault.Message)
+			x.answer(&result)
+		})
+	})
+}
+
+// straggle may have a second copy of an admin's call arrive seconds later.
+func (w *world) straggle(addr string, x *exchange) {
+	if w.admin != nil && !x.closed && (x.method == protocol.MethodDelete || x.method == protocol.MethodRetain) && w.chance(0.3) {
+		w.after(w.upTo(5*time.Second), func() { w.resend(addr, x) })
+	}
+}
+
+func (w *world) resend(addr string, x *exchange) {
+	w.counts["late retries"]++
+	w.call(addr, &exchange{w: w, method: x.method, request: x.request, deadline: w.now + time.Second, closed: true})
+}
+
+func (a *admin) work() {
+	w := a.w
+	if a.idle = !a.active; a.idle {
+		return
+	}
+	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
+	switch w.rand.IntN(8) {
+	case 0:
+		a.retain(pick(w, 0, 0, time.Hour, 3*time.Hour), next)
+	case 1, 2, 3:
+		a.confide(next)
+	default:
+		a.delete(a.drawDelete(), next)
+	}
+}
+
+func (a *admin) drawDelete() route.Request {
+	w := a.w
+	owner := pick(w, w.clients...)
+	request := owner.drawQuery()
+	if request.From, request.Partial = keys.MinTime, false; w.chance(0.4) {
+		request.From = w.rand.Int64N(owner.latest+1) * int64(10*time.Minute)
+		request.To = request.From + int64(pick(w, 10*time.Minute, 2*time.Hour))
+	}
+	if w.chance(0.2) {
+		request.Channels = []string{pick(w, "kw", "v")}
+	}
+	if at := slices.IndexFunc(a.secrets, func(s secret) bool { return !s.deleted }); at >= 0 && w.chance(0.5) {
+		request = route.Request{Meters: []string{a.secrets[at].Meter}, From: keys.MinTime, To: keys.MaxTime}
+	}
+	return request
+}
+
+// confide writes a secret for some client's meter.
+func (a *admin) confide(then func(error)) {
+	w := a.w
+	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+	p := point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: secretChannel + strconv.Itoa(len(a.secrets))}, secretTime}
+	s := secret{entry: entry{point: p, key: p.key()}, value: math.Float64frombits(w.rand.Uint64()>>2 | 1<<61)}
+	a.secrets = append(a.secrets, s)
+	var builder batch.Builder
+	builder.Add([]byte(p.Key()), p.time, s.value)
+	write := a.router.Write(a.client, &builder, writeTimeout)
+	a.run(write, writeTimeout, func() {}, func() { then(write.Err()) })
+}
+
+func (a *admin) delete(request route.Request, then func(error)) {
+	w := a.w
+	x := w.ledger.beginErasure(request)
+	var try func()
+	try = func() {
+		began := w.ledger.tick()
+		again := func() {
+			w.counts["deletes failed"]++
+			a.restartIfStranded()
+			w.after(100*time.Millisecond, try)
+		}
+		a.findSpans(&request, again, func(spans []keys.Span) {
+			a.erase(protocol.EraseRequest{Spans: spans, From: request.From, To: request.To, Channels: request.Channels}, again, func() {
+				w.counts["deletes"]++
+				w.logf("deleted %v %v %v from %d to %d", request.Meters, spans, request.Channels, request.From, request.To)
+				w.ledger.condemn(x, began)
+				w.ledger.endErasure(x)
+				for i := range a.secrets {
+					a.secrets[i].deleted = a.secrets[i].deleted || x.selects(&a.secrets[i].entry)
+				}
+				then(nil)
+			})
+		})
+	}
+	try()
+}
+
+func (a *admin) findSpans(request *route.Request, failed func(), then func([]keys.Span)) {
+	if len(request.Meters) == 0 {
+		then(request.Spans)
+		return
+	}
+	var spans []keys.Span
+	query := a.router.Query(a.client, route.Request{Spans: []keys.Span{keys.Directory(request.Meters[0])}, From: keys.MinTime, To: keys.MaxTime})
+	a.run(query, math.MaxInt64/2, func() {
+		for query.Next() {
+			spans = append(spans, keys.Meter(query.Columns().Meter, query.Columns().Feeder)) // an entry has its ids the other way round
+		}
+	}, func() {
+		if query.Err() != nil {
+			failed()
+		} else {
+			a.w.after(0, func() { then(spans) })
+		}
+	})
+}
+
+func (a *admin) erase(request protocol.EraseRequest, failed, then func()) {
+	erase := a.router.Erase(a.client, request, queryPatience)
+	a.run(erase, math.MaxInt64/2, func() {}, func() {
+		if erase.Err() != nil {
+			failed()
+		} else {
+			then()
+		}
+	})
+}
+
+var allPoints = route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MinTime}
+
+func (a *admin) retain(period time.Duration, then func(error)) {
+	w := a.w
+	a.retention, a.horizons.lowest = protocol.Retention{Version: a.retention.Version + 1, Period: period}, keys.MinTime
+	setting, began, beganAt := a.retention, w.ledger.tick(), w.now
+	if period != 0 && a.expiry == nil {
+		a.expiry, a.shortest = w.ledger.beginErasure(allPoints), period
+	} else if period != 0 {
+		a.shortest = min(a.shortest, period)
+	}
+	if a.expiry != nil {
+		a.expiry.To = max(a.expiry.To, w.timeOfDay(w.now)-int64(a.shortest))
+		a.horizons.highest = max(a.horizons.highest, a.expiry.To)
+	}
+	var try func()
+	try = func() {
+		if running := w.running(); len(running) > 0 {
+			pick(w, running...).node.Seats.NoteRetention(setting)
+		}
+		a.erase(protocol.EraseRequest{Spans: allPoints.Spans, Retention: &setting}, func() {
+			a.restartIfStranded()
+			w.after(100*time.Millisecond, try)
+		}, func() {
+			w.counts["retentions set"]++
+			w.logf("retention is %v", period)
+			if a.shortest = period; period != 0 {
+				a.noteExpired(beganAt, began)
+			} else if a.expiry != nil {
+				w.ledger.endErasure(a.expiry)
+				a.expiry = nil
+			}
+			then(nil)
+		})
+	}
+	try()
+}
+
+// noteExpired says that every range has moved its horizon since a time. Slow clocks may hold it back.
+func (a *admin) noteExpired(at time.Duration, began moment) {
+	for _, skew := range a.skews {
+		if skew < 0 {
+			return
+		}
+	}
+	expired := erasure{Request: allPoints}
+	expired.To = a.w.timeOfDay(at-clockLag) - int64(a.retention.Period)
+	a.w.ledger.condemn(&expired, began)
+	a.horizons.lowest, a.horizons.since = expired.To, a.w.ledger.tick()
+}
+
+// requireExpiry lets a healthy cluster show that it moves its horizons unasked.
+func (a *admin) requireExpiry() {
+	if w := a.w; a.retention.Period != 0 {
+		w.runFor(clockLag)
+		a.noteExpired(w.now, w.ledger.tick())
+	}
+}
+
+// requirePurge waits until no disk has a deleted secret. If the admin asks, that must be so the moment the nodes say it is.
+func (w *world) requirePurge(limit time.Duration, asks bool) {
+	var left []string
+	purged := func() bool {
+		if left = w.secretsLeft(); !asks {
+			return len(left) == 0
+		}
+		var replies []*protocol.PurgeReply
+		for _, m := range w.running() {
+			replies = append(replies, new(m.node.Seats.Purge(m.clock())))
+		}
+		deletes := protocol.LatestDeletes(replies)
+		for i, reply := range replies {
+			if where := slices.Concat(deletes.HeldBy(reply), reply.Remnants); len(where) > 0 {
+				left = append(where, w.running()[i].String())
+				return false
+			}
+		}
+		if len(left) > 0 {
+			w.failf("the nodes say that all is purged, but a deleted value is in %v", left)
+		}
+		return true
+	}
+	for end := w.now + limit; !purged(); w.runFor(limit / 300) {
+		if w.now > end {
+			w.failf("deleted points are not purged in time: %v", left)
+		}
+	}
+}
+
+// secretsLeft names the files of the running machines that have a deleted secret's value.
+func (w *world) secretsLeft() (files []string) {
+	for _, m := range w.running() {
+		disk := m.disk.Clone()
+		for _, name := range disk.Files() {
+			// Those that an error has set aside are the server's to delete.
+			if !strings.HasSuffix(name, ".wal") && !strings.HasSuffix(name, ".seg") {
+				continue
+			}
+			data, _ := vfs.ReadFile(disk, name) // a clone cannot fail
+			for _, s := range w.admin.secrets {
+				if !bytes.Contains(data, binary.LittleEndian.AppendUint64(nil, math.Float64bits(s.value))) {
+					continue
+				}
+				if w.counts["secrets found in "+name[len(name)-3:]]++; s.deleted {
+					files = append(files, m.String()+"/"+name)
+				}
+			}
+		}
+	}
+	return files
+}

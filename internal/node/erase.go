@@ -1,0 +1,42 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+// Erase checks a call of MethodDelete or MethodRetain, and gives it to its range. It calls done exactly once.
+func (n *Node) Erase(now time.Duration, method protocol.Method, request *protocol.EraseRequest, done func(protocol.WriteResult)) {
+	if err := checkErase(method, request); err != nil {
+		done(protocol.WriteResult{Fault: n.fault(protocol.Invalid, "refuses a request: "+err.Error())})
+		return
+	}
+	n.Seats.Erase(now, request, done)
+}
+
+func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {
+	switch {
+	case len(request.Spans) == 0 || len(request.Spans) > protocol.MaxEraseSpans:
+		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
+	case (request.Retention != nil) != (method == protocol.MethodRetain):
+		return errors.New("it is not of the kind that the call names")
+	case request.Retention != nil && request.Retention.Period < 0:
+		return errors.New("the retention is negative")
+	case len(request.Channels) > protocol.MaxEraseChannels:
+		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)
+	}
+	for _, span := range request.Spans {
+		if span.Empty() || !pointSpace.Covers(span) {
+			return errors.New("a span is empty, or reaches beyond the points")
+		}
+	}
+	for _, channel := range request.Channels {
+		err = cmp.Or(err, keys.CheckName("channel", channel, keys.MaxChannelLength))
+	}
+	return err
+}

@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"slices"
+
+	"meterline/internal/keys"
+)
+
+// Deletes is each range's latest delete, in key order.
+type Deletes []Custody
+
+// LatestDeletes gathers them from all nodes, since one that is behind does not know what it has missed.
+func LatestDeletes(replies []*PurgeReply) (deletes Deletes) {
+	for _, reply := range replies {
+		for _, custody := range reply.Custody {
+			if custody.Deleted > 0 {
+				deletes = append(deletes, custody)
+			}
+		}
+	}
+	slices.SortFunc(deletes, func(a, b Custody) int { return a.Span.Start.Compare(b.Span.Start) })
+	return deletes
+}
+
+// HeldBy says in words which of a node's logs and stores are not yet rid of the deleted points.
+func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
+	var log, store bool
+	for _, custody := range reply.Custody {
+		// A range's start is a bound for good, so none begins before this span and reaches into it.
+		at, _ := slices.BinarySearchFunc(d, custody.Span.Start, func(c Custody, start keys.Key) int { return c.Span.Start.Compare(start) })
+		for ; at < len(d) && d[at].Span.Start.Less(custody.Span.End); at++ {
+			if d[at].Deleted > custody.Clean {
+				log, store = log || !custody.Store, store || custody.Store
+			}
+		}
+	}
+	if log {
+		where = append(where, "a range's log, until three keepers have saved the delete")
+	}
+	if store {
+		where = append(where, "files that are yet to be rewritten")
+	}
+	return where
+}

@@ -1,0 +1,238 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/flow"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+)
+
+// erasesAtOnce bounds the ranges that an Erase deals with at a time.
+const erasesAtOnce = 64
+
+// Erase brings a delete or a change of retention to every range that holds some of its keys.
+// It goes on with the others while one range fails, and gives up when none has made progress for a while.
+type Erase struct {
+	env
+	request  protocol.EraseRequest
+	patience time.Duration
+	// progressAt is the reading of env.waited when a range last took its part.
+	progressAt time.Duration
+	parts      []*erasePart
+	// touched means that some range has taken its part, or may have.
+	touched, done bool
+	err           error
+}
+
+// erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
+// It finds the leader as a write's piece does.
+type erasePart struct {
+	piece
+	spans []keys.Span
+	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
+	sinceIn  cluster.RangeID
+	attempts []eraseAttempt
+}
+
+type eraseAttempt struct {
+	call  *Call
+	route *cluster.Route
+	spans []keys.Span
+}
+
+// Erase prepares a request, whose spans may lie in any ranges.
+func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience}
+	if spans := disjoint(request.Spans); len(spans) > 0 {
+		e.parts = []*erasePart{{spans: spans}}
+	}
+	return e
+}
+
+// disjoint sorts spans, and joins those that overlap.
+func disjoint(spans []keys.Span) (joined []keys.Span) {
+	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b keys.Span) int { return a.Start.Compare(b.Start) }) {
+		if last := len(joined) - 1; last >= 0 && joined[last].Overlaps(span) {
+			joined[last] = joined[last].Hull(span)
+		} else if !span.Empty() {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
+// Step takes in replies and makes the calls that are due.
+func (e *Erase) Step(now time.Duration) {
+	if e.done {
+		return
+	}
+	e.begin(now)
+	e.deadline = now + e.patience
+	for i := 0; i < min(len(e.parts), erasesAtOnce); i++ {
+		if err := e.advance(e.parts[i]); err != nil {
+			e.Close(err)
+			return
+		}
+		if len(e.parts[i].spans) == 0 {
+			e.hangUp(e.parts[i])
+			e.parts = slices.Delete(e.parts, i, i+1)
+			i--
+		}
+	}
+	if len(e.parts) == 0 || e.due(now+e.progressAt+e.patience-e.waited) {
+		e.Close(ErrUnavailable)
+	}
+}
+
+func (e *Erase) advance(p *erasePart) error {
+	for i := 0; i < len(p.attempts); i++ {
+		if a := p.attempts[i]; a.call.ended() {
+			p.attempts, p.open = slices.Delete(p.attempts, i, i+1), slices.Delete(p.open, i, i+1)
+			if err := e.receive(p, a); err != nil || len(p.spans) == 0 {
+				return err
+			}
+			i = -1
+		}
+	}
+	if err := p.search.collect(); err != nil {
+		return err
+	}
+	p.first = p.spans[0].Start
+	at := e.router.lookup(p.first)
+	e.cut(p, at.span.End)
+	if at.route == nil {
+		p.route = nil
+		p.locate(&e.env)
+		return nil
+	}
+	if p.route == nil {
+		p.search.close()
+		p.search = nil
+	}
+	p.relayed = true // no seat relays these
+	to, ok := p.target(&e.env, at.route)
+	if !ok {
+		if p.failures > 0 && len(p.open) == 0 {
+			return p.complaints.denial()
+		}
+		return nil
+	}
+	if p.sinceIn != at.route.ID {
+		// Success shuts out only the copies with no later Since, so an earlier attempt's would no longer do.
+		e.hangUp(p)
+		p.sinceIn, p.since = at.route.ID, max(at.index, at.route.Changed.Index)
+	}
+	request, method := e.request, protocol.MethodDelete
+	request.Range, request.Since = p.sinceIn, p.since
+	request.Spans = p.spans[:min(len(p.spans), protocol.MaxEraseSpans)]
+	if request.Retention != nil {
+		method = protocol.MethodRetain
+	}
+	call := e.send(&Call{Addr: to.addr, Method: method, Class: flow.Write}, &request)
+	p.attempts = append(p.attempts, eraseAttempt{call, at.route, request.Spans})
+	p.sent(&e.env, call)
+	return nil
+}
+
+// cut gives the keys from a range's end on to a part of their own.
+func (e *Erase) cut(p *erasePart, end keys.Key) {
+	at := slices.IndexFunc(p.spans, func(span keys.Span) bool { return end.Less(span.End) })
+	if at < 0 {
+		return
+	}
+	left, right := slices.Clone(p.spans[:at]), slices.Clone(p.spans[at:])
+	if right[0].Start.Less(end) {
+		left, right[0].Start = append(left, keys.Span{Start: right[0].Start, End: end}), end
+	}
+	// Replies to the open attempts would be about other keys than the part now has.
+	e.hangUp(p)
+	p.spans, e.parts = left, append(e.parts, &erasePart{spans: right})
+}
+
+func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
+	var result protocol.WriteResult
+	call, fault := a.call, &result.Fault
+	answered := call.decode(&result)
+	e.end(call)
+	e.touched = e.touched || answered && !savedNothing(fault.Code) || !answered && call.failure == Broken
+	if !answered {
+		if p.complaints.failed(call); call.failure == Busy {
+			p.pause(&e.env, flow.MaxPause)
+		} else {
+			p.passOver(call.Addr)
+		}
+		return nil
+	}
+	e.router.learn(call.Addr, fault.Routes...)
+	switch fault.Code {
+	case protocol.OK:
+		e.router.heardFromLeader(a.route, call.Addr, result.Index)
+		e.hangUp(p)
+		*p, e.progressAt = erasePart{spans: p.spans[len(a.spans):]}, e.waited
+	case protocol.Invalid:
+		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(*fault))
+	case protocol.Outdated, protocol.Overloaded:
+		e.router.heardFromLeader(a.route, call.Addr, result.Index)
+		if p.complaints.note(call.Addr, FaultText(*fault)); fault.Code == protocol.Outdated {
+			p.sinceIn = 0
+		}
+		p.pause(&e.env, flow.MaxPause)
+	default:
+		p.failed(call.Addr, FaultText(*fault))
+	}
+	return nil
+}
+
+func (e *Erase) hangUp(p *erasePart) {
+	for _, call := range p.open {
+		e.touched = e.touched || !call.stream.Withdraw()
+		e.end(call)
+	}
+	p.search.close()
+	p.attempts, p.open, p.search, p.nextAt = nil, nil, nil, 0
+}
+
+// Done reports whether it has ended.
+func (e *Erase) Done() bool { return e.done }
+
+// Err is nil if every range has taken its part. Otherwise it is an *EraseError.
+func (e *Erase) Err() error { return e.err }
+
+// Close ends it. What has been sent may still take effect, until the range takes another delete.
+func (e *Erase) Close(cause error) {
+	if e.done {
+		return
+	}
+	if e.done = true; len(e.parts) == 0 {
+		return
+	}
+	if cause == nil {
+		cause = errors.New("abandoned")
+	}
+	first := e.parts[0]
+	if !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) {
+		cause = fmt.Errorf("%w: %s", cause, first.describe())
+	}
+	failure := &EraseError{Cause: cause}
+	for _, p := range e.parts {
+		e.hangUp(p)
+		failure.Left = append(failure.Left, p.spans...)
+	}
+	failure.Left, failure.Touched, e.err = disjoint(failure.Left), e.touched, failure
+}
+
+// EraseError says how far an Erase got.
+type EraseError struct {
+	// Left are the keys that no range has confirmed. Touched is false if nothing has changed, or ever will.
+	Left    []keys.Span
+	Touched bool
+	Cause   error
+}
+
+func (e *EraseError) Error() string { return e.Cause.Error() }
+func (e *EraseError) Unwrap() error { return e.Cause }
