@@ -2,95 +2,93 @@ package export
 
 import (
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/apache/arrow-go/v18/arrow"
-	"github.com/apache/arrow-go/v18/arrow/array"
-	"github.com/apache/arrow-go/v18/arrow/ipc"
-	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"meterline/client"
+	"meterline/internal/export/compress"
 	"meterline/internal/keys"
 )
 
-// arrowBatchRows keeps a record batch within a core's cache, and lets its columns of numbers leave without a copy.
-const arrowBatchRows = largeBytes / 8
-
-// Names are dictionaries with 32-bit indexes: readers cannot join batches
-// whose dictionaries together outgrow the index type.
-var (
-	arrowName = &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: arrow.BinaryTypes.String}
-	arrowTime = arrow.FixedWidthTypes.Timestamp_ns
+const (
+	// arrowBatchRows keeps a record batch within a core's cache.
+	arrowBatchRows = compress.MaxWords
+	// Under minCompressedRows, the frames would take about as much as they save.
+	minCompressedRows = 64
 )
-
-// arrowColumns is the memory of one record batch. Integers and floats are kept as their bytes.
-type arrowColumns struct {
-	names   [len(nameColumns)][arrowBatchRows]int32
-	numbers []*[8 * arrowBatchRows]byte
-}
-
-var spareArrowColumns = sync.Pool{New: func() any { return new(arrowColumns) }}
 
 // arrowWriter writes the IPC stream format. Each batch has its own dictionaries.
 type arrowWriter struct {
 	out          *buffer
-	stream       *ipc.Writer
-	framing      arrowStream
-	schema       *arrow.Schema
-	numbers      []arrow.Field
-	columns      *arrowColumns
-	rows         int
-	dictionaries [len(nameColumns)]dictionary
+	format       Format
+	mayBePartial bool
+	*arrowMemory
+	// numbers are the columns after the names. Integers and floats are kept as their bits.
+	numbers []*[arrowBatchRows]uint64
+	rows    int
 }
+
+// arrowMemory is what answers pass on to later ones.
+type arrowMemory struct {
+	columns      []*[arrowBatchRows]uint64
+	dictionaries [len(nameColumns)]dictionary
+	batch        arrowBatch
+	schemas      map[schemaKey][]byte
+}
+
+type schemaKey struct {
+	numbers      int
+	mayBePartial bool
+}
+
+var spareArrowMemory = sync.Pool{New: func() any { return &arrowMemory{schemas: map[schemaKey][]byte{}} }}
 
 // dictionary numbers the names of one column in one batch.
 type dictionary struct {
 	names []string
 	index map[string]int32
+	runs  []compress.Run
+	// sent is the names that the reader has, if known is set.
+	sent  []string
+	known bool
 }
 
-// extend gives the rows from start on a name. While there is only one, indexes is not used.
-func (d *dictionary) extend(indexes []int32, start int, name string) {
+// extend gives so many more rows a name.
+func (d *dictionary) extend(name string, rows int) {
+	if last := len(d.runs) - 1; last >= 0 && d.names[d.runs[last].Value] == name {
+		d.runs[last].Count += int32(rows)
+		return
+	}
 	i, known := d.index[name]
 	if !known {
-		i = int32(len(d.names))
-		d.index[name], d.names = i, append(d.names, name)
-		if i == 1 {
-			clear(indexes[:start])
+		if i = int32(len(d.names)); d.index == nil {
+			d.index = map[string]int32{}
 		}
+		d.index[name], d.names = i, append(d.names, name)
 	}
-	if len(d.names) > 1 {
-		fill(indexes[start:], i)
-	}
+	d.runs = append(d.runs, compress.Run{Value: i, Count: int32(rows)})
 }
 
-// firstNames is the indexes of a column that has only one name.
-var firstNames [arrowBatchRows]int32
+func (d *dictionary) reset() {
+	// Clearing a map costs by the most that it has held.
+	for _, name := range d.names {
+		delete(d.index, name)
+	}
+	d.names, d.runs = d.names[:0], d.runs[:0]
+}
 
-func newArrowWriter(out io.Writer, l layout, mayBePartial bool) *arrowWriter {
-	var fields []arrow.Field
-	add := func(kind arrow.DataType, names ...string) {
-		for _, name := range names {
-			fields = append(fields, arrow.Field{Name: name, Type: kind, Nullable: mayBePartial})
-		}
+func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *arrowWriter {
+	w := &arrowWriter{out: newBuffer(out), format: format, mayBePartial: mayBePartial, arrowMemory: spareArrowMemory.Get().(*arrowMemory)}
+	key := schemaKey{len(l.integers) + len(l.floats), mayBePartial}
+	for len(w.columns) < key.numbers {
+		w.columns = append(w.columns, new([arrowBatchRows]uint64))
 	}
-	add(arrowName, nameColumns[:]...)
-	add(arrowTime, l.integers[0])
-	add(arrow.PrimitiveTypes.Int64, l.integers[1:]...)
-	add(arrow.PrimitiveTypes.Float64, l.floats...)
-	w := &arrowWriter{out: newBuffer(out), numbers: fields[len(nameColumns):], columns: spareArrowColumns.Get().(*arrowColumns)}
-	if mayBePartial {
-		add(arrow.BinaryTypes.String, missingColumn)
+	if w.numbers = w.columns[:key.numbers]; w.schemas[key] == nil {
+		w.schemas[key] = arrowSchema(l, mayBePartial)
 	}
-	for len(w.columns.numbers) < len(w.numbers) {
-		w.columns.numbers = append(w.columns.numbers, new([8 * arrowBatchRows]byte))
-	}
-	w.schema = arrow.NewSchema(fields, nil)
-	w.framing.out = w.out
-	w.stream = ipc.NewWriterWithPayloadWriter(&w.framing, ipc.WithSchema(w.schema))
-	for i := range w.dictionaries {
-		w.dictionaries[i].index = map[string]int32{}
-	}
+	w.out.data = append(w.out.data, w.schemas[key]...)
 	return w
 }
 
@@ -98,13 +96,13 @@ func (w *arrowWriter) writeColumns(s keys.Series, integers [][]int64, floats [][
 	for from := 0; from < len(integers[0]); {
 		n := min(len(integers[0])-from, arrowBatchRows-w.rows)
 		for i, column := range integers {
-			copy(w.columns.numbers[i][8*w.rows:], arrow.GetBytes(column[from:from+n]))
+			copy(arrow.GetBytes(w.numbers[i][w.rows:]), arrow.GetBytes(column[from:from+n]))
 		}
 		for i, column := range floats {
-			copy(w.columns.numbers[len(integers)+i][8*w.rows:], arrow.GetBytes(column[from:from+n]))
+			copy(arrow.GetBytes(w.numbers[len(integers)+i][w.rows:]), arrow.GetBytes(column[from:from+n]))
 		}
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
-			w.dictionaries[i].extend(w.columns.names[i][:w.rows+n], w.rows, name)
+			w.dictionaries[i].extend(name, n)
 		}
 		from += n
 		if w.rows += n; w.rows == arrowBatchRows {
@@ -123,50 +121,55 @@ func fill[T any](s []T, v T) {
 	}
 }
 
-func (w *arrowWriter) writeBatch() error {
-	rows := w.rows
-	w.rows = 0
-	over := func(kind arrow.DataType, values []byte) *array.Data {
-		return array.NewData(kind, rows, []*memory.Buffer{nil, memory.NewBufferBytes(values)}, nil, 0, 0)
-	}
-	var columns []arrow.Array
+// writeDictionaries leaves out those that the reader has.
+func (w *arrowWriter) writeDictionaries() {
 	for i := range w.dictionaries {
-		d, numbers := &w.dictionaries[i], w.columns.names[i][:rows]
-		if len(d.names) == 1 {
-			// A column's buffers are its validity and then its values.
-			numbers, w.framing.equal = firstNames[:rows], append(w.framing.equal, 2*i+1)
+		if d := &w.dictionaries[i]; !d.known || len(d.names) > 0 && !slices.Equal(d.names, d.sent) {
+			w.batch.begin(len(d.names), false)
+			w.batch.addStrings(d.names)
+			_ = w.batch.writeTo(w.out, i) // the error is kept
+			d.sent, d.known = append(d.sent[:0], d.names...), true
 		}
-		indexes := array.MakeFromData(over(arrowName.IndexType, arrow.GetBytes(numbers)))
-		columns = append(columns, array.NewDictionaryArray(arrowName, indexes, arrowStrings(d.names)))
-		d.names = d.names[:0]
-		clear(d.index)
 	}
-	for i, field := range w.numbers {
-		columns = append(columns, array.MakeFromData(over(field.Type, w.columns.numbers[i][:8*rows])))
-	}
-	if w.schema.NumFields() > len(columns) {
-		columns = append(columns, array.MakeArrayOfNull(memory.DefaultAllocator, arrow.BinaryTypes.String, rows))
-	}
-	return w.stream.Write(array.NewRecordBatch(w.schema, columns, int64(rows)))
 }
 
-func arrowStrings(texts []string) arrow.Array {
-	builder := array.NewStringBuilder(memory.DefaultAllocator)
-	builder.AppendValues(texts, nil)
-	return builder.NewArray()
+func (w *arrowWriter) writeBatch() error {
+	w.writeDictionaries()
+	b := &w.batch
+	b.begin(w.rows, w.format != PlainArrow && w.rows >= minCompressedRows)
+	series := 0
+	for i := range w.dictionaries {
+		series = max(series, len(w.dictionaries[i].runs))
+		b.addIndexes(w.dictionaries[i].runs)
+		w.dictionaries[i].reset()
+	}
+	for i, column := range w.numbers {
+		b.column(false)
+		b.addWords(column, w.format == Arrow && (i > 0 || series > 1)) // the times of one series never repeat
+	}
+	if w.mayBePartial {
+		b.column(true)
+		b.addZeros(w.rows + 1)
+		b.add(b.body)
+	}
+	w.rows = 0
+	return b.writeTo(w.out, notDictionary)
 }
 
 // writeGaps adds one row a gap, null but for the column "missing".
 func (w *arrowWriter) writeGaps(missing []client.Gap) error {
-	builder := array.NewRecordBuilder(memory.DefaultAllocator, w.schema)
-	last := w.schema.NumFields() - 1
-	for _, column := range builder.Fields()[:last] {
-		column.AppendNulls(len(missing))
+	w.writeDictionaries()
+	b, texts := &w.batch, make([]string, len(missing))
+	for i, gap := range missing {
+		texts[i] = describe(gap)
 	}
-	for _, gap := range missing {
-		builder.Field(last).(*array.StringBuilder).Append(describe(gap))
+	b.begin(len(missing), false)
+	for range len(w.dictionaries) + len(w.numbers) {
+		b.column(true)
+		b.addZeros(2 * len(missing)) // enough for a column of either width
 	}
-	return w.stream.Write(builder.NewRecordBatch())
+	b.addStrings(texts)
+	return b.writeTo(w.out, notDictionary)
 }
 
 func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
@@ -176,20 +179,27 @@ func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
 	if err == nil && len(missing) > 0 {
 		err = w.writeGaps(missing)
 	}
-	if err == nil {
-		err = w.stream.Close()
-	}
 	if err != nil {
 		w.Fail(err)
 		return err
 	}
-	spareArrowColumns.Put(w.columns)
+	w.release()
+	w.out.data = append(w.out.data, arrowEnd...)
 	return w.out.close()
 }
 
 // Fail announces a message that never comes. Arrow readers take a stream that
 // merely stops between two batches for a whole one.
 func (w *arrowWriter) Fail(error) {
-	spareArrowColumns.Put(w.columns)
+	w.release()
 	w.out.spoil([]byte(arrowContinuation + "\x00\x10\x00\x00ERROR: this answer is cut short\n"))
+}
+
+func (w *arrowWriter) release() {
+	for i := range w.dictionaries {
+		w.dictionaries[i].reset()
+		w.dictionaries[i].known = false
+	}
+	spareArrowMemory.Put(w.arrowMemory)
+	w.arrowMemory, w.numbers = nil, nil
 }

@@ -35,7 +35,7 @@ func newColumnWriter(out io.Writer, format Format, l layout, mayBePartial bool) 
 	if format == Parquet {
 		return newParquetWriter(out, l, mayBePartial)
 	}
-	return newArrowWriter(out, l, mayBePartial)
+	return newArrowWriter(out, format, l, mayBePartial)
 }
 
 // pointColumns is the Writer of a binary format.

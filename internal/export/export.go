@@ -27,10 +27,14 @@ const (
 	JSON    Format = "json"
 	Arrow   Format = "arrow"
 	Parquet Format = "parquet"
+	// PlainArrow is for readers that lack LZ4.
+	PlainArrow Format = "arrow-plain"
+	// NearArrow is Arrow for a reader on the same machine. It compresses only the names, as numbers cost more to compress than to copy.
+	NearArrow Format = "arrow-near"
 )
 
 // Formats lists them all.
-var Formats = []Format{Table, CSV, JSON, Arrow, Parquet}
+var Formats = []Format{Table, CSV, JSON, Arrow, PlainArrow, Parquet}
 
 // ParseFormat accepts one of the allowed formats.
 func ParseFormat(name string, allowed ...Format) (Format, error) {
@@ -41,7 +45,7 @@ func ParseFormat(name string, allowed ...Format) (Format, error) {
 }
 
 // Binary reports whether the format is unfit for a terminal.
-func (f Format) Binary() bool { return f == Arrow || f == Parquet }
+func (f Format) Binary() bool { return f == Arrow || f == PlainArrow || f == NearArrow || f == Parquet }
 
 // Rows is an answer as it streams in, usually a *client.Rows.
 type Rows interface {
@@ -125,7 +129,7 @@ func NewWriter(out io.Writer, format Format, mayBePartial bool) Writer {
 		return newTextWriter(out, csvSyntax{})
 	case JSON:
 		return newTextWriter(out, jsonSyntax{})
-	case Arrow, Parquet:
+	case Arrow, PlainArrow, NearArrow, Parquet:
 		return &pointColumns{columnWriter: newColumnWriter(out, format, pointLayout, mayBePartial)}
 	}
 	panic("export: unknown format " + format)

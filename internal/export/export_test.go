@@ -15,11 +15,14 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/klauspost/compress/gzip"
 	"github.com/parquet-go/parquet-go"
+	"github.com/pierrec/lz4/v4"
 	"pgregory.net/rapid"
 
 	"meterline/client"
 	"meterline/internal/decimal"
+	"meterline/internal/export/compress"
 	"meterline/internal/keys"
 	"meterline/internal/meters"
 	"meterline/internal/safetext"
@@ -118,6 +121,8 @@ var readers = map[Format]func([]byte) (answer, error){
 	},
 }
 
+func init() { readers[PlainArrow], readers[NearArrow] = readers[Arrow], readers[Arrow] }
+
 // writeAwkward writes odd names and values, then a series of the given length.
 func writeAwkward(t *testing.T, w Writer, length int) (points []point) {
 	write := func(s keys.Series, times []int64, values []float64) {
@@ -172,7 +177,7 @@ func TestArrowSendsSingleNamesOnce(t *testing.T) {
 		} {
 			var out bytes.Buffer
 			var want []point
-			w := NewWriter(&out, Arrow, false)
+			w := NewWriter(&out, PlainArrow, false)
 			for i := range rows {
 				want = append(want, point{names[i/700%2], int64(i), math.Float64bits(float64(-i))})
 				if err := w.Write(want[i].series, []int64{int64(i)}, []float64{float64(-i)}); err != nil {
@@ -286,10 +291,15 @@ func BenchmarkWrite(b *testing.B) {
 		b.Run(channel.String(), func(b *testing.B) { benchmarkWrite(b, channel, meters.SlotsPerHour) })
 	}
 	b.Run("five-minutes", func(b *testing.B) { benchmarkWrite(b, meters.Power, meters.SlotsPerHour/12) })
+	b.Run("nine-days", func(b *testing.B) { benchmarkWrite(b, meters.Power, 9*meters.SlotsPerDay) })
 }
 
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(p []byte) (int, error) { f(p); return len(p), nil }
+
 func benchmarkWrite(b *testing.B, channel meters.Channel, slots meters.Slot) {
-	fleet, err := meters.New(meters.Config{Seed: 1, Meters: 1000})
+	fleet, err := meters.New(meters.Config{Seed: 1, Meters: min(1000, int(2e6/slots))})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -301,25 +311,51 @@ func benchmarkWrite(b *testing.B, channel meters.Channel, slots meters.Slot) {
 		times[i], values[i] = m.Append(nil, nil, channel, start, start+slots)
 		points += len(times[i])
 	}
-	run := func(name string, write func()) {
+	run := func(name string, write func(io.Writer)) {
 		b.Run(name, func(b *testing.B) {
+			var size int
 			for b.Loop() {
-				write()
+				write(writerFunc(func(p []byte) { size += len(p) }))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*points), "ns/point")
+			b.ReportMetric(float64(size)/float64(b.N*points), "B/point")
 		})
 	}
-	for _, format := range Formats {
-		run(string(format), func() {
-			w := NewWriter(io.Discard, format, false)
+	for _, format := range append(Formats, NearArrow) {
+		write := func(out io.Writer) {
+			w := NewWriter(out, format, false)
 			for i := range series {
 				_ = w.Write(series[i], times[i], values[i])
 			}
 			_ = w.Finish(nil)
+		}
+		if run(string(format), write); format == Table || format == Arrow || format == NearArrow || format == Parquet {
+			continue
+		}
+		run(string(format)+"-library-gzip", func(out io.Writer) {
+			zip, _ := gzip.NewWriterLevel(out, gzip.BestSpeed)
+			write(zip)
+			_ = zip.Close()
+		})
+		if format == PlainArrow {
+			run(string(format)+"-library-lz4", func(out io.Writer) {
+				zip := lz4.NewWriter(out)
+				write(zip)
+				_ = zip.Close()
+			})
+			continue
+		}
+		var zipped []byte
+		run(string(format)+"-gzip", func(out io.Writer) {
+			var rows compress.Rows
+			write(writerFunc(func(p []byte) {
+				zipped = rows.Append(zipped[:0], p)
+				_, _ = out.Write(zipped)
+			}))
 		})
 	}
-	run("encoding-csv", func() {
-		w := csv.NewWriter(io.Discard)
+	run("encoding-csv", func(out io.Writer) {
+		w := csv.NewWriter(out)
 		for i, s := range series {
 			for j, at := range times[i] {
 				_ = w.Write([]string{s.Feeder, s.Meter, s.Channel, time.Unix(0, at).UTC().Format(time.RFC3339Nano), strconv.FormatFloat(values[i][j], 'f', -1, 64)})

@@ -63,20 +63,25 @@ func (h *heldRows) Err() error               { return h.err }
 func (h *heldRows) Close()                   {}
 
 // probeText does for the output of write what probe does for points, if a partial answer is allowed.
-func (a *API) probeText(allowed bool, write func(ctx context.Context, out io.Writer, partial bool) (rows int64, err error)) producer {
+func (a *API) probeText(allowed bool, write func(ctx context.Context, out io.Writer, format export.Format, partial bool) (rows int64, err error)) producer {
 	return func(ctx context.Context, out *answer) (int64, error) {
 		if allowed {
 			held := &heldText{lease: out.lease, limit: heldPointBytes * a.limits.heldPoints}
-			rows, err := write(ctx, held, true)
+			rows, err := write(ctx, held, out.format, true)
 			if out.missing, err = export.Gaps(err); err != nil {
 				return 0, err
 			}
 			if !held.dropped {
-				_, err = out.Write(held.text)
-				return rows, err
+				// A reader's time limit is for each piece.
+				for piece := range slices.Chunk(held.text, 512<<10) {
+					if _, err := out.Write(piece); err != nil {
+						return rows, err
+					}
+				}
+				return rows, nil
 			}
 		}
-		return write(ctx, out, len(out.missing) > 0)
+		return write(ctx, out, out.format, len(out.missing) > 0)
 	}
 }
 

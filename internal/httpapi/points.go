@@ -12,7 +12,7 @@ func (a *API) points(rawQuery string, meters []string) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
+	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow)
 	query, err := form.query(meters)
 	return plan{format: format, class: classOf(&query), write: func(ctx context.Context, out *answer) (_ int64, err error) {
 		rows := a.query(ctx, query)
@@ -21,6 +21,6 @@ func (a *API) points(rawQuery string, meters []string) (plan, error) {
 				return 0, err
 			}
 		}
-		return export.Copy(out, format, rows, len(out.missing) > 0)
+		return export.Copy(out, out.format, rows, len(out.missing) > 0)
 	}}, cmp.Or(formatErr, err)
 }

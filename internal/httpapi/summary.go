@@ -22,7 +22,7 @@ func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 	if query.Total || query.ByFeeder || query.Increase {
 		p.memory = totalOverhead
 	}
-	p.write = a.probeText(query.Partial, func(ctx context.Context, out io.Writer, partial bool) (int64, error) {
+	p.write = a.probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool) (int64, error) {
 		query.Partial = partial
 		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(ctx, query))
 	})
@@ -34,7 +34,7 @@ func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, form
 	if err != nil {
 		return q, "", err
 	}
-	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow)
+	format, formatErr := form.format(export.CSV, export.JSON, export.Arrow, export.PlainArrow)
 	points, queryErr := form.query(meters)
 	summary := params.Summary{Every: form.Get("every")}
 	flagErr := form.flags(map[string]*bool{"total": &summary.Total, "by_feeder": &summary.ByFeeder, "increase": &summary.Increase})
@@ -49,7 +49,7 @@ func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, form
 func (a *API) list(level client.Level) planner {
 	return func(rawQuery string, _ []string) (plan, error) {
 		query, format, err := parseList(rawQuery, level)
-		return plan{format: format, class: flow.Scan, write: a.probeText(query.Partial, func(ctx context.Context, out io.Writer, partial bool) (int64, error) {
+		return plan{format: format, class: flow.Scan, write: a.probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool) (int64, error) {
 			query.Partial = partial
 			return export.CopyNames(out, format, level, a.config.Client.List(ctx, query))
 		})}, err

@@ -21,6 +21,8 @@ import (
 
 // HTTP sends requests to a store's nodes in turn. As a Writer it sends line protocol.
 type HTTP struct {
+	// gzip asks for zipped answers, and leaves them so.
+	gzip          bool
 	addrs         []string
 	scheme, token string
 	client        *http.Client
@@ -72,6 +74,9 @@ func (h *HTTP) send(ctx context.Context, addr, path string, body []byte) (io.Rea
 	}
 	if h.token != "" {
 		request.Header.Set("Authorization", "Token "+h.token)
+	}
+	if h.gzip {
+		request.Header.Set("Accept-Encoding", "gzip")
 	}
 	response, err := h.client.Do(request)
 	if err != nil {

@@ -50,8 +50,11 @@ func (c Client) Ways(gateways *HTTP) []Way {
 		}
 		return points, rows.Err()
 	}}}
-	for _, format := range []string{"arrow", "csv", "json"} {
-		ways = append(ways, gateways.way(format, func(q workload.Query) string { return "/v1/points?format=" + format + "&" + selection(q) }))
+	for _, format := range []string{"arrow", "arrow-plain", "csv", "json"} {
+		path := func(q workload.Query) string { return "/v1/points?format=" + format + "&" + selection(q) }
+		if ways = append(ways, gateways.way(format, path)); format == "csv" || format == "json" {
+			ways = append(ways, gateways.zipped().way(format+"-gzip", path))
+		}
 	}
 	return append(ways,
 		Way{"summary", func(ctx context.Context, q workload.Query) (rows int64, _ error) {
@@ -70,14 +73,15 @@ func (c Client) Ways(gateways *HTTP) []Way {
 func (v Victoria) Ways() []Way {
 	seconds := func(s meters.Slot) int64 { return s.Start() / int64(time.Second) }
 	match := func(q workload.Query) string { return fmt.Sprintf(`{%s="%d"}`, subject(q), q.ID) }
-	export := func(name, path string) Way {
-		return v.HTTP.way(name, func(q workload.Query) string {
+	export := func(h *HTTP, name, path string) Way {
+		return h.way(name, func(q workload.Query) string {
 			return fmt.Sprintf("%smatch[]=%s&start=%d&end=%d", path, url.QueryEscape(match(q)), seconds(q.From), seconds(q.To))
 		})
 	}
+	const csv, json = "/api/v1/export/csv?format=feeder,meter,__name__,__timestamp__:rfc3339,__value__&", "/api/v1/export?"
 	return []Way{
-		export("csv", "/api/v1/export/csv?format=feeder,meter,__name__,__timestamp__:rfc3339,__value__&"),
-		export("json", "/api/v1/export?"),
+		export(v.HTTP, "csv", csv), export(v.HTTP.zipped(), "csv-gzip", csv),
+		export(v.HTTP, "json", json), export(v.HTTP.zipped(), "json-gzip", json),
 		v.HTTP.way("summary", func(q workload.Query) string {
 			step := int64(bucket(q).Seconds())
 			means := fmt.Sprintf("avg_over_time(%s[%ds])", match(q), step)
@@ -87,6 +91,10 @@ func (v Victoria) Ways() []Way {
 			return fmt.Sprintf("/api/v1/query_range?query=%s&start=%d&end=%d&step=%d", url.QueryEscape(means), seconds(q.From)+step, seconds(q.To), step)
 		}),
 	}
+}
+
+func (h *HTTP) zipped() *HTTP {
+	return &HTTP{gzip: true, addrs: h.addrs, scheme: h.scheme, token: h.token, client: h.client}
 }
 
 func (h *HTTP) way(name string, path func(workload.Query) string) Way {
