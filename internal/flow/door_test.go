@@ -10,7 +10,7 @@ func TestALineIsCrowdedOnlyIfLongOldAndMoving(t *testing.T) {
 	now := time.Second
 	enter := func(count int) {
 		for range count {
-			w.Enter(now, &Ticket{Deadline: time.Minute, Fate: new(Fate), Wake: func() {}})
+			w.Enter(now, &Ticket{Deadline: time.Minute, Wake: func() {}})
 		}
 	}
 	if enter(firstWidth + Few); w.Crowded(now + Late) {

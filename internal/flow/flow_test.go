@@ -102,7 +102,7 @@ type trip struct {
 
 func (l *link) begin() {
 	trip := &trip{began: l.now}
-	trip.Ticket = Ticket{Deadline: l.now + 3*time.Second, Fate: new(Fate), Wake: func() {
+	trip.Ticket = Ticket{Deadline: l.now + 3*time.Second, Wake: func() {
 		trip.sent, l.out = l.now, append(l.out, trip)
 	}}
 	if l.all = append(l.all, trip); !l.Enter(l.now, &trip.Ticket) {

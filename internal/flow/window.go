@@ -30,31 +30,23 @@ type Window struct {
 type Ticket struct {
 	// Deadline is when its holder gives up.
 	Deadline time.Duration
-	// Fate belongs to the operation, and is shared by all its tickets.
-	Fate *Fate
+	// Begun marks the later calls of an operation. They have more room in the express line, so that it is served whole.
+	Begun bool
 	// Wake is called when a ticket that had to wait is granted.
 	Wake func()
 
 	// since is when it joined its list.
-	since      time.Duration
-	granted    bool
-	list       *list
-	prev, next *Ticket
+	since               time.Duration
+	granted, passedOver bool
+	list                *list
+	prev, next          *Ticket
 }
-
-// Fate is how an operation fared at the first overloaded Window that it met. The others
-// follow that, so that little is spent on operations which will not be served whole.
-type Fate uint8
-
-// The fates.
-const (
-	Undecided Fate = iota
-	Favoured
-	PassedOver
-)
 
 // Granted reports whether the ticket has had its place.
 func (t *Ticket) Granted() bool { return t.granted }
+
+// PassedOver reports whether it found the window overloaded, and the express line full.
+func (t *Ticket) PassedOver() bool { return t.passedOver }
 
 // Enter gives the ticket a place, or puts it in line, and then it must Leave.
 // If its turn would come after its deadline, Enter does neither and reports false.
@@ -81,14 +73,13 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 		w.place(now, t)
 	case w.line.size == 0 || now >= w.oldUntil:
 		w.line.push(t)
-	case *t.Fate == Undecided && w.express.size < int(w.width), *t.Fate == Favoured && w.express.size < 2*int(w.width):
-		*t.Fate = Favoured
+	case w.express.size < int(w.width), t.Begun && w.express.size < 2*int(w.width):
 		w.express.push(t)
 	case hopeless:
-		*t.Fate, w.oldUntil = PassedOver, now+Memory
+		t.passedOver, w.oldUntil = true, now+Memory
 		return false
 	default:
-		*t.Fate = PassedOver
+		t.passedOver = true
 		w.line.push(t)
 	}
 	return true
@@ -129,9 +120,7 @@ func (w *Window) Advance(now time.Duration) {
 		}
 		// One that is nearly out of time would only waste its place, so it waits for its end.
 		if t.list.remove(t); t.Deadline-now > min(Late, (t.Deadline-t.since)/3) {
-			if w.place(now, t); *t.Fate == PassedOver {
-				*t.Fate = Favoured
-			}
+			w.place(now, t)
 			t.Wake()
 		}
 	}

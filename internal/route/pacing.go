@@ -34,7 +34,8 @@ type entrance struct {
 	// gate is nil once the operation has passed it.
 	gate   *flow.Window
 	ticket flow.Ticket
-	fate   flow.Fate
+	// passedOver means that one of its calls was, and that the gate has been told.
+	passedOver bool
 	// unheard counts its calls that have had no answer.
 	unheard int
 	// delay is the longest that any of them has been held up, in line or on its way.
@@ -69,7 +70,7 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refuse
 		return true, false
 	}
 	if in.gate == nil {
-		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Fate: new(flow.Fate), Wake: e.net.Wake}
+		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Wake: e.net.Wake}
 		refused = !gate.Enter(e.now, &in.ticket)
 	}
 	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
@@ -93,12 +94,9 @@ func (e *env) enter(call *Call) bool {
 	r.mu.Lock()
 	defer r.unlock(e.now)
 	call.node = r.health.node(call.Addr)
-	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Fate: &e.entrance.fate, Wake: func() { r.granted = append(r.granted, call) }}
+	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.delay > 0, Wake: func() { r.granted = append(r.granted, call) }}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
 		call.node.scans++
-	}
-	if e.trace.Points > 0 {
-		e.entrance.fate = flow.Favoured // what it has cost must not be thrown away
 	}
 	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
 		r.budget.Earn()
@@ -110,8 +108,8 @@ func (e *env) enter(call *Call) bool {
 		call.sentAt = e.now
 	}
 	// It may never be answered, and the gate must hear of that now.
-	if in := &e.entrance; in.fate == flow.PassedOver && in.gate != nil && in.delay < flow.Memory {
-		in.delay = flow.Memory
+	if in := &e.entrance; call.ticket.PassedOver() && in.gate != nil && !in.passedOver {
+		in.passedOver = true
 		in.gate.Late(e.now, in.admittedAt, false)
 	}
 	return call.ticket.Granted()
@@ -168,7 +166,7 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
-	if in.unheard--; in.unheard == 0 && in.delay > 0 && in.gate != nil && in.fate != flow.PassedOver {
+	if in.unheard--; in.unheard == 0 && in.delay > 0 && in.gate != nil && !in.passedOver {
 		in.gate.Answered(now, in.admittedAt, in.delay, false)
 		in.gate.Leave(now, &in.ticket)
 		in.gate = nil
