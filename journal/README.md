@@ -30,6 +30,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [Scattered writes](scattered-writes.md) | Ending their collapse; bundles and a slower wave, against merged batches and relays |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
+| | [One flow control](flow-control.md), [sessions](sessions.md) | Where does the excess wait, and in what order? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
 | | [What the code assumes](what-the-code-assumes.md) | Of Raft, the file system and collectors; and how is a newer format refused? |

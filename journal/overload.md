@@ -1,5 +1,7 @@
 # Overload
 
+These limiters were replaced by [one flow control](flow-control.md).
+
 ## How we knew
 
 Every queue had a bound, and we took that for protection. Then five one-thread nodes that could serve about 6,000 `daily` queries a

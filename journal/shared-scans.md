@@ -1,5 +1,7 @@
 # Small scans share a connection
 
+All calls now share [sessions](sessions.md), which grew out of this.
+
 ## The problem
 
 A meter's hour cost 1.4 to 2.2 times the server CPU of one-node VictoriaMetrics. It is two scans, and each had a connection and a

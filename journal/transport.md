@@ -1,5 +1,7 @@
 # Transport: our own frames, and a connection for each call
 
+A connection for each call later gave way to [sessions](sessions.md).
+
 ## The problem
 
 A one-hour meter query is two calls and has 60 µs of server CPU in all. A 90-day
