@@ -41,7 +41,8 @@ A wrong guess: that the other keepers need only fill their holes from the salvag
 
 `forget` used to walk the ranges in key order, with a search for each: 11 to over 60 s with 400 ranges after a blackout, under load.
 It now asks every node once. Each reply names the node's partners and its neighbours in the tree of machines, so the client reaches all of them in
-a few round trips, 512 at a time, and no range has to be up. With 3,000 mock nodes on loopback, 70,000 ranges and 60 silent nodes it took 3.0 s, of which 2 are the wait for those. The same roster lists and lifts the marks. Orders still name seats and not nodes,
+a few round trips, 512 at a time, and no range has to be up. On nine processes with 467 ranges, under light writes, `forget --missing` for two took 59 ms, and every range answered after 6.7 s (one run, three busy cores).
+With 3,000 mock nodes on loopback, 70,000 ranges and 60 silent nodes it took 3.0 s, of which 2 are the wait for those. The same roster lists and lifts the marks. Orders still name seats and not nodes,
 so a late one cannot strike a later seat of the same machine.
 
 ## Still open

@@ -107,6 +107,7 @@ func (c *cluster) requireLossMarked(f *fleet) {
 		{"query", "--meter", "0"},
 		{"query", "--feeder", "0", "--every", "1h"},
 		{"query", "--feeder", "0..1", "--every", "1h", "--total"},
+		{"query", "--feeder", "0", "--latest"},
 		{"list", "meters"},
 	} {
 		check(t, c.command(args...).is(1, "a loss was accepted", "meterline loss resent"))

@@ -65,8 +65,8 @@ func TestASplitCommittedOnHearsayStartsItsRightHalf(t *testing.T) {
 func TestASplitInARecoveredLogStartsItsRightHalf(t *testing.T) {
 	script(t, func(w *world) {
 		r := w.settled(pointsRange)
-		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == r.leader && len(e.Seats) > 0 }
 		w.insist(pointsRange, "a split", (*target).split)
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool { return to == r.leader && len(e.Seats) > 0 }
 		w.runFor(200 * time.Millisecond)
 		w.blackout()
 		w.withholdAll(replica.KindRaft)
