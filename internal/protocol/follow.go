@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Era Bookmark FollowRequest FollowAsk FollowReply FollowResult
-//msgp:limit arrays:1024
+//msgp:limit arrays:4194304
 
 // MaxFollowAsks bounds a FollowRequest.
 const MaxFollowAsks = 1024
@@ -28,7 +28,7 @@ type Bookmark struct {
 
 // FollowRequest asks for what has been written since a client took its copies. Each ask gets a read check.
 type FollowRequest struct {
-	Asks []FollowAsk
+	Asks []FollowAsk `msg:",limit=1024"`
 }
 
 // FollowAsk is for the points in Span, which the range must cover, at times from From on.
@@ -45,7 +45,7 @@ type FollowAsk struct {
 
 // FollowReply has a result for each ask.
 type FollowReply struct {
-	Results []FollowResult
+	Results []FollowResult `msg:",limit=1024"`
 }
 
 // FollowResult brings a copy up to date, unless Fault or Stale is set.

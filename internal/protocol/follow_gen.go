@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zc0dbb277limitArrays = 1024
+	zc0dbb277limitArrays = 4194304
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -243,7 +243,7 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Results")
 		return
 	}
-	if zb0002 > zc0dbb277limitArrays {
+	if zb0002 > 1024 {
 		err = msgp.ErrLimitExceeded
 		return
 	}
@@ -306,7 +306,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Asks")
 		return
 	}
-	if zb0002 > zc0dbb277limitArrays {
+	if zb0002 > 1024 {
 		err = msgp.ErrLimitExceeded
 		return
 	}

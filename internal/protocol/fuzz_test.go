@@ -25,6 +25,7 @@ func samples() []message {
 		&ScanRequest{Digest: &digest.Spec{}}, &CopyRequest{}, &ScanFrame{Route: &routes[0]},
 		&InitRequest{}, &StatusReply{Status: Status{Problems: []string{"a"}}}, &LeaveReply{},
 		&ForgetRequest{Seats: make([]ForgottenSeat, 1)}, &InspectRequest{}, &InspectReply{Near: routes},
+		&FollowRequest{Asks: make([]FollowAsk, 1)}, &FollowReply{Results: []FollowResult{{Fault: fault, Points: make([]byte, 2000)}}},
 	}
 }
 

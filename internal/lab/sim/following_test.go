@@ -78,6 +78,27 @@ func TestACopyFollowsBothHalvesOfItsFeeder(t *testing.T) {
 	})
 }
 
+func TestALargeWriteReachesACopyWithNoScan(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes = 0 }, func(w *world) {
+		v := w.quietWatcher()
+		var points []point
+		for range 300 {
+			points = append(points, w.spread()...)
+		}
+		for i := range points {
+			points[i].Channel = strconv.Itoa(i) // so that they take several kilobytes for each feeder
+		}
+		w.complain(w.write(w.clients[0], points))
+		before := v.follower.Stats()
+		v.ask(feederRequest(0), func(err error) {
+			if after := v.follower.Stats(); err != nil || after.Answers == before.Answers || after.Fills > before.Fills {
+				w.failf("the copy did not answer: %+v, then %+v; error %v", before, after, err)
+			}
+		})
+		w.until("the query ends", func() bool { return v.asking == 0 })
+	})
+}
+
 func TestAQueryNeverUsesACheckThatWasSentBeforeItBegan(t *testing.T) {
 	script(t, func(w *world) {
 		v := w.quietWatcher()
