@@ -85,6 +85,7 @@ func addLoadFlags(cmd *cobra.Command, load *record.Config) {
 	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "draws the calls and the faults; timing still varies")
 	cmd.Flags().IntVar(&load.WritesPerSecond, "writes", 200, "write calls a second, of about 35 points each")
 	cmd.Flags().IntVar(&load.ReadsPerSecond, "reads", 400, "queries a second")
+	cmd.Flags().BoolVar(&load.Erase, "erase", false, "also delete points, and turn a retention on and off")
 }
 
 func recordCommand() *cobra.Command {
@@ -156,6 +157,9 @@ func showCommand() *cobra.Command {
 			matches := func(c history.Call, runs []history.Run) bool {
 				return (len(ids) == 0 || slices.Contains(ids, c.ID)) && (!failed || c.Error != "" && !c.Hasty) &&
 					(meter == "" || slices.ContainsFunc(runs, func(r history.Run) bool { return r.Meter == meter }))
+			}
+			for _, e := range h.Erasures {
+				show(matches(e.Call, nil), e.Start, e.End, e)
 			}
 			err = errors.Join(
 				h.Writes(func(w *history.Write) { show(matches(w.Call, w.Runs), w.Start, w.End, w) }),

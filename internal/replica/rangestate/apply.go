@@ -59,7 +59,7 @@ func (s *State) Judge(w *Write) Verdict {
 		return Outside
 	}
 	verdict := s.Retries.Judge(w)
-	if verdict == Saved && w.Since < s.Erased.Deleted {
+	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
 		return Outdated
 	}
 	if verdict == Saved && w.Checked != 0 && !s.Whereabouts.Accepts(w.Checked) {

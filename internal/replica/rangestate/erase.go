@@ -43,7 +43,16 @@ func (s *State) delete(c *Change) bool {
 		return false
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
+	s.restartProof()
 	return true
+}
+
+// restartProof is for when points go. A proof lists the stored meters, and would miss one
+// that a write, checked before this, is about to bring back.
+func (s *State) restartProof() {
+	if !s.Whereabouts.Unproven(s.Descriptor.Span).Empty() {
+		s.Whereabouts = s.Whereabouts.Doubting(s.Stamp())
+	}
 }
 
 func (s *State) retain(next Retention) bool {
@@ -55,5 +64,6 @@ func (s *State) retain(next Retention) bool {
 		e.Deleted = max(e.Deleted, e.Expired)
 	}
 	e.Retention, e.Expired, s.Checkpoint = next, s.Applied.Index, s.Applied.Index
+	s.restartProof()
 	return true
 }

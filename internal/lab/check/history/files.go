@@ -16,13 +16,14 @@ import (
 )
 
 const (
-	version = 1
+	version = 2
 
 	// The manifest is written last, so that a record with calls missing cannot be opened.
 	manifestFile = "manifest.json"
 	writesFile   = "writes.gob.zst"
 	readsFile    = "reads.gob.zst"
 	layoutsFile  = "layouts.gob.zst"
+	erasuresFile = "erasures.gob.zst"
 	// FaultsFile holds one Fault a line in JSON, so that any fault driver can write it.
 	FaultsFile = "faults.jsonl"
 )
@@ -34,10 +35,11 @@ type manifest struct {
 
 // Writer makes a record in a folder. It is safe for concurrent use, and reports errors at Close.
 type Writer struct {
-	Writes  Stream[Write]
-	Reads   Stream[Read]
-	Layouts Stream[Layout]
-	Faults  Stream[Fault]
+	Writes   Stream[Write]
+	Reads    Stream[Read]
+	Layouts  Stream[Layout]
+	Faults   Stream[Fault]
+	Erasures Stream[Erasure]
 
 	dir   string
 	epoch time.Time
@@ -51,7 +53,7 @@ func Create(dir string) (*Writer, error) {
 	w := &Writer{dir: dir, epoch: time.Now()}
 	err := errors.Join(
 		w.Writes.create(dir, writesFile), w.Reads.create(dir, readsFile),
-		w.Layouts.create(dir, layoutsFile), w.Faults.create(dir, FaultsFile))
+		w.Layouts.create(dir, layoutsFile), w.Faults.create(dir, FaultsFile), w.Erasures.create(dir, erasuresFile))
 	return w, err
 }
 
@@ -63,7 +65,7 @@ func (w *Writer) Now() time.Time { return w.epoch.Add(w.Elapsed()) }
 
 // Close finishes the record. Every call must have been added.
 func (w *Writer) Close() error {
-	if err := errors.Join(w.Writes.close(), w.Reads.close(), w.Layouts.close(), w.Faults.close()); err != nil {
+	if err := errors.Join(w.Writes.close(), w.Reads.close(), w.Layouts.close(), w.Faults.close(), w.Erasures.close()); err != nil {
 		return err
 	}
 	text, err := json.Marshal(manifest{Version: version, Epoch: w.epoch})
@@ -138,6 +140,7 @@ func Open(dir string) (*History, error) {
 	faults.DisallowUnknownFields()
 	return h, errors.Join(
 		decodeAll(FaultsFile, faults.Decode, func(f *Fault) { h.Faults = append(h.Faults, *f) }),
+		unpack(dir, erasuresFile, func(e *Erasure) { h.Erasures = append(h.Erasures, *e) }),
 		unpack(dir, layoutsFile, func(l *Layout) { h.Layouts = append(h.Layouts, *l) }))
 }
 

@@ -63,6 +63,16 @@ func (c Call) String() string {
 type Write struct {
 	Call
 	Runs []Run
+	// TooOld means that the store named some of its points as older than the retention.
+	TooOld bool
+}
+
+// Erasure is one delete of what Query selects, or else one setting of the retention to Period, of which zero is off.
+type Erasure struct {
+	Call
+	Query         Query
+	SetsRetention bool
+	Period        time.Duration
 }
 
 // Query selects From <= time < To, of some meters, of a span of feeders, or of both at once.
@@ -135,9 +145,10 @@ type Fault struct {
 // History is a whole record. Calls come in any order, and can be gone through more than once.
 type History struct {
 	// Epoch is the wall time at which the calls' clock read zero.
-	Epoch   time.Time
-	Faults  []Fault
-	Layouts []Layout
-	Writes  func(each func(*Write)) error
-	Reads   func(each func(*Read)) error
+	Epoch    time.Time
+	Faults   []Fault
+	Layouts  []Layout
+	Erasures []Erasure
+	Writes   func(each func(*Write)) error
+	Reads    func(each func(*Read)) error
 }

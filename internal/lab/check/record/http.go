@@ -78,8 +78,8 @@ func (h *web) write(ctx context.Context, w *history.Write) error {
 	}
 	// HTTP never says that nothing was saved.
 	w.Outcome = history.Unknown
-	status, _, err := h.do(ctx, http.MethodPost, w.Gateway, "/api/v2/write?precision=ns", lines)
-	if status/100 == 2 {
+	status, reply, err := h.do(ctx, http.MethodPost, w.Gateway, "/api/v2/write?precision=ns", lines)
+	if w.TooOld = status == http.StatusBadRequest && bytes.Contains(reply, []byte("older than the retention")); status/100 == 2 {
 		w.Outcome = history.Acknowledged
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 type caller interface {
 	write(ctx context.Context, w *history.Write) error
 	read(ctx context.Context, r *history.Read) error
+	delete(ctx context.Context, e *history.Erasure) error
 }
 
 // native calls through the Go client.
@@ -32,12 +33,9 @@ func (n native) write(ctx context.Context, w *history.Write) error {
 		}
 	}
 	err := n.client.Write(ctx, points)
-	switch {
-	case err == nil:
-		w.Outcome = history.Acknowledged
-	case errors.Is(err, client.ErrRefused):
-		w.Outcome = history.Refused
-	default:
+	_, w.TooOld = errors.AsType[*client.ExpiredError](err)
+	// An earlier attempt may have saved the points just before they expired.
+	if w.Outcome = outcomeOf(err); w.TooOld {
 		w.Outcome = history.Unknown
 	}
 	return err

@@ -40,6 +40,8 @@ type Config struct {
 	Credentials                     string
 	Seed                            uint64
 	WritesPerSecond, ReadsPerSecond int
+	// Erase adds deletes, and a retention that comes and goes. That reaches all the cluster's points.
+	Erase bool
 }
 
 // Recorder makes calls and adds them to a record.
@@ -59,6 +61,9 @@ type Recorder struct {
 func New(config Config, out *history.Writer) (*Recorder, error) {
 	if config.WritesPerSecond <= 0 || config.ReadsPerSecond <= 0 || len(config.Addrs) == 0 {
 		return nil, errors.New("a recording needs addresses, and positive rates of writes and reads")
+	}
+	if config.Erase && config.Prefix != "" {
+		return nil, errors.New("a retention would reach the other data of a shared cluster")
 	}
 	r := &Recorder{config: config, out: out, workload: newWorkload(config.Seed, config.Prefix)}
 	r.SetNodes(config.Addrs)
@@ -116,6 +121,10 @@ func (r *Recorder) Load(ctx context.Context) {
 	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0, nil) })
 	each(writes/4, func(now time.Duration) { r.write(r.workload.liveWrite(now), nil) })
 	each(max(reads/3, leastFollowed), func(now time.Duration) { r.read(r.workload.liveQuery(now), 0, r.follower()) })
+	if r.config.Erase {
+		each(deletesPerSecond, r.delete)
+		loops.Go(func() { r.toggleRetention(ctx) })
+	}
 	loops.Go(func() { r.watchLayout(ctx) })
 	loops.Wait()
 }

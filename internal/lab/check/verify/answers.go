@@ -53,6 +53,8 @@ func (c *checker) checkRun(r *history.Read, run history.Run) {
 			c.report.violate(Invented, r.ID, "read %s returned %s = %v, which nobody had written", r.Call, describe(run.Series, t), run.Values[i])
 		case source.Outcome == history.Refused:
 			c.report.violate(RefusedSeen, r.ID, "read %s returned %s from write %s: %s", r.Call, describe(run.Series, t), source, source.Error)
+		case keys[0].removals != nil:
+			c.checkErased(r, s, &keys[0], bits)
 		default:
 			keys[0].oweAfter(&r.Call)
 			keys[0].sight(r, register{true, bits})
@@ -130,7 +132,7 @@ func (c *checker) checkCompleteness(r *history.Read) {
 }
 
 func (c *checker) checkAbsence(r *history.Read, s *series, k *key) {
-	if r.Start <= k.due {
+	if !k.owedTo(r.Call) {
 		k.sight(r, register{})
 		return
 	}

@@ -46,6 +46,7 @@ type key struct {
 	audited bool
 	// sightings is kept only for keys that were written with different values.
 	sightings *[]sighting
+	removals  []*removal
 }
 
 // sighting is what one read said of one key.

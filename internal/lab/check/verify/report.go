@@ -34,6 +34,8 @@ type Report struct {
 	LargeAnswers int
 	// FollowedFeeders and FollowedMeters count the answers that Go clients gave from their copies.
 	FollowedFeeders, FollowedMeters int
+	// Erasures counts the acknowledged deletes and settings of the retention, and TooOld the writes that it refused.
+	Erasures, TooOld int
 
 	// mu guards the violations and the counts of summaries, which several cores add to.
 	mu      sync.Mutex
@@ -162,6 +164,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "followed  %d answers for feeders and %d for meters came from Go clients' copies\n", r.FollowedFeeders, r.FollowedMeters)
 	fmt.Fprintf(&b, "summaries %d, of %d buckets; %d of those had one right answer\n", r.Summaries, r.Buckets, r.ExactBuckets)
 	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
+	if r.Erasures > 0 {
+		fmt.Fprintf(&b, "erased    %d deletes and settings of the retention; %d writes were too old\n", r.Erasures, r.TooOld)
+	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
 		fmt.Fprintf(&b, "VIOLATED  %s, %d times\n", rule, r.Violations[rule].Count)
 		for _, example := range r.Violations[rule].Examples {

@@ -76,7 +76,7 @@ func describeBucket(keys []key, read history.Call) bucket {
 			b.firsts = append(b.firsts, values...)
 		}
 		b.min.low, b.max.high = min(b.min.low, low), max(b.max.high, high)
-		if keys[i].due < read.Start {
+		if keys[i].owedTo(read) {
 			b.due, b.lasts = b.due+1, b.lasts[:0]
 			b.min.high, b.max.low = min(b.min.high, high), max(b.max.low, low)
 		} else {
@@ -97,7 +97,7 @@ func (b *bucket) allows(row history.Summary) bool {
 }
 
 // appendVisible appends the values that a read may find: those that had been sent
-// by its end, and that no acknowledged write had surely replaced by its start.
+// by its end, and that no acknowledged write had surely replaced by its start, nor an admin removed.
 func (k *key) appendVisible(values []float64, read history.Call) []float64 {
 	replacedBefore := time.Duration(math.MinInt64)
 	for _, v := range k.versions {
@@ -107,7 +107,7 @@ func (k *key) appendVisible(values []float64, read history.Call) []float64 {
 	}
 	for _, v := range k.versions {
 		live := v.write.Outcome == history.Unknown || v.write.Outcome == history.Acknowledged && v.write.End >= replacedBefore
-		if live && v.write.Start <= read.End {
+		if live && v.write.Start <= read.End && k.removedBefore(v, read) == nil {
 			values = append(values, math.Float64frombits(v.bits))
 		}
 	}

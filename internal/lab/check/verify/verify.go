@@ -32,6 +32,8 @@ const (
 	Stale        Rule = "stale"         // a corrected key is not linearizable
 	WrongSummary Rule = "wrong-summary" // no set of points that the answer could have seen has that summary
 	Garbled      Rule = "garbled"       // an HTTP answer ended as a whole one does, and could not be read
+	Resurrected  Rule = "resurrected"   // an answer has a value that an acknowledged delete or retention had removed
+	ExpiredEarly Rule = "expired-early" // a write was refused for an age that no retention reached
 	MinorityAck  Rule = "minority-ack"  // a write was acknowledged where no majority could be reached
 	NoService    Rule = "no-service"    // a call failed though its ranges had at most two seats down
 	Unhealthy    Rule = "unhealthy"     // a node died by itself, or the cluster did not heal
@@ -50,6 +52,8 @@ type checker struct {
 	report   *Report
 	timeline *timeline
 	model    *model
+	expiries []*removal
+	tooOld   []oldWrite
 }
 
 // Check returns the verdict on a history, and lists each violation as it is found.
@@ -66,6 +70,8 @@ func Check(h *history.History, listing io.Writer) (*Report, error) {
 		return nil, err
 	}
 	c.model.index()
+	c.addErasures(h)
+	c.checkAges()
 	if err := eachRead(h, c.checkCall, c.checkContents); err != nil {
 		return nil, err
 	}
@@ -108,8 +114,10 @@ func eachRead(h *history.History, inTurn, atOnce func(*history.Read)) error {
 func (c *checker) checkWrite(w *history.Write) {
 	c.model.add(w)
 	c.report.Writes.count(w.Call, w.Runs)
-	c.checkService(&c.report.Writes, w.Call, w.Outcome == history.Acknowledged, func() []interval { return c.writeNeeds(w) })
-	c.checkMinority(w)
+	c.checkService(&c.report.Writes, w.Call, w.Outcome == history.Acknowledged || w.TooOld, func() []interval { return c.writeNeeds(w) })
+	if c.checkMinority(w); w.TooOld {
+		c.noteTooOld(w)
+	}
 }
 
 // checkEvidence fails a record that would pass only because it shows nothing.

@@ -38,6 +38,14 @@ func (s *story) read(start, end float64, q history.Query, runs ...history.Run) *
 	return r
 }
 
+func (s *story) erase(start, end float64, outcome history.Outcome, q history.Query) {
+	s.Erasures = append(s.Erasures, history.Erasure{Call: s.call(start, end, outcome), Query: q})
+}
+
+func (s *story) retain(at float64, period time.Duration) {
+	s.Erasures = append(s.Erasures, history.Erasure{Call: s.call(at, at+1, ack), SetsRetention: true, Period: period})
+}
+
 func (s *story) fault(start, end float64, down []string, sides ...[]string) {
 	from, until := s.Epoch.Add(seconds(start)), s.Epoch.Add(seconds(end))
 	s.Faults = append(s.Faults, history.Fault{Kind: "test", Down: down, Sides: sides, Start: from, From: from, Until: until, End: until})
@@ -142,6 +150,24 @@ func TestDoctoredHistories(t *testing.T) {
 		doctor func(*story)
 	}{
 		{"sound", "", func(*story) {}},
+
+		{"deleted", "", func(s *story) {
+			s.erase(30, 31, ack, byMeter("1"))
+			s.read(32, 33, byMeter("1"))
+			s.reads[5].Runs = s.reads[5].Runs[2:]
+		}},
+		{"deleted point is back", Resurrected, func(s *story) { s.erase(30, 31, ack, byMeter("1")) }},
+		{"abandoned write crosses a delete", Resurrected, func(s *story) { s.erase(5.2, 5.5, ack, byMeter("3")) }},
+		{"failed delete lands late, or never", "", func(s *story) { s.erase(0, 0.5, history.Unknown, byMeter("1")); s.read(950, 951, byMeter("1"), late) }},
+		{"refused delete lands", Missing, func(s *story) { s.erase(910, 911, history.Refused, byMeter("1")); s.read(950, 951, byMeter("1")) }},
+		{"delete takes a later write", Missing, func(s *story) { s.erase(0, 0.5, ack, byMeter("1")); s.read(950, 951, byMeter("1")) }},
+		{"delete takes a neighbour", Missing, func(s *story) { s.erase(910, 911, ack, byMeter("1")); s.read(950, 951, byMeter("2")) }},
+		{"deleted point is summarized", WrongSummary, func(s *story) { s.erase(910, 911, ack, byMeter("1")); summary(s, 950, early, late) }},
+		{"erased key goes back", Stale, func(s *story) { s.erase(990, 991, ack, byMeter("6")); s.read(950, 951, byMeter("6"), wrong) }},
+		{"expired", "", func(s *story) { s.retain(910, time.Hour); s.read(950, 951, byMeter("1")) }},
+		{"expired point is back", Resurrected, func(s *story) { s.retain(910, time.Hour); s.read(950, 951, byMeter("1"), late) }},
+		{"expired too soon", Missing, func(s *story) { s.retain(910, 2e9*time.Second); s.retain(920, 0); s.read(950, 951, byMeter("1")) }},
+		{"refused for its age too soon", ExpiredEarly, func(s *story) { s.write(30, 31, history.Unknown, early).TooOld = true }},
 
 		{"last point lost", Missing, func(s *story) { s.read(30, 31, byMeter("1"), early) }},
 		{"range skipped", Missing, func(s *story) { s.read(30, 31, byFeeder("9", "10"), neighbour, doubtful) }},
