@@ -18,10 +18,14 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
 )
 
-// customer is a meter that has been on two of a fleet's feeders, and whose values can be looked for on a disk.
-// Its feeders sort among the fleet's, so it shares their files.
+// customer is a meter that has been on two feeders, and whose values can be looked for on a disk.
+// Its feeders sort just after a fleet's, so it shares their last range.
 type customer struct {
 	c    *cluster
 	name string
@@ -31,7 +35,6 @@ type customer struct {
 const customerSlots = 400
 
 func (u customer) point(slot int64) client.Point {
-	// The fleet's checks know only their own meters, and take in feeders of one digit.
 	return client.Point{Feeder: "1" + strconv.Itoa(int(slot%2)), Meter: u.name, Channel: "kw", Time: slotTime(slot), Value: reading(u.seed, slot)}
 }
 
@@ -202,6 +205,79 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 	c.awaitHealthy()
 	check(t, u.has(c.db))
 	eventually(t, "the purge", func() error { return n.get("/v1/purge").is(http.StatusOK, "[]") })
+}
+
+// The calls are those that a client or a gateway sends, and come again as a delayed copy would, after a blackout.
+func TestDelayedCallsDoNotCrossADelete(t *testing.T) {
+	c := startCluster(t, setup{})
+	u := customer{c, "u", 1000}
+	u.write(0, 4)
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	points := keys.Space(keys.SpacePoints)
+	var located protocol.LocateReply
+	check(t, pool.Ask(t.Context(), c.nodes[0].addr, protocol.MethodLocate, &protocol.LocateRequest{Key: points.Start}, &located))
+	route := located.Routes[0]
+	writeOf := func(writer uint64, slot int64) *protocol.WriteRequest {
+		var b batch.Builder
+		p := u.point(slot)
+		b.Add(keys.AppendSeries(nil, p.Feeder, p.Meter, p.Channel), p.Time, p.Value)
+		encoded, _ := b.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+		return &protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{{Range: route.ID, End: route.Span.End, Since: 1, Batch: encoded}}}
+	}
+	saved, abandoned := writeOf(1, 10), writeOf(2, 11)
+	remove := &protocol.EraseRequest{Range: route.ID, Since: 1, Spans: []keys.Span{points}, From: slotTime(2), To: keys.MaxTime}
+	// leaderSays sends a call to every node until one gives the answer.
+	leaderSays := func(want protocol.Code, write *protocol.WriteRequest) {
+		t.Helper()
+		eventually(t, "the leader's answer", func() error {
+			var codes []protocol.Code
+			for _, n := range c.nodes {
+				reply := protocol.WriteReply{Results: make([]protocol.WriteResult, 1)}
+				var err error
+				if write != nil {
+					err = pool.Ask(t.Context(), n.addr, protocol.MethodWrite, write, &reply)
+				} else {
+					err = pool.Ask(t.Context(), n.addr, protocol.MethodDelete, remove, &reply.Results[0])
+				}
+				if err == nil {
+					codes = append(codes, reply.Results[0].Fault.Code)
+				}
+			}
+			return expect(slices.Contains(codes, want), "the codes are %v, and not %d", codes, want)
+		})
+	}
+	leaderSays(protocol.OK, saved)
+	check(t, u.has(c.db, 0, 1, 2, 3, 10))
+	leaderSays(protocol.OK, nil)
+	u.write(20, 21)
+	kill(c.nodes...)
+	start(c.nodes...)
+	c.awaitHealthy()
+	leaderSays(protocol.OK, saved)
+	leaderSays(protocol.Outdated, abandoned)
+	leaderSays(protocol.Outdated, nil)
+	check(t, u.has(c.db, 0, 1, 20))
+}
+
+func TestOnlyAnAdminErases(t *testing.T) {
+	c, n := startSecured(t)
+	u := customer{c, "u", 1000}
+	u.write(0, 4)
+	for _, right := range []string{"read", "write"} {
+		for _, args := range [][]string{{"delete", "--meter", "u", "--yes"}, {"delete", "--feeder", "10", "--yes"}, {"retention", "1d", "--yes"}, {"purge"}} {
+			check(t, meterline(t, append(args, "--addr", n.addr, "--credentials", filepath.Join(c.secrets, right))...).is(1, "permission denied"))
+		}
+		for path, method := range map[string]string{"/v1/points?meter=u&yes=true": "DELETE", "/v1/retention?period=1d&yes=true": "PUT", "/v1/purge": "GET"} {
+			answer, _ := n.send(method, path, "", "Authorization", "Token "+secret(t, c.secrets, right, "token"))
+			check(t, answer.is(http.StatusForbidden))
+		}
+	}
+	check(t, u.has(c.db, 0, 1, 2, 3))
+	check(t, expect(c.logged("act=delete")+c.logged("act=retention") == 0, "a refused act is logged as done"))
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	check(t, c.command("retention", "730d").is(0, "This removes 0 points", "retention: 730d"))
+	check(t, expect(c.logged("act=delete token=admin") > 0 && c.logged("act=retention token=admin") > 0, "the acts are not logged with their token"))
 }
 
 // A client follows a feeder that it asks for often, and a keeper holds the answer ready.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"encoding/binary"
 	"math"
 
 	"meterline/internal/keys"
@@ -28,12 +29,31 @@ func (b Batch) From(oldest int64) Batch {
 	return rest
 }
 
+// earliest returns a time that no point is before.
+// No usual record is before the base, so it steps over those without reading their times.
 func (b Batch) earliest() int64 {
-	earliest := int64(keys.MaxTime)
-	b.Walk(func(readings []Reading) {
-		for i := range readings {
-			earliest = min(earliest, readings[i].Time)
+	r := b.parser()
+	defer r.release()
+	earliest := r.base
+	for r.next() {
+		times, _ := r.points()
+		earliest = min(earliest, times[0])
+		at, tail, channel, records := r.at, r.tail, r.channel, 0
+		lastAt, lastTail, lastChannel := at, tail, channel
+		for end := min(r.end, len(r.data)-8); at < end; records++ {
+			word := binary.LittleEndian.Uint64(r.data[at:])
+			size := usualSize(word)
+			if size >= unusual {
+				break
+			}
+			lastAt, lastTail, lastChannel = at, tail, channel
+			tail, channel = usualKey(word, tail, channel)
+			at += size
 		}
-	}, func(_ []byte, times []int64, _ []float64) { earliest = min(earliest, times[0]) })
+		// The last is left to r.next, since the record after it may count from its time.
+		if records > 1 {
+			r.skipTo(lastAt, records-1, lastTail, lastChannel)
+		}
+	}
 	return earliest
 }

@@ -28,7 +28,7 @@ func TestFromDropsExactlyTheEarlierReadings(t *testing.T) {
 		}
 		meters, spread := 1+random.IntN(300), int64(1)<<random.IntN(12)
 		for range 1 + random.IntN(400) {
-			b.Add(keys.AppendSeries(nil, "1", strconv.Itoa(random.IntN(meters)), "kw"), (1e9+random.Int64N(spread))*second, 1.5)
+			b.Add(keys.AppendSeries(nil, "1", strconv.Itoa(random.IntN(meters)), []string{"kw", "v"}[random.IntN(2)]), (1e9+random.Int64N(spread))*second+random.Int64N(2)*millisecond, 1.5)
 		}
 		b.Sort()
 		whole, _ := b.Encode(nil, 0, b.Len(), 1<<20)

@@ -65,8 +65,11 @@ func (s *seat) expireIfDue() {
 	if s.host.now < e.expireAt || !s.state.Descriptor.Span.Overlaps(pointsOnward) {
 		return
 	}
+	// Each range steps at a time of its own, or all would flush together.
+	step := int64(retentionStep(setting.Period))
+	phase := int64(uint64(s.rangeID) % uint64(step))
 	change := s.retentionChange(setting)
-	if change != nil && (setting.Version > held.Version || change.Retention.Horizon >= held.Horizon+int64(retentionStep(setting.Period))) {
+	if change != nil && (setting.Version > held.Version || (change.Retention.Horizon+phase)/step > (held.Horizon+phase)/step) {
 		// As the range's one change at a time, frequent steps would keep out its moves.
 		s.propose(change)
 		e.expireAt = s.host.now + leastRetentionStep

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"meterline/internal/cluster"
@@ -42,7 +43,8 @@ type erasePart struct {
 type eraseAttempt struct {
 	call  *Call
 	route *cluster.Route
-	spans []keys.Span
+	// spans is how many of the part's it covers.
+	spans int
 }
 
 // Erase prepares a request, whose spans may lie in any ranges.
@@ -134,18 +136,18 @@ func (e *Erase) advance(p *erasePart) error {
 		method = protocol.MethodRetain
 	}
 	call := e.send(&Call{Addr: to.addr, Method: method, Class: flow.Write}, &request)
-	p.attempts = append(p.attempts, eraseAttempt{call, at.route, request.Spans})
+	p.attempts = append(p.attempts, eraseAttempt{call, at.route, len(request.Spans)})
 	p.sent(&e.env, call)
 	return nil
 }
 
 // cut gives the keys from a range's end on to a part of their own.
 func (e *Erase) cut(p *erasePart, end keys.Key) {
-	at := slices.IndexFunc(p.spans, func(span keys.Span) bool { return end.Less(span.End) })
-	if at < 0 {
+	at := sort.Search(len(p.spans), func(i int) bool { return end.Less(p.spans[i].End) })
+	if at == len(p.spans) {
 		return
 	}
-	left, right := slices.Clone(p.spans[:at]), slices.Clone(p.spans[at:])
+	left, right := slices.Clone(p.spans[:at]), p.spans[at:]
 	if right[0].Start.Less(end) {
 		left, right[0].Start = append(left, keys.Span{Start: right[0].Start, End: end}), end
 	}
@@ -173,7 +175,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	case protocol.OK:
 		e.router.heardFromLeader(a.route, call.Addr, result.Index)
 		e.hangUp(p)
-		*p, e.progressAt = erasePart{spans: p.spans[len(a.spans):]}, e.waited
+		*p, e.progressAt = erasePart{spans: p.spans[a.spans:]}, e.waited
 	case protocol.Invalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(*fault))
 	case protocol.Outdated, protocol.Overloaded:
