@@ -11,9 +11,9 @@ import (
 // quiet machine is never. So they are expunged after a delete, and whenever the machine lets go
 // of keys, since it would not hear of a later delete of those.
 const (
-	// An expunge copies the live log, so the machine waits for more reasons to gather.
+	// An expunge copies the live log, so the machine waits for more reasons to gather. Operators are promised ten minutes.
 	expungeAfterDelete = 10 * time.Second
-	expungeAfterMove   = 10 * time.Minute
+	expungeAfterMove   = 5 * time.Minute
 )
 
 type expunging struct {

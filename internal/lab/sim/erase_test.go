@@ -116,7 +116,7 @@ func TestDeletedBytesLeaveEveryDiskUnasked(t *testing.T) {
 			w.failf("the story is stuck before a secret is in a log")
 		}
 		w.deleteAll()
-		w.requirePurge(11*time.Minute, false)
+		w.requirePurge(10*time.Minute, false)
 	})
 }
 
