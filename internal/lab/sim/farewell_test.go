@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
@@ -75,6 +76,15 @@ func (w *world) tryImage(m *machine, image *vfs.Memory, holders ...*machine) {
 	w.weather.withhold, w.weather.cut = nil, links{}
 	side := append(holders, m)
 	w.weather.cut.part(side, slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return slices.Contains(side, other) }))
+	// Raft would panic at the first heartbeat, so the logs are checked as soon as a seat of it votes.
+	voting, end := 0, w.now+failoverLimit
+	w.asSoonAs(func() bool {
+		if now := len(slices.DeleteFunc(m.node.Seats.Ranges(), func(id cluster.RangeID) bool { return !m.serves(id) })); now != voting {
+			voting = now
+			w.inspect()
+		}
+		return w.now >= end
+	}, func() {})
 	w.runFor(failoverLimit)
 	w.heal()
 	w.requireService("after a restore to a clean stop")
