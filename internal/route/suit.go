@@ -11,11 +11,12 @@ import (
 )
 
 // costs says about how much dearer a scan is than at best, by the order of the keeper's old history.
+// Each is the worse of the ratios for disk and for CPU in journal/old-data.md.
 type costs [cluster.InTiles + 1]int
 
 var (
-	alongSeries = costs{cluster.BySeries: 1, cluster.InTiles: 6, cluster.AnyOrder: 12, cluster.ByTime: 40}
-	acrossTime  = costs{cluster.ByTime: 1, cluster.InTiles: 6, cluster.AnyOrder: 40, cluster.BySeries: 40}
+	alongSeries = costs{cluster.BySeries: 1, cluster.InTiles: 5, cluster.AnyOrder: 12, cluster.ByTime: 25}
+	acrossTime  = costs{cluster.ByTime: 1, cluster.InTiles: 16, cluster.AnyOrder: 100, cluster.BySeries: 100}
 )
 
 const (

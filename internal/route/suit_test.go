@@ -47,9 +47,9 @@ func TestTheSecondBestKeeperTakesWhatTheBestCannot(t *testing.T) {
 			t.Errorf("picked %s, want %s", got, want)
 		}
 	}
-	r.health.node("time").scans = 4
+	r.health.node("time").scans = 14
 	expect("time")
-	r.health.node("time").scans = 6
+	r.health.node("time").scans = 16
 	expect("tiles")
 	r.health.node("time").scans = 0
 	r.Reached(0, "time", false)
