@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -94,5 +95,36 @@ func TestAKeeperWithNoOrderLeavesItsFilesAlone(t *testing.T) {
 	files := r.segments()
 	if r.arrange(cluster.AnyOrder); !slices.Equal(r.segments(), files) || r.widestSlice() != time.Hour {
 		t.Errorf("%v became %v", files, r.segments())
+	}
+}
+
+func TestAListingReadsOnlyTheNamesOfLongSeries(t *testing.T) {
+	r := newRig(t, Options{})
+	for meter := range 12 {
+		from := epoch - (400-2*int64(meter))*hour
+		r.write(append(readings(seriesKey(meter/4, meter, "kw"), from, from+60*hour, 10*second), at(oneSeries, epoch, 0))...)
+	}
+	r.write(feederReadings(20, 30, epoch, epoch+1, second)...)
+	r.flush()
+	rng, spec := rand.New(rand.NewPCG(1, 1)), utcSpec(digest.Meters, 0)
+	all := r.model.selected(keys.All(keys.Everything))
+	for _, order := range []cluster.Order{cluster.BySeries, cluster.ByTime} {
+		r.arrange(order)
+		sc, disk, _ := r.coldScan(keys.All(keys.Everything))
+		b := digest.NewBuilder(spec, keys.All(keys.Everything))
+		piece, err := sc.NextDigest(b)
+		b.Close()
+		if sc.Close(); err != nil || !piece.Last || disk.bytes > r.engine.DiskBytes()/20 {
+			t.Errorf("order %d: read %d bytes of %d: %v", order, disk.bytes, r.engine.DiskBytes(), err)
+		}
+		r.open()
+		for range 40 {
+			lo := rng.IntN(len(all))
+			hi := lo + rng.IntN(len(all)-lo)
+			sel := keys.All(keys.Span{Start: all[lo].key, End: all[hi].key.Next()})
+			if got, want := digested(t, r.store, sel, spec), modelDigest(all[lo:hi+1], spec); !slices.Equal(got, want) {
+				t.Fatalf("order %d, %s:\n got %q\nwant %q", order, sel.Span, got, want)
+			}
+		}
 	}
 }

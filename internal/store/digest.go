@@ -25,7 +25,7 @@ const runsPerSeek = 8
 // NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
 func (sc *Scan) NextDigest(d Digester) (Piece, error) {
 	if sc.err == nil && !sc.reader.started {
-		if sc.reader.hoursFirst = true; d.Kind() == digest.Latest {
+		if sc.reader.hoursFirst, sc.reader.namesOnly = true, d.Kind().Lists(); d.Kind() == digest.Latest {
 			sc.useRollCall()
 		}
 	}

@@ -33,11 +33,14 @@ type reader struct {
 	hoursFirst bool
 	// newestOnly says that only each series' last point is wanted.
 	newestOnly bool
-	borrowed   []*file
-	// files has the cursors in segments and tiles, which own their memory.
+	// namesOnly says that any one point of each series will do, with any value.
+	namesOnly bool
+	borrowed  []*file
+	// files has the cursors in segments, tiles and names, which own their memory.
 	files    []fileCursor
 	segments []segment.Cursor
 	tiles    []segment.TileCursor
+	names    []segment.NameCursor // by layer
 	pagers   []pager
 	fetcher  fetcher
 	heads    []*head.Cursor
@@ -115,16 +118,19 @@ func (r *reader) start() error {
 	n := len(r.layers)
 	r.segments, r.tiles, r.pagers = slices.Grow(r.segments[:0], n), slices.Grow(r.tiles[:0], n), slices.Grow(r.pagers[:0], n)
 	r.files, r.inputs, r.nHeads = r.files[:0], r.inputs[:0], 0
+	if r.namesOnly && !r.skipping {
+		r.names = append(r.names, make([]segment.NameCursor, n)...)
+	}
 	var total float64
 	for _, l := range r.layers {
 		total += l.bytesBetween(r.sel.From, r.sel.To)
 	}
-	for _, l := range r.layers {
+	for rank, l := range r.layers {
 		sel := r.sel
 		if sel.Span = l.restrict(sel.Span); l.calledTo != nil {
 			sel.From = *l.calledTo
 		}
-		cursor, err := r.open(l, sel, max(int64(aheadBytes*l.bytesBetween(sel.From, sel.To)/max(total, 1)), minAheadBytes))
+		cursor, err := r.open(rank, sel, max(int64(aheadBytes*l.bytesBetween(sel.From, sel.To)/max(total, 1)), minAheadBytes))
 		if err != nil {
 			return err
 		}
@@ -147,7 +153,8 @@ func (r *reader) start() error {
 	return nil
 }
 
-func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, error) {
+func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, error) {
+	l := r.layers[rank]
 	if l.rollCall != nil {
 		return &rollCallCursor{span: sel.Span, parts: l.rollCall.parts}, nil
 	}
@@ -173,15 +180,21 @@ func (r *reader) open(l *layer, sel keys.Selection, ahead int64) (run.Cursor, er
 		r.pagers = append(r.pagers, pager{&r.fetcher, paged})
 		mapping.Pager = &r.pagers[len(r.pagers)-1]
 	}
-	if !r.skipping {
+	if !r.skipping && !r.namesOnly {
 		mapping.Ahead = ahead
 	}
 	r.borrowed = append(r.borrowed, l.file)
+	if r.namesOnly && len(hidden(r.deletions, l, &sel)) == 0 {
+		if cursor := &r.names[rank]; cursor.Seek(sel) || !r.skipping && cursor.Open(l.file.index, mapping, sel) {
+			r.files = append(r.files, cursor)
+			return cursor, nil
+		}
+	}
 	if l.file.index.SliceWidth > 0 {
 		r.tiles = r.tiles[:len(r.tiles)+1]
 		cursor := &r.tiles[len(r.tiles)-1]
 		if r.files = append(r.files, cursor); r.skipping {
-			cursor.Skip(mapping, sel)
+			cursor.Skip(l.file.index, mapping, sel)
 		} else {
 			cursor.Reset(l.file.index, mapping, sel)
 		}
@@ -232,7 +245,7 @@ func (r *reader) close() {
 	for i := range r.tiles {
 		r.tiles[i].Reset(nil, segment.Mapping{}, keys.Selection{})
 	}
-	r.files, r.tiles = emptied(r.files), r.tiles[:0]
+	r.files, r.tiles, r.names, r.namesOnly = emptied(r.files), r.tiles[:0], emptied(r.names), false
 	r.merger.Reset(nil, 0, 0)
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}

@@ -55,10 +55,10 @@ func (c *TileCursor) Reset(x *Index, file Mapping, sel keys.Selection) {
 	}
 }
 
-// Skip is Reset for the same file and times, and keys further on. It does not check the open band again.
-func (c *TileCursor) Skip(file Mapping, sel keys.Selection) {
-	band, open := c.band, len(c.lanes) > 0 && c.err == nil
-	if c.Reset(c.index, file, sel); open {
+// Skip is Reset for the same times, and keys further on. In the same file, it does not check the open band again.
+func (c *TileCursor) Skip(x *Index, file Mapping, sel keys.Selection) {
+	band, open := c.band, c.index == x && len(c.lanes) > 0 && c.err == nil
+	if c.Reset(x, file, sel); open {
 		c.trusted, c.bandsAhead = band, band+1
 	}
 }

@@ -141,14 +141,16 @@ func (w *TileWriter) Finish() (*Index, error) {
 	if err := w.writeGroup(); err != nil {
 		return nil, err
 	}
-	w.root.add(w.series, entry{offset: int64(len(w.cells)), time: w.last + 1, extra: uint64(w.written)})
+	closing := entry{offset: int64(len(w.cells)), time: w.last + 1, extra: uint64(w.written)}
+	names := w.appendNames(nil, w.written, &closing)
+	w.root.add(w.series, closing)
 	tail := w.root.appendTo(nil)
 	for _, c := range w.cells {
 		tail = c.appendTo(tail)
 	}
 	tail = w.seal(tail, w.SliceWidth)
-	if _, err := w.out.WriteAt(tail, w.written); err != nil {
+	if _, err := w.out.WriteAt(slices.Concat(names, tail), w.written); err != nil {
 		return nil, err
 	}
-	return parseIndex(bytes.Clone(tail), w.written+int64(len(tail)))
+	return parseIndex(bytes.Clone(tail), w.written+int64(len(names)+len(tail)))
 }

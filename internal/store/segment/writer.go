@@ -42,9 +42,10 @@ type Writer struct {
 
 // sequence is what a writer knows of its blocks so far.
 type sequence struct {
-	series         []byte // of the last block
-	last           int64
-	nSeries, total int64
+	series                []byte // of the last block
+	last                  int64
+	nSeries, total, bytes int64
+	names                 nameWriter
 }
 
 // take counts the next block, and reports whether it begins a series.
@@ -54,9 +55,13 @@ func (s *sequence) take(series []byte, b block.Block) (fresh bool) {
 	if place < 0 || place == 0 && first <= s.last {
 		panic(fmt.Sprintf("segment: block at %s is out of order", keys.Key{Series: string(series), Time: first}))
 	}
-	if s.last, s.total = last, s.total+int64(b.Count()); place > 0 {
-		s.series, s.nSeries = append(s.series[:0], series...), s.nSeries+1
+	if place > 0 {
+		if s.nSeries > 0 {
+			s.names.endSeries(s.series, s.last, s.bytes)
+		}
+		s.series, s.nSeries, s.names.open.time = append(s.series[:0], series...), s.nSeries+1, first
 	}
+	s.last, s.total, s.bytes = last, s.total+int64(b.Count()), s.bytes+int64(len(b))
 	return place > 0
 }
 
@@ -145,7 +150,9 @@ func (w *Writer) Finish() (*Index, error) {
 		row.sum = checksum(w.buffer[start:])
 		root.add(w.pages.series(lo), row)
 	}
-	root.add(w.series, entry{offset: w.Size(), time: w.last + 1, extra: uint64(dataBytes)})
+	closing := entry{offset: w.Size(), time: w.last + 1, extra: uint64(dataBytes)}
+	w.buffer = w.appendNames(w.buffer, w.Size(), &closing)
+	root.add(w.series, closing)
 
 	tail := w.seal(root.appendTo(nil), 0)
 	w.buffer = append(w.buffer, tail...)
