@@ -385,3 +385,26 @@ func liveHeap() float64 {
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
 }
+
+// BenchmarkScanBacklog reads a feeder's hour from a head that holds that hour alone, or a checkpoint's worth of hours.
+func BenchmarkScanBacklog(b *testing.B) {
+	for _, hours := range []int64{1, 180} {
+		b.Run(fmt.Sprint(hours, "h"), func(b *testing.B) {
+			e, err := Open(vfs.NewMemory(), storeDir, Options{ShareAfter: math.MaxInt})
+			must(b, err)
+			s := e.Create(1, keys.Everything)
+			for h := range hours {
+				s.Apply(uint64(h+1), encode(feederReadings(1, 1000, epoch+h*hour, epoch+(h+1)*hour, 10*second)))
+			}
+			for i := int64(0); b.Loop(); i++ {
+				from := epoch + i*37%hours*hour
+				sc, err := s.Scan(keys.Selection{Span: keys.Everything, From: from, To: from + hour})
+				for piece := (Piece{}); err == nil && !piece.Last; {
+					piece, err = sc.Next()
+				}
+				must(b, err)
+				sc.Close()
+			}
+		})
+	}
+}
