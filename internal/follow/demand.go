@@ -1,9 +1,10 @@
 package follow
 
 import (
-	"hash/crc32"
 	"math"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Each query that finds no copy heats its feeder, and heat drains by a second a second. A feeder
@@ -13,8 +14,8 @@ const (
 	feederHeat, meterHeat = 800 * time.Millisecond, 300 * time.Millisecond
 	// shunFor is how long a feeder is left alone after a fill has failed, perhaps for its size.
 	shunFor = 10 * time.Second
-	// heatSlots is how many feeders' heat is known. Two that share a slot cool each other.
-	heatSlots = 4096
+	// Heat is kept in pages of slots, which are made when needed. Two feeders that share a slot cool each other.
+	heatPages, pageSlots = 128, 64
 )
 
 // Fills are paid for, so that a load which only seems to repeat loses little. The unit is the work of fetching a byte.
@@ -26,43 +27,73 @@ const (
 	maxDebt        = 128 << 20
 )
 
+// worth is what a feeder's copy has saved of late, or would have, in queries by meter.
+type worth struct {
+	value float64
+	at    time.Duration
+}
+
+const (
+	feederWorth, meterWorth = 8, 1
+	// worthLasts is about how long it takes to fade to a third.
+	worthLasts = 8 * time.Second
+)
+
+func (w *worth) now(now time.Duration) float64 {
+	return w.value * float64(worthLasts) / float64(worthLasts+max(now-w.at, 0))
+}
+
+func (w *worth) add(now time.Duration, value float64) { w.value, w.at = w.now(now)+value, now }
+
 const noAsk = math.MaxInt64
 
 // demand decides which feeders are worth a copy.
 type demand struct {
 	eager bool
 	debt  int64
-	slots *[heatSlots]heat
+	pages [heatPages]*[pageSlots]heat
 }
 
 type heat struct {
-	feeder uint32
+	feeder uint64
 	// coldAt is when it will have drained.
 	coldAt, shunnedUntil time.Duration
 	// from is the earliest time asked for since it was cold.
-	from int64
+	from  int64
+	worth worth
 }
 
 func (d *demand) slot(feeder string) *heat {
-	if d.slots == nil {
-		d.slots = new([heatSlots]heat)
+	sum := xxhash.Sum64String(feeder)
+	page := &d.pages[sum%heatPages]
+	if *page == nil {
+		*page = new([pageSlots]heat)
 	}
-	sum := crc32.ChecksumIEEE([]byte(feeder))
-	h := &d.slots[sum%heatSlots]
+	h := &(*page)[sum/heatPages%pageSlots]
 	if h.feeder != sum {
 		*h = heat{feeder: sum}
 	}
 	return h
 }
 
-// ask reports whether the feeder should now get a copy, and from when.
-func (d *demand) ask(now time.Duration, feeder string, from int64, heat time.Duration) (earliest int64, often bool) {
-	h := d.slot(feeder)
+// ask returns the feeder's heat if it should now get a copy.
+func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, followed bool) *heat {
+	h, warmth, value := d.slot(feeder), meterHeat, float64(meterWorth)
+	if !byMeter {
+		// The query can wait for a wider copy, which then costs little more than its answer.
+		if warmth, value = feederHeat, feederWorth; followed {
+			warmth += hot
+		}
+	}
+	h.worth.add(now, value)
 	if h.coldAt <= now {
 		h.coldAt, h.from = now, from
 	}
-	h.coldAt, h.from = min(h.coldAt+heat, now+2*hot), min(h.from, from)
-	return h.from, (d.eager || h.coldAt > now+hot && now >= h.shunnedUntil) && d.affords()
+	h.coldAt, h.from = min(h.coldAt+warmth, now+2*hot), min(h.from, from)
+	if !d.affords() || !d.eager && (h.coldAt <= now+hot || now < h.shunnedUntil) {
+		return nil
+	}
+	return h
 }
 
 func (d *demand) shun(now time.Duration, feeder string) { d.slot(feeder).shunnedUntil = now + shunFor }

@@ -6,10 +6,14 @@ import (
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
+	"meterline/internal/store/prefetch"
 )
 
 // A reader fetches up to fetchSeries series or about fetchPoints points at a time, which stay in the processor's cache.
 const fetchSeries, fetchPoints = 64, 1024
+
+// fetchAhead is how many series ahead the processor is told to load.
+const fetchAhead = 6
 
 // Run is from one to block.MaxPoints points of one series.
 type Run struct {
@@ -24,9 +28,9 @@ type Reader struct {
 	copy *Copy
 	sel  keys.Selection
 	// last is the key of the last series that was looked at, and at its place then, plus one.
-	last string
-	at   int
-	done bool
+	last           string
+	at             int
+	oneMeter, done bool
 
 	runs   []Run
 	next   int
@@ -39,7 +43,7 @@ var readers = sync.Pool{New: func() any { return new(Reader) }}
 // Read starts a reader. The selection's span is the feeder's or a meter's, and its window begins no sooner than the copy.
 func (c *Copy) Read(sel keys.Selection) *Reader {
 	r := readers.Get().(*Reader)
-	*r = Reader{copy: c, sel: sel, runs: r.runs[:0], times: r.times, values: r.values}
+	*r = Reader{copy: c, sel: sel, oneMeter: keys.OneMeter(sel.Span), runs: r.runs[:0], times: r.times, values: r.values}
 	return r
 }
 
@@ -64,27 +68,29 @@ func (r *Reader) fetch() {
 	} else if all[r.at-1].key != r.last {
 		r.at = seek(all, r.last) + 1
 	}
-	list := all[r.at:min(r.at+fetchSeries, len(all))]
-	if r.done = len(list) == 0 || list[len(list)-1].key >= sel.Span.End.Series; r.done {
-		list = list[:seek(list, sel.Span.End.Series)]
+	rest := all[r.at:]
+	if r.oneMeter {
+		rest = rest[:seek(rest, sel.Span.End.Series)]
 	}
-	runs, times, values := r.runs[:0], r.times[:0], r.values[:0]
-	for i := range list {
-		if len(times) >= fetchPoints {
-			r.done = false
-			break
+	runs, times, values, i := r.runs[:0], r.times[:0], r.values[:0], 0
+	for ; i < min(len(rest), fetchSeries) && len(times) < fetchPoints; i++ {
+		if i+fetchAhead < len(rest) {
+			ahead := &rest[i+fetchAhead]
+			prefetch.Slice(ahead.times[:min(len(ahead.times), decodedRoom)])
+			prefetch.Slice(ahead.values[:min(len(ahead.values), decodedRoom)])
 		}
-		s, n := &list[i], len(times)
-		if r.at++; len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
+		s, n := &rest[i], len(times)
+		if len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
 			continue
 		}
 		for times, values = s.appendPoints(times, values, sel.From, sel.To); n < len(times); n += block.MaxPoints {
-			end := min(n+block.MaxPoints, len(times))
-			runs = append(runs, Run{s.meter, s.channel, times[n:end:end], values[n:end:end]})
+			runs = slices.Grow(runs, 1)[:len(runs)+1]
+			run, end := &runs[len(runs)-1], min(n+block.MaxPoints, len(times))
+			run.Meter, run.Channel, run.Times, run.Values = s.meter, s.channel, times[n:end:end], values[n:end:end]
 		}
 	}
-	if !r.done {
-		r.last = all[r.at-1].key
+	if r.done = i == len(rest); !r.done {
+		r.at, r.last = r.at+i, rest[i-1].key
 	}
 	r.runs, r.next, r.times, r.values = runs, 0, times, values
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// idleAfter is how long a copy is kept with no query, and busyFor how long one is safe from newcomers.
-	idleAfter, busyFor = 30 * time.Second, 3 * time.Second
+	// idleAfter is how long a copy is kept with no query.
+	idleAfter = 30 * time.Second
 	// A copy in use is fetched again after renewAfter, and up to as long again, which drops its old points.
 	renewAfter = time.Minute
 	// restFor is how long a feeder's queries go the plain way after its keepers have failed the copy.
@@ -64,6 +64,7 @@ type feeder struct {
 	// asked is the earliest From since the copy was made.
 	asked int64
 	bytes int64
+	worth worth
 }
 
 // Fill is the order for a new copy.
@@ -122,13 +123,18 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 	f := s.meters[w.Meter]
 	if w.Meter == "" {
 		if f = s.feeders[w.Feeder]; !f.serves(w.From) && !f.awaits(w.From) {
-			f = s.miss(now, w.Feeder, w.From, feederHeat)
+			f = s.miss(now, w.Feeder, w.From, false)
 		}
 	}
 	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil || w.Meter != "" && now < f.unprovenUntil {
 		return false
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
+	if w.Meter != "" {
+		f.worth.add(now, meterWorth)
+	} else {
+		f.worth.add(now, feederWorth)
+	}
 	if !f.awaited {
 		f.awaited, s.awaited = true, append(s.awaited, f)
 	}
@@ -147,7 +153,7 @@ func (s *Shelf) Note(now time.Duration, metersFeeder string, from, bytes int64) 
 	defer s.mu.Unlock()
 	s.demand.earn((queryBytes + bytes) / plainShare)
 	if f := s.feeders[metersFeeder]; metersFeeder != "" && !f.serves(from) && !f.awaits(from) {
-		s.miss(now, metersFeeder, from, meterHeat)
+		s.miss(now, metersFeeder, from, true)
 	}
 }
 
@@ -160,33 +166,30 @@ func (s *Shelf) Served(points int64) {
 }
 
 // miss orders a copy, or a wider one, if the feeder is asked for often enough.
-func (s *Shelf) miss(now time.Duration, name string, from int64, heat time.Duration) *feeder {
+func (s *Shelf) miss(now time.Duration, name string, from int64, byMeter bool) *feeder {
 	f := s.feeders[name]
-	// The query can wait for a wider copy of a busy feeder, which then costs little more than its answer.
-	if f != nil && heat == feederHeat && now < f.usedAt+hot {
-		heat += hot
-	}
-	from, often := s.demand.ask(now, name, from, heat)
-	if !often || f != nil && f.fill != nil || !s.hasRoom(now) {
-		return f
-	}
-	if f == nil {
-		f = &feeder{name: name, usedAt: now, asked: from}
+	heat := s.demand.ask(now, name, from, byMeter, f != nil && now < f.usedAt+hot)
+	switch {
+	case heat == nil:
+	case f == nil && s.hasRoom(now, heat.worth.value):
+		f = &feeder{name: name, usedAt: now, asked: heat.from, worth: heat.worth}
 		s.feeders[name], s.all = f, append(s.all, f)
+		s.order(f, heat.from)
+	case f != nil && f.fill == nil && s.hasRoom(now, f.worth.now(now)):
+		s.order(f, heat.from)
 	}
-	s.order(f, from)
 	return f
 }
 
-// hasRoom keeps a newcomer from pushing out copies that are in use.
-func (s *Shelf) hasRoom(now time.Duration) bool {
-	left := s.stats.Bytes - (s.budget - s.budget/8)
-	for i := 0; left > 0 && i < len(s.all); i++ {
-		if f := s.all[i]; now > f.usedAt+busyFor {
-			left -= f.bytes
+// hasRoom lets a newcomer push out only copies that are worth well less.
+func (s *Shelf) hasRoom(now time.Duration, worth float64) bool {
+	over := s.stats.Bytes - (s.budget - s.budget/16)
+	for i := 0; over > 0 && i < len(s.all); i++ {
+		if f := s.all[i]; 2*f.worth.now(now) < worth {
+			over -= f.bytes
 		}
 	}
-	return left <= 0
+	return over <= 0
 }
 
 func (s *Shelf) order(f *feeder, from int64) {
@@ -210,30 +213,30 @@ func (s *Shelf) NextFill() *Fill {
 }
 
 // Grow makes room for a fill that has reached so many bytes, and reports whether it may go on.
-func (s *Shelf) Grow(fill *Fill, bytes int64) bool {
+func (s *Shelf) Grow(now time.Duration, fill *Fill, bytes int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if bytes > s.budget/copyShare {
 		return false
 	}
 	s.stats.Bytes, fill.bytes = s.stats.Bytes+bytes-fill.bytes, bytes
-	return s.trim()
+	return s.trim(now)
 }
 
-// trim drops the copies that were used longest ago, and reports whether that was enough.
-func (s *Shelf) trim() bool {
+// trim drops the copies that are worth least, and reports whether that was enough.
+func (s *Shelf) trim(now time.Duration) bool {
 	for s.stats.Bytes > s.budget {
-		var oldest *feeder
+		var least *feeder
 		for _, f := range s.all {
-			if f.copy != nil && (oldest == nil || f.usedAt < oldest.usedAt) {
-				oldest = f
+			if f.copy != nil && (least == nil || f.worth.now(now) < least.worth.now(now)) {
+				least = f
 			}
 		}
-		if oldest == nil {
+		if least == nil {
 			return false
 		}
-		s.replace(oldest, nil)
-		s.settle(oldest)
+		s.replace(least, nil)
+		s.settle(least)
 	}
 	return true
 }
@@ -262,7 +265,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 		f.restUntil, f.asked = 0, noAsk
 	}
 	s.settle(f)
-	if s.trim(); len(f.waiters) > 0 {
+	if s.trim(now); len(f.waiters) > 0 {
 		s.crowd.again()
 	}
 }
@@ -418,7 +421,7 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
 		s.order(f, f.asked)
 	}
-	s.trim()
+	s.trim(now)
 }
 
 // unlist spares the meters that have moved a wait for a copy that cannot answer them.

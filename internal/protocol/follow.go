@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/whereabouts"
@@ -12,6 +14,9 @@ import (
 
 // MaxFollowAsks bounds a FollowRequest.
 const MaxFollowAsks = 1024
+
+// MaxGathering is the longest that a node puts off the checks of a Crowded request.
+const MaxGathering = 10 * time.Millisecond
 
 // Era is a stretch of a range's log in which only writes change its points. Every keeper
 // gives it the same name, and a split does not end it.
@@ -29,6 +34,8 @@ type Bookmark struct {
 // FollowRequest asks for what has been written since a client took its copies. Each ask gets a read check.
 type FollowRequest struct {
 	Asks []FollowAsk `msg:",limit=1024"`
+	// Crowded says that the sender has too many queries to send each at once, so the node may gather checks too.
+	Crowded bool
 }
 
 // FollowAsk is for the points in Span, which the range must cover, at times from From on.

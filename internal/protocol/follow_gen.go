@@ -275,8 +275,8 @@ func (z *FollowReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Asks)))
 	for za0001 := range z.Asks {
 		o, err = z.Asks[za0001].MarshalMsg(o)
@@ -285,6 +285,7 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Crowded)
 	return
 }
 
@@ -296,8 +297,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -322,6 +323,11 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowded")
+		return
+	}
 	o = bts
 	return
 }
@@ -332,6 +338,7 @@ func (z *FollowRequest) Msgsize() (s int) {
 	for za0001 := range z.Asks {
 		s += z.Asks[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -48,7 +48,7 @@ func (f *Follower) stepFill(fl *fill) bool {
 		b := &s.blocks.clipped
 		q.waiting, q.err = false, fl.builder.Add(b.series, b.block, b.from, b.to)
 	}
-	if !f.shelf.Grow(fl.order, fl.builder.Bytes()) {
+	if !f.shelf.Grow(f.now, fl.order, fl.builder.Bytes()) {
 		q.fail(follow.ErrTooLarge)
 	}
 	if state != finished && q.err == nil {

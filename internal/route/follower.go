@@ -16,9 +16,9 @@ import (
 
 // Calls go at once while they are few. Beyond that they go in waves, which only ever delay a start.
 const (
-	// callGap is the time that a core earns a call in, and callBurst how much of it may be saved up.
-	callGap, callBurst = 5 * time.Millisecond, 100 * time.Millisecond
-	maxWaveGap         = 40 * time.Millisecond
+	// callGap is the time that a core earns a call in.
+	callGap    = 5 * time.Millisecond
+	maxWaveGap = 40 * time.Millisecond
 	// A part that has been in two slow calls may be their cause, and is asked for alone.
 	aloneAfter = 2
 )
@@ -41,9 +41,10 @@ type Follower struct {
 	callGap time.Duration
 	calls   []*followCall
 	fills   []*fill
-	// paidAt is when the calls so far will have been earned, and waveAt when the last wave left.
-	paidAt, waveAt time.Duration
-	ageAt          time.Duration
+	pace    flow.Pace
+	// slow is about the 95th percentile of the wait for a call, which busy keepers lengthen on purpose.
+	slow          flow.Percentile
+	waveAt, ageAt time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
 	needs    []follow.Need
@@ -67,7 +68,10 @@ type followCall struct {
 // Follow makes the router's later queries use copies. Call it at most once, before any query.
 func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
-	return &Follower{env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1))}
+	return &Follower{
+		env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1)),
+		slow: flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
+	}
 }
 
 // Stats counts what it has done. Any goroutine may call it.
@@ -83,7 +87,7 @@ func (f *Follower) Step(now time.Duration) {
 	f.calls = slices.DeleteFunc(f.calls, f.outlived)
 	f.stepFills()
 	some, all := f.shelf.Crowd()
-	if wave := some && (all || f.due(min(f.paidAt-callBurst, f.waveAt+maxWaveGap))); wave || f.troubled {
+	if wave := some && (all || f.due(f.pace.Next())); wave || f.troubled {
 		f.ask(wave)
 	}
 	if now >= f.ageAt && f.shelf.Age(now) {
@@ -96,6 +100,8 @@ func (f *Follower) Step(now time.Duration) {
 
 // ask sends a round of calls, one to a node.
 func (f *Follower) ask(wave bool) {
+	// A keeper may add to a wait that is already long, and to no other.
+	crowded := wave && f.waveAt+protocol.MaxGathering <= f.now && f.now < f.pace.Next()+protocol.MaxGathering
 	var round follow.Round
 	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
 	first := len(f.calls)
@@ -118,13 +124,14 @@ func (f *Follower) ask(wave bool) {
 	}
 	clear(f.needs)
 	for _, call := range f.calls[first:] {
+		call.request.Crowded = crowded
 		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake}
 		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
-		f.wake = min(call.env.wake, f.now+f.router.hedgeDelay())
-		f.paidAt = min(max(f.paidAt, f.now)+f.callGap, f.now+callBurst+maxWaveGap)
+		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
 	}
 	if f.troubled = false; wave {
 		f.waveAt = f.now
+		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*f.callGap, maxWaveGap)
 	}
 }
 
@@ -174,7 +181,8 @@ func (f *Follower) collect(call *followCall) bool {
 		call.err = checkFollowReply(&call.request, &reply)
 	}
 	if call.err == nil {
-		f.router.served(f.now, call.Call)
+		f.router.sound(call.Call)
+		f.slow.Observe(call.answeredAt - call.sentAt)
 		for i := range reply.Results {
 			f.take(call, call.needs[i], &reply.Results[i])
 		}
@@ -228,13 +236,27 @@ func (f *Follower) outlived(call *followCall) bool {
 		f.hangUp(call)
 		return true
 	}
-	if !call.hedged && f.due(call.started+r.hedgeDelay()) {
+	if !call.hedged && f.due(call.started+f.hedgeDelay(call)) {
 		call.env.now = f.now
-		if sentAt, _ := r.progress(call.Call); !needed || f.due(call.started+r.silence()) || sentAt > 0 && r.afford() {
+		if sentAt, _ := r.progress(call.Call); !needed || f.due(call.started+flow.Silence) || sentAt > 0 && r.afford() {
 			f.passOn(call)
 		}
 	}
 	return false
+}
+
+func (f *Follower) hedgeDelay(call *followCall) time.Duration {
+	if call.request.Crowded {
+		return 2*f.slow.Value + protocol.MaxGathering
+	}
+	return 2 * f.slow.Value
+}
+
+// sound notes a node's good answer, whose wait says nothing of how scans would fare there.
+func (r *Router) sound(call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	call.node.strikes, call.node.probeGap = 0, 0
 }
 
 func (c *followCall) owes(need follow.Need) bool {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/admission"
+	"meterline/internal/flow"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
@@ -23,7 +24,37 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 	return f, err
 }
 
+// gathering has the calls of crowded clients share their read checks, once those are many. It is for the loop.
+type gathering struct {
+	pace    flow.Pace
+	waiting []*following
+}
+
 func (f *following) begin(now time.Duration) {
+	r, g := f.runner, &f.runner.gathering
+	if !f.request.Crowded {
+		f.check(now)
+		return
+	}
+	if g.waiting = append(g.waiting, f); len(g.waiting) > 1 {
+		return
+	}
+	if wait := g.pace.Next() - now; wait > 0 {
+		time.AfterFunc(wait, func() { r.post(g.release) })
+	} else {
+		g.release(now)
+	}
+}
+
+func (g *gathering) release(now time.Duration) {
+	g.pace.Spend(now, protocol.MaxGathering, protocol.MaxGathering)
+	for _, f := range g.waiting {
+		f.check(now)
+	}
+	g.waiting = nil
+}
+
+func (f *following) check(now time.Duration) {
 	r := f.runner
 	r.node.CheckFollow(now, &f.request, func(checked *node.FollowCall) {
 		f.checked = checked

@@ -30,6 +30,7 @@ type runner struct {
 	calls          sync.RWMutex
 	ready, cleared atomic.Bool
 	writes         writeBacklog
+	gathering      gathering
 
 	syncWanted chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.
