@@ -100,3 +100,21 @@ With district collectors those servers were at 34 to 37%. Queries suffer too: th
 - We first let a second bundle leave after a fixed 200 ms. When all nodes were slow, that brought the handshakes back. Such overtaking is now limited to eight a second over all nodes.
 - We took 100 nodes on six cores for a small copy of 100 machines. They are starved by their own fixed costs, and saved a fifteenth of what 32 cores did, or less.
 - A limit on the length of a bundle's list also applied to the bytes of each request, so all but tiny bundles failed. It looked just like the collapse, until errors were counted by their text.
+
+## With sessions and windows
+
+Bundles are now a flag on the calls of a [session](sessions.md). The first [flow control](flow-control.md) made scattered writes worse: on 80 one-core servers with 20 drivers, 72% of them were
+refused, and the servers were no less busy for it (70%). Their cost is in waves and not in writes, so narrowing a window only emptied the waves. The gate also went by each write's slowest
+call, and the slowest of eighty is nearly always late. Now such calls narrow a window only when their node says that it is congested, and the gate goes by the quickest call.
+
+What relays could do is *computed* here, and not measured. A flow is one pair of machines, with a request, a reply and an acknowledgement for each departure. These machines can afford about 2,500
+packets a second, of which peers take 1,000 or more.
+
+| packets a second at the busiest node | 80 servers, 20 clients | 800 servers, 200 clients | added wait |
+|---|---|---|---|
+| Direct, a departure each 100 ms | 600 | 6,000 | 100 ms |
+| Relays for groups of about √N, a departure each 25 ms | 1,500 | 3,500 | 75 ms |
+| The same, each 100 ms | 600 | 1,750 | 300 ms |
+| To partners of the leaders, who put the pieces in the envelopes that they send anyway | under 100 | about 400 | two waves, 160 ms |
+
+So relays gain nothing at a hundred machines, and at a thousand they cannot also keep the wait under 250 ms. The last row is the only one whose packets fit, and it is not built.

@@ -53,7 +53,7 @@ const (
 	// Every first call earns a tenth of an extra one, and up to maxSaved of those are kept.
 	callsPerExtra, maxSaved = 10, 64
 	// minBacklog is the bytes of writes that a node takes on however slow they are.
-	minBacklog = 256 << 10
+	minBacklog = 512 << 10
 )
 
 // Report comes with each answer.

@@ -37,9 +37,10 @@ type entrance struct {
 	// passedOver means that one of its calls was, and that the gate has been told.
 	passedOver bool
 	// unheard counts its calls that have had no answer.
-	unheard int
-	// delay is the longest that any of them has been held up, in line or on its way.
-	admittedAt, delay time.Duration
+	unheard    int
+	admittedAt time.Duration
+	// inLine is the longest that an answered call had to wait here, and onTheWay the least that one was held up after that.
+	inLine, onTheWay time.Duration
 }
 
 // unlock releases mu, and then sends the calls that have been given places meanwhile.
@@ -94,7 +95,7 @@ func (e *env) enter(call *Call) bool {
 	r.mu.Lock()
 	defer r.unlock(e.now)
 	call.node = r.health.node(call.Addr)
-	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.delay > 0, Wake: func() { r.granted = append(r.granted, call) }}
+	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.onTheWay > 0, Wake: func() { r.granted = append(r.granted, call) }}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
 		call.node.scans++
 	}
@@ -129,8 +130,14 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
 	r.nearest = min(cmp.Or(r.nearest, flow.MaxPause), wait)
 	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
-	c.window().Answered(now, c.sentAt, wait-n.distance, report.Congested)
-	c.env.entrance.delay = max(c.env.entrance.delay, wait-n.distance+c.sentAt-c.started, 1)
+	wait = max(wait-n.distance, 1)
+	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
+	in := &c.env.entrance
+	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
+	if c.Unhurried {
+		wait = 0 // they share packets, so fewer of them would be no sooner
+	}
+	c.window().Answered(now, c.sentAt, wait, report.Congested)
 	c.settle(now)
 }
 
@@ -166,8 +173,8 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
-	if in.unheard--; in.unheard == 0 && in.delay > 0 && in.gate != nil && !in.passedOver {
-		in.gate.Answered(now, in.admittedAt, in.delay, false)
+	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && in.gate != nil && !in.passedOver {
+		in.gate.Answered(now, in.admittedAt, in.inLine+in.onTheWay, false)
 		in.gate.Leave(now, &in.ticket)
 		in.gate = nil
 	}

@@ -19,12 +19,12 @@ type write struct {
 	reply           *transport.Reply
 	request         protocol.WriteRequest
 	began, deadline time.Duration
-	// cost counts a call as a kilobyte more than its points.
+	// cost counts a little for the call itself.
 	cost int
 }
 
 func newWrite(r *runner, reply *transport.Reply) *write {
-	w := &write{runner: r, reply: reply, began: r.clock(), cost: len(reply.Request) + 1<<10}
+	w := &write{runner: r, reply: reply, began: r.clock(), cost: len(reply.Request) + 128}
 	w.deadline = w.began + writePatience
 	if at, ok := reply.Deadline(); ok {
 		w.deadline = min(w.deadline, at.Sub(r.epoch))
