@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"meterline/internal/keys"
+)
+
+// copier brings a part's objects up to date with the cluster.
+type copier struct {
+	*job
+	// stored has the sizes of the objects in the part's folder.
+	stored map[string]int64
+	// spare names, by their contents, the objects that unfinished backups have left.
+	spare map[string]string
+	lost  []Span
+}
+
+func (j *job) copy() (err error) {
+	c := &copier{job: j, spare: map[string]string{}}
+	if j.turn.Aside(func() { c.stored, err = j.store.List(j.ctx, j.folder) }); err != nil {
+		return err
+	}
+	old, err := c.takeStock()
+	if err != nil {
+		return err
+	}
+	fresh, err := c.refresh(old)
+	if err != nil {
+		return err
+	}
+	data := encode(fresh)
+	part := Part{Span: j.Part.Span, Bytes: int64(len(data)), Lost: c.lost}
+	for _, b := range fresh.Bands {
+		for _, p := range b.Pieces {
+			part.Points, part.Bytes = part.Points+p.Points, part.Bytes+p.Bytes
+		}
+	}
+	part.Index, err = c.put(data, indexSuffix)
+	j.result.Part, j.result.Points = part, part.Points
+	return err
+}
+
+// takeStock returns the newest sound index that may be built on, or nil.
+func (c *copier) takeStock() (newest *index, err error) {
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(c.stored))) {
+		id := idOf(name)
+		switch {
+		case !objectPattern.MatchString(name) || id < c.Base || id > c.Backup:
+		case strings.HasSuffix(name, indexSuffix) && newest == nil:
+			if newest, err = c.index(name); err != nil && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+		case strings.HasSuffix(name, pieceSuffix) && id > c.Base:
+			c.spare[name[idLength:]] = name
+		}
+	}
+	return newest, nil
+}
+
+// refresh keeps the bands that are as the cluster has them. Each stretch of the others is cut and stored anew.
+func (c *copier) refresh(old *index) (*index, error) {
+	if old == nil {
+		bands, err := c.rewrite(keys.MinTime, keys.MaxTime, 0)
+		return &index{Bands: bands}, err
+	}
+	now, lost, err := c.fingerprints(old)
+	if err := c.noteLost(lost, err); err != nil {
+		return nil, err
+	}
+	var total int64
+	for _, f := range now {
+		total += f.Points
+	}
+	keeps := func(i int) bool {
+		b := &old.Bands[i]
+		return len(b.Pieces) > 0 && b.fingerprint() == now[i] && !slices.ContainsFunc(b.Pieces, func(p piece) bool { return c.stored[p.Name] != p.Bytes })
+	}
+	fresh := new(index)
+	for i := 0; i < len(old.Bands); i++ {
+		if keeps(i) {
+			fresh.Bands = append(fresh.Bands, old.Bands[i])
+			continue
+		}
+		from, points := old.Bands[i].From, now[i].Points
+		for ; i+1 < len(old.Bands) && !keeps(i+1); i++ {
+			points += now[i+1].Points
+		}
+		bands := []band{{From: from}}
+		if points > 0 {
+			if bands, err = c.rewrite(from, old.end(i), total-points); err != nil {
+				return nil, err
+			}
+		}
+		fresh.Bands = append(fresh.Bands, bands...)
+	}
+	return fresh, nil
+}
+
+// fingerprints reads what the cluster holds in each of an index's bands.
+func (j *job) fingerprints(x *index) (sums []fingerprint, lost []keys.Span, err error) {
+	sums = make([]fingerprint, len(x.Bands))
+	lost, err = j.scan(keys.MinTime, keys.MaxTime, func(series []byte, times []int64, values []float64) error {
+		for len(times) > 0 {
+			i := sort.Search(len(x.Bands), func(i int) bool { return x.end(i) > times[0] })
+			n, _ := slices.BinarySearch(times, x.end(i))
+			sums[i].add(series, times[:n], values[:n])
+			times, values = times[n:], values[n:]
+		}
+		return nil
+	})
+	return sums, lost, err
+}
+
+func (c *copier) rewrite(from, to, others int64) ([]band, error) {
+	var o outline
+	if err := c.noteLost(c.scan(from, to, o.add)); err != nil {
+		return nil, err
+	}
+	cuts := append(o.cuts(from, to == keys.MaxTime, others), to)
+	bands := make([]band, len(cuts)-1)
+	var w pieceWriter
+	for i := range bands {
+		bands[i].From = cuts[i]
+		w.store = func(p piece, data []byte) (err error) {
+			p.Name, err = c.put(data, pieceSuffix)
+			bands[i].Pieces = append(bands[i].Pieces, p)
+			return err
+		}
+		if err := c.noteLost(c.scan(cuts[i], cuts[i+1], w.add)); err != nil {
+			return nil, err
+		}
+		if err := w.flush(); err != nil {
+			return nil, err
+		}
+	}
+	return bands, nil
+}
+
+// noteLost takes the outcome of a scan.
+func (c *copier) noteLost(lost []keys.Span, err error) error {
+	if err == nil && len(lost) > 0 && !c.Partial {
+		return invalidf("%s may lack acknowledged points, since a loss was accepted; send the data again and run `meterline loss resent`, or ask for a partial backup", lost[0])
+	}
+	for _, span := range lost {
+		if !slices.ContainsFunc(c.lost, func(known Span) bool { return keys.Span(known).Covers(span) }) {
+			c.lost = append(c.lost, Span(span))
+		}
+	}
+	return err
+}
+
+func (c *copier) put(data []byte, suffix string) (name string, err error) {
+	c.turn.Aside(func() {
+		contents := "." + checksum(data) + suffix
+		if name = c.spare[contents]; name == "" || c.stored[name] != int64(len(data)) {
+			name = string(c.Backup) + contents
+			err = c.store.Put(c.ctx, c.folder+"/"+name, data)
+			c.result.Moved += int64(len(data))
+		}
+	})
+	return name, err
+}

@@ -1,0 +1,110 @@
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// requestPatience ends a transfer that has stalled. It allows the largest object about 100 KB a second.
+const requestPatience = 3 * time.Minute
+
+// bucket is a Store under a prefix in S3-compatible storage.
+type bucket struct {
+	api          minio.Core
+	name, prefix string
+}
+
+// sharedTransport lets a node's tasks reuse connections.
+var sharedTransport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
+
+func openBucket(location string, s3 S3) (Store, error) {
+	name, prefix, _ := strings.Cut(location, "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, fmt.Errorf("s3://%s: %w", location, err)
+	}
+	endpoint, err := url.Parse(s3.Endpoint)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("S3 needs an endpoint, as https://HOST[:PORT]")
+	}
+	if s3.AccessKey == "" || s3.SecretKey == "" {
+		return nil, errors.New("S3 needs an access key and a secret key")
+	}
+	transport, err := sharedTransport()
+	if err != nil {
+		return nil, err
+	}
+	// With static keys and a region, the library asks nobody but the endpoint.
+	api, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(s3.AccessKey, s3.SecretKey, s3.SessionToken), Region: cmp.Or(s3.Region, "us-east-1"),
+		Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: 4,
+	})
+	return &bucket{api: minio.Core{Client: api}, name: name, prefix: strings.Trim(prefix, "/")}, err
+}
+
+func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
+
+func (b *bucket) explain(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
+}
+
+func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	_, err := b.api.Client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(data), int64(len(data)), options)
+	return b.explain(name, err)
+}
+
+func (b *bucket) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	body, info, _, err := b.api.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.explain(name, err)
+	}
+	defer body.Close()
+	data, err := readWhole(body, info.Size, limit)
+	return data, b.explain(name, err)
+}
+
+func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	sizes, prefix := map[string]int64{}, b.key(folder)+"/"
+	for object := range b.api.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, b.explain(folder, object.Err)
+		}
+		if object.Key != prefix {
+			sizes[path.Base(object.Key)] = object.Size
+		}
+	}
+	// A listing whose context ends may just stop.
+	return sizes, b.explain(folder, ctx.Err())
+}
+
+func (b *bucket) Remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	return b.explain(name, b.api.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+}
