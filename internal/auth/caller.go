@@ -45,13 +45,15 @@ const maxDetailBytes = 1024
 
 // adminActs names the calls that need the admin right. A test holds it to MayCall.
 var adminActs = map[protocol.Method]string{
-	protocol.MethodInit:   "init",
-	protocol.MethodLeave:  "leave",
-	protocol.MethodForget: "forget",
-	protocol.MethodResent: "resent",
-	protocol.MethodDelete: "delete",
-	protocol.MethodRetain: "retention",
-	protocol.MethodPurge:  "purge",
+	protocol.MethodInit:    "init",
+	protocol.MethodLeave:   "leave",
+	protocol.MethodForget:  "forget",
+	protocol.MethodResent:  "resent",
+	protocol.MethodDelete:  "delete",
+	protocol.MethodRetain:  "retention",
+	protocol.MethodPurge:   "purge",
+	protocol.MethodBackup:  "backup",
+	protocol.MethodRestore: "restore",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.
@@ -62,7 +64,12 @@ func (g *Guard) Audit(next transport.Handler) transport.Handler {
 	return func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
 		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method) {
 			var detail strings.Builder
-			_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request), maxDetailBytes)]) // a long request is cut short
+			// What follows a request's first value may be secret, and a long request is cut short.
+			secret, err := msgp.Skip(request)
+			if err != nil {
+				secret = nil
+			}
+			_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request)-len(secret), maxDetailBytes)])
 			if err := AdminAct(reply.Access(), act, detail.String()); err != nil {
 				return err
 			}

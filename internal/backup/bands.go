@@ -26,9 +26,10 @@ type sample struct {
 	gap, skip int
 }
 
-func (s *sample) add(times ...int64) {
-	for ; s.skip < len(times); s.skip += s.gap + 1 {
-		if s.times = append(s.times, times[s.skip]); len(s.times) == maxSamples {
+// add takes n more members.
+func (s *sample) add(n int, member func(int) int64) {
+	for ; s.skip < n; s.skip += s.gap + 1 {
+		if s.times = append(s.times, member(s.skip)); len(s.times) == maxSamples {
 			for i := range maxSamples / 2 {
 				s.times[i] = s.times[2*i]
 			}
@@ -36,28 +37,33 @@ func (s *sample) add(times ...int64) {
 			s.times, s.gap = s.times[:maxSamples/2], 2*s.gap+2
 		}
 	}
-	s.skip -= len(times)
+	s.skip -= n
 }
 
 // outline is what it takes to cut some points into bands.
 type outline struct {
 	points, series int64
-	// times is drawn from all points, and ends from each series' last.
+	// times is drawn from the points, and ends from the last times of their series.
 	times, ends sample
-	current     []byte
-	last        int64
+	// current is the latest series, which has had so many points up to last.
+	current []byte
+	length  int
+	last    int64
 }
 
 func (o *outline) add(series []byte, times []int64, _ []float64) error {
 	if !bytes.Equal(series, o.current) {
-		if o.series++; o.series > 1 {
-			o.ends.add(o.last)
-		}
-		o.current = append(o.current[:0], series...)
+		o.endSeries()
+		o.series, o.current = o.series+1, append(o.current[:0], series...)
 	}
-	o.points, o.last = o.points+int64(len(times)), times[len(times)-1]
-	o.times.add(times...)
+	o.points, o.length, o.last = o.points+int64(len(times)), o.length+len(times), times[len(times)-1]
+	o.times.add(len(times), func(i int) int64 { return times[i] })
 	return nil
+}
+
+func (o *outline) endSeries() {
+	o.ends.add(o.length, func(int) int64 { return o.last })
+	o.length = 0
 }
 
 // cuts returns where bands should begin, in the window that was outlined. others counts the part's other points.
@@ -90,7 +96,8 @@ func (o *outline) cuts(from int64, open bool, others int64) []int64 {
 // frontier returns a time up to which the series that are still reporting have all reported.
 // It goes by the points and not by a clock, and neither a dead meter nor one with a wrong date moves it.
 func (o *outline) frontier() int64 {
-	ends := append(slices.Clone(o.ends.times), o.last)
+	o.endSeries()
+	ends := o.ends.times
 	slices.Sort(ends)
 	median := ends[len(ends)/2]
 	live, _ := slices.BinarySearch(ends, min(median-lateness, median))

@@ -173,11 +173,11 @@ func decode[D document](data []byte, into D) error {
 	}
 	head, body, _ := bytes.Cut(data[:end], []byte("\n"))
 	var stored int
-	if _, err := fmt.Sscanf(string(head), magic+" %d", &stored); err != nil || stored < 1 {
+	if _, err := fmt.Sscanf(string(head), magic+" %d", &stored); err != nil {
 		return errors.New("it is not of a backup")
 	}
-	if stored > version {
-		return fmt.Errorf("format %d: %w", stored, format.ErrNewer)
+	if err := format.Check("it", stored, version); err != nil {
+		return err
 	}
 	if err := json.Unmarshal(body, into); err != nil {
 		return err

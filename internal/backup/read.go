@@ -30,7 +30,7 @@ func (j *job) read() error {
 			continue
 		}
 		for _, p := range b.Pieces {
-			if !wanted(j.Only, keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
+			if !Wanted(j.Only, keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
 				continue
 			}
 			if err := j.readPiece(p, keys.Selection{Span: keys.Span(j.Part.Span), From: b.From, To: x.end(i)}); err != nil {
@@ -44,7 +44,8 @@ func (j *job) read() error {
 	return nil
 }
 
-func wanted(only []Span, span keys.Span) bool {
+// Wanted reports whether a span meets any of only, or that is empty.
+func Wanted(only []Span, span keys.Span) bool {
 	return len(only) == 0 || slices.ContainsFunc(only, func(s Span) bool { return span.Overlaps(keys.Span(s)) })
 }
 
@@ -57,7 +58,7 @@ func (j *job) readPiece(p piece, bounds keys.Selection) error {
 	r, more := newPieceReader(data, bounds), true
 	// advance moves on by one block, and reports whether its points are asked for.
 	advance := func() bool {
-		if more = r.next(); !more || len(j.Only) > 0 && !wanted(j.Only, keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
+		if more = r.next(); !more || len(j.Only) > 0 && !Wanted(j.Only, keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
 			return false
 		}
 		j.result.Points += int64(len(r.Times))

@@ -94,8 +94,11 @@ func (w *Worker) Do(ctx context.Context, task Task) (Result, error) {
 		return Result{}, nil
 	}
 	store, err := task.Place.Open()
-	if err != nil || idOf(string(task.Backup)+".") != task.Backup {
-		return Result{}, invalidf("a malformed task: %w", err)
+	if err != nil {
+		return Result{}, invalidf("%w", err)
+	}
+	if task.Backup == "" || idOf(string(task.Backup)+".") != task.Backup {
+		return Result{}, invalidf("%q names no backup", task.Backup)
 	}
 	j := &job{Worker: w, Task: &task, ctx: ctx, store: store, folder: task.Part.Span.folder(), turn: admission.TurnOf(ctx)}
 	if err := j.see(); err != nil {

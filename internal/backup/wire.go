@@ -12,8 +12,11 @@ import (
 	"meterline/internal/keys"
 )
 
-// A node that has a task sends an empty frame every Beat, and its Outcome last. After Silence, the task goes to another.
-const Beat, Silence = time.Second, 8 * time.Second
+// A node that has a task sends the frame Working every Beat, and its outcome last. After Silence, the task goes to another.
+const (
+	Working       = "."
+	Beat, Silence = time.Second, 8 * time.Second
+)
 
 // MarshalMsg puts words for the admin log first. That logs nothing after them, where the storage's keys are.
 func (t *Task) MarshalMsg(dst []byte) ([]byte, error) {

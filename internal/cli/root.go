@@ -41,7 +41,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	root.AddCommand(upCommand(), nodeCommand(), initCommand(), writeCommand(), importCommand(),
 		queryCommand(), listCommand(), statusCommand(), lossCommand(), bucketsCommand(),
-		deleteCommand(), retentionCommand(), purgeCommand(), credentialsCommand(), versionCommand())
+		deleteCommand(), retentionCommand(), purgeCommand(), backupCommand(), restoreCommand(), credentialsCommand(), versionCommand())
 
 	// Whatever fails before a command starts is a mistake in the command line.
 	started := false

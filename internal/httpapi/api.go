@@ -99,6 +99,10 @@ func newAPI(config Config, l limits) *API {
 	a.route("/v1/retention", "GET, PUT", auth.Read, a.getRetention)
 	a.route("PUT /v1/retention", "PUT", auth.Admin, a.putRetention)
 	a.route("/v1/purge", "GET", auth.Admin, a.purge)
+	a.route("/v1/backup", "POST", auth.Admin, withStorage(a.backup))
+	a.route("/v1/backup/list", "POST", auth.Admin, withStorage(listBackups))
+	a.route("/v1/backup/verify", "POST", auth.Admin, withStorage(a.verifyBackup))
+	a.route("/v1/restore", "POST", auth.Admin, withStorage(a.restore))
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
 	console.Register(config.Client, a.route)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
@@ -141,5 +145,5 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

@@ -59,6 +59,15 @@ func MeterLines(file io.Reader) (meters []string, err error) {
 	return meters, nil
 }
 
+// Feeders reads a list of feeders and spans, which names at least one.
+func Feeders(list string) ([]client.FeederSpan, error) {
+	spans, err := feederList([]string{list})
+	if err == nil && len(spans) == 0 {
+		err = errors.New("it lists no feeder")
+	}
+	return spans, err
+}
+
 func feederList(lists []string) (spans []client.FeederSpan, err error) {
 	for _, item := range items(lists) {
 		ends := split(item, "..")

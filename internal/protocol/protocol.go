@@ -11,7 +11,7 @@ import (
 //msgp:tuple Fault LocateRequest LocateReply
 //msgp:limit arrays:65536
 
-// Method names a call. Every call but MethodScan, MethodLookUp and MethodCopy has one reply frame.
+// Method names a call. Those with "..." below may have many reply frames, and the rest have one.
 type Method = uint8
 
 // The calls, with their requests and replies.
@@ -34,6 +34,8 @@ const (
 	MethodDelete                    // EraseRequest: WriteResult
 	MethodRetain                    // EraseRequest: WriteResult
 	MethodPurge                     // nothing: PurgeReply
+	MethodBackup                    // backup.Task: backup.Working, ..., an outcome
+	MethodRestore                   // the same
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -34,6 +34,9 @@ type env struct {
 	trace            Trace
 	// draining means that the blocks in frames are not wanted.
 	draining bool
+	// These are the Request's.
+	background bool
+	near       string
 	// The latest brief scan of points went to briefTo, at briefAt.
 	briefTo string
 	briefAt time.Duration

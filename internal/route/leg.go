@@ -163,7 +163,7 @@ func (l *leg) replyBytes() int {
 
 func (l *leg) class() flow.Class {
 	switch {
-	case l.long || l.env.trace.Scans-l.env.trace.Hedges-l.env.trace.Retries > bulkAfter:
+	case l.long || l.env.background || l.env.trace.Scans-l.env.trace.Hedges-l.env.trace.Retries > bulkAfter:
 		return flow.Bulk
 	case l.brief:
 		return flow.Small
@@ -226,6 +226,9 @@ func (l *leg) owedSince() time.Duration { return max(l.quiet, l.calls[len(l.call
 // choose picks a keeper. A directory scan follows the brief scan before it if
 // it can, so that the two share their messages and their node's wave of read checks.
 func (l *leg) choose(route *cluster.Route, keepers []string) string {
+	if slices.Contains(keepers, l.env.near) {
+		return l.env.near
+	}
 	if l.follows && l.env.briefAt == l.env.now && slices.Contains(keepers, l.env.briefTo) {
 		return l.env.briefTo
 	}

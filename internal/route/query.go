@@ -33,6 +33,9 @@ type Request struct {
 	Digest *digest.Spec
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
 	ManyFeeders bool
+	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
+	Background bool
+	Near       string
 }
 
 // Query streams an answer. The driver calls Next until it returns false, and
@@ -67,7 +70,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net},
+		env:       env{router: r, net: net, background: request.Background, near: request.Near},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		short:     request.Short,

@@ -1,0 +1,310 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/internal/backup"
+	"meterline/internal/keys"
+	"meterline/internal/objects"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/setting"
+)
+
+// Errors of a backup that cannot be used. Their text names the file or the backup.
+var (
+	ErrDamagedBackup    = backup.ErrDamaged
+	ErrUnfinishedBackup = backup.ErrUnfinished
+)
+
+// DefaultBackupRate is the default for BackupOptions.Rate.
+const DefaultBackupRate = 8 << 20
+
+// Storage is where a cluster's backups are kept.
+type Storage struct {
+	// Path is a folder, or s3://BUCKET/PREFIX. Nodes that do not see the same folder at that path leave their work to this client.
+	Path string `json:"path"`
+	S3   S3     `json:"s3,omitzero"`
+}
+
+// S3 says how to reach S3-compatible storage. Nothing is taken from the environment or from a metadata service.
+type S3 struct {
+	// Endpoint is a URL, such as https://s3.eu-west-1.amazonaws.com.
+	Endpoint string `json:"endpoint"`
+	// Region is us-east-1 if it is empty.
+	Region       string `json:"region,omitzero"`
+	AccessKey    string `json:"access_key"`
+	SecretKey    string `json:"secret_key"`
+	SessionToken string `json:"session_token,omitzero"`
+}
+
+func (s Storage) open() (*backup.Archive, error) {
+	return backup.Open(objects.Place{Path: s.Path, S3: objects.S3(s.S3)})
+}
+
+// BackupOptions may be left zero.
+type BackupOptions struct {
+	// Rate bounds the bytes that each node reads in a second.
+	Rate int64
+	// Keep, unless it is zero, removes all but so many finished backups once this one is finished and whole.
+	Keep int
+	// Partial goes on past keys that are marked as possibly lost. The backup records them, and ends with a *PartialError.
+	Partial  bool
+	Progress func(BackupProgress)
+}
+
+// BackupProgress says how many parts are done, in a Step that is "copy", "check" or "load".
+type BackupProgress struct {
+	Step        string
+	Done, Parts int
+}
+
+// Backup describes one backup.
+type Backup struct {
+	// Number counts from 1.
+	Number   int       `json:"number"`
+	Began    time.Time `json:"began"`
+	Finished bool      `json:"finished"`
+	// Points and Bytes are all that it holds, with what it shares with other backups.
+	Points int64 `json:"points"`
+	Bytes  int64 `json:"bytes"`
+	// Missing lists the keys that were marked as possibly lost.
+	Missing []Gap `json:"missing,omitempty"`
+	// Damage is set by ListBackups if the backup's manifest cannot be read.
+	Damage string `json:"damage,omitzero"`
+}
+
+// BackupReport says what a backup, a restore or a verification did. Its Points and Missing are of the feeders asked for.
+type BackupReport struct {
+	Backup
+	// Moved is the bytes that were stored, or fetched.
+	Moved int64 `json:"moved_bytes"`
+	// Relayed means that some of them passed through this client, since nodes do not see the folder.
+	Relayed bool `json:"relayed"`
+}
+
+func describeBackup(m *backup.Manifest, finished bool, only []backup.Span) Backup {
+	b := Backup{Number: m.ID.Number(), Began: m.Began, Finished: finished}
+	var gaps []route.Gap
+	for _, part := range m.Parts {
+		b.Points, b.Bytes = b.Points+part.Points, b.Bytes+part.Bytes
+		for _, lost := range part.Lost {
+			if backup.Wanted(only, keys.Span(lost)) {
+				gaps = append(gaps, route.Gap{Span: keys.Span(lost), Lost: true, Reason: "marked as possibly lost when backup " + strconv.Itoa(b.Number) + " was made"})
+			}
+		}
+	}
+	b.Missing = newPartialError(gaps).Missing
+	return b
+}
+
+func (b *Backup) partial() error {
+	if len(b.Missing) > 0 {
+		return &PartialError{Missing: b.Missing}
+	}
+	return nil
+}
+
+// Backup adds a backup to those in dest, and needs the admin right. It holds every point that was acknowledged before
+// the call, and none that had been removed by then. Only what has changed is stored, so after a failure, call it again.
+//
+// It runs until the context ends, or one part has been failing for Config.Timeout.
+func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions) (report BackupReport, err error) {
+	defer func() { err = explainBackup(err) }()
+	if options.Rate < 0 || options.Keep < 0 {
+		return report, invalid(errors.New("the rate and the number to keep cannot be negative"))
+	}
+	archive, err := dest.open()
+	if err != nil {
+		return report, err
+	}
+	crew, err := c.newCrew(ctx, protocol.MethodBackup, archive, options.Progress)
+	if err != nil {
+		return report, err
+	}
+	m, err := c.newManifest(ctx)
+	if err != nil {
+		return report, err
+	}
+	bounds, err := crew.learnRanges(ctx)
+	if err != nil {
+		return report, err
+	}
+	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
+	if task.Base, err = archive.Begin(ctx, m, bounds); err != nil {
+		return report, err
+	}
+	task.Backup = m.ID
+	results, err := crew.Run(ctx, task, m.Parts)
+	for i, result := range results {
+		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
+	}
+	if err == nil {
+		err = archive.Finish(ctx, m)
+	}
+	if err != nil {
+		return BackupReport{}, fmt.Errorf("backup %d is unfinished, and the next goes on from it: %w", m.ID.Number(), err)
+	}
+	report.Backup, report.Relayed = describeBackup(m, true, nil), crew.relayed.Load()
+	if err = report.partial(); err == nil && options.Keep > 0 {
+		if err = archive.Prune(ctx, m.ID, options.Keep); err != nil {
+			err = fmt.Errorf("backup %d is finished, but older ones may remain: %w", report.Number, err)
+		}
+	}
+	return report, err
+}
+
+// refusedBackup is ErrInvalid in the words of package backup.
+type refusedBackup struct{ error }
+
+func (e refusedBackup) Unwrap() []error { return []error{ErrInvalid, e.error} }
+
+func explainBackup(err error) error {
+	if errors.Is(err, backup.ErrInvalid) {
+		return refusedBackup{err}
+	}
+	return err
+}
+
+func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	info, err := c.foundedInfo(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag, Settings: map[string]string{}}
+	for _, name := range []string{bucketsSetting, retentionSetting} {
+		if state, err := setting.Get(ctx, settingLog{c, name}); err != nil {
+			return nil, err
+		} else if state.IsSet {
+			m.Settings[name] = state.Value
+		}
+	}
+	// A cluster that 0.1.0 founded accepts every bucket without a setting, and a new one would not.
+	buckets, err := c.Buckets(ctx)
+	if err == nil && buckets.All {
+		m.Settings[bucketsSetting], err = buckets.encode()
+	}
+	return m, err
+}
+
+func (c *Client) foundedInfo(ctx context.Context) (Info, error) {
+	info, err := c.Info(ctx)
+	if err == nil && info.Cluster == "" {
+		err = unavailable("node " + info.Node.Name + " belongs to no cluster yet")
+	}
+	return info, err
+}
+
+// ListBackups returns the backups in source, newest first. It needs no cluster.
+func ListBackups(ctx context.Context, source Storage) ([]Backup, error) {
+	archive, err := source.open()
+	if err != nil {
+		return nil, explainBackup(err)
+	}
+	entries, err := archive.List(ctx)
+	backups := make([]Backup, len(entries))
+	for i, e := range entries {
+		switch m, err := archive.Manifest(ctx, e); {
+		case errors.Is(err, backup.ErrDamaged):
+			backups[i] = Backup{Number: e.ID.Number(), Damage: err.Error()}
+		case err != nil:
+			return nil, explainBackup(err)
+		default:
+			backups[i] = describeBackup(m, e.Finished, nil)
+		}
+	}
+	return backups, err
+}
+
+// VerifyOptions may be left zero.
+type VerifyOptions struct {
+	// Number chooses a backup. The default is the newest, which must be finished.
+	Number int
+	// Feeders, unless it is empty, leaves out all others.
+	Feeders []FeederSpan
+	// Rate bounds the bytes that each node fetches in a second. The default is no bound.
+	Rate     int64
+	Progress func(BackupProgress)
+}
+
+// chosen is the backup that a verification or a restore reads.
+type chosen struct {
+	archive  *backup.Archive
+	manifest *backup.Manifest
+	task     backup.Task
+	parts    []backup.Part
+}
+
+func (o VerifyOptions) choose(ctx context.Context, source Storage) (b chosen, err error) {
+	if o.Number < 0 || o.Rate < 0 {
+		return b, invalid(errors.New("the number and the rate cannot be negative"))
+	}
+	if err := (Query{Feeders: o.Feeders, All: len(o.Feeders) == 0}).Validate(); err != nil {
+		return b, err
+	}
+	if b.archive, err = source.open(); err != nil {
+		return b, err
+	}
+	if b.manifest, err = b.archive.Choose(ctx, o.Number); err != nil {
+		return b, err
+	}
+	b.task = backup.Task{Place: b.archive.Place, Backup: b.manifest.ID, Rate: o.Rate}
+	for _, span := range o.Feeders {
+		b.task.Only = append(b.task.Only, backup.Span(keys.Feeders(span.First, span.Last)))
+	}
+	b.parts = slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p backup.Part) bool { return !backup.Wanted(b.task.Only, keys.Span(p.Span)) })
+	return b, nil
+}
+
+func (b chosen) run(ctx context.Context, crew *backup.Crew, action backup.Action) (BackupReport, error) {
+	b.task.Action = action
+	results, err := crew.Run(ctx, b.task, b.parts)
+	if err != nil {
+		return BackupReport{}, err
+	}
+	report := BackupReport{Backup: describeBackup(b.manifest, true, b.task.Only)}
+	report.Points = 0
+	for _, result := range results {
+		report.Points, report.Moved = report.Points+result.Points, report.Moved+result.Moved
+	}
+	return report, nil
+}
+
+// VerifyBackup reads and checks every point of a backup on this machine, and needs no cluster.
+// A sound backup that is partial ends with a *PartialError.
+func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (BackupReport, error) {
+	b, err := options.choose(ctx, source)
+	if err != nil {
+		return BackupReport{}, explainBackup(err)
+	}
+	report, err := b.run(ctx, &backup.Crew{
+		Machines: make([]string, runtime.GOMAXPROCS(0)), Progress: tellProgress(options.Progress),
+		Do: func(ctx context.Context, _ string, task backup.Task) (backup.Result, error) {
+			return new(backup.Worker).Do(ctx, task)
+		},
+	}, backup.Check)
+	return report, cmp.Or(explainBackup(err), report.partial())
+}
+
+// VerifyBackup is the function of that name with the nodes sharing the work. It needs the admin right.
+func (c *Client) VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (report BackupReport, err error) {
+	b, err := options.choose(ctx, source)
+	if err != nil {
+		return report, explainBackup(err)
+	}
+	crew, err := c.newCrew(ctx, protocol.MethodBackup, b.archive, options.Progress)
+	if err == nil {
+		report, err = b.run(ctx, &crew.Crew, backup.Check)
+		report.Relayed = crew.relayed.Load()
+	}
+	return report, cmp.Or(explainBackup(err), report.partial())
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/backup"
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/transport"
+)
+
+// relaysAtOnce bounds the tasks that a client does for nodes that do not see a folder.
+const relaysAtOnce = 4
+
+// crew is the cluster's nodes, at work on a backup or a restore.
+type crew struct {
+	backup.Crew
+	client  *Client
+	method  protocol.Method
+	relays  chan struct{}
+	relayed atomic.Bool
+}
+
+// newCrew fails unless the client has the admin right.
+func (c *Client) newCrew(ctx context.Context, method protocol.Method, archive *backup.Archive, progress func(BackupProgress)) (*crew, error) {
+	w := &crew{client: c, method: method, relays: make(chan struct{}, relaysAtOnce)}
+	w.Crew = backup.Crew{Do: w.do, Patience: c.timeout, Progress: tellProgress(progress)}
+	bounded, cancel := c.bounded(ctx)
+	defer cancel()
+	if _, _, err := askAny(bounded, c, func(ctx context.Context, addr string) (backup.Result, error) {
+		return w.send(ctx, addr, backup.Task{Action: backup.Announce, Place: archive.Place})
+	}); err != nil {
+		return nil, err
+	}
+	nodes, err := c.Nodes(ctx)
+	for _, node := range nodes {
+		if node.State != NodeSilent {
+			w.Machines = append(w.Machines, node.Addr)
+		}
+	}
+	return w, err
+}
+
+func tellProgress(progress func(BackupProgress)) func(backup.Action, int, int) {
+	if progress == nil {
+		return nil
+	}
+	return func(action backup.Action, done, of int) { progress(BackupProgress{string(action), done, of}) }
+}
+
+// learnRanges returns where the ranges begin, and lets keepers copy their own.
+func (w *crew) learnRanges(ctx context.Context) (bounds []keys.Key, err error) {
+	var keepers [][]string
+	err = w.client.walk(ctx, func(found route.Found) bool {
+		var addrs []string
+		for _, seat := range found.Route.Seats {
+			if seat.Keeper {
+				addrs = append(addrs, seat.Node.Addr)
+			}
+		}
+		bounds, keepers = append(bounds, found.Route.Span.Start), append(keepers, addrs)
+		return true
+	})
+	w.Near = func(part backup.Part) []string {
+		after, _ := slices.BinarySearchFunc(bounds, part.Span.Start.Next(), keys.Key.Compare)
+		return keepers[after-1]
+	}
+	return bounds, err
+}
+
+func (w *crew) do(ctx context.Context, addr string, task backup.Task) (backup.Result, error) {
+	result, err := w.send(ctx, addr, task)
+	if !errors.Is(err, backup.ErrUnseen) {
+		return result, err
+	}
+	w.relays <- struct{}{}
+	defer func() { <-w.relays }()
+	w.relayed.Store(true)
+	return (&backup.Worker{Points: w.client.BackupPoints("")}).Do(ctx, task)
+}
+
+// send waits for as long as the node shows that it is working.
+func (w *crew) send(ctx context.Context, addr string, task backup.Task) (backup.Result, error) {
+	request, err := task.MarshalMsg(nil)
+	if err != nil {
+		return backup.Result{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(backup.Silence, cancel)
+	defer silence.Stop()
+	stream, err := w.client.pool.Call(ctx, addr, w.method, request)
+	if err == nil {
+		defer stream.Close()
+	}
+	for frame := []byte(nil); err == nil; silence.Reset(backup.Silence) {
+		if frame, err = stream.Recv(); err == nil && len(frame) > len(backup.Working) {
+			result, err := backup.DecodeOutcome(frame)
+			if err != nil {
+				err = fmt.Errorf("node %s: %w", addr, err)
+			}
+			return result, err
+		}
+	}
+	switch {
+	case w.client.closed.Err() != nil:
+		err = ErrClosed
+	case errors.Is(err, transport.ErrDenied):
+		err = fmt.Errorf("%w: %w", ErrDenied, err)
+	case ctx.Err() != nil:
+		err = unavailable(fmt.Sprintf("node %s: no answer within %s", addr, backup.Silence))
+	default:
+		err = unavailable(err.Error())
+	}
+	return backup.Result{}, err
+}
+
+// BackupPoints is used only by a node, for its part in backups and restores. near is its address.
+func (c *Client) BackupPoints(near string) backup.Points { return backupPoints{c, near} }
+
+type backupPoints struct {
+	client *Client
+	near   string
+}
+
+func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
+	rows := p.client.read(ctx, route.Request{
+		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Partial: true, Background: true, Near: p.near,
+	})
+	defer rows.Close()
+	var series []byte
+	for received := int64(0); rows.Next(); {
+		run, total := rows.Columns(), rows.query.Trace().Bytes
+		series = keys.AppendSeries(series[:0], run.Feeder, run.Meter, run.Channel)
+		if err := visit(backup.Run{Series: series, Times: run.Times, Values: run.Values, Received: total - received}); err != nil {
+			return nil, err
+		}
+		received = total
+	}
+	if err := rows.query.Err(); err != nil {
+		return nil, err
+	}
+	for _, gap := range rows.query.Gaps() {
+		if !gap.Lost {
+			return nil, unavailable(fmt.Sprintf("cannot read %s: %s", gap.Span, gap.Reason))
+		}
+		lost = append(lost, gap.Span)
+	}
+	return lost, nil
+}
+
+// Write leaves out the points that are past the cluster's retention. A point with no feeder stays as it was stored.
+func (p backupPoints) Write(ctx context.Context, fill func(*batch.Builder)) error {
+	b := batches.Get().(*Batch)
+	defer batches.Put(b)
+	b.Reset()
+	fill(&b.points)
+	err := p.client.WriteBatch(ctx, b)
+	if _, expired := errors.AsType[*ExpiredError](err); expired {
+		return nil
+	}
+	return err
+}
