@@ -40,7 +40,7 @@ func TestFramesArriveAsSent(t *testing.T) {
 			return err
 		}})
 		pool := newPool(t, security)
-		edges := []int{0, 1, copyBelow, readBufferBytes, tlsRecordBytes, tlsBatchBytes, 300 << 10}
+		edges := []int{0, 1, smallestBuffer, readBufferBytes, tlsRecordBytes, tlsBatchBytes, 300 << 10}
 		part := rapid.Custom(func(t *rapid.T) []byte {
 			size := rapid.SampledFrom(edges).Draw(t, "edge") + rapid.IntRange(-headerBytes-1, 1).Draw(t, "off")
 			return noise()[rapid.IntRange(0, 999).Draw(t, "start"):][:max(size, 0)]

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxVectors bounds the parts of one system call.
-const maxVectors = 64
+// maxVectors is the most parts of one write: what was left unsent, and what is new.
+const maxVectors = 2
 
 // direct makes an upgraded connection's system calls itself, and leaves only
 // the waiting to package net. One goroutine may read while another writes.
@@ -68,7 +68,7 @@ func (d *direct) write(parts [][]byte, hasty bool) (left [][]byte, err error) {
 
 func (d *direct) tryWrite(fd uintptr) (done bool) {
 	for len(d.out) > 0 {
-		n, err := writevNow(fd, d.out[:min(len(d.out), maxVectors)])
+		n, err := writevNow(fd, d.out)
 		if errors.Is(err, unix.EAGAIN) {
 			return d.hasty
 		}

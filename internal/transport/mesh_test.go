@@ -47,7 +47,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		n, mesh := startNode(t, config), newMesh(t, security, nil)
 		var sent [][]byte
 		for i := range 3000 {
-			sent = append(sent, noise()[i:][:i*i%(3*copyBelow)])
+			sent = append(sent, noise()[i:][:i*i%(3*smallestBuffer)])
 		}
 		sent = append(sent, noise()[:MaxFrameBytes], nil)
 		mesh.Send(n.addr, LaneBulk, noise()) // too large

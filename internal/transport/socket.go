@@ -104,14 +104,6 @@ func (s *socket) send(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// writeParts is Write for parts that are too large to join. It uses up the slice.
-func (s *socket) writeParts(parts [][]byte) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, err := s.direct.write(parts, false)
-	return err
-}
-
 // largeWriteBytes is more than TLS writes at once, and more than is worth copying.
 const largeWriteBytes = 2 * tlsRecordBytes
 

@@ -4,14 +4,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"runtime/debug"
 )
 
 const (
-	// copyBelow is the size under which copying a part beats handing the kernel one more vector.
-	copyBelow = 2 << 10
 	// tlsRecordBytes is the most that one TLS record carries.
 	tlsRecordBytes = 16 << 10
 	// tlsBatchBytes of plain text go in one system call. With their overhead they fit a 128 KB buffer.
@@ -27,10 +24,6 @@ type wire struct {
 	socket *socket
 	// outdated, if set, reports that the two sides must introduce themselves again before another call.
 	outdated func() bool
-
-	// Scratch space, kept to save allocations.
-	header  [headerBytes]byte
-	vectors [][]byte
 }
 
 func newWire(conn net.Conn) *wire { return &wire{Conn: conn, socket: socketUnder(conn)} }
@@ -45,18 +38,6 @@ func totalBytes(parts [][]byte) (n int) {
 		n += len(part)
 	}
 	return n
-}
-
-// write sends head and then parts. They may be mapped from a file that has
-// been truncated or cannot be read: the kernel then returns EFAULT, and a fault
-// in our own copying is an error too.
-func (w *wire) write(head []byte, parts [][]byte) error {
-	return guardFaults(func() error {
-		if w.secure() {
-			return w.writeRecords(head, parts)
-		}
-		return w.writeVectors(head, parts)
-	})
 }
 
 func (w *wire) secure() bool {
@@ -79,45 +60,8 @@ func guardFaults(work func() error) (err error) {
 	return work()
 }
 
-// writeVectors joins runs of small parts, and gives the kernel large ones where they lie.
-func (w *wire) writeVectors(head []byte, parts [][]byte) error {
-	small, copyBelow := len(head), copyBelow
-	if w.socket.hasty {
-		copyBelow = math.MaxInt
-	}
-	for _, part := range parts {
-		if len(part) < copyBelow {
-			small += len(part)
-		}
-	}
-	loan := borrow(small)
-	defer loan.release()
-	run, vectors := append(loan.bytes[:0], head...), w.vectors[:0]
-	for _, part := range parts {
-		if len(part) < copyBelow {
-			run = append(run, part...)
-			continue
-		}
-		if len(run) > 0 {
-			vectors, run = append(vectors, run), run[len(run):]
-		}
-		vectors = append(vectors, part)
-	}
-	if len(vectors) == 0 {
-		_, err := w.socket.Write(run)
-		return err
-	}
-	if len(run) > 0 {
-		vectors = append(vectors, run)
-	}
-	w.vectors = vectors
-	defer clear(vectors)
-	return w.socket.writeParts(vectors)
-}
-
-// writeRecords fills whole TLS records, and sends several in each system call.
-// It copies every part, so that no memory fault happens inside crypto/tls.
-func (w *wire) writeRecords(head []byte, parts [][]byte) error {
+// write sends head and then parts. It fills whole TLS records, and sends several in each system call.
+func (w *wire) write(head []byte, parts [][]byte) error {
 	loan := borrow(min(len(head)+totalBytes(parts), tlsBatchBytes))
 	defer loan.release()
 	filled := copy(loan.bytes, head)
