@@ -64,7 +64,7 @@ func (l walLog) commit() {
 }
 
 func (l walLog) tick() {
-	l.Maintain()
+	l.Maintain(func(fetch *wal.Fetch) { fetch.Read(); fetch.Relog() })
 	must(l.Clean())
 }
 
