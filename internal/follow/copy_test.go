@@ -192,6 +192,7 @@ func BenchmarkRead(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				r := copies[i%len(copies)].Read(sel)
 				for r.Next() != nil {
+					continue
 				}
 				r.Close()
 			}

@@ -37,7 +37,7 @@ func (r *runner) persist(ctx context.Context, what string, step func() error) er
 			return err
 		}
 		r.shortage.Do(func() { r.Logger.Warn(shortageMessage, "while", what, "error", err) })
-		if !(vfs.Full(err) && r.ballast.release()) && !sleep(ctx, spaceRetry) {
+		if freed := vfs.Full(err) && r.ballast.release(); !freed && !sleep(ctx, spaceRetry) {
 			return nil
 		}
 	}

@@ -43,6 +43,7 @@ func (l countingListener) Accept() (net.Conn, error) {
 		}
 		sock := &socket{Conn: conn, onClose: sync.OnceFunc(func() { open.Add(-1) })}
 		for open.Add(1); open.Load() > limit && l.server.idle.closeOldest(); {
+			continue
 		}
 		// Beyond the limit there is room for peers, and to tell others why they are refused.
 		if open.Load() <= limit+limit/4+2 {

@@ -181,9 +181,9 @@ func (s *session) receive(frames frameReader) error {
 		if h.kind == kindData || h.kind == kindLast {
 			c.Receiver.Frame(body, flow.Report{Explained: h.wait + c.sentAt - c.queuedAt, Congested: h.congested})
 		}
-		switch {
-		case h.kind == kindData:
-		case h.kind == kindStale:
+		switch h.kind {
+		case kindData:
+		case kindStale:
 			s.repeat(c, remoteError(h, nil))
 		default:
 			c.end(remoteError(h, body))

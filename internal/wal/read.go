@@ -80,7 +80,8 @@ func (f *Fetch) read(readAt func([]byte, int64) (int, error)) {
 		e := &f.entries[i]
 		var err error
 		if at.position < start || at.end() > start+int64(len(window)) {
-			span, n := readSpan(f.stored[i:]), 0
+			var n int
+			span := readSpan(f.stored[i:])
 			start, window = at.position, slices.Grow(window[:0], span)[:span]
 			n, err = readAt(window, start)
 			if window = window[:n]; int64(n) >= at.size() {

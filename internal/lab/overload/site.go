@@ -64,7 +64,7 @@ func run(ctx context.Context, c config, play func(*site, context.Context) error,
 	if err = errors.Join(err, s.cluster.Failure(), ctx.Err()); err != nil {
 		return err
 	}
-	return errors.Join(s.readBack(ctx), s.verdicts.err())
+	return errors.Join(s.readBack(ctx), s.err())
 }
 
 func (s *site) open(ctx context.Context) (err error) {

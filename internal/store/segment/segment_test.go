@@ -220,6 +220,7 @@ func FuzzRead(f *testing.F) {
 		x.Share(keys.Feeders("1", "1"))
 		if x.SliceWidth > 0 {
 			for c := cursorOver(x, file, keys.All(keys.Everything)); c.Next() != nil; {
+				continue
 			}
 			return
 		}
