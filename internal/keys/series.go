@@ -47,6 +47,9 @@ func Cut[T Text](series T) (first, second, channel T, ok bool) {
 	return series[1:a], series[a:b], series[b:], true
 }
 
+// FirstID returns a well-formed key through its first id: the start of a feeder's points, or of a meter's entries.
+func FirstID[T Text](series T) T { return series[:1+idSize(series[1:])] }
+
 // ParseSeries decodes the key of a series or of a directory entry, whose channel is empty.
 func ParseSeries[T Text](series T) (Series, error) {
 	feeder, meter, channel, ok := Cut(series)

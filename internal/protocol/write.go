@@ -70,6 +70,9 @@ type WriteResult struct {
 	// Unregistered lists the series that need a directory entry, by their
 	// position among the batch's series.
 	Unregistered []uint32
+	// Sifted says that each directory entry in the piece was its meter's first, but perhaps for those at the positions in Familiar.
+	Sifted   bool
+	Familiar []uint32
 	// Relayed says that this is the leader's answer, and that the node which gave it does not lead.
 	Relayed bool
 	// Horizon is set with OK if there is a retention. The points from before it were left out.

@@ -270,8 +270,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -281,6 +281,11 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unregistered)))
 	for za0001 := range z.Unregistered {
 		o = msgp.AppendUint32(o, z.Unregistered[za0001])
+	}
+	o = msgp.AppendBool(o, z.Sifted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Familiar)))
+	for za0002 := range z.Familiar {
+		o = msgp.AppendUint32(o, z.Familiar[za0002])
 	}
 	o = msgp.AppendBool(o, z.Relayed)
 	if z.Horizon == nil {
@@ -299,8 +304,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -335,6 +340,33 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Sifted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sifted")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Familiar")
+		return
+	}
+	if zb0003 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Familiar) >= int(zb0003) {
+		z.Familiar = (z.Familiar)[:zb0003]
+	} else {
+		z.Familiar = make([]uint32, zb0003)
+	}
+	for za0002 := range z.Familiar {
+		z.Familiar[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Familiar", za0002)
+			return
+		}
+	}
 	z.Relayed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Relayed")
@@ -362,7 +394,7 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
 	if z.Horizon == nil {
 		s += msgp.NilSize
 	} else {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
@@ -37,6 +38,20 @@ func (h *Host) Prove(now time.Duration, proof Proof) {
 	if s := h.seats[proof.Range]; s != nil && s.leader != nil {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Prove, Span: proof.Span, Number: uint64(proof.Began)})
 	}
+}
+
+// sift finds, for the writes of the entry that has just been applied, the directory entries that may not be their meters' first. It returns nil if it cannot tell.
+func (s *seat) sift(writes []Write, verdicts []rangestate.Verdict) (familiar [][]uint32) {
+	if _, lossy := s.state.Loss(); !writes[0].Entries || s.store == nil || lossy {
+		return nil
+	}
+	batches := make([]batch.Batch, len(writes))
+	for i := range writes {
+		if verdicts[i] == rangestate.Saved {
+			batches[i] = writes[i].Batch
+		}
+	}
+	return s.store.Sift(s.state.Applied.Index, batches)
 }
 
 // Whereabouts returns the range's record, for use with points that have already been read from the store.

@@ -25,6 +25,8 @@ type Write struct {
 	Unregistered []uint32
 	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
 	Stored uint64
+	// Entries says that the batch is of directory entries.
+	Entries bool
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
@@ -202,9 +204,14 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 		return
 	}
 	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
+	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
 		q.proposedBytes -= len(w.Batch)
-		w.Done(s.result(&w, verdicts[i]))
+		result := s.result(&w, verdicts[i])
+		if familiar != nil && verdicts[i] == rangestate.Saved {
+			result.Sifted, result.Familiar = true, familiar[i]
+		}
+		w.Done(result)
 	}
 	clear(q.proposed[at].writes)
 	q.proposed = slices.Delete(q.proposed, at, at+1)

@@ -7,6 +7,7 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 	"meterline/internal/whereabouts"
 )
 
@@ -27,6 +28,7 @@ type lossID struct {
 type alarm struct {
 	losses []lossID
 	wave   *rounds
+	told   []keys.Span
 }
 
 // alarmed is how far along the keys each loss has been told. It outlasts a write, which may be too short to tell all.
@@ -57,17 +59,15 @@ func (a *alarmed) advance(loss lossID, told []keys.Span) keys.Key {
 
 func (a *alarm) step(e *env) (done bool, err error) {
 	for {
-		var told []keys.Span
 		if a.wave != nil {
 			if a.wave.step(true); !a.wave.complete() {
 				return false, a.wave.failure
 			}
-			told = a.wave.reached
 			a.close()
 		}
 		next := pointSpace.End
 		for _, loss := range a.losses {
-			next = slices.MinFunc([]keys.Key{next, e.router.alarmed.advance(loss, told)}, keys.Key.Compare)
+			next = slices.MinFunc([]keys.Key{next, e.router.alarmed.advance(loss, a.told)}, keys.Key.Compare)
 		}
 		if next == pointSpace.End {
 			return true, nil
@@ -78,7 +78,8 @@ func (a *alarm) step(e *env) (done bool, err error) {
 			at := e.router.lookup(next)
 			known, next = at.route != nil, at.span.End
 		}
-		a.wave = newRepeatable(e, whereabouts.Doubt, starts)
+		a.wave, a.told = newRepeatable(e, whereabouts.Doubt, starts), nil
+		a.wave.onSaved = a.noteTold
 	}
 }
 
@@ -89,11 +90,11 @@ func (a *alarm) close() {
 	}
 }
 
-// spanWhenSaved returns keys that a range held when it saved a piece. If the route was old, the reply has a newer.
-func spanWhenSaved(route *cluster.Route, newer []cluster.Route) keys.Span {
+// noteTold notes keys that a range held when it saved a doubt. If the route was old, the reply has a newer.
+func (a *alarm) noteTold(_ *piece, route *cluster.Route, result *protocol.WriteResult) {
 	span := route.Span
-	for _, each := range newer {
-		span = span.Intersect(each.Span)
+	for _, newer := range result.Fault.Routes {
+		span = span.Intersect(newer.Span)
 	}
-	return span
+	a.told = append(a.told, span)
 }

@@ -35,7 +35,7 @@ func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
 	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline}, partial: true}
 	spec := &digest.Spec{Kind: digest.Entries, Meters: make([]string, len(entries))}
 	for i, entry := range entries {
-		spec.Meters[i] = meterOfEntry(entry)
+		spec.Meters[i] = keys.FirstID(entry)
 	}
 	spec.Meters = slices.Compact(spec.Meters)
 	var spans []keys.Span
@@ -45,11 +45,6 @@ func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
 	return &lookUp{query: q, scan: newScan(q, keys.All(keys.Span{}), spec, spans...), entries: entries, mutual: mutual, rows: new(batch.Builder)}
 }
 
-func meterOfEntry[T keys.Text](entry T) T {
-	meter, _, _, _ := keys.Cut(entry)
-	return entry[:1+len(meter)]
-}
-
 // step reports whether the look-up has ended. It has failed if the query has an error, or a gap other than a loss.
 func (l *lookUp) step(parent *env) (ended bool) {
 	l.query.begin(parent.now)
@@ -57,7 +52,7 @@ func (l *lookUp) step(parent *env) (ended bool) {
 	state := l.scan.next()
 	for ; state == ready; state = l.scan.next() {
 		entry := l.scan.records.Series()
-		meter := meterOfEntry(entry)
+		meter := keys.FirstID(entry)
 		if !bytes.Equal(meter, l.meter) {
 			l.endMeter()
 			l.meter = append(l.meter, meter...)
@@ -79,8 +74,8 @@ func (l *lookUp) unread() *Gap {
 }
 
 func (l *lookUp) endMeter() {
-	for ; len(l.entries) > 0 && meterOfEntry(l.entries[0]) <= string(l.meter); l.entries = l.entries[1:] {
-		if entry := l.entries[0]; meterOfEntry(entry) == string(l.meter) && string(l.feeders) != entry[len(l.meter):] {
+	for ; len(l.entries) > 0 && keys.FirstID(l.entries[0]) <= string(l.meter); l.entries = l.entries[1:] {
+		if entry := l.entries[0]; keys.FirstID(entry) == string(l.meter) && string(l.feeders) != entry[len(l.meter):] {
 			l.addRows([]byte(entry[len(l.meter):]))
 		}
 	}

@@ -5,20 +5,24 @@ import (
 	"slices"
 
 	"meterline/internal/batch"
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 	"meterline/internal/whereabouts"
 )
 
 // registration does all that must come before the first point of a meter under a feeder:
 //
 //  1. It writes the directory entry.
-//  2. It then reads the meter's entries. Of two writers with two feeders, at least one finds the other.
+//  2. It then reads the meter's entries, unless it hears that this was the first.
+//     Of two writers with two feeders, at least one finds the other.
 //  3. It tells each of those feeders of this one, and this one of them.
 //
 // Each step is safe to repeat, so a writer that dies leaves nothing to mend.
 type registration struct {
-	env     *env
-	pieces  []*piece
+	env    *env
+	pieces []*piece
+	// entries are those to look up.
 	entries []string
 	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
 	listing *rounds
@@ -59,7 +63,7 @@ func (r *rounds) register() {
 		addEntries(entries, p.batch, p.unregistered)
 	}
 	g := &registration{env: r.env, pieces: pieces, listing: newRepeatable(r.env, whereabouts.Points, entries)}
-	g.entries, r.registration = seriesOf(entries), g
+	g.listing.onSaved, r.registration = g.noteListed, g
 	if g.step() {
 		r.env.stepAgain()
 	}
@@ -86,19 +90,19 @@ func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) 
 	}
 }
 
-// seriesOf returns the keys of sorted entries, in one piece of memory.
-func seriesOf(entries *batch.Builder) []string {
-	var all []byte
-	for i := range entries.Len() {
-		series, _, _ := entries.Point(i)
-		all = append(all, series...)
+// noteListed keeps the entries of a saved piece whose meters may have others.
+func (g *registration) noteListed(p *piece, _ *cluster.Route, result *protocol.WriteResult) {
+	keep := func(i int) { g.entries = append(g.entries, g.listing.points.Key(i).Series) }
+	if !result.Sifted {
+		for i := p.from; i < p.to; i++ {
+			keep(i)
+		}
 	}
-	list, rest := make([]string, entries.Len()), string(all)
-	for i := range list {
-		series, _, _ := entries.Point(i)
-		list[i], rest = rest[:len(series)], rest[len(series):]
+	for _, at := range result.Familiar {
+		if i := p.from + int(at); i < p.to {
+			keep(i)
+		}
 	}
-	return list
 }
 
 func (g *registration) step() (done bool) {
@@ -107,6 +111,7 @@ func (g *registration) step() (done bool) {
 			return false
 		}
 		g.listing.close()
+		slices.Sort(g.entries)
 		g.listing, g.lookUp = nil, newLookUp(g.env, g.entries, true)
 	}
 	if g.lookUp != nil && !g.stepLookUp() {
@@ -154,7 +159,7 @@ func (g *registration) stepLookUp() (done bool) {
 		}
 		g.alarm.losses = append(g.alarm.losses, gap.loss)
 		for _, entry := range g.entries {
-			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(meterOfEntry(entry))) {
+			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(keys.FirstID(entry))) {
 				l.add(feeder, meter, feeder)
 			}
 		}

@@ -40,8 +40,8 @@ type rounds struct {
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
 	kind       whereabouts.Kind
-	// reached is the spans of the ranges that have saved a doubt.
-	reached  []keys.Span
+	// onSaved, if set, hears of each piece that is saved.
+	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
 	// width is the most calls that have been out at once.
 	width int
@@ -285,8 +285,8 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 				r.env.router.overtaken(r.env.now, call)
 			}
 		}
-		if p.search.close(); r.kind == whereabouts.Doubt {
-			r.reached = append(r.reached, spanWhenSaved(route, fault.Routes))
+		if p.search.close(); r.onSaved != nil {
+			r.onSaved(p, route, result)
 		}
 		if r.saved, p.settled = true, true; result.Horizon != nil && r.kind == whereabouts.Points {
 			r.noteExpired(p, *result.Horizon)

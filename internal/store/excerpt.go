@@ -217,6 +217,7 @@ func (e *Engine) Age() {
 	for _, s := range e.Stores() {
 		s.ageArrangement()
 		s.changes.trim(e.changeShare())
+		s.ageFilter()
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}
 	e.excerptBytes.Store(bytes)

@@ -16,6 +16,7 @@ type Store struct {
 	view        atomic.Pointer[view]
 	through     atomic.Uint64
 	edition     atomic.Uint64
+	filter      atomic.Pointer[meterFilter]
 	load        loadSampler
 	excerpts    excerpts
 	changes     changes
@@ -109,6 +110,7 @@ func (s *Store) Apply(index uint64, b batch.Batch) {
 	untilSample := s.load.spend(b.Len(), max(v.series, v.head.Series()))
 	v.head.Apply(b, untilSample, s.load.add)
 	s.excerpts.spoil(b)
+	s.noteEntries(index, b)
 	s.changes.add(index, b, s.engine.changeShare())
 	s.engine.headBytes.Add(v.head.Bytes() - before)
 }
@@ -174,6 +176,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 		left := v.span.Intersect(sides[0])
 		return v.narrowed(left, whole.SuccessorIn(left))
 	})
+	s.filter.Store(nil)
 }
 
 // Skip says that the entries in (Through, index] will never be given. It
@@ -198,5 +201,6 @@ func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 		v.barrier = v.checkpoint
 		return v
 	})
+	s.filter.Store(nil)
 	s.Advance(index)
 }

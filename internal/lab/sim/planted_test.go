@@ -144,8 +144,19 @@ var plantedBugs = []plantedBug{
 		new: "func (l *lookUp) add(feeder, meter, other []byte) {\nif BUG && l.mutual && string(feeder) == l.entries[0][len(l.meter):] {\nreturn\n}",
 	},
 	{
+		name: "take a meter for new by a filter that has not read the store", file: "store/meterfilter.go", old: "if f == nil || !f.whole.Load() {",
+		new: "if BUG && f != nil && f.sifted == 0 {\nf.prints = printSet{}\n}\nif f == nil || !f.whole.Load() {",
+	},
+	{
+		name: "keep a filter that misses another leader's entries", file: "store/meterfilter.go", old: "if f.sifted != index {", new: "if f.sifted != index && !BUG {",
+	},
+	{
+		name: "take a meter for new when a split has cut its entries", file: "store/meterfilter.go", old: "printsOf(b, span)\n",
+		new: "printsOf(b, span)\nif BUG {\nedges = nil\n}\n", story: "TestAMeterThatASplitHasCutIsLookedUp",
+	},
+	{
 		name: "look a meter up before its entry is saved", file: "route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
-		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.lookUp = newLookUp(g.env, g.entries, true)\n}\n" +
+		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.listing.points.Key(0).Series}\ng.lookUp = newLookUp(g.env, g.entries, true)\n}\n" +
 			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.listing) {\nreturn false\n}\ng.listing = nil\n}\nif g.listing != nil {\nif !g.finish(g.listing) {",
 		story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},

@@ -165,6 +165,11 @@ func TestAMeterThatASplitHasCutIsLookedUp(t *testing.T) {
 		w.complain(w.write(w.clients[0], readingOn("z", "7")))
 		w.vouches("7", "1")
 		w.awaitVouching("7", "z")
+
+		w.complain(w.write(w.clients[0], readingOn("1", "8")))
+		w.splitAt(cluster.RootRange, keys.First(string(keys.AppendDirectoryEntry(nil, readingOn("3", "8")[0].Key()))))
+		w.complain(w.write(w.clients[0], readingOn("5", "8")))
+		w.awaitVouching("8", "1", "5")
 	})
 }
 
