@@ -11,6 +11,9 @@ import (
 	"meterline/internal/whereabouts"
 )
 
+// A router's proofs begin with firstProofMeters. They grow while they are quick, and shrink when one runs out of time.
+const firstProofMeters, proofGrowth = 64, 4
+
 // Proof completes a range's record of its meters' other feeders: it lists the
 // first meters of a span, looks them up in the directory, and sends the rows.
 type Proof struct {
@@ -32,6 +35,7 @@ type Proof struct {
 func (r *Router) Prove(net Network, span keys.Span, meters int, timeout time.Duration) *Proof {
 	q := &Query{env: env{router: r, net: net}}
 	q.all = &cursor{scan: newScan(q, keys.All(keys.Span{}), &digest.Spec{Kind: digest.Meters}, span)}
+	meters = min(meters, cmp.Or(int(r.proofMeters.Load()), firstProofMeters))
 	return &Proof{env: env{router: r, net: net}, span: span, meters: meters, timeout: timeout, listing: q}
 }
 
@@ -44,8 +48,11 @@ func (p *Proof) Step(now time.Duration) {
 		p.deadline = now + p.timeout
 	}
 	if done, err := p.advance(); done || err != nil {
-		p.Close(err)
+		if p.Close(err); err == nil && len(p.entries) == p.meters && proofGrowth*(now-p.deadline+p.timeout) < p.timeout/2 {
+			p.router.proofMeters.Store(int64(p.meters * proofGrowth))
+		}
 	} else if p.due(p.deadline) {
+		p.router.proofMeters.Store(int64(max(p.meters/proofGrowth, 1)))
 		p.Close(ErrTimeout)
 	}
 }

@@ -40,6 +40,8 @@ type Router struct {
 	// Every query comes here a few dozen times, from many cores, so the parts are locked apart.
 	guesses guesses
 	alarmed alarmed
+	// proofMeters is how many meters the next proof may take.
+	proofMeters atomic.Int64
 	// slowRead is about the 95th percentile of the wait for a scan, and usualWrite the 80th for a write call.
 	slowRead, usualWrite wait
 

@@ -82,6 +82,7 @@ func (m *machine) prove() {
 	proof := pick(w, due...)
 	op := p.prover.router.Prove(p.prover, proof.Span, pick(w, 2, 1000), proofTimeout)
 	p.prover.run(op, proofTimeout, func() {}, func() {
+		w.logf("%s has looked up %s of range %s: %v", m, op.Proven(), proof.Range, op.Err())
 		if proof.Span = op.Proven(); op.Err() == nil && m.process == p {
 			w.counts["proofs"]++
 			m.after(w.upTo(pick(w, time.Millisecond, time.Second)), func() { m.node.Seats.Prove(m.clock(), proof) })
