@@ -94,6 +94,7 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodResent:  "admin node",
 		protocol.MethodRoster:  "read admin node",
 		protocol.MethodHolders: "write admin node",
+		protocol.MethodLookUp:  "write admin node",
 		protocol.MethodCopy:    "node",
 		200:                    "node",
 	} {
