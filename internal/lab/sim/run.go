@@ -101,6 +101,9 @@ func (w *world) storm() {
 			w.strike(pick(w, w.shape.faults...))
 			w.runFor(w.upTo(w.shape.faultGap) + 1)
 			w.forgiveLosses()
+			if m := pick(w, w.machines...); w.chance(0.1) {
+				m.after(0, m.doubtRecords)
+			}
 		}
 	}
 	beforeLull := w.upTo(w.shape.faultsFor)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/route"
+	"meterline/internal/whereabouts"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 
 // roamer returns one of the latest of those meters, and a feeder for it.
 func (w *world) roamer() (meter, feeder string) {
-	number := 1000 + int(w.now/roamerEvery) - pick(w, 0, 0, 1, w.rand.IntN(10))
+	number := 5000 + int(w.now/roamerEvery) - pick(w, 0, 0, 1, w.rand.IntN(10))
 	return strconv.Itoa(number), strconv.Itoa((number + pick(w, 0, 0, 0, 3, 3, 1)) % feeders)
 }
 
@@ -67,6 +69,15 @@ func (m *machine) checkWhereabouts() {
 	m.askWhereabouts(feeder, meter, func(open func() bool) {
 		m.after(w.upTo(pick(w, time.Millisecond, 300*time.Millisecond)), func() { open() })
 	})
+}
+
+// doubtRecords has the ranges that a machine leads prove their records again, as those of an older release must.
+func (m *machine) doubtRecords() {
+	request := protocol.WriteRequest{Writer: 1, Sequence: uint64(m.w.now)}
+	for _, id := range m.node.Seats.Ranges() {
+		request.Pieces = append(request.Pieces, protocol.WritePiece{Range: id, End: keys.Everything.End, Since: math.MaxUint64, Kind: whereabouts.Doubt})
+	}
+	m.node.PrepareWrite(&request, m.clock()+time.Second).Submit(m.clock(), func(*protocol.WriteReply) {})
 }
 
 // prove does what package server does for the records of whereabouts, with a pause in which the proof can go stale.

@@ -193,6 +193,10 @@ func (w *world) writeAsBeforeNotices(points []point) {
 func TestOldDataIsProvenBeforeItIsVouchedFor(t *testing.T) {
 	tellShaped(t, func(w *world) { calm(w); w.unproving = true }, func(w *world) {
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		for _, m := range w.machines {
+			m.now(m.doubtRecords)
+		}
+		w.runFor(time.Second)
 		meters := []string{"7", "8", "9"}
 		for _, meter := range meters {
 			w.writeAsBeforeNotices(readingOn("1", meter))
