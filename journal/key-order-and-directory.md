@@ -1,7 +1,8 @@
 # Key order and the meter directory
 
 **Decision.** Keys sort by feeder, meter, channel, time. A directory of (meter, feeder) entries lives in the same key
-space. A query by meter reads it every time, and fetches from the feeders it listed last time alongside.
+space. A query by meter reads it every time, and fetches from the feeders it listed last time alongside. Most queries now
+[do without it](skipping-the-directory.md).
 
 ## The problem
 

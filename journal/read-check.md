@@ -35,8 +35,4 @@ The figures with it are in [performance](../docs/performance.md).
 
 What is left: an entry that reached only one or two followers still waits for the election, if the keeper happens to ask one of them.
 
-## Not built
-
-A query by meter makes two checks, one in the directory. A marker in the meter's own range could say "this meter has been on other
-feeders", and spare 97% of meters the directory. It would halve the cost of the commonest query when its feeder is cached, but it makes a
-meter's first write a three-step protocol with a race to prove. It is the next thing to try.
+A query by meter made a second check, in the directory, until [ranges came to know their meters' feeders](skipping-the-directory.md).

@@ -73,7 +73,7 @@ or between nodes at any moment. Sharing also needs a busy client: many quiet one
 
 **A meter's hour** is level with the peer at 64 loops, where the target is half, and 1.4 to 2.4 times cheaper than the peer's best at 512. With 64 loops, task switches, sockets and the scheduler are still
 half of the CPU, as each wave wakes two peers. The two scans themselves are a fifth and the loop a seventh. Compaction after the moves
-that the load sets off is 6 to 16%. The next step is still to [spare most meters the directory](read-check.md#not-built).
+that the load sets off is 6 to 16%. The next step was to [spare most meters the directory](skipping-the-directory.md).
 
 **A meter's 90 days** is 3.3 to 3.9 times cheaper than the peer, where the target is 4. Its profile has sending at 23%, checking
 pages at 10%, opening files at 9%, and about 35% in the loop, reads and the scheduler, which two read checks mostly account for.

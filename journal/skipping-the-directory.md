@@ -1,0 +1,87 @@
+# Skipping the directory
+
+**Decision.** Each range replicates a list of its meters that have been on other feeders, and the span for which that list is proven
+complete. A scan of one meter returns the list, so a client with a guess needs no second scan.
+
+## The problem
+
+Directory scans were 41% of all scans, each with a read check of its own. In an outage 70% of queries are by meter. A client that
+[follows](following.md) a feeder has those points already, and would still make one call for each query.
+
+## The options
+
+| | | verdict |
+|---|---|---|
+| Trust the guess | | Loses points after a move. |
+| A marker point in each meter's span | Needs no new state. Every listing, total, export, delete and retention must step round it, and old data needs 40 million writes. | not built |
+| Keepers remember look-ups, and a move revokes them | No stored format. Each keeper starts cold after every restart, split and move, and a burst begins with 1,500 look-ups a feeder on three keepers. | not built |
+| **Replicate the exceptions** | A few percent of meters, about 1 KB a feeder. A new meter adds nothing. The same on all keepers, so a follower can keep it. | chosen |
+
+## The protocol
+
+Before its first point of meter M under feeder F, a writer
+
+1. saves the entry (M, F);
+2. then reads M's entries;
+3. for each other feeder G, saves the row (G, M, F) in G's range and (F, M, G) in F's.
+
+A keeper vouches for M under F only if the record is proven for all of that pair's keys, and its store holds a point of the pair.
+
+## Why it is safe
+
+Let a query begin after a point of M under G was acknowledged or seen, and let F's range vouch. We need the row (F, M, G).
+
+G's point had a writer B, which finished all three steps before the query began. F's point had a writer A. Each saved its entry before it read,
+so at least one saw the other's.
+
+- **B saw F.** It saved the row before G's point was proposed. The query's read check covers it.
+- **A saw G.** It saved the row before its point, in the same log. The record that is used is no older than the points that were read.
+
+| case | why it holds |
+|---|---|
+| Two writers at once | That is the argument. Both may send the rows. |
+| A writer dies half way | It has written no point, so the next is asked to register, and repeats every step. An entry or row with no points costs an empty scan. |
+| A guess of a feeder with no points | Nothing is said. Such a range may never have had a notice. |
+| A point lands between the read check and the scan | It may depend on a row that the check's record lacks. The store notes the record's version before it takes later entries, and the keeper compares. |
+| A split | The rows go with their keys. If the cut is inside a meter, neither half covers it, and neither vouches. |
+| Data of 0.1.0 | It has no rows, and its record no proof. The leader lists its meters, reads their entries, saves the rows, and proposes the span as proven. Old writers' entries precede that read. A new writer finds the old entry, and sends its notice. A range whose first write is of the new kind has no such data, and is proven by it. |
+| A range loses part of its log | The entry that accepts the loss takes back the proof. A writer whose notice was lost may have yet to send its points, after the new proof has listed the meters. So each write carries the place in the log at which it was checked, and one from before the doubt must register again. |
+| The directory loses entries | Step 2 may then miss F, and nobody can say which range to tell. A writer that meets the mark has **every** range take back its proof first, once for each client and loss. Its own row says "ask the directory". No proof can pass the mark until the directory is mended. |
+| A delete, or retention | Entries and rows stay. An unfinished proof starts again, since a write that was checked before could bring back a meter that the listing missed. The store forgets the names that it had inherited. |
+| Over 256 KiB of rows | The range keeps none and says nothing, until a split lets each half try again. |
+
+**The price** is that a moved meter's first write waits for its old range, and so does the rest of its piece. Without a clock there is no other way:
+a range that cannot be reached may still be answering. It needs three of that range's five seats, as any write does, and it is refused while that range is
+overloaded or full. Meters that have never moved need nothing new.
+
+## Registering new meters
+
+`experiments/registering` gives first readings to meters in batches of 1,000.
+
+REGISTERING
+
+We had guessed that a look-up costs a few microseconds. It costs about 35: a seek in every file and head, and a second round of calls and read checks.
+So the directory's leader keeps a 32-bit print of each meter, and its reply to step 1 names the entries that may not be first. Only those are looked up.
+The filter is read from the store by the writes themselves, 256 entries for each one written, and is dropped after a minute with none. With no filter, or
+under a mark of loss, every entry is looked up.
+
+## Where a guess comes from
+
+Most of a burst's queries are a client's first of that meter. When three of its last 1,024 misses were on one feeder, it learns all meters of that feeder's next
+answer. A guess is a hash and a number, with no pointer, so a client keeps up to two million.
+
+RESULTS
+
+## What was wrong
+
+- A client that may only write cannot scan, so step 2 is a method of its own.
+- A proof took a fixed number of meters. In the simulator one that ran out of time was tried again unchanged, for ever. Its size now adapts.
+- A new cluster's first proof chased the load, and was still running in the simulator's overloads. Hence the proof by the first write.
+- The simulator's clients seldom guess wrongly, so it also asks keepers directly, under any feeder, and checks each word against the ledger. Fifteen bugs are planted. Random seeds
+  catch five of them, and the rest have stories.
+
+## Still open
+
+- The guesses of a moved meter that have not been learnt cost a second round trip, as the directory did.
+- After an accepted loss in the directory, telling 60,000 ranges would take each writing client minutes, by arithmetic. It has run only on a few ranges.
+- A deleted meter's rows stay, as its directory entries do.
