@@ -35,7 +35,7 @@ is Go's own monitor thread. Our code's largest items are opening a scan (6%) and
 
 We had guessed that the read check's messages were the whole gap. They are about a third. The rest is that a call has a connection
 and a goroutine to itself, so nothing is shared between small scans, however busy the node is. The next steps were to [let small scans
-share a connection](shared-scans.md), and to [spare most meters the directory](read-check.md#not-built).
+share a connection](shared-scans.md), and to [spare most meters the directory](skipping-the-directory.md).
 
 The paced writes gained little in this benchmark, because there the cost was in the points, not the entries:
 see [per-point-costs.md](per-point-costs.md).

@@ -171,7 +171,11 @@ func (s *seat) commitOnHearsay() {
 			return
 		}
 	}
-	s.changeLog(func() { s.raiseCommit(at) })
+	standing := s.raft != nil && s.raft.BasicStatus().RaftState == raft.StateCandidate
+	// The new Raft node is a follower, and those who voted for the old one would wait for it in vain.
+	if s.changeLog(func() { s.raiseCommit(at) }); standing && s.raft != nil {
+		s.campaign()
+	}
 }
 
 // changeLog alters the log behind Raft's back, and rebuilds the Raft node if one was running.
