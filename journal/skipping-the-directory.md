@@ -58,8 +58,6 @@ overloaded or full. Meters that have never moved need nothing new.
 
 `experiments/registering` gives first readings to meters in batches of 1,000.
 
-REGISTERING
-
 We had guessed that a look-up costs a few microseconds. It costs about 35: a seek in every file and head, and a second round of calls and read checks.
 So the directory's leader keeps a 32-bit print of each meter, and its reply to step 1 names the entries that may not be first. Only those are looked up.
 The filter is read from the store by the writes themselves, 256 entries for each one written, and is dropped after a minute with none. With no filter, or
@@ -69,8 +67,6 @@ under a mark of loss, every entry is looked up.
 
 Most of a burst's queries are a client's first of that meter. When three of its last 1,024 misses were on one feeder, it learns all meters of that feeder's next
 answer. A guess is a hash and a number, with no pointer, so a client keeps up to two million.
-
-RESULTS
 
 ## What was wrong
 

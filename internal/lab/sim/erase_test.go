@@ -73,6 +73,21 @@ func TestAnOldDiskBringsBackNoDeletedPoint(t *testing.T) {
 	})
 }
 
+// The logs are purged long before the files, which hold other points too.
+func TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten(t *testing.T) {
+	script(t, func(w *world) {
+		a := w.hireAdmin()
+		w.complain(w.await(a.confide))
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(5 * time.Second)
+		w.compactFrom = w.now + time.Minute
+		w.complain(w.await(func(then func(error)) {
+			a.delete(route.Request{Spans: allPoints.Spans, Channels: []string{a.secrets[0].Channel}, From: keys.MinTime, To: keys.MaxTime}, then)
+		}))
+		w.requirePurge(purgeLimit, true)
+	})
+}
+
 func TestADelayedDeleteSparesLaterWrites(t *testing.T) {
 	script(t, func(w *world) {
 		w.hireAdmin()

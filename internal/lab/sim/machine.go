@@ -348,7 +348,9 @@ func (m *machine) tick() {
 	case 3:
 		_, err = n.Stores.Scrub()
 	case 4, 5, 6, 7:
-		_, err = n.Stores.Compact()
+		if w.now >= w.compactFrom {
+			_, err = n.Stores.Compact()
+		}
 	}
 	if n.Log.ReadFailed() {
 		err = errInjected

@@ -45,7 +45,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "call a store purged before it is rewritten", file: "store/delete.go", old: "func (v *view) purging() (index uint64) {",
-		new: "func (v *view) purging() (index uint64) {\nif BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\nreturn 0\n}", story: "TestErasingSeeds",
+		new: "func (v *view) purging() (index uint64) {\nif BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\nreturn 0\n}", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
 		name: "expire by the fastest clock", file: "replica/retention.go", old: "slices.Sort(clocks)",

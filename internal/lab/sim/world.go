@@ -45,11 +45,13 @@ func (a *agenda) Pop() any {
 type world struct {
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
-	rand      *rand.Rand
-	now       time.Duration
-	agenda    agenda
-	events    uint64
-	trace     io.Writer
+	// compactFrom puts off all compaction.
+	compactFrom time.Duration
+	rand        *rand.Rand
+	now         time.Duration
+	agenda      agenda
+	events      uint64
+	trace       io.Writer
 
 	shape    shape
 	machines []*machine
