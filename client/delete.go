@@ -61,7 +61,7 @@ func (q Query) ValidateDelete() error {
 	return q.Validate()
 }
 
-// describe is for the admin log, which cuts long lines, so the ids come last.
+// describe is for the admin log, which has room for only so much.
 func (q *Query) describe() string {
 	const shown = 20
 	words := []string{"all times"}
@@ -77,7 +77,7 @@ func (q *Query) describe() string {
 			words = append(words, fmt.Sprintf("%s (%d): %s", [...]string{"channels", "feeders", "meters"}[i], len(ids), strings.Join(ids[:min(len(ids), shown)], " ")))
 		}
 	}
-	return strings.Join(words, "; ")
+	return fmt.Sprintf("%.240s", strings.Join(words, "; "))
 }
 
 // spansOf returns the keys that a request reads. For a meter they lie under every feeder that the directory lists.

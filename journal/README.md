@@ -36,6 +36,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md) | What the checks found, and whether they can fail |
 | | [What the code assumes](what-the-code-assumes.md) | Of Raft, the file system and collectors; and how is a newer format refused? |
 | | [Deletion in the store](deletion-in-the-store.md) | How does a deletion hold through merges and copies? |
+| | [Deletes and retention across a cluster](erasing.md) | What keeps a late call, an old disk or a wrong clock from undoing them, or overdoing them? |
 | | [Errors that pass](errors-that-pass.md) | When may a file be deleted? |
 | **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |

@@ -391,3 +391,19 @@ func TestRetentionRemovesOldPointsAndRefusesThem(t *testing.T) {
 	check(t, c.db.Write(t.Context(), old[:2]))
 	throughout(t, settleTime, func() error { return expect(count() == 3, "%d points, not 3", count()) })
 }
+
+// The setting is saved alone, as when the command dies before it has told any range.
+func TestRangesFollowARetentionThatNobodyToldThem(t *testing.T) {
+	c := startCluster(t, setup{})
+	u := customer{c, "u", 1000}
+	u.write(0, 4)
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	var entry batch.Builder
+	entry.Add([]byte(keys.Setting("retention").Start.Series+"1h"), 2, 0)
+	encoded, _ := entry.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+	request := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: 1, End: keys.Everything.End, Batch: encoded}}}
+	eventually(t, "the points to expire", func() error {
+		return errors.Join(pool.Ask(t.Context(), c.directory()[0].leader.addr, protocol.MethodWrite, request, new(protocol.WriteReply)), u.has(c.db))
+	})
+}

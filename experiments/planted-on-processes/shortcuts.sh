@@ -6,6 +6,10 @@ declare -A bugs=(
   [lost-hour]='digest/wire.go s/if hour.Count > 0 {/if hour.Count > 0 \&\& i != 1 {/'
   [torn-piece]='transport/gather.go s/n, err := g.ResponseWriter.Write(p)/p[len(p)-1] = 0\n&/'
   [mixed-bundle]='server/write.go s/r.prepareWrite(ctx, write); err/r.prepareWrite(ctx, []protocol.BundledWrite{write, request.Writes[0]}[i%2]); err/'
+  [copy-outlives-delete]='store/changes.go s/ || since.Deletion != v.lastDeletion//'
+  [delete-first-feeder-only]='../client/delete.go s/spans = append(spans, span)/&[:1]/'
+  [expired-points-stored]='replica/erase.go s/points = points.From(retention.Horizon)//'
+  [expire-a-day-early]='replica/retention.go s/max(now, 0) - period/& + 24*3600e9/'
 )
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -13,8 +17,8 @@ for name in ${@:-${!bugs[@]}}; do
   read -r file edit <<<"${bugs[$name]}"
   sed "$edit" "internal/$file" >"$scratch/planted.go"
   cmp -s "internal/$file" "$scratch/planted.go" && echo "$name: its text has gone from $file" && exit 1
-  echo "{\"Replace\": {\"$PWD/internal/$file\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
+  echo "{\"Replace\": {\"$(realpath "internal/$file")\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
   go build -overlay "$scratch/overlay.json" -o "$scratch/" ./cmd/...
   echo "== $name"
-  "$scratch/meterlab" check --binary "$scratch/meterline" --dir "$scratch/$name" --faults kill-one 2>&1 | grep -E '^(VIOLATED|passed)'
+  "$scratch/meterlab" check --erase --binary "$scratch/meterline" --dir "$scratch/$name" --faults kill-one ${FLAGS:-} 2>&1 | grep -E '^(VIOLATED|passed)'
 done

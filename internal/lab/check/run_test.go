@@ -85,3 +85,24 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 		t.Errorf("the loss of %s at %d went unnoticed", lost.Series, lost.Times[0])
 	}
 }
+
+func TestShortRunWithErasures(t *testing.T) {
+	run := localRun{
+		cluster: testbed.Config{Dir: t.TempDir(), Nodes: 6, Args: []string{"--split-bytes", "64KiB", "--repair-after", "10s"}},
+		load:    record.Config{Seed: 1, WritesPerSecond: 40, ReadsPerSecond: 80, Erase: true},
+		faults:  []string{"kill-one"},
+		rounds:  1,
+	}
+	if err := errors.Join(run.record(t.Context(), t.Output()), judge(run.historyDir(), t.Output())); err != nil {
+		t.Fatal(err)
+	}
+	// Without the deletes in the record, the points that they took must be missed.
+	h, err := history.Open(run.historyDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.Erasures = nil
+	if report, err := verify.Check(h, io.Discard); err != nil || report.Violations[verify.Missing] == nil {
+		t.Errorf("the deletes removed nothing: %v", err)
+	}
+}
