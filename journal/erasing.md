@@ -57,6 +57,11 @@ An old write is not refused whole. The gateway would have had to send the rest a
 
 **Steps starved moves.** They first used the range's one change at a time. In the simulator, whose days are short, a leaving node then never got rid of a seat (1 of 150 seeds). They now overlap other changes.
 
+## Can the checks fail?
+
+Seven planted bugs are caught in the simulator (`TestPlantedBugs`), and four on real processes (`experiments/planted-on-processes/shortcuts.sh`). One of those, a delete that reaches
+only a meter's first feeder, got through at first: the load seldom deleted a meter that had moved. It now aims at them.
+
 ## What it costs
 
 All on three cores of a machine with a load average near 45, with five nodes. An A/B of waits would have shown only that noise, so these are shares of one profile.

@@ -207,6 +207,23 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 	eventually(t, "the purge", func() error { return n.get("/v1/purge").is(http.StatusOK, "[]") })
 }
 
+func TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated(t *testing.T) {
+	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
+	c.fill(2)
+	victims := majorityOfSomeRanges(t, c.settle())
+	kill(victims...)
+	c.awaitProblem("UNAVAILABLE")
+	remove := []string{"delete", "--feeder", "0..7", "--yes"}
+	check(t, c.command(append(remove, "--timeout", "3s")...).is(1, "unfinished", "safe to repeat", "points may remain in"))
+	start(victims...)
+	c.awaitHealthy()
+	left, err := c.db.Count(t.Context(), wholeFleet().query)
+	check(t, errors.Join(err, expect(left > 0 && left < int64(c.filled/8), "%d of %d points are left", left, c.filled/8)))
+	check(t, c.command(remove...).is(0, "deleted"))
+	left, err = c.db.Count(t.Context(), wholeFleet().query)
+	check(t, errors.Join(err, expect(left == 0, "%d points are left", left)))
+}
+
 // The calls are those that a client or a gateway sends, and come again as a delayed copy would, after a blackout.
 func TestDelayedCallsDoNotCrossADelete(t *testing.T) {
 	c := startCluster(t, setup{})

@@ -36,7 +36,9 @@ func (w *workload) nextDelete(now time.Duration) history.Query {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	q := history.Query{Meters: []string{w.meterName(w.rng.IntN(w.meters))}, From: math.MinInt64, To: math.MaxInt64}
-	if w.sent > 0 {
+	if w.rng.IntN(3) == 0 {
+		q.Meters = []string{w.meterName(w.rng.IntN(fleetMeters)/5*5 + 4)} // one that changes feeder
+	} else if w.sent > 0 {
 		runs := w.recentWrite()
 		run := runs[w.rng.IntN(len(runs))]
 		if q.Meters = []string{run.Meter}; w.rng.IntN(3) > 0 {
