@@ -81,6 +81,7 @@ func BenchmarkQuery(b *testing.B) {
 	}{
 		{"meter-90-days", oneMeter, 1, 777_600},
 		{"feeder-hour", oneFeeder, 1000, 360},
+		{"feeder-5-minutes", oneFeeder, 1500, 30},
 	} {
 		f, c := start(b, 5)
 		loadFeeder(b, f, shape.meters, shape.slots)

@@ -16,6 +16,8 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+
+	"meterline/internal/block/kernel"
 )
 
 // MaxPoints bounds the points in one block. A full block unpacks within the first-level cache.
@@ -74,6 +76,13 @@ func seal(dst []byte, start int) []byte {
 
 // Cut splits off the block at the front of b. It checks framing, not the checksum.
 func Cut(b []byte) (blk Block, rest []byte, err error) {
+	if len(b) > 2 && b[0]>>versionShift == version && b[0] != tagOrigin && b[1] > checksumSize && b[1] < 0x80 && int(b[1])+2 <= len(b) {
+		return b[:b[1]+2], b[b[1]+2:], nil
+	}
+	return cutLong(b)
+}
+
+func cutLong(b []byte) (blk Block, rest []byte, err error) {
 	if len(b) < len(origin) {
 		return nil, nil, fmt.Errorf("%w: only %d bytes", ErrCorrupt, len(b))
 	}
@@ -134,7 +143,7 @@ func (b Block) Decode(times []int64, values []float64) ([]int64, []float64, erro
 		return append(times, 0), append(values, 0), nil
 	}
 	times, values = slices.Grow(times, n), slices.Grow(values, n)
-	if n < scalarPoints && r.decodeQuick(times[t:t+n], values[v:v+n]) {
+	if n < kernel.FewDeltas() && r.decodeQuick(times[t:t+n], values[v:v+n]) {
 		return times[:t+n], values[:v+n], nil
 	}
 	d := r.decoder()

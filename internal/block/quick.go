@@ -17,9 +17,6 @@ import (
 // Such blocks are soon merged into longer ones, so time matters more than size.
 const QuickPoints = 64
 
-// From scalarPoints up, the vector loops repay their set-up even on a quick block.
-const scalarPoints = 24
-
 // maxQuickDelta keeps the sum of a block's differences within 32 bits.
 const maxQuickDelta = 1 << 18
 
@@ -146,60 +143,47 @@ func packDeltas(out []byte, integers []int64, least int64, width uint, unit quic
 	return size + int(filled+7)>>3, all
 }
 
-// A quickColumn is a column of a quick block, as read.
-type quickColumn struct {
-	packed []byte // with room to load 4 bytes at any code
-	width  uint
-	center int32
-}
-
-// quickColumn reads a column of n differences. It makes c bad if that is of another kind.
-func (c *cursor) quickColumn(n int) (q quickColumn) {
-	layout, head := c.byte(), c.byte()
-	c.require(layout == quickColumnHead && head&^1 == listHasCenter)
-	if q.center = int32(c.varint()); head&1 != 0 {
-		q.width = uint(c.byte()>>4) + 1
+// quickColumn reads the column of n differences at b[at:]. It returns where that ends, or 0 if it is of another kind.
+// b has a checksum after the column.
+func quickColumn(q *kernel.Deltas, b []byte, at, n int) (end int) {
+	if at+3+checksumSize > len(b) || b[at] != quickColumnHead || b[at+1]&^1 != listHasCenter {
+		return 0
 	}
-	// The block's checksum follows the cursor's data.
-	q.packed = c.data[c.at : len(c.data)+checksumSize]
-	c.bytes((n*int(q.width) + 7) / 8)
-	return q
+	center, size := wordUvarint(uint64(binary.LittleEndian.Uint32(b[at+2:])) | 0x80808080<<32)
+	if end = at + 2 + int(size); size > 4 {
+		return 0
+	}
+	if q.Center, q.Width = int32(unzigzag(center)), 0; b[at+1]&1 != 0 {
+		q.Width, end = uint32(b[end]>>4)+1, end+1
+	}
+	q.Packed = b[end:]
+	return end + (n*int(q.Width)+7)/8
 }
 
-// decodeQuick decodes a quick block, and reports false for any other. It leaves the caller's reader where it was.
-func (r reader) decodeQuick(times []int64, values []float64) bool {
-	h, form := &r.header, r.byte()
+// decodeQuick decodes a quick block whose header has been read, and reports false for any other. It leaves the reader where it was.
+func (r *reader) decodeQuick(times []int64, values []float64) bool {
+	h, c := &r.header, r.cursor
+	form := c.byte()
 	if form&(formPatched|formSummary) != 0 || form>>roundingShift == rawBits {
 		return false
 	}
-	first, digits, moves := r.varint(), quickColumn{}, quickColumn{}
+	first, b := c.varint(), c.data[:len(c.data)+checksumSize]
+	var digits, moves kernel.Deltas
+	at := c.at
 	if h.count > 1 {
-		digits = r.quickColumn(h.count - 1)
+		at = quickColumn(&digits, b, at, h.count-1)
 	}
-	if h.clock == columnClock {
-		moves = r.quickColumn(h.count - 1)
+	if h.clock == columnClock && at > 0 {
+		at = quickColumn(&moves, b, at, h.count-1)
 	}
-	if !r.finished() {
+	if c.bad || at != len(c.data) {
 		return false
 	}
-	digits.integers(bitsOf(values), first, 1)
-	kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift)}.Floats(values, bitsOf(values))
+	digits.Floats(values, first, kernel.Decimal{Exponent: form & kernel.MaxExponent, Rounding: kernel.Rounding(form >> roundingShift)})
 	if h.clock == columnClock {
-		moves.integers(times, h.first, scales[h.scale&3])
+		moves.Integers(times, h.first, scales[h.scale&3])
 	} else {
 		kernel.Ramp(times, h.first, int64(h.span()/uint64(max(1, h.count-1))))
 	}
 	return times[len(times)-1] == h.last
-}
-
-func (q *quickColumn) integers(dst []int64, first, unit int64) {
-	packed, width, mask, center := q.packed, q.width, uint32(1)<<(q.width&31)-1, q.center
-	var step int32
-	var bit uint
-	dst[0], dst = first, dst[1:]
-	for i := range dst {
-		at := bit >> 3
-		step += int32(binary.LittleEndian.Uint32(packed[at:at+4:at+4])>>(bit&7)&mask) + center
-		dst[i], bit = first+unit*int64(step), bit+width
-	}
 }

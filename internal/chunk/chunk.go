@@ -39,7 +39,10 @@ func (r *Reader) Next() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
-	length, start := binary.Uvarint(r.rest)
+	length, start := uint64(r.rest[0]), 1
+	if length >= 0x80 {
+		length, start = binary.Uvarint(r.rest)
+	}
 	if start <= 0 || length > keys.MaxSeriesLength || int(length) > len(r.rest)-start {
 		return r.fail(errors.New("bad series length"))
 	}

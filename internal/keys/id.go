@@ -1,9 +1,9 @@
 package keys
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 )
@@ -134,11 +134,29 @@ func AppendIDText[T Text](dst []byte, encoded T) []byte {
 		for i := 1; i < len(encoded); i++ {
 			number = number<<8 | uint64(encoded[i])
 		}
-		var buf [20]byte
-		digits := strconv.AppendUint(buf[:0], number, 10)
-		for range tag - len(digits) {
-			dst = append(dst, '0')
+		if tag <= 8 {
+			return appendLow(dst, eightDigits(number%1e8)>>((64-8*tag)&63), tag)
 		}
-		return append(dst, digits...)
+		var text [24]byte
+		binary.LittleEndian.PutUint64(text[0:], eightDigits(number/1e16))
+		binary.LittleEndian.PutUint64(text[8:], eightDigits(number/1e8%1e8))
+		binary.LittleEndian.PutUint64(text[16:], eightDigits(number%1e8))
+		return append(dst, text[len(text)-tag:]...)
 	}
+}
+
+// appendLow leaves dst's spare capacity as it was.
+func appendLow(dst []byte, word uint64, size int) []byte {
+	var room [8]byte
+	binary.LittleEndian.PutUint64(room[:], word)
+	return append(dst, room[:size]...)
+}
+
+// eightDigits returns the text of a number below 1e8, with its first digit in the lowest byte. It halves all parts at once, three times.
+func eightDigits(number uint64) uint64 {
+	fours := number/1e4 | number%1e4<<32
+	upper := fours * 5243 >> 19 & 0x0000007f0000007f
+	twos := upper | (fours-100*upper)<<16
+	upper = twos * 103 >> 10 & 0x000f000f000f000f
+	return upper | (twos-10*upper)<<8 | 0x3030303030303030
 }

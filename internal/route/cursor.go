@@ -37,6 +37,8 @@ type cursor struct {
 	time   [1]int64
 	value  [1]float64
 	series []byte
+	// The bytes of series from meterAt to channelAt are a number, which is all that changes from one meter to the next. They are zero if its id is text.
+	meterAt, channelAt int
 	// names is an arena for the strings in Columns, which would otherwise cost
 	// an allocation each. A Builder never changes what it has handed out.
 	names strings.Builder
@@ -85,10 +87,23 @@ func (c *cursor) decode(b *clipped) error {
 }
 
 func (c *cursor) name(series []byte) {
-	if bytes.Equal(series, c.series) {
-		return
+	if a, b := c.meterAt, c.channelAt; a > 0 && len(series) == len(c.series) && string(series[:a+1]) == string(c.series[:a+1]) && string(series[b:]) == string(c.series[b:]) {
+		if string(series[a:b]) != string(c.series[a:b]) {
+			copy(c.series[a:b], series[a:b])
+			var text [32]byte
+			c.Meter = c.keep(keys.AppendIDText(text[:0], series[a:b]))
+			c.lesson.add(c.Meter)
+		}
+	} else if !bytes.Equal(series, c.series) {
+		c.nameAnew(series)
 	}
+}
+
+func (c *cursor) nameAnew(series []byte) {
 	feeder, meter, channel, _ := keys.Cut(series)
+	if c.meterAt, c.channelAt = 0, 0; keys.NumberLimit(meter) > 0 {
+		c.meterAt, c.channelAt = 1+len(feeder), len(series)-len(channel)
+	}
 	var text [keys.MaxIDLength]byte
 	if !bytes.HasPrefix(c.series, series[:1+len(feeder)]) {
 		c.rename(&c.Feeder, keys.AppendIDText(text[:0], feeder))
@@ -100,9 +115,8 @@ func (c *cursor) name(series []byte) {
 	}
 	c.series = append(c.series[:0], series...)
 	c.rename(&c.Meter, keys.AppendIDText(text[:0], meter))
-	if c.rename(&c.Channel, channel); c.lesson != nil {
-		c.lesson.add(c.Meter)
-	}
+	c.rename(&c.Channel, channel)
+	c.lesson.add(c.Meter)
 }
 
 func (c *cursor) endLesson() {
@@ -138,16 +152,19 @@ func (c *cursor) nextPart(out *part) progress {
 }
 
 func (c *cursor) rename(name *string, text []byte) {
-	if *name == string(text) {
-		return
+	if *name != string(text) {
+		*name = c.keep(text)
 	}
+}
+
+func (c *cursor) keep(text []byte) string {
 	if size := c.names.Cap(); size-c.names.Len() < len(text) {
 		c.names.Reset()
-		c.names.Grow(max(min(4*size, 2048), len(text), 32))
+		c.names.Grow(max(min(4*size, 4096), len(text), 32))
 	}
 	start := c.names.Len()
 	c.names.Write(text)
-	*name = c.names.String()[start:]
+	return c.names.String()[start:]
 }
 
 // take moves the next n points into out.

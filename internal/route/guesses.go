@@ -119,7 +119,11 @@ type lesson struct {
 	meters []uint64
 }
 
-func (l *lesson) add(meter string) { l.meters = append(l.meters, xxhash.Sum64String(meter)) }
+func (l *lesson) add(meter string) {
+	if l != nil {
+		l.meters = append(l.meters, xxhash.Sum64String(meter))
+	}
+}
 
 // teach gives a guess to those of a lesson's meters that have none.
 func (g *guesses) teach(l *lesson) {

@@ -74,6 +74,16 @@ func accumulateVector(sums []int32, codes []uint32, n int, f Fold) {
 	}
 }
 
+func sumIntegersVector(dst []int64, q *Deltas, first, unit int64) {
+	packed := q.Packed[:(len(dst)*int(q.Width)+7)/8+1]
+	sumIntegersAVX512(&dst[0], &packed[0], len(packed)-1, &spreads[q.Width].bytes[0], len(dst), q.Width, q.Center, first, unit)
+}
+
+func sumFloatsVector(dst []float64, q *Deltas, first int64, d Decimal) {
+	packed, r := q.Packed[:(len(dst)*int(q.Width)+7)/8+1], d.reciprocal()
+	sumFloatsAVX512(&dst[0], &packed[0], len(packed)-1, &spreads[q.Width].bytes[0], len(dst), q.Width, q.Center, float64(first), r.high, r.low, d.Rounding == Single)
+}
+
 // factor splits a unit for a 32-bit multiplication and a shift. Any whole number of seconds up to a thousand fits.
 func factor(unit int64) (odd, shift uint64, ok bool) {
 	shift = uint64(bits.TrailingZeros64(uint64(unit)))

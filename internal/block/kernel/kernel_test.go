@@ -70,6 +70,35 @@ func TestFloatsMatchDivision(t *testing.T) {
 	})
 }
 
+func TestDeltasAddUpAndStayInBounds(t *testing.T) {
+	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
+		for width := range uint32(MaxWidth + 1) {
+			q := Deltas{Packed: make([]byte, (n*int(width)+7)/8+4), Width: width, Center: anyNumbers(r, 1)[0]}
+			for i := range q.Packed {
+				q.Packed[i] = byte(r.Uint32())
+			}
+			first, unit, d := r.Int64N(MaxDigits)>>r.IntN(50)-1000, int64(r.Uint64()), Decimal{uint8(r.IntN(MaxExponent + 1)), Rounding(r.IntN(3))}
+			integers, values := make([]int64, n+17), make([]float64, n+17)
+			q.Integers(integers[:n], first, unit)
+			q.Floats(values[:n], first, d)
+			var sum int32
+			for i := range integers {
+				wantInteger, wantValue := first+unit*int64(sum), d.Float(first+int64(sum))
+				if i >= n {
+					wantInteger, wantValue = 0, 0
+				}
+				if integers[i] != wantInteger || math.Float64bits(values[i]) != math.Float64bits(wantValue) {
+					t.Fatalf("%d of %d, of width %d: %d and %v, want %d and %v", i, n, width, integers[i], values[i], wantInteger, wantValue)
+				}
+				sum += q.Center
+				for bit := i * int(width); i < n && bit < (i+1)*int(width); bit++ {
+					sum += int32(q.Packed[bit/8]>>(bit%8)&1) << (bit - i*int(width))
+				}
+			}
+		}
+	})
+}
+
 func TestReduce(t *testing.T) {
 	eachLength(t, func(t *testing.T, r *rand.Rand, n int) {
 		for _, numbers := range [][]int32{anyNumbers(r, n), slices.Repeat([]int32{math.MinInt32}, n), slices.Repeat([]int32{math.MaxInt32}, n)} {

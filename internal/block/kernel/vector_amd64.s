@@ -936,6 +936,232 @@ group:
 	VZEROUPPER
 	RET
 
+// func sumIntegersAVX512(dst *int64, packed *byte, size int, spread *byte, n int, width uint32, center int32, first int64, unit int64)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI2, CMOV
+TEXT ·sumIntegersAVX512(SB), NOSPLIT, $0-64
+	VBROADCASTSD first+48(FP), Z0
+	VBROADCASTSD unit+56(FP), Z1
+	MOVQ         dst+0(FP), AX
+	MOVQ         packed+8(FP), CX
+	MOVQ         size+16(FP), DX
+	MOVQ         spread+24(FP), BX
+	MOVQ         n+32(FP), SI
+	MOVL         width+40(FP), DI
+	VBROADCASTSS width+40(FP), Z3
+	MOVL         $0x00000001, R8
+	VMOVD        R8, X2
+	VPBROADCASTD X2, Z2
+	VPSLLVD      Z3, Z2, Z4
+	VPSUBD       Z2, Z4, Z4
+	VBROADCASTSS center+44(FP), Z5
+	VMOVUPS      (BX), Z2
+	VMOVUPS      64(BX), Z3
+	VXORPS       Z6, Z6, Z6
+	VXORPS       Z7, Z7, Z7
+	MOVL         $0x0000000f, BX
+	VMOVD        BX, X8
+	VPBROADCASTD X8, Z8
+
+group:
+	MOVQ          $0x00000020, BX
+	CMPQ          DX, BX
+	CMOVQLT       DX, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VMOVDQU8.Z    (CX), K1, Z9
+	VPERMB        Z9, Z2, Z9
+	VPSRLVD       Z3, Z9, Z9
+	VPANDD        Z4, Z9, Z9
+	VPADDD        Z5, Z9, Z9
+	VALIGND       $0x0f, Z6, Z9, Z10
+	VPADDD        Z10, Z9, Z9
+	VALIGND       $0x0e, Z6, Z9, Z10
+	VPADDD        Z10, Z9, Z9
+	VALIGND       $0x0c, Z6, Z9, Z10
+	VPADDD        Z10, Z9, Z9
+	VALIGND       $0x08, Z6, Z9, Z10
+	VPADDD        Z10, Z9, Z9
+	VPADDD        Z7, Z9, Z9
+	VPERMD        Z9, Z8, Z7
+	MOVQ          $0x00000010, BX
+	CMPQ          SI, BX
+	CMOVQLT       SI, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VEXTRACTI64X4 $0x01, Z9, Y10
+	VPMOVSXDQ     Y9, Z9
+	VPMULLQ       Z1, Z9, Z9
+	VPADDQ        Z0, Z9, Z9
+	VMOVUPD       Z9, K1, (AX)
+	KSHIFTRW      $0x08, K1, K1
+	VPMOVSXDQ     Y10, Z9
+	VPMULLQ       Z1, Z9, Z9
+	VPADDQ        Z0, Z9, Z9
+	VMOVUPD       Z9, K1, 64(AX)
+	ADDQ          $0x00000080, AX
+	LEAQ          (CX)(DI*2), CX
+	SUBQ          DI, DX
+	SUBQ          DI, DX
+	SUBQ          $0x10, SI
+	JG            group
+	VZEROUPPER
+	RET
+
+// func sumFloatsAVX512(dst *float64, packed *byte, size int, spread *byte, n int, width uint32, center int32, first float64, high float64, low float64, single bool)
+// Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI2, CMOV
+TEXT ·sumFloatsAVX512(SB), NOSPLIT, $0-73
+	VBROADCASTSD first+48(FP), Z0
+	VBROADCASTSD high+56(FP), Z1
+	VBROADCASTSD low+64(FP), Z2
+	CMPB         single+72(FP), $0x00
+	JNE          single_set
+	MOVQ         dst+0(FP), AX
+	MOVQ         packed+8(FP), CX
+	MOVQ         size+16(FP), DX
+	MOVQ         spread+24(FP), BX
+	MOVQ         n+32(FP), SI
+	MOVL         width+40(FP), DI
+	VBROADCASTSS width+40(FP), Z4
+	MOVL         $0x00000001, R8
+	VMOVD        R8, X3
+	VPBROADCASTD X3, Z3
+	VPSLLVD      Z4, Z3, Z5
+	VPSUBD       Z3, Z5, Z5
+	VBROADCASTSS center+44(FP), Z6
+	VMOVUPS      (BX), Z3
+	VMOVUPS      64(BX), Z4
+	VXORPS       Z7, Z7, Z7
+	VXORPS       Z8, Z8, Z8
+	MOVL         $0x0000000f, BX
+	VMOVD        BX, X9
+	VPBROADCASTD X9, Z9
+
+without_single:
+	MOVQ          $0x00000020, BX
+	CMPQ          DX, BX
+	CMOVQLT       DX, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VMOVDQU8.Z    (CX), K1, Z10
+	VPERMB        Z10, Z3, Z10
+	VPSRLVD       Z4, Z10, Z10
+	VPANDD        Z5, Z10, Z10
+	VPADDD        Z6, Z10, Z10
+	VALIGND       $0x0f, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x0e, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x0c, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x08, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VPADDD        Z8, Z10, Z10
+	VPERMD        Z10, Z9, Z8
+	MOVQ          $0x00000010, BX
+	CMPQ          SI, BX
+	CMOVQLT       SI, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VEXTRACTI64X4 $0x01, Z10, Y11
+	VCVTDQ2PD     Y10, Z10
+	VADDPD        Z0, Z10, Z10
+	VMULPD        Z2, Z10, Z12
+	VFMADD231PD   Z1, Z10, Z12
+	VMOVUPD       Z12, K1, (AX)
+	KSHIFTRW      $0x08, K1, K1
+	VCVTDQ2PD     Y11, Z10
+	VADDPD        Z0, Z10, Z10
+	VMULPD        Z2, Z10, Z11
+	VFMADD231PD   Z1, Z10, Z11
+	VMOVUPD       Z11, K1, 64(AX)
+	ADDQ          $0x00000080, AX
+	LEAQ          (CX)(DI*2), CX
+	SUBQ          DI, DX
+	SUBQ          DI, DX
+	SUBQ          $0x10, SI
+	JG            without_single
+	VZEROUPPER
+	RET
+
+single_set:
+	MOVQ         dst+0(FP), AX
+	MOVQ         packed+8(FP), CX
+	MOVQ         size+16(FP), DX
+	MOVQ         spread+24(FP), BX
+	MOVQ         n+32(FP), SI
+	MOVL         width+40(FP), DI
+	VBROADCASTSS width+40(FP), Z4
+	MOVL         $0x00000001, R8
+	VMOVD        R8, X3
+	VPBROADCASTD X3, Z3
+	VPSLLVD      Z4, Z3, Z5
+	VPSUBD       Z3, Z5, Z5
+	VBROADCASTSS center+44(FP), Z6
+	VMOVUPS      (BX), Z3
+	VMOVUPS      64(BX), Z4
+	VXORPS       Z7, Z7, Z7
+	VXORPS       Z8, Z8, Z8
+	MOVL         $0x0000000f, BX
+	VMOVD        BX, X9
+	VPBROADCASTD X9, Z9
+
+with_single:
+	MOVQ          $0x00000020, BX
+	CMPQ          DX, BX
+	CMOVQLT       DX, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VMOVDQU8.Z    (CX), K1, Z10
+	VPERMB        Z10, Z3, Z10
+	VPSRLVD       Z4, Z10, Z10
+	VPANDD        Z5, Z10, Z10
+	VPADDD        Z6, Z10, Z10
+	VALIGND       $0x0f, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x0e, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x0c, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VALIGND       $0x08, Z7, Z10, Z11
+	VPADDD        Z11, Z10, Z10
+	VPADDD        Z8, Z10, Z10
+	VPERMD        Z10, Z9, Z8
+	MOVQ          $0x00000010, BX
+	CMPQ          SI, BX
+	CMOVQLT       SI, BX
+	MOVQ          $-1, R8
+	BZHIQ         BX, R8, R8
+	KMOVQ         R8, K1
+	VEXTRACTI64X4 $0x01, Z10, Y11
+	VCVTDQ2PD     Y10, Z10
+	VADDPD        Z0, Z10, Z10
+	VMULPD        Z2, Z10, Z12
+	VFMADD231PD   Z1, Z10, Z12
+	VCVTPD2PS     Z12, Y10
+	VCVTPS2PD     Y10, Z12
+	VMOVUPD       Z12, K1, (AX)
+	KSHIFTRW      $0x08, K1, K1
+	VCVTDQ2PD     Y11, Z10
+	VADDPD        Z0, Z10, Z10
+	VMULPD        Z2, Z10, Z11
+	VFMADD231PD   Z1, Z10, Z11
+	VCVTPD2PS     Z11, Y10
+	VCVTPS2PD     Y10, Z11
+	VMOVUPD       Z11, K1, 64(AX)
+	ADDQ          $0x00000080, AX
+	LEAQ          (CX)(DI*2), CX
+	SUBQ          DI, DX
+	SUBQ          DI, DX
+	SUBQ          $0x10, SI
+	JG            with_single
+	VZEROUPPER
+	RET
+
 // func quantizeAVX512(digits *int64, misses *uint32, values *float64, n int, power float64, limit float64, high float64, low float64, single bool) int
 // Requires: AVX, AVX512DQ, AVX512F, POPCNT
 TEXT ·quantizeAVX512(SB), NOSPLIT, $0-80

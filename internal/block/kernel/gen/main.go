@@ -32,6 +32,8 @@ func main() {
 		v.floats()
 		v.reduce()
 	}
+	avx512.sumIntegers()
+	avx512.sumFloats()
 	avx512.quantize()
 	avx512.narrow()
 	avx512.differences()
