@@ -50,6 +50,7 @@ It would have to cover the ranges' records of whereabouts as well, and was not b
 ## Retention
 
 The period is replicated in each range, with the setting's version, and only a log entry moves the horizon. Had leaders acted on their cached setting alone, a step could have landed after `retention off` had returned.
+Nodes read the setting every 30 s, for ranges that the command missed. They use it at once and do not keep it, or a range that came back could adopt a mistake that had since been undone.
 
 A leader takes the third-latest of the clocks that its seats report, and does not extrapolate them. With the latest, a planted bug, the story of two fast clocks loses points at once.
 

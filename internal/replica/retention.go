@@ -45,31 +45,29 @@ func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
 	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
 }
 
-// NoteRetention gives the cluster's setting as this node has read it. It reaches
-// the ranges that the admin's own command did not.
-func (h *Host) NoteRetention(setting protocol.Retention) {
-	if setting.Version > h.retention.Version {
-		h.retention = setting
+// NoteRetention takes the cluster's setting, just read, to the ranges led here that the admin's own
+// command did not reach. It is not kept, or a range that comes back could adopt one that has since been undone.
+func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention) {
+	h.now = now
+	for _, s := range h.ordered {
+		if s.leader != nil && s.state.Erased.Retention.Version < setting.Version && s.state.Descriptor.Span.Overlaps(pointsOnward) {
+			if change := s.retentionChange(setting); change != nil {
+				s.propose(change)
+			}
+		}
 	}
 }
 
 func (s *seat) expireIfDue() {
-	held, setting := s.state.Erased.Retention, s.host.retention
-	if setting.Version <= held.Version {
-		if held.Period == 0 {
-			return
-		}
-		setting = protocol.Retention{Version: held.Version, Period: time.Duration(held.Period)}
-	}
-	e := &s.leader.erasing
-	if s.host.now < e.expireAt || !s.state.Descriptor.Span.Overlaps(pointsOnward) {
+	held, e := s.state.Erased.Retention, &s.leader.erasing
+	if held.Period == 0 || s.host.now < e.expireAt {
 		return
 	}
+	setting := protocol.Retention{Version: held.Version, Period: time.Duration(held.Period)}
 	// Each range steps at a time of its own, or all would flush together.
 	step := int64(retentionStep(setting.Period))
 	phase := int64(uint64(s.rangeID) % uint64(step))
-	change := s.retentionChange(setting)
-	if change != nil && (setting.Version > held.Version || (change.Retention.Horizon+phase)/step > (held.Horizon+phase)/step) {
+	if change := s.retentionChange(setting); change != nil && (change.Retention.Horizon+phase)/step > (held.Horizon+phase)/step {
 		// As the range's one change at a time, frequent steps would keep out its moves.
 		s.propose(change)
 		e.expireAt = s.host.now + leastRetentionStep

@@ -16,8 +16,8 @@ func (r *runner) followRetention(ctx context.Context) error {
 			return nil
 		}
 		if setting, err := r.gateway.Retention(ctx); err == nil {
-			r.post(func(time.Duration) {
-				r.node.Seats.NoteRetention(protocol.Retention{Version: setting.Version, Period: setting.Period})
+			r.post(func(now time.Duration) {
+				r.node.Seats.NoteRetention(now, protocol.Retention{Version: setting.Version, Period: setting.Period})
 			})
 		}
 		return nil

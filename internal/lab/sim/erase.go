@@ -244,7 +244,8 @@ func (a *admin) retain(period time.Duration, then func(error)) {
 	var try func()
 	try = func() {
 		if running := w.running(); len(running) > 0 {
-			pick(w, running...).node.Seats.NoteRetention(setting)
+			m := pick(w, running...)
+			m.inProcess(func() { m.post(node.Control, 0, func() { m.node.Seats.NoteRetention(m.clock(), setting) }) })
 		}
 		a.erase(protocol.EraseRequest{Spans: allPoints.Spans, Retention: &setting}, func() {
 			a.restartIfStranded()
