@@ -12,7 +12,7 @@ import (
 const (
 	hot                   = time.Second
 	feederHeat, meterHeat = 800 * time.Millisecond, 300 * time.Millisecond
-	// shunFor is how long a feeder is left alone after a fill has failed, perhaps for its size.
+	// shunFor is how long a feeder is left alone when its copy is too large.
 	shunFor = 10 * time.Second
 	// Heat is kept in pages of slots, which are made when needed. Two feeders that share a slot cool each other.
 	heatPages, pageSlots = 128, 64
@@ -96,12 +96,20 @@ func (d *demand) ask(now time.Duration, feeder string, from int64, byMeter, foll
 	return h
 }
 
-func (d *demand) shun(now time.Duration, feeder string) { d.slot(feeder).shunnedUntil = now + shunFor }
+func (d *demand) shun(until time.Duration, feeder string) {
+	h := d.slot(feeder)
+	h.shunnedUntil = max(h.shunnedUntil, until)
+}
 
-// widen allows for callers whose clocks differ a little, or who round their windows.
-func widen(from int64) int64 {
-	const margin = int64(15 * time.Second)
-	return max(from, math.MinInt64+margin) - margin
+const (
+	// margin allows for callers whose clocks differ a little, or who round their windows.
+	margin = 15 * time.Second
+	// A few minutes of a series are mostly its fixed cost, so a first copy takes firstMargin more, and is seldom too short for its meters.
+	firstMargin = 10 * time.Minute
+)
+
+func earlier(from int64, by time.Duration) int64 {
+	return max(from, math.MinInt64+int64(by)) - int64(by)
 }
 
 func (d *demand) earn(bytes int64) { d.debt = max(d.debt-bytes, 0) }

@@ -168,6 +168,9 @@ func (s *Shelf) Served(points int64) {
 // miss orders a copy, or a wider one, if the feeder is asked for often enough.
 func (s *Shelf) miss(now time.Duration, name string, from int64, byMeter bool) *feeder {
 	f := s.feeders[name]
+	if f == nil && !byMeter {
+		from = earlier(from, firstMargin)
+	}
 	heat := s.demand.ask(now, name, from, byMeter, f != nil && now < f.usedAt+hot)
 	switch {
 	case heat == nil:
@@ -193,7 +196,7 @@ func (s *Shelf) hasRoom(now time.Duration, worth float64) bool {
 }
 
 func (s *Shelf) order(f *feeder, from int64) {
-	f.fill = &Fill{Feeder: f.name, From: widen(from)}
+	f.fill = &Fill{Feeder: f.name, From: earlier(from, margin)}
 	s.demand.earn(-usualFillBytes)
 	s.orders = append(s.orders, f.fill)
 	s.wake()
@@ -250,7 +253,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 	s.stats.Bytes -= fill.bytes
 	s.demand.earn(usualFillBytes - 2*fetched)
 	if c == nil {
-		s.demand.shun(now, f.name)
+		s.demand.shun(now+restFor, f.name)
 	} else {
 		for _, p := range c.Parts {
 			p.Checked = fill.round
@@ -268,6 +271,13 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 	if s.trim(now); len(f.waiters) > 0 {
 		s.crowd.again()
 	}
+}
+
+// Shun leaves alone for a while a feeder that has proved too large.
+func (s *Shelf) Shun(now time.Duration, feeder string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.demand.shun(now+shunFor, feeder)
 }
 
 func (s *Shelf) replace(f *feeder, c *Copy) {

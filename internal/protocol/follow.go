@@ -16,7 +16,7 @@ import (
 const MaxFollowAsks = 1024
 
 // MaxGathering is the longest that a node puts off the checks of a Crowded request.
-const MaxGathering = 10 * time.Millisecond
+const MaxGathering = 20 * time.Millisecond
 
 // Era is a stretch of a range's log in which only writes change its points. Every keeper
 // gives it the same name, and a split does not end it.
@@ -53,6 +53,8 @@ type FollowAsk struct {
 // FollowReply has a result for each ask.
 type FollowReply struct {
 	Results []FollowResult `msg:",limit=1024"`
+	// Gathered is how many requests shared their checks with this one.
+	Gathered uint32
 }
 
 // FollowResult brings a copy up to date, unless Fault or Stale is set.

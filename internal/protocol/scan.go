@@ -32,6 +32,8 @@ type ScanRequest struct {
 	Bytes uint32
 	// Whereabouts asks a scan of one meter for its other feeders.
 	Whereabouts bool
+	// Popular says that others are likely to ask the same, so it is worth cutting the blocks to the window for them all.
+	Popular bool
 }
 
 // CheckLookUp refuses a request that would show a writer more than the feeders of the meters that it names.

@@ -34,6 +34,10 @@ type env struct {
 	trace            Trace
 	// draining means that the blocks in frames are not wanted.
 	draining bool
+	// forCopy means that the calls are for a copy, and so for many queries.
+	forCopy bool
+	// spent is the patience that a wait for a copy has used up.
+	spent time.Duration
 	// These are the Request's.
 	background bool
 	near       string
@@ -92,7 +96,7 @@ func (e *env) stepAgain() { e.wake = e.now }
 
 // impatient reports whether the caller has waited too long since waited read since.
 func (e *env) impatient(since time.Duration) bool {
-	return e.due(e.now + since + e.router.patience - e.waited)
+	return e.due(e.now + since + e.router.patience - e.spent - e.waited)
 }
 
 func (e *env) send(call *Call, request msgp.Marshaler) *Call {

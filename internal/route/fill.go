@@ -1,6 +1,7 @@
 package route
 
 import (
+	"errors"
 	"slices"
 
 	"meterline/internal/follow"
@@ -27,7 +28,8 @@ func (f *Follower) stepFills() {
 		next := &fill{order: order, builder: follow.NewBuilder(order.Feeder, order.From)}
 		next.query = f.router.Query(f.net, Request{Spans: []keys.Span{keys.Feeders(order.Feeder, order.Feeder)}, From: order.From, To: keys.MaxTime})
 		// It does not stand in line behind the queries that it will relieve.
-		next.query.admitted, next.query.passed, next.query.all.scan.opened = true, true, next.cover
+		next.query.admitted, next.query.passed, next.query.forCopy = true, true, true
+		next.query.all.scan.opened = next.cover
 		if !f.stepFill(next) {
 			f.fills = append(f.fills, next)
 		}
@@ -58,6 +60,9 @@ func (f *Follower) stepFill(fl *fill) bool {
 	made, err := fl.builder.Finish()
 	if q.Close(q.err); err != nil || q.err != nil {
 		made = nil
+	}
+	if errors.Is(q.err, follow.ErrTooLarge) {
+		f.shelf.Shun(f.now, fl.order.Feeder)
 	}
 	f.shelf.Filled(f.now, fl.order, made, q.trace.Bytes, f.router.chance())
 	return true

@@ -53,8 +53,8 @@ func (f *followed) step(q *Query) bool {
 			selection.Span = keys.Meter(c.Feeder, f.waiter.Meter)
 		}
 		f.reader, f.feeder, q.trace.Followed = c.Read(selection), c.Feeder, true
-	} else if decided || f.plain || q.due(f.since+q.router.followPatience()) {
-		f.plain = true
+	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
+		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
 	}
 	return !f.plain
 }

@@ -3,9 +3,12 @@ package route
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
@@ -18,7 +21,9 @@ import (
 const (
 	// callGap is the time that a core earns a call in.
 	callGap    = 5 * time.Millisecond
-	maxWaveGap = 40 * time.Millisecond
+	maxWaveGap = 45 * time.Millisecond
+	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
+	maxGathered = 16
 	// A part that has been in two slow calls may be their cause, and is asked for alone.
 	aloneAfter = 2
 )
@@ -45,6 +50,8 @@ type Follower struct {
 	// slow is about the 95th percentile of the wait for a call, which busy keepers lengthen on purpose.
 	slow          flow.Percentile
 	waveAt, ageAt time.Duration
+	// thronged says until when a node is left to other clients.
+	thronged map[string]time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
 	needs    []follow.Need
@@ -70,7 +77,8 @@ func (r *Router) Follow(network Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
 	return &Follower{
 		env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1)),
-		slow: flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
+		thronged: map[string]time.Duration{},
+		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
 	}
 }
 
@@ -112,7 +120,7 @@ func (f *Follower) ask(wave bool) {
 		if at.route != nil && at.span.End.Less(p.Span.End) {
 			left, right := c.Split(p, at.span.End)
 			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
-		} else if call := f.callFor(p, at, first); call != nil {
+		} else if call := f.callFor(p, at, first, crowded); call != nil {
 			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
 			call.request.Asks = append(call.request.Asks, protocol.FollowAsk{
 				Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, From: c.From, Since: p.At, Record: need.Record.Version(),
@@ -125,7 +133,7 @@ func (f *Follower) ask(wave bool) {
 	clear(f.needs)
 	for _, call := range f.calls[first:] {
 		call.request.Crowded = crowded
-		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake}
+		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
 		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
 		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
 	}
@@ -136,7 +144,7 @@ func (f *Follower) ask(wave bool) {
 }
 
 // callFor returns the call, among those from first on, that is to ask for a part, or nil if no keeper is left to ask.
-func (f *Follower) callFor(p *follow.Part, at place, first int) *followCall {
+func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *followCall {
 	if at.route == nil {
 		return nil
 	}
@@ -152,6 +160,9 @@ func (f *Follower) callFor(p *follow.Part, at place, first int) *followCall {
 	}
 	if len(keepers) == 0 {
 		return nil
+	}
+	if crowded {
+		keepers = f.meetingPlace(keepers)
 	}
 	alone := len(p.Tried) >= aloneAfter
 	var shared *followCall
@@ -171,6 +182,26 @@ func (f *Follower) callFor(p *follow.Part, at place, first int) *followCall {
 	return shared
 }
 
+// meetingPlace narrows the keepers to the one that other clients choose too, so that all share its checks.
+// Nodes have one order for all ranges, which also puts many ranges in one call.
+func (f *Follower) meetingPlace(keepers []string) []string {
+	slices.SortFunc(keepers, func(a, b string) int { return cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)) })
+	for i, addr := range keepers {
+		if f.now >= f.thronged[addr] && !f.router.avoids(f.now, addr) {
+			return keepers[i : i+1]
+		}
+	}
+	return keepers
+}
+
+// noteThrong leaves a keeper by a small chance, since all its clients hear the same many times a second.
+func (f *Follower) noteThrong(addr string, gathered uint32) {
+	if gathered > maxGathered && 16*f.router.chance() < 1-maxGathered/float64(gathered) {
+		maps.DeleteFunc(f.thronged, func(_ string, until time.Duration) bool { return until <= f.now })
+		f.thronged[addr] = f.now + flow.Memory
+	}
+}
+
 // collect takes in a call's outcome, and reports whether it has one.
 func (f *Follower) collect(call *followCall) bool {
 	if !call.ended() {
@@ -182,6 +213,7 @@ func (f *Follower) collect(call *followCall) bool {
 	}
 	if call.err == nil {
 		f.router.sound(call.Call)
+		f.noteThrong(call.addr, reply.Gathered)
 		f.slow.Observe(call.answeredAt - call.sentAt)
 		for i := range reply.Results {
 			f.take(call, call.needs[i], &reply.Results[i])
@@ -287,8 +319,9 @@ func (f *Follower) hangUp(call *followCall) {
 	call.env.end(call.Call)
 }
 
-// followPatience is how long a query waits for a copy before it goes the plain way.
-func (r *Router) followPatience() time.Duration { return r.patience / 4 }
+// followPatience is how long a call may be silent. A query waits twice that before it goes the plain way,
+// since that costs far more, and would keep up the overload that has made it wait.
+func (r *Router) followPatience() time.Duration { return r.patience / 3 }
 
 // Done reports whether it has been closed.
 func (f *Follower) Done() bool { return f.done }

@@ -214,7 +214,7 @@ func (l *leg) call(at place) {
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
-		Whereabouts: l.word.wanted(),
+		Whereabouts: l.word.wanted(), Popular: l.env.forCopy,
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())

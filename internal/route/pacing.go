@@ -95,7 +95,7 @@ func (e *env) enter(call *Call) bool {
 	r.mu.Lock()
 	defer r.unlock(e.now)
 	call.node = r.health.node(call.Addr)
-	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.onTheWay > 0, Wake: func() { r.granted = append(r.granted, call) }}
+	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.onTheWay > 0 || e.forCopy, Wake: func() { r.granted = append(r.granted, call) }}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
 		call.node.scans++
 	}

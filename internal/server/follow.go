@@ -12,10 +12,11 @@ import (
 
 // following is like a scan, but has a read check for each of many ranges, and one frame.
 type following struct {
-	runner  *runner
-	reply   *transport.Reply
-	request protocol.FollowRequest
-	checked *node.FollowCall
+	runner   *runner
+	reply    *transport.Reply
+	request  protocol.FollowRequest
+	checked  *node.FollowCall
+	gathered int
 }
 
 func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
@@ -49,6 +50,7 @@ func (f *following) begin(now time.Duration) {
 func (g *gathering) release(now time.Duration) {
 	g.pace.Spend(now, protocol.MaxGathering, protocol.MaxGathering)
 	for _, f := range g.waiting {
+		f.gathered = len(g.waiting)
 		f.check(now)
 	}
 	g.waiting = nil
@@ -73,7 +75,9 @@ func (f *following) Run(turn *admission.Turn) {
 		return
 	}
 	reply.Congested = r.gate.Load(reply.Class).Congested
-	frame, _ := f.checked.Reply().MarshalMsg(nil) // cannot fail: all fields are plain
+	answer := f.checked.Reply()
+	answer.Gathered = uint32(f.gathered)
+	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))
 	r.metrics.follows.Inc()
 }

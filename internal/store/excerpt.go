@@ -83,11 +83,15 @@ func onGrid(sel keys.Selection) keys.Selection {
 }
 
 // recentPages returns up-to-date pages that hold all of sel, or nil if it is to be read in the plain way.
-func (s *Store) recentPages(v *view, sel keys.Selection) []*page {
+func (s *Store) recentPages(v *view, sel keys.Selection, atOnce bool) []*page {
 	if sel.From >= sel.To || sel.Span.Empty() || keys.OneMeter(sel.Span) {
 		return nil
 	}
-	x := s.excerpts.ask(v, onGrid(sel), s.engine.options.ShareAfter)
+	shareAfter := s.engine.options.ShareAfter
+	if atOnce {
+		shareAfter = 1
+	}
+	x := s.excerpts.ask(v, onGrid(sel), shareAfter)
 	if x == nil {
 		return nil
 	}

@@ -36,7 +36,8 @@ type Scan struct {
 	view    *view
 	through uint64
 	// pages is what is left to send, if the scan reads an excerpt.
-	pages []*page
+	pages  []*page
+	shared bool
 	// calling is set while the scan makes a roll call.
 	calling *calling
 	err     error
@@ -141,6 +142,9 @@ func (sc *Scan) Span() keys.Span { return sc.span }
 // SetWaiter has every wait for the disk run through w.
 func (sc *Scan) SetWaiter(w Waiter) { sc.reader.fetcher.waiter = w }
 
+// Share gives a recent window an excerpt, however seldom it has been asked for.
+func (sc *Scan) Share() { sc.shared = true }
+
 // LimitPieces ends later pieces at the given size, if that is less than usual.
 func (sc *Scan) LimitPieces(bytes int) {
 	sc.pieceBytes = min(sc.reader.engine.options.PieceBytes, bytes)
@@ -154,7 +158,7 @@ func (sc *Scan) Unpaused() { sc.reader.unpaused = true }
 // data the error is ErrHole, and the store has gained that hole.
 func (sc *Scan) Next() (Piece, error) {
 	if sc.err == nil && sc.pages == nil && sc.view != nil && !sc.reader.started {
-		sc.pages = sc.store.recentPages(sc.view, sc.reader.sel)
+		sc.pages = sc.store.recentPages(sc.view, sc.reader.sel, sc.shared)
 	}
 	if sc.err != nil || sc.pages == nil {
 		return sc.nextPiece(nil)
