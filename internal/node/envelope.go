@@ -14,6 +14,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Envelope
+//msgp:ignore Packet
 //msgp:limit arrays:262144
 
 const envelopeVersion = 2
@@ -61,7 +62,7 @@ type Charter struct {
 
 // Packet is an encoded envelope on its way out.
 type Packet struct {
-	Addr string
+	peers.Way
 	Bulk bool
 	Data []byte
 }

@@ -25,8 +25,14 @@ type Header struct {
 	EchoOf     Incarnation
 	// Trip is the sender's usual round trip to its peers.
 	Trip time.Duration
-	// Watching asks for heartbeats in return.
-	Watching bool
+	// Watching asks for heartbeats in return, and Brisk for frequent ones.
+	Watching, Brisk bool
+	// Busy says that the sender has work, so that its partners stay brisk too.
+	Busy bool
+	// Overdue says that a heartbeat has not come, and asks for one at once by the surest way.
+	Overdue bool
+	// Bulk envelopes may wait in long queues, so they stand in for no heartbeat.
+	Bulk bool
 	// Stalled says that the sender's disk is not keeping up, so it should not lead.
 	Stalled bool
 	// Machine is sent about once a second.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
@@ -26,6 +26,10 @@ func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.EchoOf))
 	o = msgp.AppendDuration(o, z.Trip)
 	o = msgp.AppendBool(o, z.Watching)
+	o = msgp.AppendBool(o, z.Brisk)
+	o = msgp.AppendBool(o, z.Busy)
+	o = msgp.AppendBool(o, z.Overdue)
+	o = msgp.AppendBool(o, z.Bulk)
 	o = msgp.AppendBool(o, z.Stalled)
 	if z.Machine == nil {
 		o = msgp.AppendNil(o)
@@ -47,8 +51,8 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	bts, err = z.From.UnmarshalMsg(bts)
@@ -108,6 +112,26 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Watching")
 		return
 	}
+	z.Brisk, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Brisk")
+		return
+	}
+	z.Busy, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Busy")
+		return
+	}
+	z.Overdue, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Overdue")
+		return
+	}
+	z.Bulk, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bulk")
+		return
+	}
 	z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Stalled")
@@ -135,7 +159,7 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Header) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	if z.Machine == nil {
 		s += msgp.NilSize
 	} else {

@@ -15,6 +15,7 @@ var nodeA, nodeB = cluster.Node{Name: "a", Addr: "a:1"}, cluster.Node{Name: "b",
 type pair struct {
 	now  time.Duration
 	a, b *Table
+	idle bool
 }
 
 func newPair() *pair {
@@ -41,6 +42,9 @@ func (p *pair) run(aToB, bToA bool) {
 	}
 	for range 40 {
 		p.now += beat / 4
+		if !p.idle {
+			p.a.NoteWork(p.now)
+		}
 		carry(p.a, p.b, aToB)
 		carry(p.b, p.a, bToA)
 	}

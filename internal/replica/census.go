@@ -28,7 +28,7 @@ func (s *seat) answerCensus(sender cluster.Seat) {
 	if s.leader != nil {
 		s.leader.woken = true // the asker may only have missed word of the commit
 	}
-	if s.raft != nil {
+	if s.syncHeld(); s.raft != nil {
 		s.sendTo(sender, Message{Kind: KindCounted, Position: s.acknowledged})
 	}
 }

@@ -35,7 +35,7 @@ func (s *seat) setLead(lead cluster.SeatID) {
 	if lead == s.lead {
 		return
 	}
-	s.lead, s.reportedAt = lead, -idleBeat
+	s.lead, s.reportedAt = lead, -leaderExpiry
 	s.host.Index.Changed(s.rangeID)
 }
 
@@ -55,8 +55,11 @@ func (s *seat) roleChanged(soft *raft.SoftState) {
 // heardRaft notes a message that Raft has just taken.
 func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Position) {
 	switch m.GetType() {
-	case pb.MsgApp, pb.MsgHeartbeat:
+	case pb.MsgApp:
 		s.renewLoyalty(sender, m.GetTerm(), version)
+	case pb.MsgHeartbeat:
+		s.renewLoyalty(sender, m.GetTerm(), version)
+		s.reportIfDue(idleBeat / 2) // shares an envelope with the answer
 	case pb.MsgVote:
 		s.elections++
 		s.postponeCampaign()
@@ -144,7 +147,7 @@ func (s *seat) audit() {
 		if s.ledAt, s.elections = h.now, 0; s.leader == nil {
 			s.hindrance = "" // a leader may have outlived its majority
 		}
-	} else if h.now >= max(s.ledAt, s.auditAt)+auditAfter {
+	} else if h.Peers.NoteWork(h.now); h.now >= max(s.ledAt, s.auditAt)+auditAfter {
 		s.auditAt = h.now
 		h.Index.Find(s.known().Span.Start)
 	}

@@ -92,6 +92,7 @@ func (s *seat) transfer(to cluster.SeatID) bool {
 	}
 	// Writes wait during a transfer, so one that fails is not repeated at once.
 	l.transferAt = now + 3*transferBeats*busyBeat
+	s.host.Peers.NoteWork(now) // Raft times a transfer in ticks
 	s.raft.TransferLeader(uint64(to))
 	s.touch()
 	return true

@@ -36,7 +36,7 @@ func DefaultTuning() Tuning {
 // flight to a follower. Twice as many may wait to be proposed.
 func (t *Tuning) window() int { return 16 * max(t.MessageBytes, 1<<10) }
 
-// TickInterval is how often the caller should call Tick.
+// TickInterval is how often the caller should call Tick while there is work.
 const TickInterval = 50 * time.Millisecond
 
 const (

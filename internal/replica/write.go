@@ -54,6 +54,7 @@ type proposal struct {
 // Write offers a piece to its range's leader.
 func (h *Host) Write(now time.Duration, w Write) {
 	h.now = now
+	h.Peers.NoteWork(now)
 	s := h.seats[w.Range]
 	if s == nil {
 		w.Done(protocol.WriteResult{Fault: h.noSeat(w.Range)})

@@ -21,7 +21,7 @@ const (
 	DefaultRepairRate = 64 << 20
 	// maxRepairs is how many ranges a node copies at once, each from a source of its own.
 	maxRepairs  = 4
-	repairEvery = 200 * time.Millisecond
+	repairEvery = 250 * time.Millisecond
 	// copyPatience is how long a source may be silent before another is tried.
 	copyPatience = 5 * time.Second
 )

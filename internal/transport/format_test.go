@@ -97,6 +97,6 @@ func FuzzReceiveMessages(f *testing.F) {
 			if rest, ok = bytes.CutPrefix(rest[messageHeaderBytes:], message); !ok {
 				t.Fatalf("%q was never sent", message)
 			}
-		})
+		}, func([]byte) {})
 	})
 }

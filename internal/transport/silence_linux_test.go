@@ -102,3 +102,23 @@ func TestPooledConnectionsSurviveAPowerLoss(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise the node would seem well, and be given leads, though it could send no entry.
+func TestDatagramsStopWhenTheirConnectionDoes(t *testing.T) {
+	t.Parallel()
+	p, mesh := newDatagramPath(t, Security{}), newMesh(t, Security{}, nil)
+	p.prove(t, mesh)
+	deafen(t, p.node, true)
+	began := time.Now()
+	for heardAt := began; time.Since(heardAt) < probeEvery; {
+		mesh.Send(p.addr, LaneDatagram, []byte("well"))
+		select {
+		case <-p.messages:
+			if heardAt = time.Now(); heardAt.Sub(began) > probeEvery+peerSilence {
+				t.Fatal("datagrams went on")
+			}
+			time.Sleep(20 * time.Millisecond)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}

@@ -168,6 +168,12 @@ func (s *socket) readable() bool {
 	return readable
 }
 
+// awaitsAck reports whether the other machine has yet to acknowledge some of what was written.
+func (s *socket) awaitsAck() (awaits bool) {
+	s.control(func(fd int) { awaits = unacknowledged(fd) > 0 })
+	return awaits
+}
+
 // giveUpAfter has the kernel break the connection once the other machine has
 // acknowledged nothing for this long. Left alone, TCP backs off for minutes,
 // and stays silent long after a network has healed.

@@ -60,7 +60,7 @@ func (w *world) pauseInWrite(choose func(*target) []*machine) *undecided {
 	watch()
 	w.clients[0].write(w.spread(), func(error) {})
 	w.until("the followers have the entry", func() bool {
-		return u.leader.paused && !slices.ContainsFunc(holders, func(m *machine) bool { return !holds(m.node.Log.Group(pointsRange), u.entry) })
+		return u.leader.paused && !slices.ContainsFunc(holders, func(m *machine) bool { return !m.hasSynced(pointsRange, u.entry) })
 	})
 	return u
 }

@@ -61,7 +61,6 @@ type process struct {
 	flushing  bool
 	mending   map[cluster.RangeID]bool
 	onStop    []func()
-	ticks     int
 	// prover is the node's own client.
 	prover *client
 	processor
@@ -133,7 +132,7 @@ func (m *machine) start() {
 	}
 	w.logf("start %s", m)
 	m.process = &process{
-		began: w.now, clockRate: pick(w, 1, 1, 0.8, 1.3), owed: w.committed(),
+		began: w.now, clockRate: pick(w, w.shape.clockRates...), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
 		syncedEnds: map[cluster.RangeID]cluster.Position{},
 	}
@@ -152,7 +151,7 @@ func (m *machine) start() {
 		m.diskFailed(err)
 		return
 	}
-	m.after(w.upTo(replica.TickInterval), m.keepTime)
+	m.after(w.upTo(replica.TickInterval), m.keepHouse)
 }
 
 // stop ends the process. Without power loss, what it had not synced is still in the page cache.
@@ -263,7 +262,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 			m.compute(flow.Bulk, w.shape.prices.moving(read.Bytes()), func() { m.post(node.Entries, read.Bytes(), read.Done) })
 		})
 	}
-	if at, wanted := m.node.Seats.WakeAt(); wanted && (at != m.wakeAt || at <= m.clock()) {
+	if at := m.node.WakeAt(); at != m.wakeAt || at <= m.clock() {
 		m.wakeAt = at
 		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})
 	}
@@ -319,15 +318,9 @@ func (m *machine) flush() {
 	}
 }
 
-func (m *machine) keepTime() { m.post(node.Control, 0, m.tick) }
-
-func (m *machine) tick() {
+func (m *machine) keepHouse() {
 	n, w := m.node, m.w
-	m.after(time.Duration(float64(replica.TickInterval-m.clock()%replica.TickInterval)/m.clockRate)+time.Microsecond, m.keepTime)
-	n.Tick(m.clock())
-	if m.ticks++; m.ticks%5 != 1 {
-		return
-	}
+	m.after(250*time.Millisecond, m.keepHouse)
 	free, total, _ := m.disk.Space()
 	n.SetGauges(node.Gauges{CPU: m.used, Cores: 1, Looped: m.looped, Refused: m.refused, Free: free, Total: total, Stalled: m.syncBegan != 0 && w.now-m.syncBegan > time.Second})
 	if m.leaving && n.Leave().Done {

@@ -22,6 +22,8 @@ type weather struct {
 	delay time.Duration
 	// A cut link drops everything. A jammed one drops only the lane that carries log entries.
 	cut, jammed links
+	// A filtered link drops datagrams, until its sender has noticed and sent a packet the sure way.
+	filtered links
 	// intercept, if set, sees each call first, and may hold it back by returning true.
 	intercept func(to *machine, x *exchange) bool
 	// withhold does the same for envelopes between machines.
@@ -51,7 +53,10 @@ func (w *world) latency() time.Duration {
 func (w *world) carry(from *machine, packet node.Packet) {
 	to := w.byAddr[packet.Addr]
 	link := [2]*machine{from, to}
-	if w.weather.cut[link] || packet.Bulk && w.weather.jammed[link] || w.chance(w.weather.loss) {
+	if packet.Sure && !packet.Bulk {
+		delete(w.weather.filtered, link)
+	}
+	if w.weather.cut[link] || !packet.Bulk && w.weather.filtered[link] || packet.Bulk && w.weather.jammed[link] || w.chance(w.weather.loss) {
 		return
 	}
 	if to.process == nil && w.chance(0.1) {

@@ -223,6 +223,11 @@ func TestAStallOfItsOwnMakesANodeDoubtNobody(t *testing.T) {
 
 // BenchmarkFailover reports the simulated wait of a write that begins as an idle leader is paused.
 func BenchmarkFailover(b *testing.B) {
+	b.Run("brisk", func(b *testing.B) { failOver(b, 3*time.Second) })
+	b.Run("resting", func(b *testing.B) { failOver(b, 20*time.Second) })
+}
+
+func failOver(b *testing.B, idle time.Duration) {
 	var waits []time.Duration
 	for seed := uint64(1); b.Loop(); seed++ {
 		_, err := play(seed, nil, func(w *world) {
@@ -232,7 +237,7 @@ func BenchmarkFailover(b *testing.B) {
 			w.requireHealth()
 			w.complain(w.write(w.clients[0], w.spread()))
 			r := w.settled(pointsRange)
-			w.runFor(3 * time.Second)
+			w.runFor(idle)
 			var at time.Duration
 			w.after(w.upTo(2*time.Second), func() {
 				r.leader.paused, at = true, w.now

@@ -69,6 +69,26 @@ var plantedBugs = []plantedBug{
 		sign: "2 durable copies",
 	},
 	{
+		name: "acknowledge an unhurried append before its sync", file: "replica/ready.go", old: "s.barrier = s.host.Log.Seal()\n\t} else if",
+		new: "if ticket := s.host.Log.Seal(); !BUG {\ns.barrier = ticket\n}\n} else if",
+	},
+	{
+		name: "hurry no witness", file: "replica/thrift.go", old: "if !other.Keeper && h.now", new: "if !BUG && !other.Keeper && h.now",
+		story: "TestWitnessesSyncAtLeisureUntilAKeeperIsLate",
+	},
+	{
+		name: "decide a hedged read check on its first answer", file: "replica/waves.go", old: "s.askBest(late)",
+		new: "if s.askBest(late); BUG {\nround.target = s.durable\ns.reads.decided, s.reads.asking = append(s.reads.decided, round), nil\ns.touch()\n}",
+	},
+	{
+		name: "sleep through a call", file: "peers/rest.go", old: "t.rouse(restAfter)", new: "if !BUG {\nt.rouse(restAfter)\n} else {\nt.busyUntil = 0\n}",
+		story: "TestAWriteWakesARestingRangeWhoseLeaderIsGone",
+	},
+	{
+		name: "trust datagrams to arrive", file: "peers/table.go", old: "!p.answers || h.Overdue || p.missesUs}", new: "!p.answers || !BUG && (h.Overdue || p.missesUs)}",
+		story: "TestNobodyIsTakenForDeadWhenDatagramsStopArriving",
+	},
+	{
 		name: "skip fsync", file: "wal/sync.go", old: "if err := seg.file.Sync(); err != nil {",
 		new: "if BUG {\n} else if err := seg.file.Sync(); err != nil {",
 	},
