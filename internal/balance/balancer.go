@@ -48,6 +48,8 @@ type Actions interface {
 type Range struct {
 	*replica.LedRange
 	Do Actions
+	// Next is the range that follows it in key order, or nil if that is not known.
+	Next *cluster.Descriptor
 
 	*history
 }

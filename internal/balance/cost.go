@@ -58,6 +58,10 @@ const (
 	// A machine whose bytes are under filledLevel is still filling.
 	filledLevel = 0.85
 
+	// The halves of a split begin on the same machines, and an outage strikes neighbours together. So a keeper
+	// that keeps the next range too costs huddlePrice mean seats. Below scatterFrom nodes there is little room to do better.
+	huddlePrice, scatterFrom = 1.5, 30
+
 	// reportLag is how long a finished move takes to show in the machines' reports.
 	reportLag = 3 * time.Second
 	// copyRate is the bytes a second that moves are paced for.
@@ -237,7 +241,26 @@ func (b *Balancer) quote(r *Range, goal *layout) (q quote) {
 			}
 		}
 	}
+	huddled := 0.0
+	for i, p := range r.layout() {
+		if b.huddles(r, p) {
+			huddled--
+		}
+		if b.huddles(r, goal[i]) {
+			huddled++
+		}
+	}
+	q.add(huddled * huddlePrice / b.scale.means[seatsHeld])
 	return q
+}
+
+// huddles reports whether a place is a keeper's, on a machine that keeps the next range too.
+func (b *Balancer) huddles(r *Range, p place) bool {
+	if b.around.Nodes < scatterFrom || r.Next == nil || !p.keeper {
+		return false
+	}
+	seat, _ := r.Next.SeatOn(p.machine.Node.Name)
+	return seat.Keeper
 }
 
 // crowding counts a machine's partners beyond the free ones, and thrice those beyond

@@ -229,7 +229,7 @@ func (w *model) plan(m *machine) {
 	led := make([]Range, 0, len(m.ranges))
 	for _, r := range m.ranges {
 		if r.leader.on == m && r.hasMajority() {
-			led = append(led, Range{LedRange: r.view(), Do: r})
+			led = append(led, Range{LedRange: r.view(), Do: r, Next: r.next()})
 		}
 	}
 	if len(led) == 0 {

@@ -34,6 +34,8 @@ func (s *seat) whole() bool { return s.keeper && s.lacks == 0 && s.on.downAt == 
 
 // modelRange covers the cells first <= i < end. It declines what package replica would.
 type modelRange struct {
+	after      *modelRange
+	lentNext   cluster.Descriptor
 	w          *model
 	id         cluster.RangeID
 	first, end int
@@ -182,6 +184,7 @@ func (r *modelRange) SplitAt(at keys.Key, _ uint8) bool {
 			right.leader = &twin
 		}
 	}
+	r.after, right.after = right, r.after
 	r.end, r.w.ranges = i, append(r.w.ranges, right)
 	r.total()
 	right.total()

@@ -54,6 +54,9 @@ func (b *Balancer) spread(r *Range) bool {
 	}
 	for i, p := range present {
 		seatPeriod := min(period, time.Duration(float64(lookEvery)/b.haste(p.machine)))
+		if b.huddles(r, p) {
+			seatPeriod = lookEvery / maxHaste
+		}
 		if p.keeper {
 			seatPeriod += 4 * r.copyTime()
 		}

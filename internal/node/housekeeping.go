@@ -84,7 +84,7 @@ func (n *Node) keepHouse() {
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
 	}
 	if n.now >= n.describeAt {
-		n.describeAt = n.now + describeEvery
+		n.describeAt = nextMultiple(n.now, describeEvery)
 		n.claimSpare()
 		n.describe()
 	}
@@ -93,13 +93,13 @@ func (n *Node) keepHouse() {
 			n.balancer.NotePause(n.now, late)
 			n.departure.neededAt = n.now
 		}
-		n.balanceAt = n.now + balance.PlanEvery
+		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
 		n.logSilences()
 		n.dismissTwins()
 		if led := n.Seats.Led(n.now); len(led) > 0 {
 			ranges := make([]balance.Range, len(led))
 			for i := range led {
-				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i]}
+				ranges[i] = balance.Range{LedRange: &led[i], Do: &led[i], Next: n.index.RangeAt(led[i].Descriptor.Span.End)}
 			}
 			n.balancer.Plan(n.now, ranges, n.surroundings())
 		}

@@ -23,6 +23,14 @@ func (t *Tree) Locate(key keys.Key) protocol.LocateReply {
 	return reply
 }
 
+// RangeAt returns the range that this machine believes to hold key, or nil. It must not be changed.
+func (t *Tree) RangeAt(key keys.Key) *cluster.Descriptor {
+	if at := t.table.floor(key); at >= 0 && t.table.rows[at].route.Span.Contains(key) {
+		return &t.table.rows[at].route.Descriptor
+	}
+	return nil
+}
+
 func (t *Tree) locate(key keys.Key) *Answer {
 	a := &Answer{Key: key, Routes: make([]*cluster.Route, 0, maxLocateRoutes)}
 	at := t.table.floor(key)
