@@ -22,6 +22,9 @@ type rest struct {
 
 // NoteWork says that the node has something to do.
 func (t *Table) NoteWork(now time.Duration) {
+	for i := 0; now >= t.busyUntil && i < len(t.sorted); i++ {
+		t.sorted[i].beatAt = 0
+	}
 	t.now, t.busyUntil = now, now+restAfter
 	t.rouse(restAfter)
 }

@@ -53,9 +53,9 @@ func (s *seat) successor() (best cluster.Seat) {
 	bestFitness := s.fitness(self)
 	for _, other := range s.state.Descriptor.Seats {
 		fitness := s.fitness(other)
-		// In a partial partition, only a seat that reaches both sides can serve both.
+		// In a partial partition, only a seat that reaches both sides can serve both. One that was resting finds a death late.
 		if fitness >= outgoing && s.canSync(other) && s.reportOf(other).Hears > max(s.reported.Hears, s.liveSeats()) &&
-			s.host.now-s.leader.linksChangedAt > linksSettle+s.roundTrip() {
+			s.host.now-s.leader.linksChangedAt > linksSettle*7/4+s.roundTrip() {
 			fitness += wholeKeeper
 		}
 		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {

@@ -269,6 +269,9 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 				w.failf("the ranges never fall asleep")
 			}
 		}
+		if w.chance(0.7) {
+			w.complain(w.read()) // resting nodes might not notice the pause
+		}
 		others := slices.DeleteFunc(w.newestRoutes(), func(route cluster.Route) bool {
 			held, _ := m.node.Seats.Held(route.ID)
 			return held.Leading
