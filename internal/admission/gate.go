@@ -120,6 +120,9 @@ type Turn struct {
 // slice is about the longest that a turn keeps output back, or peers' messages unread.
 const slice = time.Millisecond
 
+// IsBulk reports whether the work gives way to all other. The turn may be nil.
+func (t *Turn) IsBulk() bool { return t != nil && t.class == flow.Bulk }
+
 // FlushSoon has f flushed after the jobs that run straight after this one.
 func (t *Turn) FlushSoon(f Flusher) {
 	if !slices.Contains(t.unflushed, f) {

@@ -20,5 +20,5 @@ func (q *Queue[T]) Crowded(now time.Duration, c Class) bool {
 // With no answers at all the line stands for an outage, which work should wait out.
 func (w *Window) Crowded(now time.Duration) bool {
 	w.Advance(now)
-	return w.line.size > Few && now-w.heardAt <= Silence && loadOf(now-w.line.first.since, QueueTarget).RetryAfter > 0
+	return w.line.size > 0 && w.out.size+w.Waiting() > Few && now-w.heardAt <= MaxPause && loadOf(now-w.line.first.since, QueueTarget).RetryAfter > 0
 }

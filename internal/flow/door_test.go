@@ -6,14 +6,13 @@ import (
 )
 
 func TestALineIsCrowdedOnlyIfLongOldAndMoving(t *testing.T) {
-	var w Window
-	now := time.Second
+	w, now := Window{width: minWidth}, time.Second
 	enter := func(count int) {
 		for range count {
 			w.Enter(now, &Ticket{Deadline: time.Minute, Wake: func() {}})
 		}
 	}
-	if enter(firstWidth + Few); w.Crowded(now + Late) {
+	if enter(Few); w.Crowded(now + Late) {
 		t.Error("a few are a crowd")
 	}
 	if enter(1); w.Crowded(now) {
@@ -22,7 +21,7 @@ func TestALineIsCrowdedOnlyIfLongOldAndMoving(t *testing.T) {
 	if !w.Crowded(now + Late) {
 		t.Error("many have waited long, and are no crowd")
 	}
-	if w.Crowded(now + 2*Silence) {
+	if w.Crowded(now + MaxPause + Late) {
 		t.Error("an outage is taken for overload")
 	}
 }

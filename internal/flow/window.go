@@ -10,6 +10,8 @@ import "time"
 // deadline allows, for long after the overload. So once the line is old, a few newcomers
 // go by a short express line, and the old one gets what room they leave (adaptive LIFO).
 type Window struct {
+	// Least, if set, is the width below which it never narrows.
+	Least int
 	// width is zero until the first use.
 	width float64
 	// out has the tickets that hold places, oldest first.
@@ -166,7 +168,7 @@ func (w *Window) Refused(now, sentAt time.Duration, t *Ticket) {
 }
 
 func (w *Window) narrow(now time.Duration) {
-	w.width, w.narrowedAt = max(min(w.width, float64(w.out.size))*3/4, minWidth), now
+	w.width, w.narrowedAt = max(min(w.width, float64(w.out.size))*3/4, minWidth, float64(w.Least)), now
 }
 
 // Waiting returns how many tickets are in line.

@@ -3,12 +3,13 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,10 @@ import (
 const (
 	// drainedBodies is how many times the size limit is read and dropped, so that a sender can finish and see its 413.
 	drainedBodies = 4
+	// firstBodyBytes is all that a sender can hold by stalling at the start.
+	firstBodyBytes = 64<<10 - 1
+	// maxZipRatio is the most that gzip can shrink anything by.
+	maxZipRatio = 1032
 	// maxSpareBody is the largest body whose memory is used again.
 	maxSpareBody = 1 << 20
 )
@@ -43,7 +48,7 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 	} else if !zipped && encoding != "" && encoding != "identity" {
 		return nil, errEncoding
 	}
-	body, err := a.readAll(r.Body, int(r.ContentLength), lease)
+	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +60,9 @@ func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]
 			unzip := spareGzip.Get().(*gzip.Reader)
 			defer spareGzip.Put(unzip)
 			if err = unzip.Reset(bytes.NewReader(body)); err == nil {
-				body, err = a.readAll(yielding{unzip, turn}, -1, lease)
+				// A stream ends with its size, which a sender gains nothing by misstating.
+				size := min(int(binary.LittleEndian.Uint32(body[len(body)-4:])), maxZipRatio*len(body))
+				body, err = a.readAll(yielding{unzip, turn}, size, -1, lease)
 			}
 		})
 	}
@@ -73,8 +80,8 @@ func (y yielding) Read(p []byte) (int, error) {
 	return y.Reader.Read(p)
 }
 
-// readAll takes memory as bytes arrive, so that a stalled sender holds little.
-func (a *API) readAll(source io.Reader, expected int, lease *lease) ([]byte, error) {
+// readAll takes memory for the likely size, and then as bytes arrive.
+func (a *API) readAll(source io.Reader, likely, expected int, lease *lease) ([]byte, error) {
 	if expected < 0 {
 		expected = a.limits.bodyBytes
 	}
@@ -82,15 +89,21 @@ func (a *API) readAll(source io.Reader, expected int, lease *lease) ([]byte, err
 	for {
 		if len(body) == cap(body) {
 			// One byte more than expected leaves room to find the end.
-			size := min(max(4*len(body), 32<<10), expected+1)
-			if len(body) > maxSpareBody {
+			size := min(max(4*len(body), likely+1, 4<<10), expected+1)
+			if max(len(body), likely) > maxSpareBody {
 				lease.class = flow.Bulk
+			}
+			if size < maxSpareBody {
+				size = 1 << bits.Len(uint(size-1)) // so that it suits later bodies too
 			}
 			room := spareBody(size)
 			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
 				return nil, err
 			}
-			body = append(slices.Grow(room, size)[:0:max(size, cap(room))], body...)
+			if room == nil {
+				room = make([]byte, 0, size)
+			}
+			body = append(room, body...)
 		}
 		n, err := source.Read(body[len(body):cap(body)])
 		switch body = body[:len(body)+n]; {

@@ -104,3 +104,14 @@ func TestBadLinesEndWithTheirSender(t *testing.T) {
 		t.Errorf("%d lines were read in %d parts: %v", parser.LinesRead(), parts, err)
 	}
 }
+
+func TestClassOf(t *testing.T) {
+	for query, want := range map[string]flow.Class{
+		"meter=1&last=1d": flow.Small, "meter=1,2&latest=true": flow.Small, "meter=1&last=90d": flow.Scan, "meter=1": flow.Scan, "feeder=1&last=1h": flow.Scan,
+		"feeder=1": flow.Bulk, "feeder=1&last=1d": flow.Bulk, "feeder=1..900&last=1h": flow.Bulk, "all=true&last=1m": flow.Bulk, "meter=1,2": flow.Bulk,
+	} {
+		if p, err := new(API).points(query, nil); err != nil || p.class != want {
+			t.Errorf("%s is of class %v, not %v: %v", query, p.class, want, err)
+		}
+	}
+}

@@ -39,10 +39,12 @@ type producer func(context.Context, *answer) (rows int64, err error)
 
 // classOf guesses the size of an answer. One that proves long falls to Bulk later.
 func classOf(q *client.Query) flow.Class {
-	const manyMeters, manyHours = 1000, 24 * 365
+	const feederMeters, spanFeeders, manyHours = 1000, 10, 24 * 365
 	meters := len(q.Meters)
-	if meters == 0 {
-		meters = manyMeters * len(q.Feeders)
+	for i := 0; i < len(q.Feeders) && len(q.Meters) == 0; i++ {
+		if meters += feederMeters; q.Feeders[i].First != q.Feeders[i].Last {
+			meters += spanFeeders * feederMeters
+		}
 	}
 	hours := float64(manyHours)
 	if q.Latest {
@@ -53,7 +55,7 @@ func classOf(q *client.Query) flow.Class {
 		hours = q.To.Sub(q.From).Hours()
 	}
 	switch meterHours := float64(meters) * hours; {
-	case q.All || meterHours > manyHours || len(q.Meters) > manyMeters:
+	case q.All || meterHours > manyHours || len(q.Meters) > feederMeters:
 		return flow.Bulk
 	case meterHours > 26 || meters > 8:
 		return flow.Scan

@@ -20,7 +20,7 @@ const (
 	writeOverhead = 64 << 10
 	// maxBatchBytes is the most that goes to the cluster at once. A larger body
 	// goes in parts, each with its own time limit, so that size alone never fails it.
-	maxBatchBytes = 8 << 20
+	maxBatchBytes = 2 << 20
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
 )

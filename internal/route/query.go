@@ -23,6 +23,8 @@ type Request struct {
 	Channels []string
 	// From and To bound the times, From <= t < To.
 	From, To int64
+	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
+	Vast bool
 	// Short is a hint that one meter has few points between those times.
 	Short bool
 	// Recent is a hint that few points are later than the window, so that it may be worth following.
@@ -70,7 +72,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net, background: request.Background, near: request.Near},
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast, near: request.Near},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		short:     request.Short,

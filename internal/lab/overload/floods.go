@@ -57,6 +57,11 @@ func (s *site) flood(ctx context.Context) error {
 	for _, each := range streams {
 		usual = max(usual, s.show("half", each, phases[0]).p99)
 	}
+	// Deeper queues batch better, so an overload may serve more than closed loops did.
+	best := peak
+	for _, phase := range phases {
+		best = max(best, reads.in(phase).served+writes.in(phase).served)
+	}
 	for i, times := range s.Times {
 		name, high, low := fmt.Sprint(times, " times"), phases[2*i+1], phases[2*i+2]
 		var offered, served float64
@@ -67,7 +72,7 @@ func (s *site) flood(ctx context.Context) error {
 			s.show("half again", each, low)
 		}
 		s.judge(name+": offered by the driver", fmt.Sprintf("%.1f times", offered/peak), "within a tenth", offered >= 0.9*times*peak)
-		s.judge(name+": served", fmt.Sprintf("%.0f%% of peak", 100*served/peak), "at least 90%", served >= 0.9*peak)
+		s.judge(name+": served", fmt.Sprintf("%.0f%% of peak", 100*served/best), "at least 90%", served >= 0.9*best)
 		s.atMost(fmt.Sprintf("%s: p99 of %d refusals", name, len(refusals[i])), percentile(refusals[i], 99), 100*time.Millisecond)
 		s.atMost(name+": back at half, normal after", recovery, 2*time.Second)
 	}

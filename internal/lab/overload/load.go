@@ -3,11 +3,14 @@ package overload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"meterline/internal/lab/ctxtime"
 )
@@ -58,8 +61,8 @@ type stream struct {
 
 	mu       sync.Mutex
 	outcomes []outcome
-	// lastError is a sample for the report.
-	lastError error
+	// errors counts them by their text, without its numbers.
+	errors map[string]int
 }
 
 type outcome struct {
@@ -67,7 +70,9 @@ type outcome struct {
 	failed, unsent bool
 }
 
-func (s *site) stream(name string, do request) *stream { return &stream{site: s, name: name, do: do} }
+func (s *site) stream(name string, do request) *stream {
+	return &stream{site: s, name: name, do: do, errors: map[string]int{}}
+}
 
 func (s *stream) run(ctx context.Context, due time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -80,11 +85,22 @@ func (s *stream) run(ctx context.Context, due time.Duration) {
 }
 
 func (s *stream) note(o outcome, err error) {
+	var kind string
+	if err != nil {
+		kind = fmt.Sprintf("%.260s", strings.Map(dropDigit, err.Error()))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.outcomes = append(s.outcomes, o); err != nil {
-		s.lastError = err
+		s.errors[kind]++
 	}
+}
+
+func dropDigit(c rune) rune {
+	if unicode.IsDigit(c) {
+		return -1
+	}
+	return c
 }
 
 // span is the times from <= t < to.

@@ -112,7 +112,7 @@ func (h *hog) run(ctx context.Context, addr string) (endings map[string]int, siz
 	request, endings := h.request(), map[string]int{}
 	for i := range h.connections {
 		visiting.Go(func() {
-			for pause := time.Duration(i) * time.Second / 5000; ctxtime.Sleep(ctx, pause) == nil; {
+			for pause := time.Duration(i) * time.Millisecond; ctxtime.Sleep(ctx, pause) == nil; {
 				ending, n := h.visit(ctx, addr, request)
 				if pause = time.Second; ctx.Err() != nil {
 					ending = "open at the end"

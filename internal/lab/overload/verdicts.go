@@ -3,6 +3,8 @@ package overload
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -35,8 +37,9 @@ func (v *verdicts) show(phase string, s *stream, during span) figures {
 
 func (v *verdicts) showErrors(streams ...*stream) {
 	for _, s := range streams {
-		if s.lastError != nil {
-			v.say("  the last error of %s: %.300v", s.name, s.lastError)
+		kinds := slices.SortedFunc(maps.Keys(s.errors), func(a, b string) int { return s.errors[b] - s.errors[a] })
+		for _, kind := range kinds[:min(len(kinds), 4)] {
+			v.say("  %d %s failed with: %s", s.errors[kind], s.name, kind)
 		}
 	}
 }
