@@ -70,13 +70,19 @@ On processes, with the load of the first paragraph (single runs, on two virtual 
 
 Go has no priorities, so the only way to put peers first is to keep clients' work from being runnable. At most one job runs for each core. That
 is not enough on one core, because a busy Go process looks at the network only every 10 ms, and a commit has six hops. `runtime.Gosched` does not
-look. Waiting on a pipe that is already readable does, so a job does that each millisecond.
+look. Waiting on a pipe that is already readable does, so a job does that each millisecond, and so do flushes and compaction. On one thread, beside work that never blocks (two runs of 100):
+
+| the work calls | a loopback round trip: median | p99 | the work's share of the core |
+|---|---|---|---|
+| nothing | 34 to 37 ms | 55 to 59 ms | 94 to 97% |
+| `runtime.Gosched` | 20 ms | 21 ms | 99% |
+| the pipe, each millisecond | **2.0 ms** | **2.1 ms** | 98% |
 
 A write's cost is mostly later and elsewhere, so its wait for a core says little. Writes also go by how long the unanswered ones will take. Any
 prompt write keeps that door open, or one range in an election would shut out the rest.
 
 ## What is left
 
-- Flushes and compaction take no turns. On a starved core they are up to a third of the CPU, in slices of 10 ms, which delays refusals and makes capacity swing.
+- Flushes and compaction take no turns. On a starved core they are up to a third of the CPU, which makes capacity swing.
 - A refused call is not decoded, so the balancer knows which node refused and not for which range.
 - If over four fifths of a client's queries go to an overloaded range, its other queries share their fate at the gate.

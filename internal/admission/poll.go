@@ -4,7 +4,9 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // While every core has work, Go looks at the network only each 10 ms, and a commit takes
@@ -17,6 +19,21 @@ var pipe = sync.OnceValues(func() (syscall.RawConn, *os.File) {
 	raw, _ := r.SyscallConn() // fails only for nil
 	return raw, w
 })
+
+var (
+	processStart = time.Now()
+	// gaveWayAt is when GiveWay last did, since processStart.
+	gaveWayAt atomic.Int64
+)
+
+// GiveWay is for long work that takes no turns, such as compaction, to call often. Once in each
+// slice it lets in what has arrived, which would otherwise wait 10 ms or more for a lone core.
+func GiveWay() {
+	if time.Since(processStart)-time.Duration(gaveWayAt.Load()) >= slice {
+		awaitNetworkPoll()
+		gaveWayAt.Store(int64(time.Since(processStart)))
+	}
+}
 
 // awaitNetworkPoll returns once the goroutines whose sockets are ready have been woken.
 func awaitNetworkPoll() {

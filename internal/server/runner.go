@@ -13,10 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"meterline/internal/admission"
 	"meterline/internal/balance"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/replica"
+	"meterline/internal/store"
 	"meterline/internal/vfs"
 )
 
@@ -63,7 +65,7 @@ func (s *server) open() (r *runner, err error) {
 	r.node, err = node.Open(node.Config{
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
-		Tuning: tuning, Policy: policy, Logger: s.Logger,
+		Store: store.Options{GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
 		Cluster: s.member.Cluster(), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {

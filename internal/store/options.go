@@ -33,6 +33,8 @@ type Options struct {
 	SlicePoints, TilePoints int
 	// TiledSeries is the least number of series for which a file is tiled.
 	TiledSeries int
+	// GiveWay, if set, is called often during flushes and compaction, and may let more urgent work run.
+	GiveWay func()
 	// Tiers says how much time one file spans, by age.
 	Tiers []Tier
 }

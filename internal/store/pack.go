@@ -31,6 +31,8 @@ type packer struct {
 
 	scratch run.Points
 	encoded []byte
+	// work counts towards the next call of Options.GiveWay. A run costs about as much as 64 points.
+	work int
 }
 
 type output struct {
@@ -55,6 +57,10 @@ func (e *Engine) newPacker(l layout, c contents) *packer {
 }
 
 func (p *packer) add(r *run.Run) error {
+	if p.work += 64 + r.Count(); p.work > 16<<10 && p.engine.options.GiveWay != nil {
+		p.work = 0
+		p.engine.options.GiveWay()
+	}
 	if err := p.moveTo(r.Series, r.First); err != nil {
 		return err
 	}
