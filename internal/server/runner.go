@@ -100,27 +100,9 @@ func (r *runner) run(ctx context.Context) error {
 var errStopped = errors.New("the node has stopped")
 
 // await runs start on the loop, and waits for it to deliver a result, then or later.
-func await[T any](ctx context.Context, r *runner, start func(now time.Duration, deliver func(T))) (T, error) {
-	return collect(ctx, r, begin(r, start))
-}
-
-// awaitAs is await for a job that carries points.
-func awaitAs[T any](ctx context.Context, r *runner, class node.Class, bytes int, start func(now time.Duration, deliver func(T))) (T, error) {
-	return collect(ctx, r, beginAs(r, class, bytes, start))
-}
-
-// begin and collect are the two halves of await.
-func begin[T any](r *runner, start func(now time.Duration, deliver func(T))) <-chan T {
-	return beginAs(r, node.Control, 0, start)
-}
-
-func beginAs[T any](r *runner, class node.Class, bytes int, start func(now time.Duration, deliver func(T))) <-chan T {
+func await[T any](ctx context.Context, r *runner, start func(now time.Duration, deliver func(T))) (result T, err error) {
 	results := make(chan T, 1)
-	r.postAs(class, bytes, func(now time.Duration) { start(now, func(value T) { results <- value }) })
-	return results
-}
-
-func collect[T any](ctx context.Context, r *runner, results <-chan T) (result T, err error) {
+	r.post(func(now time.Duration) { start(now, func(value T) { results <- value }) })
 	select {
 	case result = <-results:
 		return result, nil
