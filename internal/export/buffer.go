@@ -60,8 +60,14 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), b.err
 }
 
+// WholeWriter is an output that gains by knowing that one piece is all of an answer.
+type WholeWriter interface{ WriteWhole([]byte) error }
+
 // close flushes, and ends the use of b.
 func (b *buffer) close() error {
+	if whole, ok := b.out.(WholeWriter); ok && !b.started && len(b.data) > 0 {
+		b.err, b.data = whole.WriteWhole(b.data), nil
+	}
 	err := b.flush()
 	spareBuffers.Put(b.memory)
 	b.data, b.memory = nil, nil

@@ -36,15 +36,18 @@ type zipper struct {
 
 var spareZipped = sync.Pool{New: func() any { return new([]byte) }}
 
-func (z *zipper) piece(text []byte) []byte {
+func (z *zipper) piece(text []byte, last bool) []byte {
 	if z.memory == nil {
 		z.memory = spareZipped.Get().(*[]byte)
 	}
-	*z.memory = z.rows.Append((*z.memory)[:0], text)
+	if *z.memory = (*z.memory)[:0]; len(text) > 0 {
+		*z.memory = z.rows.Append(*z.memory, text)
+	}
+	if last {
+		*z.memory = z.rows.End(*z.memory)
+	}
 	return *z.memory
 }
-
-func (z *zipper) end() []byte { return z.rows.End(nil) }
 
 func (z *zipper) release() {
 	if z.memory != nil && cap(*z.memory) <= maxSpareBody {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 )
 
@@ -15,7 +16,7 @@ func TestTextIsZippedOnlyIfAskedAndLong(t *testing.T) {
 		zipped           bool
 	}{
 		{"csv", "gzip", 100, true}, {"json", "br, GZIP;q=0.5", 100, true}, {"json&partial=true", "gzip", 1, true},
-		{"csv", "gzip; q=0", 100, false}, {"csv", "identity", 100, false}, {"csv", "gzip", 0, false}, {"arrow", "gzip", 100, false},
+		{"csv", "gzip; q=0", 100, false}, {"csv", "", 1, false}, {"csv", "identity", 100, false}, {"csv", "gzip", 0, false}, {"arrow", "gzip", 100, false},
 	} {
 		g := newGateway(t, defaultLimits, answering(c.runs, nil))
 		get := func(accepted string) *httptest.ResponseRecorder {
@@ -27,6 +28,9 @@ func TestTextIsZippedOnlyIfAskedAndLong(t *testing.T) {
 		got, want := get(c.accepted), get("").Body.String()
 		if zipped := got.Header().Get("Content-Encoding") == "gzip"; zipped != c.zipped {
 			t.Fatalf("%+v: the headers are %v", c, got.Header())
+		}
+		if length := got.Header().Get("Content-Length"); (length == strconv.Itoa(got.Body.Len())) != (c.runs <= 1) {
+			t.Errorf("%+v: %d bytes have the length %q", c, got.Body.Len(), length)
 		}
 		var body io.Reader = got.Body
 		if size := got.Body.Len(); c.zipped {
