@@ -15,6 +15,8 @@ import (
 type InitOptions struct {
 	// FeederTag and MeterTag name the line-protocol tags that hold the two ids. The defaults are "feeder" and "meter".
 	FeederTag, MeterTag string
+	// SkipDirectory makes most queries by meter cheaper. A meter's first write under a new feeder then needs the ranges of its earlier feeders too.
+	SkipDirectory bool
 	// Waiting, if set, is told whenever the reason for waiting changes.
 	Waiting func(reason string)
 }
@@ -23,7 +25,7 @@ type InitOptions struct {
 // waits until there are five or the context ends, and returns ErrInvalid if one
 // of them already belongs to a cluster.
 func (c *Client) Init(ctx context.Context, options InitOptions) error {
-	request := &protocol.InitRequest{FeederTag: cmp.Or(options.FeederTag, "feeder"), MeterTag: cmp.Or(options.MeterTag, "meter")}
+	request := &protocol.InitRequest{FeederTag: cmp.Or(options.FeederTag, "feeder"), MeterTag: cmp.Or(options.MeterTag, "meter"), SkipsDirectory: options.SkipDirectory}
 	if request.FeederTag == request.MeterTag {
 		return fmt.Errorf("%w: the feeder and meter tags are both %q", ErrInvalid, request.MeterTag)
 	}

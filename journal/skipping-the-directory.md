@@ -1,6 +1,6 @@
 # Skipping the directory
 
-**Decision.** Each range replicates a list of its meters that have been on other feeders, and the span for which that list is proven
+**Decision.** It is built, and off unless a cluster is founded with `--skip-directory`: [it costs service](#why-it-is-off). Each range then replicates a list of its meters that have been on other feeders, and the span for which that list is proven
 complete. A scan of one meter returns the list, so a client with a guess needs no second scan.
 
 ## The problem
@@ -44,15 +44,27 @@ so at least one saw the other's.
 | A guess of a feeder with no points | Nothing is said. Such a range may never have had a notice. |
 | A point lands between the read check and the scan | It may depend on a row that the check's record lacks. The store notes the record's version before it takes later entries, and the keeper compares. |
 | A split | The rows go with their keys. If the cut is inside a meter, neither half covers it, and neither vouches. |
-| Data of 0.1.0 | It has no rows, and its record no proof. The leader lists its meters, reads their entries, saves the rows, and proposes the span as proven. Old writers' entries precede that read. A new writer finds the old entry, and sends its notice. A range whose first write is of the new kind has no such data, and is proven by it. |
+| Data of 0.1.0 | Its ranges have no record, and never vouch. A record exists only from a cluster's founding. |
+| A record whose proof was taken back | The leader lists its meters, reads their entries, saves the rows, and proposes the span as proven. An entry that this read misses has a writer who finds the older one, and sends its notice. |
 | A range loses part of its log | The entry that accepts the loss takes back the proof. A writer whose notice was lost may have yet to send its points, after the new proof has listed the meters. So each write carries the place in the log at which it was checked, and one from before the doubt must register again. |
 | The directory loses entries | Step 2 may then miss F, and nobody can say which range to tell. A writer that meets the mark has **every** range take back its proof first, once for each client and loss. Its own row says "ask the directory". No proof can pass the mark until the directory is mended. |
 | A delete, or retention | Entries and rows stay. An unfinished proof starts again, since a write that was checked before could bring back a meter that the listing missed. The store forgets the names that it had inherited. |
 | Over 256 KiB of rows | The range keeps none and says nothing, until a split lets each half try again. |
 
-**The price** is that a moved meter's first write waits for its old range, and so does the rest of its piece. Without a clock there is no other way:
+## Why it is off
+
+The price is that a moved meter's first write waits for its old range, and so does the rest of its piece. Without a clock there is no other way:
 a range that cannot be reached may still be answering. It needs three of that range's five seats, as any write does, and it is refused while that range is
 overloaded or full. Meters that have never moved need nothing new.
+
+We first shipped it on, and wrote that limit into the promises. `meterlab check --seed 59 --faults kill-three --rounds 5` then had 11 writes fail, of 21,214 that release 0.1.0 would
+have owed service. Each call fails whole, and meters move most in an outage. A default may not take back a promise, so the checker stayed as it was.
+A copy of it that excused only those first writes passed the same record.
+
+Asking four seats for the word would let a notice through on two, but not on none, and needs notes outside the log that survive old disks. It was not built.
+
+Up to commit 38d429f a cluster of 0.1.0 proved its own records in the background, and was tested so on `tests/testdata/moved-meters-0.1.0.zip`. To offer that
+as a switch, every range must ask for notices before any vouches. That is not built.
 
 ## Registering new meters
 
@@ -72,7 +84,7 @@ answer. A guess is a hash and a number, with no pointer, so a client keeps up to
 
 - A client that may only write cannot scan, so step 2 is a method of its own.
 - A proof took a fixed number of meters. In the simulator one that ran out of time was tried again unchanged, for ever. Its size now adapts.
-- A new cluster's first proof chased the load, and was still running in the simulator's overloads. Hence the proof by the first write.
+- A new cluster's first proof chased the load, and was still running in the simulator's overloads. Records are now whole from the founding.
 - The simulator's clients seldom guess wrongly, so it also asks keepers directly, under any feeder, and checks each word against the ledger. Fifteen bugs are planted. Random seeds
   catch five of them, and the rest have stories.
 

@@ -43,12 +43,12 @@ func (a asAdmin) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // startSecured also returns a view of the first node that sends no token of its own.
-func startSecured(t *testing.T) (*cluster, *node) {
+func startSecured(t *testing.T, initFlags ...string) (*cluster, *node) {
 	t.Parallel()
 	secrets, roots := makeCredentials(t), x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(secret(t, secrets, "read", "ca.crt")))
 	trusting := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
-	c := newCluster(t, setup{secrets: secrets, splitBytes: smallRanges, flags: []string{"--credentials", filepath.Join(secrets, "node")}, prepare: func(n *node) {
+	c := newCluster(t, setup{initFlags: initFlags, secrets: secrets, splitBytes: smallRanges, flags: []string{"--credentials", filepath.Join(secrets, "node")}, prepare: func(n *node) {
 		n.scheme, n.web.Transport = "https", asAdmin{trusting, secret(t, secrets, "admin", "token")}
 	}}).found()
 	visitor := *c.nodes[0]

@@ -24,6 +24,7 @@ type setup struct {
 	// splitBytes is the size at which ranges split, if not the default.
 	splitBytes int
 	flags      []string
+	initFlags  []string
 	// faultyDisks runs nodes whose disks obey node.setDisk.
 	faultyDisks bool
 	// secrets is a folder made by `meterline credentials`.
@@ -71,7 +72,7 @@ func newCluster(t *testing.T, s setup) *cluster {
 }
 
 func (c *cluster) found() *cluster {
-	check(c.t, c.command("init").is(0, "founded"))
+	check(c.t, c.command(append([]string{"init"}, c.initFlags...)...).is(0, "founded"))
 	c.awaitHealthy()
 	return c
 }

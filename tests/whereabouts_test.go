@@ -47,7 +47,48 @@ func readMeter(t *testing.T, db *client.Client, want []client.Point) (usedDirect
 	return explained.Scans != len(explained.Visits) || slices.ContainsFunc(explained.Visits, func(v client.Visit) bool { return v.Range == "r1" })
 }
 
-func TestMetersThatMovedUnderTheFirstReleaseAreReadWholeWithoutTheDirectory(t *testing.T) {
+func movedPoints() [][]client.Point {
+	stored := make([][]client.Point, movedMeters)
+	for meter := range stored {
+		for slot := range movedSlots {
+			stored[meter] = append(stored[meter], movedPoint(meter, slot))
+		}
+	}
+	return stored
+}
+
+func readMeters(t *testing.T, db *client.Client, stored [][]client.Point) (usedDirectory int) {
+	t.Helper()
+	for _, want := range stored {
+		if readMeter(t, db, want) {
+			usedDirectory++
+		}
+	}
+	return usedDirectory
+}
+
+// readWithWrongGuesses has a client learn its guesses from the feeders' answers, so that a moved meter's lacks a feeder.
+// That client then moves some meters again, behind the back of the cluster's own.
+func (c *cluster) readWithWrongGuesses(stored [][]client.Point) (usedDirectory int) {
+	t, learner := c.t, c.connect(c.nodes...)
+	readMeters(t, c.db, stored)
+	readMeters(t, learner, stored[:30])
+	rows := learner.Query(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "0", Last: "9"}}})
+	for rows.Next() {
+		continue
+	}
+	rows.Close()
+	usedDirectory = readMeters(t, learner, stored)
+	for meter := 0; meter < movedMeters; meter += 7 {
+		point := movedPoint(meter, movedSlots)
+		point.Feeder = fmt.Sprint("new", meter%2)
+		check(t, learner.Write(t.Context(), []client.Point{point}))
+		readMeter(t, c.db, append(stored[meter], point))
+	}
+	return usedDirectory
+}
+
+func TestMetersThatMovedUnderTheFirstReleaseAreReadWhole(t *testing.T) {
 	t.Parallel()
 	archive, err := zip.OpenReader(filepath.Join("testdata", "moved-meters-0.1.0.zip"))
 	check(t, err)
@@ -58,49 +99,28 @@ func TestMetersThatMovedUnderTheFirstReleaseAreReadWholeWithoutTheDirectory(t *t
 		}
 	}})
 	c.awaitHealthy()
-	stored := make([][]client.Point, movedMeters)
-	for meter := range stored {
-		for slot := range movedSlots {
-			stored[meter] = append(stored[meter], movedPoint(meter, slot))
-		}
-	}
-	readAll := func(db *client.Client) (usedDirectory int) {
-		for _, want := range stored {
-			if readMeter(t, db, want) {
-				usedDirectory++
-			}
-		}
-		return usedDirectory
-	}
-	eventually(t, "every range to know where its meters are", func() error {
-		used := readAll(c.db)
-		return expect(used == 0, "%d queries needed the directory", used)
-	})
+	used := c.readWithWrongGuesses(movedPoints())
+	check(t, expect(used == movedMeters, "only %d queries read the directory", used))
+}
 
-	// This client learns its guesses from the feeders' answers, so a moved meter's guess lacks a feeder.
-	learner := c.connect(c.nodes...)
-	for _, want := range stored[:30] {
-		readMeter(t, learner, want)
+func TestMovedMetersAreReadWholeWithoutTheDirectory(t *testing.T) {
+	c, stored := startCluster(t, setup{splitBytes: 16 << 10, initFlags: []string{"--skip-directory"}}), movedPoints()
+	for slot := 0; slot < movedSlots; slot += 2 {
+		var points []client.Point
+		for _, meter := range stored {
+			points = append(points, meter[slot:slot+2]...)
+		}
+		check(t, c.db.Write(t.Context(), points))
 	}
-	rows := learner.Query(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "0", Last: "9"}}})
-	for rows.Next() {
-		continue
-	}
-	rows.Close()
-	used := readAll(learner)
+	kill(c.nodes...)
+	start(c.nodes...)
+	c.awaitHealthy()
+	used := c.readWithWrongGuesses(stored)
 	check(t, expect(used < movedMeters/2, "%d queries needed the directory, though their feeders had been read", used))
-
-	for meter := 0; meter < movedMeters; meter += 7 {
-		point := movedPoint(meter, movedSlots)
-		point.Feeder = fmt.Sprint("new", meter%2)
-		check(t, learner.Write(t.Context(), []client.Point{point}))
-		stored[meter] = append(stored[meter], point)
-		readMeter(t, c.db, stored[meter])
-	}
 }
 
 func TestAWriteTokenIsEnoughToMoveAMeter(t *testing.T) {
-	c, _ := startSecured(t)
+	c, _ := startSecured(t, "--skip-directory")
 	collector, err := client.New(client.Config{Addrs: addrs(c.nodes), Credentials: filepath.Join(c.secrets, "write")})
 	check(t, err)
 	defer collector.Close()

@@ -37,6 +37,7 @@ func initCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
 	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
+	cmd.Flags().BoolVar(&options.SkipDirectory, "skip-directory", false, "make queries by meter cheaper; a moved meter's first write then needs its earlier feeders to be up")
 	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
 		return "the cluster is founded", c.Init(ctx, options)

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 
+	"meterline/client"
 	"meterline/internal/cluster"
 	"meterline/internal/vfs"
 )
@@ -33,6 +34,7 @@ type Config struct {
 	Zones int
 	// Args are extra flags for every node.
 	Args []string
+	Init client.InitOptions
 	// TuneFor, if above Nodes, gives each node only the Share that it would have among so many.
 	TuneFor int
 	// Cores, if set, confines node i to the core Cores[i], by way of taskset.

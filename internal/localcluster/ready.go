@@ -64,7 +64,7 @@ func (c *Cluster) found(ctx context.Context) error {
 	}
 	defer admin.Close()
 	return c.poll(ctx, func(ctx context.Context) error {
-		err := admin.Init(ctx, client.InitOptions{})
+		err := admin.Init(ctx, c.config.Init)
 		if errors.Is(err, client.ErrInvalid) {
 			return nil // An earlier attempt founded it, and its answer was lost.
 		}

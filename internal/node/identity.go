@@ -28,12 +28,13 @@ const (
 
 // identity ties a folder to one name in one cluster. It is written on joining, and by Separate.
 type identity struct {
-	Format        int    `json:"format"`
-	Name          string `json:"name"`
-	Cluster       string `json:"cluster"`
-	FeederTag     string `json:"feeder_tag"`
-	MeterTag      string `json:"meter_tag"`
-	GuardsBuckets bool   `json:"guards_buckets,omitzero"`
+	Format         int    `json:"format"`
+	Name           string `json:"name"`
+	Cluster        string `json:"cluster"`
+	FeederTag      string `json:"feeder_tag"`
+	MeterTag       string `json:"meter_tag"`
+	SkipsDirectory bool   `json:"skips_directory,omitzero"`
+	GuardsBuckets  bool   `json:"guards_buckets,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
 }
@@ -63,7 +64,7 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
 	}
 	self.Name = id.Name
-	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets}, nil
+	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, SkipsDirectory: id.SkipsDirectory}, nil
 }
 
 // checkOwnership refuses data that belongs to no known cluster. Every cluster has the
@@ -79,7 +80,8 @@ func (n *Node) checkOwnership() error {
 func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 	return identity{
 		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
-		GuardsBuckets: settings.GuardsBuckets,
+		SkipsDirectory: settings.SkipsDirectory,
+		GuardsBuckets:  settings.GuardsBuckets,
 	}.save(disk)
 }
 

@@ -212,7 +212,7 @@ func (n *Node) claim(id string) bool {
 func (n *Node) acceptCharter(charter *Charter) {
 	if n.charterTicket == 0 && slices.Contains(charter.Founders, n.peers.Incarnation(n.Self.Name)) {
 		for _, descriptor := range charter.Ranges {
-			n.Seats.Found(descriptor)
+			n.Seats.Found(descriptor, n.settings.SkipsDirectory)
 			n.index.Learn(cluster.Route{Descriptor: descriptor})
 		}
 		n.charterTicket, _ = n.Seats.NeedsSync()
@@ -248,6 +248,7 @@ func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(p
 	n.now = now
 	nodes := append(n.peers.Partners(), n.Self)
 	settings := cluster.Settings{ID: fmt.Sprintf("%016x", n.rand.Uint64()), FeederTag: request.FeederTag, MeterTag: request.MeterTag, GuardsBuckets: true}
+	settings.SkipsDirectory = request.SkipsDirectory
 	if settings.FeederTag == "" {
 		settings.FeederTag = "feeder"
 	}

@@ -40,7 +40,7 @@ func checkKind(kind whereabouts.Kind, points batch.Batch) (err error) {
 func vouch(frame *protocol.ScanFrame, piece *store.Piece, grant *replica.ReadGrant) {
 	start := piece.Covered.Start.Series
 	_, _, channel, ok := keys.Cut(start)
-	if !ok || start[0] != keys.SpacePoints {
+	if !ok || grant.Whereabouts() == nil || start[0] != keys.SpacePoints {
 		return
 	}
 	pair := start[:len(start)-len(channel)]

@@ -12,6 +12,7 @@ import (
 // Unavailable until there are five, and Invalid if one belongs to a cluster.
 type InitRequest struct {
 	FeederTag, MeterTag string
+	SkipsDirectory      bool
 }
 
 // StatusReply is the cluster's health as one node knows it.

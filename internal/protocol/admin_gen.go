@@ -328,13 +328,16 @@ func (z *ForgottenSeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z InitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "FeederTag"
-	o = append(o, 0x82, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
+	o = append(o, 0x83, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
 	o = msgp.AppendString(o, z.FeederTag)
 	// string "MeterTag"
 	o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x65, 0x72, 0x54, 0x61, 0x67)
 	o = msgp.AppendString(o, z.MeterTag)
+	// string "SkipsDirectory"
+	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
+	o = msgp.AppendBool(o, z.SkipsDirectory)
 	return
 }
 
@@ -368,6 +371,12 @@ func (z *InitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MeterTag")
 				return
 			}
+		case "SkipsDirectory":
+			z.SkipsDirectory, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsDirectory")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -382,7 +391,7 @@ func (z *InitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z InitRequest) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag)
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 15 + msgp.BoolSize
 	return
 }
 

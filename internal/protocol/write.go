@@ -70,6 +70,8 @@ type WriteResult struct {
 	// Unregistered lists the series that need a directory entry, by their
 	// position among the batch's series.
 	Unregistered []uint32
+	// Notify says that the entries are not enough: the meters' other feeders must be told.
+	Notify bool
 	// Sifted says that each directory entry in the piece was its meter's first, but perhaps for those at the positions in Familiar.
 	Sifted   bool
 	Familiar []uint32

@@ -270,8 +270,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -282,6 +282,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unregistered {
 		o = msgp.AppendUint32(o, z.Unregistered[za0001])
 	}
+	o = msgp.AppendBool(o, z.Notify)
 	o = msgp.AppendBool(o, z.Sifted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Familiar)))
 	for za0002 := range z.Familiar {
@@ -304,8 +305,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -339,6 +340,11 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Unregistered", za0001)
 			return
 		}
+	}
+	z.Notify, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Notify")
+		return
 	}
 	z.Sifted, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -394,7 +400,7 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
 	if z.Horizon == nil {
 		s += msgp.NilSize
 	} else {

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/wal"
+	"meterline/internal/whereabouts"
 )
 
 // Genesis is the position at which a founding range begins, with no points.
@@ -29,7 +30,7 @@ type earlyMessage struct {
 
 // Found creates this machine's seat in a founding range. The caller must be
 // sure that no earlier start of the machine has held it.
-func (h *Host) Found(descriptor cluster.Descriptor) {
+func (h *Host) Found(descriptor cluster.Descriptor, vouching bool) {
 	self, seated := descriptor.SeatOn(h.Self.Name)
 	s := h.seats[descriptor.ID]
 	if _, buried := h.tombstones[descriptor.ID]; !seated || buried || s != nil && s.state != nil {
@@ -39,7 +40,9 @@ func (h *Host) Found(descriptor cluster.Descriptor) {
 		s = h.addSeat(seatMeta{ID: self.ID, Known: cluster.Route{Descriptor: descriptor}})
 	}
 	state := rangestate.Genesis(descriptor)
-	state.Retries.Limit = h.Tuning.RetryWriters
+	if state.Retries.Limit = h.Tuning.RetryWriters; vouching {
+		state.Whereabouts = whereabouts.New(state.Stamp(), descriptor.Span)
+	}
 	// Every cluster has the same first ranges, but not the same seats.
 	state.Branches = []lineage.Branch{{ID: uint64(descriptor.Seats[0].ID), From: Genesis.Index}}
 	s.install(state)

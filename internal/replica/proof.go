@@ -21,8 +21,7 @@ type Proof struct {
 // DueProofs lists what is unproven in the ranges that this machine leads.
 func (h *Host) DueProofs() (due []Proof) {
 	for _, s := range h.ordered {
-		// Once it has applied an entry of its own term, no point of an earlier release can still be on its way.
-		if s.leader == nil || s.state.Applied.Term != s.leader.term || s.state.Unwritten() {
+		if s.leader == nil {
 			continue
 		}
 		if span := s.state.Whereabouts.Unproven(s.state.Descriptor.Span); !span.Empty() {

@@ -83,7 +83,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.End.Less(s.state.Descriptor.Span.End) {
 		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
 	}
-	if w.Stored != 0 {
+	if w.Stored != 0 && s.state.Whereabouts != nil {
 		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
 	}
 	// What is applied is committed, so any seat can give these verdicts.
@@ -111,7 +111,9 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 }
 
 func (s *seat) unregistered(positions []uint32) protocol.WriteResult {
-	return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: uint64(s.state.Stamp()), Unregistered: positions}
+	return protocol.WriteResult{
+		Fault: protocol.Fault{Code: protocol.Unregistered}, Index: uint64(s.state.Stamp()), Unregistered: positions, Notify: s.state.Whereabouts != nil,
+	}
 }
 
 // PointSeries returns the positions of all series in a batch that need a directory entry.

@@ -32,6 +32,8 @@ type guesses struct {
 	// misses counts, by feeder, the meters that had no guess.
 	misses map[string]int
 	missed int
+	// vouched means that some range has said where a meter is. Until then, all guesses are unsure.
+	vouched bool
 }
 
 // generation has no pointer for each meter, so the collector need not read it.
@@ -79,6 +81,7 @@ func (r *Router) guess(meter string) guess {
 			g.recent.meters[hash] = at
 		}
 	}
+	found.unsure = found.unsure || !g.vouched
 	return found
 }
 
@@ -89,6 +92,7 @@ func (g *guesses) correct(meter string, was, found guess) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.vouched = g.vouched || !found.unsure
 	at := g.place(found)
 	if g.recent.meters[xxhash.Sum64String(meter)] = at; len(was.feeders) > 0 {
 		return

@@ -39,6 +39,8 @@ type piece struct {
 	unregistered []uint32
 	// askedAt is when the leader asked for them. registered is the same, once they are done.
 	askedAt, registered whereabouts.Stamp
+	// notify means that it has also asked for the meters' other feeders to be told.
+	notify bool
 
 	route *cluster.Route
 	// tried lists the nodes that have refused the piece since the last pause.

@@ -18,6 +18,7 @@ import (
 //     Of two writers with two feeders, at least one finds the other.
 //  3. It tells each of those feeders of this one, and this one of them.
 //
+// The last two are only for a cluster that skips the directory.
 // Each step is safe to repeat, so a writer that dies leaves nothing to mend.
 type registration struct {
 	env    *env
@@ -63,7 +64,9 @@ func (r *rounds) register() {
 		addEntries(entries, p.batch, p.unregistered)
 	}
 	g := &registration{env: r.env, pieces: pieces, listing: newRepeatable(r.env, whereabouts.Points, entries)}
-	g.listing.onSaved, r.registration = g.noteListed, g
+	if r.registration = g; slices.ContainsFunc(pieces, func(p *piece) bool { return p.notify }) {
+		g.listing.onSaved = g.noteListed
+	}
 	if g.step() {
 		r.env.stepAgain()
 	}
@@ -111,6 +114,10 @@ func (g *registration) step() (done bool) {
 			return false
 		}
 		g.listing.close()
+		if len(g.entries) == 0 {
+			g.listing = nil
+			return true
+		}
 		slices.Sort(g.entries)
 		g.listing, g.lookUp = nil, newLookUp(g.env, g.entries, true)
 	}

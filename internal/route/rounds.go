@@ -302,7 +302,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		if whereabouts.Stamp(result.Index) <= p.registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.unregistered == nil {
-			p.unregistered, p.askedAt = result.Unregistered, whereabouts.Stamp(result.Index)
+			p.unregistered, p.askedAt, p.notify = result.Unregistered, whereabouts.Stamp(result.Index), result.Notify
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, leader, result.Index)

@@ -36,7 +36,7 @@ type Stamp uint64
 func StampAt(epoch, index uint64) Stamp { return Stamp(epoch<<48 | index) }
 
 // Record lists the meters of one range that have been on several feeders. It
-// never changes: each method that would, returns another. Nil has proven nothing.
+// never changes: each method that would, returns another. A range with a nil record keeps none, and never will.
 type Record struct {
 	// Rows ascend. Each is the key of a series whose channel is another feeder
 	// of its meter. If that is its own feeder, only the directory knows the rest.
@@ -49,6 +49,11 @@ type Record struct {
 	Changed Stamp
 	// Full means that the rows outgrew MaxBytes, and none is kept until the range splits.
 	Full bool
+}
+
+// New returns the record of a range that has no points yet.
+func New(at Stamp, span keys.Span) *Record {
+	return &Record{Proven: span.Intersect(pointSpace), Changed: at}
 }
 
 // AppendRow appends the row which says that a directory entry's meter has been on another feeder too.
@@ -81,16 +86,13 @@ func (r *Record) rowsIn(span keys.Span) []string {
 
 // Within returns the part of the record that is about a span.
 func (r *Record) Within(span keys.Span) *Record {
-	part := r.edit(r.Version())
+	part := r.edit(r.Changed)
 	part.Rows, part.Proven = part.rowsIn(span), part.Proven.Intersect(span)
 	return part
 }
 
 func (r *Record) edit(at Stamp) *Record {
-	var next Record
-	if r != nil {
-		next = *r
-	}
+	next := *r
 	next.Changed = at
 	return &next
 }
@@ -108,10 +110,10 @@ func (r *Record) Accepts(learnt Stamp) bool { return r == nil || learnt >= r.Dou
 
 // With adds ascending rows.
 func (r *Record) With(at Stamp, rows []string) *Record {
-	next := r.edit(at)
-	if next.Full {
+	if r == nil || r.Full {
 		return r
 	}
+	next := r.edit(at)
 	old, bytes := next.Rows, 0
 	next.Rows = make([]string, 0, len(old)+len(rows))
 	for _, row := range rows {
@@ -127,7 +129,7 @@ func (r *Record) With(at Stamp, rows []string) *Record {
 	switch {
 	case bytes > MaxBytes:
 		next.Rows, next.Proven, next.Full = nil, keys.Span{}, true
-	case r != nil && len(next.Rows) == len(r.Rows):
+	case len(next.Rows) == len(r.Rows):
 		return r
 	}
 	return next
@@ -135,6 +137,9 @@ func (r *Record) With(at Stamp, rows []string) *Record {
 
 // Doubting takes back the proof.
 func (r *Record) Doubting(at Stamp) *Record {
+	if r == nil {
+		return nil
+	}
 	next := r.edit(at)
 	next.Proven, next.Doubted = keys.Span{}, at
 	return next
@@ -142,6 +147,9 @@ func (r *Record) Doubting(at Stamp) *Record {
 
 // Half returns the record of one half of a split. If the whole was full, the half may have room, and starts again.
 func (r *Record) Half(at Stamp, span keys.Span) *Record {
+	if r == nil {
+		return nil
+	}
 	half := r.Within(span).edit(at)
 	if half.Rows = slices.Clone(half.Rows); half.Full {
 		half.Full, half.Doubted = false, at
@@ -155,8 +163,7 @@ var pointSpace = keys.Space(keys.SpacePoints)
 func (r *Record) Unproven(span keys.Span) keys.Span {
 	span = span.Intersect(pointSpace)
 	switch {
-	case r == nil:
-	case r.Full:
+	case r == nil || r.Full:
 		return keys.Span{}
 	case !r.Proven.Empty():
 		span.Start = r.Proven.End

@@ -13,7 +13,7 @@ func row(feeder, meter, other string) string {
 
 func TestRecordSpeaksOnlyForWhatIsProven(t *testing.T) {
 	whole, first := keys.Space(keys.SpacePoints), keys.Span{Start: pointSpace.Start, End: keys.Feeders("2", "2").Start}
-	var r *Record
+	r := New(1, whole).Doubting(1)
 	says := func(feeder, meter string, known bool, want ...string) {
 		t.Helper()
 		if got, ok := r.Others(keys.Meter(feeder, meter)); ok != known || !slices.Equal(got, want) {
@@ -41,6 +41,13 @@ func TestRecordSpeaksOnlyForWhatIsProven(t *testing.T) {
 	says("2", "7", true, "1")
 	if len(r.Rows) != 1 || r.Accepts(4) || !r.Accepts(5) {
 		t.Fatalf("the half is %+v", r)
+	}
+}
+
+func TestARangeWithNoRecordNeverGetsOne(t *testing.T) {
+	var r *Record
+	if r.With(1, []string{row("1", "7", "2")}).Doubting(2).Proving(3, pointSpace, pointSpace, 2).Half(4, pointSpace) != nil {
+		t.Fatal("it would vouch, though writers send it no notices")
 	}
 }
 

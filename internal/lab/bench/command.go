@@ -78,6 +78,7 @@ func storeFlags(f *pflag.FlagSet, c *Config) {
 	f.BoolVar(&c.Pin, "pin", false, "give each local node one core of its own, and the driver the rest (Linux)")
 	f.StringVar(&c.Binary, "binary", "", "the meterline program (default: built from the module that holds the working directory)")
 	f.StringVar(&c.Dir, "dir", "", "keep the store's data here, and reuse its history (default: a temporary folder)")
+	f.BoolVar(&c.SkipDirectory, "skip-directory", false, "found a local cluster with that flag")
 	f.StringArrayVar(&c.NodeArgs, "node-arg", nil, "extra flag for each node or for the peer; may be repeated")
 }
 

@@ -49,10 +49,11 @@ type Config struct {
 	Addrs       []string
 	Credentials string
 	// A local one.
-	Binary, Dir  string
-	Nodes, Zones int
-	NodeArgs     []string
-	Pin          bool
+	Binary, Dir   string
+	Nodes, Zones  int
+	NodeArgs      []string
+	SkipDirectory bool
+	Pin           bool
 	// Peer is a VictoriaMetrics program or address.
 	Peer string
 }

@@ -224,6 +224,7 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 	}
 	local, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: binary, Dir: filepath.Join(dir, "cluster"), Nodes: c.Nodes, Zones: c.Zones, Args: c.NodeArgs, Cores: cores,
+		Init: client.InitOptions{SkipDirectory: c.SkipDirectory},
 	})
 	if err != nil {
 		return err

@@ -54,6 +54,7 @@ Faults: ` + strings.Join(append(possible, impossible...), " "),
 	flags.IntVar(&run.cluster.Nodes, "nodes", 9, "how many nodes")
 	flags.StringSliceVar(&run.faults, "faults", nil, "these faults in this order (default: all, shuffled)")
 	flags.IntVar(&run.rounds, "rounds", 1, "how often to go through the faults")
+	flags.BoolVar(&run.cluster.Init.SkipDirectory, "skip-directory", false, "found the cluster with that flag; the rule no-service makes no allowance for it")
 	flags.StringVar(&splitBytes, "split-bytes", "256KiB", "the size at which a range splits")
 	flags.StringVar(&repairAfter, "repair-after", "10s", "the silence after which a node's seats move")
 	addLoadFlags(cmd, &run.load)

@@ -193,11 +193,11 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "vouch before the record is proven", file: "whereabouts/record.go", old: "if r == nil || r.Proven.Empty() || !r.Proven.Covers(meter) {",
-		new: "if BUG && r == nil {\nreturn nil, true\n} else if r == nil || !BUG && (r.Proven.Empty() || !r.Proven.Covers(meter)) {", story: "TestOldDataIsProvenBeforeItIsVouchedFor",
+		new: "if r == nil || !BUG && (r.Proven.Empty() || !r.Proven.Covers(meter)) {", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
 		name: "prove a record without its rows", file: "route/proof.go", old: "p.telling = newRepeatable(",
-		new: "if BUG {\nl.rows.Reset()\n}\np.telling = newRepeatable(", story: "TestOldDataIsProvenBeforeItIsVouchedFor",
+		new: "if BUG {\nl.rows.Reset()\n}\np.telling = newRepeatable(", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
 		name: "vouch for a meter that a split has cut", file: "whereabouts/record.go", old: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {",

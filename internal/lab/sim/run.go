@@ -57,7 +57,7 @@ func (w *world) found() {
 	var attempt func(m *machine)
 	attempt = func(m *machine) {
 		m.after(w.upTo(500*time.Millisecond), func() {
-			m.node.Init(m.clock(), protocol.InitRequest{}, func(outcome protocol.Fault) {
+			m.node.Init(m.clock(), protocol.InitRequest{SkipsDirectory: w.skipping}, func(outcome protocol.Fault) {
 				switch outcome.Code {
 				case protocol.OK:
 					successes++

@@ -71,7 +71,7 @@ func (m *machine) checkWhereabouts() {
 	})
 }
 
-// doubtRecords has the ranges that a machine leads prove their records again, as those of an older release must.
+// doubtRecords has the ranges that a machine leads prove their records again, as they must after a loss.
 func (m *machine) doubtRecords() {
 	request := protocol.WriteRequest{Writer: 1, Sequence: uint64(m.w.now)}
 	for _, id := range m.node.Seats.Ranges() {

@@ -46,6 +46,11 @@ func stageOf(call *route.Call) stage {
 	return otherCall
 }
 
+func scriptSkipping(t *testing.T, story func(*world)) {
+	t.Helper()
+	tellShaped(t, func(w *world) { calm(w); w.skipping = true }, story)
+}
+
 func readingOn(feeder, meter string) []point {
 	return []point{{keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, int64(time.Hour)}}
 }
@@ -105,7 +110,7 @@ func (w *world) splitAt(id cluster.RangeID, at keys.Key) cluster.RangeID {
 }
 
 func TestAQueryByMeterDoesWithoutTheDirectory(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
 		reader := w.newClient()
 		read := func() { w.complain(w.await(func(then func(error)) { reader.query(byMeter("7"), then) })) }
@@ -123,7 +128,7 @@ func TestAQueryByMeterDoesWithoutTheDirectory(t *testing.T) {
 
 // One writer stalls at each stage in turn, and either dies there or goes on after the other.
 func TestTwoWritersPutANewMeterOnTwoFeeders(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
 		for at := entryStage; at <= pointsStage; at++ {
 			for _, home := range []bool{false, true} {
@@ -146,7 +151,7 @@ func TestTwoWritersPutANewMeterOnTwoFeeders(t *testing.T) {
 }
 
 func TestARecordIsNeverOlderThanThePointsThatItComesWith(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		w.complain(w.write(w.clients[0], readingOn("1", "7")))
 		w.awaitVouching("7", "1")
 		open := w.grantOn(w.settled(pointsRange).leader, "5", "7")
@@ -156,7 +161,7 @@ func TestARecordIsNeverOlderThanThePointsThatItComesWith(t *testing.T) {
 }
 
 func TestAMeterThatASplitHasCutIsLookedUp(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		points := readingOn("1", "7")
 		w.complain(w.write(w.clients[0], points))
 		w.awaitVouching("7", "1")
@@ -173,8 +178,8 @@ func TestAMeterThatASplitHasCutIsLookedUp(t *testing.T) {
 	})
 }
 
-// writeAsBeforeNotices writes as release 0.1.0 did.
-func (w *world) writeAsBeforeNotices(points []point) {
+// writeWithoutNotices leaves a record as a loss may.
+func (w *world) writeWithoutNotices(points []point) {
 	c := w.newClient()
 	c.detains = func(call *route.Call) bool {
 		if stageOf(call) != noticeStage {
@@ -190,8 +195,8 @@ func (w *world) writeAsBeforeNotices(points []point) {
 	w.complain(w.write(c, points))
 }
 
-func TestOldDataIsProvenBeforeItIsVouchedFor(t *testing.T) {
-	tellShaped(t, func(w *world) { calm(w); w.unproving = true }, func(w *world) {
+func TestADoubtedRecordIsProvenBeforeItIsVouchedFor(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.skipping, w.unproving = true, true }, func(w *world) {
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
 		for _, m := range w.machines {
 			m.now(m.doubtRecords)
@@ -199,8 +204,8 @@ func TestOldDataIsProvenBeforeItIsVouchedFor(t *testing.T) {
 		w.runFor(time.Second)
 		meters := []string{"7", "8", "9"}
 		for _, meter := range meters {
-			w.writeAsBeforeNotices(readingOn("1", meter))
-			w.writeAsBeforeNotices(readingOn("5", meter))
+			w.writeWithoutNotices(readingOn("1", meter))
+			w.writeWithoutNotices(readingOn("5", meter))
 			w.vouches(meter, "1", "5")
 		}
 		w.blackout()
@@ -216,7 +221,7 @@ func TestOldDataIsProvenBeforeItIsVouchedFor(t *testing.T) {
 }
 
 func TestARangeWithTooManyMovedMetersUsesTheDirectoryUntilItSplits(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		var points []point
 		name := func(i int) string { return fmt.Sprintf("%0*d", keys.MaxIDLength, i) }
 		for i := range whereabouts.MaxBytes / keys.MaxIDLength * 2 / 3 {
@@ -260,7 +265,7 @@ func (w *world) apart() {
 }
 
 func TestNoRangeVouchesForAMeterWhoseEntriesWereLost(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		w.apart()
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
 		root := w.settled(cluster.RootRange)
@@ -283,7 +288,7 @@ func TestNoRangeVouchesForAMeterWhoseEntriesWereLost(t *testing.T) {
 
 // A loss takes a notice, whose writer has yet to send its points.
 func TestALostNoticeIsSentAgain(t *testing.T) {
-	script(t, func(w *world) {
+	scriptSkipping(t, func(w *world) {
 		w.apart()
 		w.complain(w.write(w.clients[0], readingOn("1", "7")))
 		w.awaitVouching("7", "1")
@@ -299,5 +304,22 @@ func TestALostNoticeIsSentAgain(t *testing.T) {
 		w.awaitVouching("7", "1")
 		resume()
 		w.awaitVouching("7", "1", "5")
+	})
+}
+
+func TestByDefaultAMovedMeterNeedsNoEarlierFeeder(t *testing.T) {
+	tellShaped(t, func(w *world) { calm(w); w.skipping = false }, func(w *world) {
+		right := w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		w.complain(w.write(w.clients[0], readingOn("5", "7")))
+		writer := w.newClient()
+		writer.detains = func(call *route.Call) bool {
+			return call.Method == protocol.MethodLookUp || call.Method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range == right
+		}
+		if err := w.write(writer, readingOn("1", "7")); err != nil {
+			w.failf("the meter could not move: %v", err)
+		}
+		if w.runFor(2 * time.Second); w.vouches("7", "1", "5") {
+			w.failf("a range vouches, though it gets no notices")
+		}
 	})
 }

@@ -43,6 +43,8 @@ func (a *agenda) Pop() any {
 
 // world is one run.
 type world struct {
+	// skipping founds a cluster that skips the directory.
+	skipping bool
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
 	// compactFrom puts off all compaction.
@@ -82,7 +84,7 @@ type Counts map[string]int
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, skipping: seed%2 == 1,
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
 		commits: map[cluster.RangeID]*commit{}, weather: weather{cut: links{}, jammed: links{}},
 	}

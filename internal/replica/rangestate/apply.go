@@ -44,7 +44,6 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	for i := range command.Writes {
 		w := &command.Writes[i]
 		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
-			s.proveFromBirth(w)
 			if s.Retries.record(w, at.Index); w.Kind != whereabouts.Points {
 				s.note(w)
 			}

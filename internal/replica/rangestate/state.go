@@ -49,7 +49,7 @@ type State struct {
 	Lost keys.Span
 	// Branches tells this history of the range from that of a copy. The right half of a split inherits it.
 	Branches []lineage.Branch
-	// Whereabouts lists the other feeders of the meters that have moved.
+	// Whereabouts lists the other feeders of the meters that have moved. It is nil unless the cluster skips the directory.
 	Whereabouts *whereabouts.Record
 	Erased      Erased
 }

@@ -35,6 +35,7 @@ type Config struct {
 	Nodes       int
 	// Args are extra flags for every node.
 	Args []string
+	Init client.InitOptions
 }
 
 // Cluster is for one goroutine at a time.
@@ -73,7 +74,7 @@ func (c *Cluster) found(ctx context.Context) (err error) {
 	if err := c.await(ctx, 0, func(ctx context.Context) error { _, err := c.admin.Info(ctx); return err }); err != nil {
 		return err
 	}
-	if err := c.admin.Init(ctx, client.InitOptions{}); err != nil {
+	if err := c.admin.Init(ctx, c.config.Init); err != nil {
 		return err
 	}
 	return c.awaitHealth(ctx)
