@@ -3,7 +3,9 @@ package follow
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
@@ -26,7 +28,9 @@ var ErrTooLarge = errors.New("the copy is too large")
 
 // Builder makes a copy from the frames of a scan.
 type Builder struct {
-	copy  *Copy
+	copy *Copy
+	// list lends the copy room for its series while their number is unknown.
+	list  *[]series
 	names namer
 	// The last series of the copy is not yet finished. Its blocks are here.
 	blocks []byte
@@ -40,9 +44,12 @@ type Builder struct {
 	values []float64
 }
 
+var seriesLists = sync.Pool{New: func() any { return new([]series) }}
+
 // NewBuilder starts a copy of a feeder's points at times from from on.
 func NewBuilder(feeder string, from int64) *Builder {
-	return &Builder{copy: &Copy{Feeder: feeder, From: from}}
+	list := seriesLists.Get().(*[]series)
+	return &Builder{copy: &Copy{Feeder: feeder, From: from, series: *list}, list: list}
 }
 
 // Cover says how current the next keys are.
@@ -123,11 +130,15 @@ func carve[T any](slab *[]T, n, many int, bytes *int64, size int64) []T {
 // Bytes returns the memory taken so far.
 func (b *Builder) Bytes() int64 { return b.copy.bytes + int64(len(b.blocks)) }
 
-// Finish returns the copy.
+// Finish returns the copy. It must be called at most once.
 func (b *Builder) Finish() (*Copy, error) {
 	err := b.finishSeries()
-	b.copy.filledBytes = b.copy.bytes
-	return b.copy, err
+	c, lent := b.copy, b.copy.series
+	c.series, c.filledBytes = slices.Clone(lent), c.bytes
+	clear(lent)
+	*b.list = lent[:0]
+	seriesLists.Put(b.list)
+	return c, err
 }
 
 func (s *series) fixedBytes() int64 {

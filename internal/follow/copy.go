@@ -15,6 +15,7 @@ import (
 	"meterline/internal/block"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/store/prefetch"
 	"meterline/internal/whereabouts"
 )
 
@@ -69,17 +70,8 @@ func (c *Copy) Split(p *Part, at keys.Key) (left, right *Part) {
 	return left, right
 }
 
-func (c *Copy) checked() Round {
-	least := c.Parts[0].Checked
-	for _, p := range c.Parts[1:] {
-		least = min(least, p.Checked)
-	}
-	return least
-}
-
 // hasAllOf reports whether a meter is known to be on no other feeder. Only a range that has its points can know.
-func (c *Copy) hasAllOf(meter string) bool {
-	span := keys.Meter(c.Feeder, meter)
+func (c *Copy) hasAllOf(meter string, span keys.Span) bool {
 	at := slices.IndexFunc(c.Parts, func(p *Part) bool { return p.Span.Covers(span) })
 	if at < 0 {
 		return false
@@ -98,6 +90,12 @@ func (c *Copy) apply(points batch.Batch) (meters []string) {
 	rest := c.series
 	for r := points.Reader(); r.Next(); {
 		rest = rest[seek(rest, r.Series()):]
+		if len(rest) > fetchAhead {
+			ahead := &rest[fetchAhead]
+			last := max(len(ahead.times)-1, 0)
+			prefetch.Slice(ahead.times[last:])
+			prefetch.Slice(ahead.values[last:])
+		}
 		var s *series
 		if len(rest) > 0 && rest[0].key == string(r.Series()) {
 			s = &rest[0]

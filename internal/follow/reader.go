@@ -72,12 +72,16 @@ func (r *Reader) fetch() {
 	if r.oneMeter {
 		rest = rest[:seek(rest, sel.Span.End.Series)]
 	}
+	decoding := len(rest) > 0 && len(rest[0].blocks) > 0 && sel.From < rest[0].times[0]
 	runs, times, values, i := r.runs[:0], r.times[:0], r.values[:0], 0
 	for ; i < min(len(rest), fetchSeries) && len(times) < fetchPoints; i++ {
 		if i+fetchAhead < len(rest) {
 			ahead := &rest[i+fetchAhead]
 			prefetch.Slice(ahead.times[:min(len(ahead.times), decodedRoom)])
 			prefetch.Slice(ahead.values[:min(len(ahead.values), decodedRoom)])
+			if decoding {
+				prefetch.Slice(ahead.blocks[:min(len(ahead.blocks), 1<<10)])
+			}
 		}
 		s, n := &rest[i], len(times)
 		if len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {

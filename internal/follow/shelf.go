@@ -35,10 +35,22 @@ type Waiter struct {
 	Wake func()
 
 	// after is the last round that was sent for before it came.
-	after   Round
+	after Round
+	// span is a meter's keys.
+	span    keys.Span
 	copy    *Copy
 	decided atomic.Bool
 }
+
+// lacks reports whether the query needs a part, which has had no check since it came.
+func (w *Waiter) lacks(p *Part) bool {
+	return p.Checked <= w.after && (w.Meter == "" || p.Span.Overlaps(w.span))
+}
+
+// Span returns the keys that the copy is to answer for.
+func (w *Waiter) Span() keys.Span { return cmp.Or(w.span, allPoints) }
+
+var allPoints = keys.Space(keys.SpacePoints)
 
 // Outcome returns the copy that may answer, or nil if the query must go the plain way.
 func (w *Waiter) Outcome() (c *Copy, decided bool) {
@@ -131,6 +143,7 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
 	if w.Meter != "" {
+		w.span = keys.Meter(f.name, w.Meter)
 		f.worth.add(now, meterWorth)
 	} else {
 		f.worth.add(now, feederWorth)
@@ -306,14 +319,10 @@ func (s *Shelf) count(f *feeder) {
 
 // settle decides for the waiters that have had their check, or that no copy will serve.
 func (s *Shelf) settle(f *feeder) {
-	var checked Round
-	if f.copy != nil {
-		checked = f.copy.checked()
-	}
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
 		switch {
-		case f.serves(w.From) && w.after < checked:
-			if w.Meter == "" || f.copy.hasAllOf(w.Meter) {
+		case f.serves(w.From) && !slices.ContainsFunc(f.copy.Parts, w.lacks):
+			if w.Meter == "" || f.copy.hasAllOf(w.Meter, w.span) {
 				s.decide(w, f.copy)
 			} else {
 				s.decide(w, nil)
@@ -358,9 +367,10 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.awaited = slices.DeleteFunc(s.awaited, func(f *feeder) bool {
-		if after, some := f.lastServed(); some {
+		if f.copy != nil {
 			for _, p := range f.copy.Parts {
-				if max(p.Checked, p.Asked) <= after && (wave || len(p.Tried) > 0) {
+				unasked := func(w *Waiter) bool { return f.serves(w.From) && w.lacks(p) && p.Asked <= w.after }
+				if (wave || len(p.Tried) > 0) && slices.ContainsFunc(f.waiters, unasked) {
 					needs = append(needs, Need{f.copy, p, p.Record})
 				}
 			}
@@ -372,16 +382,6 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 		s.crowd.depart()
 	}
 	return needs, s.round
-}
-
-// lastServed returns the round that the latest waiter for the present copy came after.
-func (f *feeder) lastServed() (after Round, some bool) {
-	for _, w := range f.waiters {
-		if f.serves(w.From) {
-			after, some = max(after, w.after), true
-		}
-	}
-	return after, some
 }
 
 // Crowd reports whether any query waits for the next wave, and whether all that are expected do.

@@ -49,9 +49,7 @@ func (f *followed) step(q *Query) bool {
 	c, decided := f.waiter.Outcome()
 	if c != nil {
 		selection := q.selection
-		if selection.Span = keys.Space(keys.SpacePoints); f.waiter.Meter != "" {
-			selection.Span = keys.Meter(c.Feeder, f.waiter.Meter)
-		}
+		selection.Span = f.waiter.Span()
 		f.reader, f.feeder, q.trace.Followed = c.Read(selection), c.Feeder, true
 	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
 		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())

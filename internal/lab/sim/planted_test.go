@@ -101,8 +101,8 @@ var plantedBugs = []plantedBug{
 		new: "if BUG || !xs.inUse.Load() {",
 	},
 	{
-		name: "answer from a copy by a check that was sent before the query began", file: "follow/shelf.go", old: "w.after < checked:",
-		new: "(w.after < checked || BUG && w.after == checked):", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
+		name: "answer from a copy by a check that was sent before the query began", file: "follow/shelf.go", old: "p.Checked <= w.after &&",
+		new: "(p.Checked < w.after || !BUG && p.Checked == w.after) &&", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
 	},
 	{
 		name: "answer a follower with no read check", file: "node/follow.go", old: "for i, ask := range c.asks {",
