@@ -37,7 +37,10 @@ type Waiter struct {
 	// after is the last round that was sent for before it came.
 	after Round
 	// span is a meter's keys.
-	span    keys.Span
+	span keys.Span
+	// lookUp is its entries in the directory, unless its range is expected to vouch for it. It is checked once they show one feeder.
+	lookUp  *Part
+	feeder  *feeder
 	copy    *Copy
 	decided atomic.Bool
 }
@@ -68,8 +71,8 @@ type feeder struct {
 	fill *Fill
 	// waiters is in order of arrival.
 	waiters []*Waiter
-	// Until unprovenUntil, its ranges are not expected to say where else its meters have been.
-	unprovenUntil time.Duration
+	// vouched means that its ranges can say where else its meters have been.
+	vouched bool
 	// awaited means that it is in Shelf.awaited.
 	awaited                    bool
 	usedAt, renewAt, restUntil time.Duration
@@ -138,12 +141,14 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 			f = s.miss(now, w.Feeder, w.From, false)
 		}
 	}
-	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil || w.Meter != "" && now < f.unprovenUntil {
+	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
 		return false
 	}
 	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
 	if w.Meter != "" {
-		w.span = keys.Meter(f.name, w.Meter)
+		if w.span, w.feeder = keys.Meter(f.name, w.Meter), f; !f.vouched {
+			w.lookUp = &Part{Span: keys.Directory(w.Meter)}
+		}
 		f.worth.add(now, meterWorth)
 	} else {
 		f.worth.add(now, feederWorth)
@@ -272,7 +277,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 			p.Checked = fill.round
 		}
 		for _, w := range f.waiters {
-			if w.Meter != "" {
+			if w.Meter != "" && w.lookUp == nil {
 				w.after = s.round // a scan brings no record
 			}
 		}
@@ -321,10 +326,11 @@ func (s *Shelf) count(f *feeder) {
 func (s *Shelf) settle(f *feeder) {
 	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
 		switch {
+		case w.decided.Load():
 		case f.serves(w.From) && !slices.ContainsFunc(f.copy.Parts, w.lacks):
-			if w.Meter == "" || f.copy.hasAllOf(w.Meter, w.span) {
+			if w.Meter == "" || w.lookUp != nil && w.lookUp.Checked > 0 || f.copy.hasAllOf(w.Meter, w.span) {
 				s.decide(w, f.copy)
-			} else {
+			} else if w.lookUp == nil {
 				s.decide(w, nil)
 			}
 		case !f.serves(w.From) && !f.awaits(w.From):
@@ -353,12 +359,13 @@ func (s *Shelf) holder(c *Copy) *feeder {
 	return nil
 }
 
-// Need is a part that some queries wait for.
+// Need is a part of a copy that some queries wait for or, with no Copy, one query's entries in the directory.
 type Need struct {
 	Copy *Copy
 	Part *Part
 	// Record is the part's when it was asked for.
 	Record *whereabouts.Record
+	waiter *Waiter
 }
 
 // NextRound appends the parts that need a call which is not yet out. Calls sent afterwards belong to the round.
@@ -371,8 +378,13 @@ func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
 			for _, p := range f.copy.Parts {
 				unasked := func(w *Waiter) bool { return f.serves(w.From) && w.lacks(p) && p.Asked <= w.after }
 				if (wave || len(p.Tried) > 0) && slices.ContainsFunc(f.waiters, unasked) {
-					needs = append(needs, Need{f.copy, p, p.Record})
+					needs = append(needs, Need{Copy: f.copy, Part: p, Record: p.Record})
 				}
+			}
+		}
+		for _, w := range f.waiters {
+			if p := w.lookUp; p != nil && p.Checked == 0 && p.Asked == 0 && (wave || len(p.Tried) > 0) {
+				needs = append(needs, Need{Part: p, waiter: w})
 			}
 		}
 		f.awaited = len(f.waiters) > 0
@@ -424,14 +436,28 @@ func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *proto
 	if result.Record != nil {
 		s.unlist(f, result.Record)
 	}
-	if p.Record == nil || p.Record.Proven.Empty() {
-		f.unprovenUntil = now + restFor
-	}
+	f.vouched = p.Record != nil && !p.Record.Proven.Empty()
 	s.settle(f)
 	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
 		s.order(f, f.asked)
 	}
 	s.trim(now)
+}
+
+// LookedUp ends a look-up that found the given entries, or none if it failed.
+func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w, p := need.waiter, need.Part
+	if p.Span = (keys.Span{}); w.decided.Load() {
+		return
+	}
+	if len(entries) == 1 && entries[0] == string(keys.AppendDirectoryEntry(nil, w.span.Start.Series)) {
+		p.Checked = round
+	} else if s.decide(w, nil); len(entries) > 1 {
+		delete(s.meters, w.Meter)
+	}
+	s.settle(w.feeder)
 }
 
 // unlist spares the meters that have moved a wait for a copy that cannot answer them.

@@ -48,6 +48,8 @@ type FollowAsk struct {
 	Since      Bookmark
 	// Record is the version of the range's record that the sender has.
 	Record whereabouts.Stamp
+	// LookUp asks for a short scan of Span in place of all that. It is for a meter's directory entries.
+	LookUp bool
 }
 
 // FollowReply has a result for each ask.
@@ -64,6 +66,7 @@ type FollowResult struct {
 	// Stale means that the keeper cannot tell what has changed, so the copy must be fetched again.
 	Stale bool
 	// Points is empty, or a batch with the last value of each key written after Since and through Index.
+	// For a look-up it is the first frame of the scan.
 	Index  uint64
 	Points []byte
 	// Vouches says that the range's record goes with the points. Record is its part for the span, unless the sender has that.

@@ -130,8 +130,8 @@ func (z Era) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -154,6 +154,7 @@ func (z *FollowAsk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
+	o = msgp.AppendBool(o, z.LookUp)
 	return
 }
 
@@ -165,8 +166,8 @@ func (z *FollowAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -199,13 +200,18 @@ func (z *FollowAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
+	z.LookUp, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LookUp")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowAsk) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Span.Msgsize() + msgp.Int64Size + z.Since.Msgsize() + z.Record.Msgsize()
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.Span.Msgsize() + msgp.Int64Size + z.Since.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
 	return
 }
 

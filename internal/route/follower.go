@@ -14,6 +14,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/flow"
 	"meterline/internal/follow"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
@@ -117,15 +118,26 @@ func (f *Follower) ask(wave bool) {
 		need := f.needs[i]
 		c, p := need.Copy, need.Part
 		at := f.router.lookup(p.Span.Start)
-		if at.route != nil && at.span.End.Less(p.Span.End) {
+		var call *followCall
+		cut := at.route != nil && at.span.End.Less(p.Span.End)
+		if !cut {
+			call = f.callFor(p, at, first, crowded)
+		}
+		switch {
+		case call != nil:
+			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
+			ask := protocol.FollowAsk{Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, LookUp: c == nil}
+			if c != nil {
+				ask.From, ask.Since, ask.Record = c.From, p.At, need.Record.Version()
+			}
+			call.request.Asks = append(call.request.Asks, ask)
+		case cut && c != nil:
 			left, right := c.Split(p, at.span.End)
 			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
-		} else if call := f.callFor(p, at, first, crowded); call != nil {
-			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
-			call.request.Asks = append(call.request.Asks, protocol.FollowAsk{
-				Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, From: c.From, Since: p.At, Record: need.Record.Version(),
-			})
-		} else if p.Open == 0 {
+		case p.Open > 0:
+		case c == nil:
+			f.shelf.LookedUp(need, round, nil)
+		default:
 			p.Tried = nil
 			f.shelf.Rest(f.now, c)
 		}
@@ -161,20 +173,24 @@ func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *f
 	if len(keepers) == 0 {
 		return nil
 	}
-	if crowded {
-		keepers = f.meetingPlace(keepers)
-	}
 	alone := len(p.Tried) >= aloneAfter
 	var shared *followCall
 	for _, call := range f.calls[first:] {
-		if !alone && !call.alone && len(call.needs) < protocol.MaxFollowAsks && slices.Contains(keepers, call.addr) {
-			// A range's parts go together, and then share their read check.
-			if shared = cmp.Or(shared, call); slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
-				return call
-			}
+		if len(call.needs) == protocol.MaxFollowAsks || !slices.Contains(keepers, call.addr) {
+			continue
+		}
+		// A range's parts go together, and then share their read check.
+		if slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
+			return call
+		}
+		if shared == nil && !alone && !call.alone {
+			shared = call
 		}
 	}
 	if shared == nil {
+		if crowded {
+			keepers = f.meetingPlace(keepers)
+		}
 		addr, _ := f.router.pick(f.now, keepers)
 		shared = &followCall{addr: addr, alone: alone}
 		f.calls = append(f.calls, shared)
@@ -228,7 +244,7 @@ func checkFollowReply(request *protocol.FollowRequest, reply *protocol.FollowRep
 		return errors.New("bad reply: it does not answer what was asked")
 	}
 	for i, result := range reply.Results {
-		if points := batch.Batch(result.Points); len(points) > 0 {
+		if points := batch.Batch(result.Points); len(points) > 0 && !request.Asks[i].LookUp {
 			if err := points.Validate(); err != nil {
 				return err
 			}
@@ -241,9 +257,15 @@ func checkFollowReply(request *protocol.FollowRequest, reply *protocol.FollowRep
 }
 
 func (f *Follower) take(call *followCall, need follow.Need, result *protocol.FollowResult) {
+	var entries []string
+	if need.Copy == nil && len(result.Points) > 0 {
+		entries, result.Fault = readEntries(need.Part.Span, result.Points)
+	}
 	f.router.learn(call.addr, result.Fault.Routes...)
 	switch p := need.Part; {
-	case p.Span.Empty(): // it has been split, and the halves are asked for anew
+	case p.Span.Empty(): // it has been split and its halves are asked for anew, or it has been looked up
+	case need.Copy == nil && result.Fault.Code == protocol.OK:
+		f.shelf.LookedUp(need, call.round, entries)
 	case result.Stale:
 		f.shelf.Stale(need.Copy)
 	case result.Fault.Code == protocol.OK:
@@ -257,6 +279,23 @@ func (f *Follower) take(call *followCall, need follow.Need, result *protocol.Fol
 			f.router.update(at.route, func(e *entry) { e.shunned, e.shunnedUntil = call.addr, f.now+shunTime })
 		}
 	}
+}
+
+// readEntries returns the directory entries in a look-up's frame, or none unless it is sure of them all.
+func readEntries(span keys.Span, raw []byte) (entries []string, fault protocol.Fault) {
+	var head protocol.ScanFrame
+	body, err := head.UnmarshalMsg(raw)
+	if head.Route != nil {
+		head.Fault.Routes = append(head.Fault.Routes, *head.Route)
+	}
+	f := frame{body: body, selection: keys.All(span)}
+	if err != nil || head.Covered != span || head.Lost != nil || f.check(nil) != nil {
+		return nil, head.Fault
+	}
+	for b := f.blocks(); b.next(); {
+		entries = append(entries, string(b.series))
+	}
+	return entries, head.Fault
 }
 
 // outlived ends a silent call that nobody needs any more or that is too old, and hedges one that is slow.

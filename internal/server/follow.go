@@ -74,8 +74,13 @@ func (f *following) Run(turn *admission.Turn) {
 	if reply.DropIfExpired() {
 		return
 	}
+	if !r.calls.TryRLock() {
+		reply.End(errStopped)
+		return
+	}
+	defer r.calls.RUnlock()
 	reply.Congested = r.gate.Load(reply.Class).Congested
-	answer := f.checked.Reply()
+	answer := f.checked.Reply(turn.Aside)
 	answer.Gathered = uint32(f.gathered)
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))

@@ -90,7 +90,7 @@ func (m *machine) serveFollow(x *exchange) {
 	m.post(node.Control, 0, func() {
 		m.node.CheckFollow(m.clock(), &request, func(checked *node.FollowCall) {
 			m.after(m.w.upTo(time.Millisecond), func() {
-				frame, _ := checked.Reply().MarshalMsg(nil)
+				frame, _ := checked.Reply(nil).MarshalMsg(nil)
 				m.sendFrame(x, [][]byte{frame}, func() {})
 			})
 		})

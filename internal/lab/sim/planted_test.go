@@ -133,6 +133,9 @@ var plantedBugs = []plantedBug{
 		name: "answer from one feeder's copy for a meter that has moved", file: "follow/copy.go", old: "known && len(others) == 0", new: "known && (BUG || len(others) == 0)",
 	},
 	{
+		name: "answer for a meter from a copy whatever the directory says", file: "follow/shelf.go", old: "if len(entries) == 1 &&", new: "if BUG || len(entries) == 1 &&",
+	},
+	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},
