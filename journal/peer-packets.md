@@ -42,6 +42,12 @@ Holding appends back from witnesses would save packets only if several could sha
 also leave a dead leader's last entry on two seats, so that reads wait for an election. Putting off only the witnesses' syncs has neither cost.
 With a keeper paused a write waits under 25 ms, for the leader to hurry them (simulated).
 
+## Wake-ups for a sync
+
+A blocking system call wakes Go's monitor thread, which then polls every 20 µs. [An io_uring](../experiments/quiet-sync) hides the log's write and sync from it.
+On ten loaded nodes, side by side and once, wake-ups fell from 885 to 755 a second, and CPU by 1% against the drivers'. The kernel's own workers probably take up
+the rest. That does not pay for 130 lines of unsafe code under every acknowledgement. An earlier prototype gained 19%, but made the write with the thread held, so a stalled disk would stop the node.
+
 ## Neighbours
 
 In the balancer's model, with 80 machines, 20 neighbouring ranges had 0.45 of the keepers that chance would give. An outage needs about 0.7.

@@ -27,6 +27,9 @@ The last row is the old collapse. Either admission or the schedule with the new 
 
 A write that begins as its leader is paused waited 1.06 s at the median and 1.37 at p90 before, and 1.06 and 1.22 after (`BenchmarkFailover`, 200 seeds).
 
+On processes, `meterlab overload hot-range` offered one feeder five times its reads, on eight nodes that shared three cores of a very busy machine. In one run
+no leader was lost and no partner taken for dead. It had five keepers after 11.3 s, which misses the 10.
+
 ## The detector
 
 | tried | result |
