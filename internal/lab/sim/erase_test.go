@@ -135,6 +135,24 @@ func TestDeletedBytesLeaveEveryDiskUnasked(t *testing.T) {
 	})
 }
 
+func TestAnExpiredWriteIsNamedAndNeverSeen(t *testing.T) {
+	script(t, func(w *world) {
+		a := w.hireAdmin()
+		w.runFor(clockLag)
+		w.complain(w.await(func(then func(error)) { a.retain(time.Hour, then) }))
+		// A read must come before the next step, which would remove the points in any case.
+		for range 5 {
+			points := w.spread()
+			points[0].time, points[1].time = 0, keys.MaxTime/4
+			w.complain(w.write(w.clients[0], points))
+			w.complain(w.read())
+		}
+		if w.counts["writes too old"] < 5 {
+			w.failf("only %d writes were told of their age", w.counts["writes too old"])
+		}
+	})
+}
+
 func TestTwoFastClocksRemoveNothingEarly(t *testing.T) {
 	script(t, func(w *world) {
 		a, t := w.hireAdmin(), w.settled(pointsRange)

@@ -53,7 +53,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "store points that have expired", file: "replica/erase.go", old: "points = points.From(retention.Horizon)",
-		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestErasingSeeds",
+		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestAnExpiredWriteIsNamedAndNeverSeen",
 	},
 	{
 		name: "acknowledge on two copies", file: "replica/ready.go", old: "_ = s.raft.Step(m) // fails only for a sender",
