@@ -86,6 +86,8 @@ type Query struct {
 	AllowPartial bool
 	// Every, if set, asks for summaries in place of points. It divides a day, and buckets follow UTC.
 	Every time.Duration
+	// Total, ByFeeder and Increase go with Every, and Latest without. Each means what the flag of that name does.
+	Total, ByFeeder, Increase, Latest bool
 }
 
 // Summary describes one series in the bucket that begins at Time.
@@ -133,6 +135,9 @@ type Fault struct {
 	Down []string `json:"down,omitempty"`
 	// Sides, if given, holds every running node. No side can reach another.
 	Sides [][]string `json:"sides,omitempty"`
+	// Planned marks a clean stop, which ends once the node is ready. Overload marks more load than the nodes can serve.
+	Planned  bool `json:"planned,omitempty"`
+	Overload bool `json:"overload,omitempty"`
 	// The fault begins between Start and From, and is undone between Until and End.
 	Start time.Time `json:"start"`
 	From  time.Time `json:"from"`

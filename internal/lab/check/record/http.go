@@ -128,6 +128,10 @@ func parameters(q history.Query) url.Values {
 	set("partial", "true", q.AllowPartial)
 	set("format", "json", q.AllowPartial || q.Every > 0)
 	set("every", fmt.Sprintf("%ds", q.Every/time.Second), q.Every > 0)
+	set("total", "true", q.Total)
+	set("by_feeder", "true", q.ByFeeder)
+	set("increase", "true", q.Increase)
+	set("latest", "true", q.Latest)
 	return values
 }
 

@@ -66,7 +66,9 @@ func (n native) read(ctx context.Context, r *history.Read) error {
 }
 
 func (n native) summarize(ctx context.Context, r *history.Read) error {
-	rows := n.client.Summarize(ctx, client.SummaryQuery{Query: clientQuery(r.Query), Every: r.Query.Every})
+	rows := n.client.Summarize(ctx, client.SummaryQuery{
+		Query: clientQuery(r.Query), Every: r.Query.Every, Total: r.Query.Total, ByFeeder: r.Query.ByFeeder, Increase: r.Query.Increase,
+	})
 	defer rows.Close()
 	for first := true; rows.Next(); first = false {
 		run := rows.Run()
@@ -92,7 +94,7 @@ func markPartial(r *history.Read, gaps []client.Gap) {
 }
 
 func clientQuery(q history.Query) client.Query {
-	out := client.Query{Meters: q.Meters, Partial: q.AllowPartial}
+	out := client.Query{Meters: q.Meters, Partial: q.AllowPartial, Latest: q.Latest}
 	if q.FirstFeeder != "" {
 		out.Feeders = []client.FeederSpan{{First: q.FirstFeeder, Last: q.LastFeeder}}
 	}

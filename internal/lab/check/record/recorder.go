@@ -96,9 +96,9 @@ func (r *Recorder) Close() {
 // SetNodes names the nodes that take HTTP requests and greet new clients from now on.
 func (r *Recorder) SetNodes(addrs []string) { r.nodes.Store(&addrs) }
 
-// Ready returns nil if a node says that it can route requests.
+// Ready returns nil if a node says that the next may be restarted.
 func (r *Recorder) Ready(ctx context.Context, addr string) error {
-	_, _, err := r.web.do(ctx, http.MethodGet, addr, "/health", nil)
+	_, _, err := r.web.do(ctx, http.MethodGet, addr, "/ready", nil)
 	return err
 }
 
@@ -121,6 +121,9 @@ func (r *Recorder) Load(ctx context.Context) {
 	each(reads/25, func(now time.Duration) { r.read(r.workload.archiveQuery(now), 0, nil) })
 	each(writes/4, func(now time.Duration) { r.write(r.workload.liveWrite(now), nil) })
 	each(max(reads/3, leastFollowed), func(now time.Duration) { r.read(r.workload.liveQuery(now), 0, r.follower()) })
+	each(writes/100, r.writeRegister)
+	each(reads/40, func(time.Duration) { r.read(r.workload.figureQuery(r.workload.someRegister()), 0, nil) })
+	each(reads/40, func(now time.Duration) { r.read(r.workload.latestQuery(now), 0, nil) })
 	if r.config.Erase {
 		each(deletesPerSecond, r.delete)
 		loops.Go(func() { r.toggleRetention(ctx) })
@@ -180,11 +183,12 @@ func (r *Recorder) volley(now time.Duration) {
 	writes.Wait()
 }
 
-func (r *Recorder) write(runs []history.Run, via caller) {
+func (r *Recorder) write(runs []history.Run, via caller) history.Outcome {
 	w := &history.Write{Runs: runs}
 	w.Outcome = history.Refused
 	r.call(&w.Call, 0, via, func(ctx context.Context, via caller) error { return via.write(ctx, w) })
 	r.out.Writes.Add(w)
+	return w.Outcome
 }
 
 func (r *Recorder) read(q history.Query, timeout time.Duration, via caller) {

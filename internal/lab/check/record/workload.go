@@ -38,6 +38,8 @@ type workload struct {
 	sent    int
 	// archived counts the stretches of old readings that have been sent.
 	archived int
+	// registers are the readings first sent for each meter of the figures' load.
+	registers []history.Run
 }
 
 func newWorkload(seed uint64, prefix string) *workload {

@@ -22,6 +22,9 @@ const (
 	smallDisks    = 2
 	smallDiskSize = "size=768m"
 
+	// stopWait ends before a process that has not obeyed SIGTERM is killed.
+	stopWait = "4s"
+
 	// healLimit is how long the cluster may take to report full health after a fault.
 	healLimit  = 2 * time.Minute
 	pollPeriod = 250 * time.Millisecond
@@ -127,7 +130,7 @@ func (c *Cluster) add() (n *node, err error) {
 	}
 	c.made++
 	c.nodes = append(c.nodes, n)
-	n.argv = slices.Concat(n.argv, []string{c.config.Binary, "node", "--dir", n.data(), "--listen", n.addr}, flags)
+	n.argv = slices.Concat(n.argv, []string{c.config.Binary, "node", "--dir", n.data(), "--listen", n.addr, "--stop-wait", stopWait}, flags)
 	return n, c.start([]*node{n})
 }
 

@@ -27,8 +27,10 @@ const (
 type Clients interface {
 	// SetNodes tells it of nodes that have joined or gone.
 	SetNodes(addrs []string)
-	// Ready asks one node whether it takes requests.
+	// Ready asks one node whether the next may be restarted.
 	Ready(ctx context.Context, addr string) error
+	// Flood offers all the load that it can until the context ends.
+	Flood(ctx context.Context) error
 }
 
 // Driver does one fault at a time, and waits for health after each.
@@ -81,17 +83,18 @@ func (d *Driver) do(ctx context.Context) error {
 
 // harm is one fault in the record.
 type harm struct {
-	down     []*node
-	sides    [][]*node
-	lasts    time.Duration
-	do, undo func() error
+	down              []*node
+	sides             [][]*node
+	lasts             time.Duration
+	do, undo          func() error
+	planned, overload bool
 }
 
 func (d *Driver) inflict(ctx context.Context, h harm) error {
 	if err := d.Cluster.crashed(); err != nil {
 		return err
 	}
-	f := history.Fault{Kind: d.kind, Down: addrs(h.down), Start: d.Record.Now()}
+	f := history.Fault{Kind: d.kind, Down: addrs(h.down), Planned: h.planned, Overload: h.overload, Start: d.Record.Now()}
 	for _, side := range h.sides {
 		f.Sides = append(f.Sides, addrs(side))
 	}

@@ -34,10 +34,18 @@ var scenarios = []scenario{
 	{name: "cut-outbound", run: func(d *Driver, ctx context.Context) error { return d.cutOneWay(ctx, true) }, sandboxed: true},
 	{name: "cut-inbound", run: func(d *Driver, ctx context.Context) error { return d.cutOneWay(ctx, false) }, sandboxed: true},
 	{name: "cut-bridged", run: (*Driver).cutBridged, sandboxed: true},
+	{name: "cut-clients", run: (*Driver).cutClients, sandboxed: true},
 	{name: "restore-two-disks", run: (*Driver).restoreTwoDisks},
-	{name: "restore-among-laggards", run: (*Driver).restoreAmongLaggards},
+	{name: "restore-among-laggards", run: func(d *Driver, ctx context.Context) error { return d.restoreAmongLaggards(ctx, d.backUp) }},
+	{name: "restore-clean-stop", run: func(d *Driver, ctx context.Context) error { return d.restoreAmongLaggards(ctx, d.backUpStopped) }},
 	{name: "fill-disks", run: (*Driver).fillDisks, sandboxed: true},
 	{name: "rolling-restart", run: (*Driver).rollingRestart},
+	{name: "restarts-beside-dead", run: (*Driver).restartBesideDead},
+	{name: "stop-two-beside-dead", run: (*Driver).stopTwoBesideDead},
+	{name: "stop-all", run: func(d *Driver, ctx context.Context) error { return d.inflict(ctx, d.stopping(d.leaderFirst())) }},
+	{name: "overload", run: (*Driver).overload},
+	{name: "overload-kill-two", run: (*Driver).overloadKillTwo},
+	{name: "overload-pause-leader", run: (*Driver).overloadPauseLeader},
 	{name: "join-and-leave", run: (*Driver).joinAndLeave},
 	{name: "lose-machine", run: (*Driver).loseMachine},
 }
@@ -122,8 +130,8 @@ func (d *Driver) pauseAllButTwo(ctx context.Context) error {
 func cutting(down []*node, rules []string) harm {
 	return harm{
 		down: down, lasts: hold,
-		do:   func() error { return setRules(rules) },
-		undo: func() error { return setRules(nil) },
+		do:   func() error { return setRules(betweenNodes, rules...) },
+		undo: func() error { return setRules(betweenNodes) },
 	}
 }
 
@@ -152,6 +160,14 @@ func (d *Driver) cutBridged(ctx context.Context) error {
 	return d.inflict(ctx, cutting(near, dropAll(near, nodes[len(near)+1:])))
 }
 
+// cutClients lets the clients hear nothing from a leader and a keeper, whom their peers still reach.
+func (d *Driver) cutClients(ctx context.Context) error {
+	nodes := d.leaderFirst()[:2]
+	h := cutting(nodes, nil)
+	h.do = func() error { return setRules(toClients, fmt.Sprintf("ip saddr {%s} drop", hosts(nodes))) }
+	return d.inflict(ctx, h)
+}
+
 // backUp takes copies that will soon be out of date. It pauses the nodes, so it is a fault too.
 func (d *Driver) backUp(ctx context.Context, nodes []*node) error {
 	return d.inflict(ctx, harm{down: nodes, lasts: hold / 2, do: func() error { return each(nodes, (*node).backUp) }})
@@ -168,10 +184,10 @@ func (d *Driver) restoreTwoDisks(ctx context.Context) error {
 // restoreAmongLaggards tempts a range to lose writes. Its three keepers
 // acknowledge while its witnesses are down. Then one keeper gets an old disk and
 // the other two freeze, which leaves a majority that has none of those writes.
-func (d *Driver) restoreAmongLaggards(ctx context.Context) error {
+func (d *Driver) restoreAmongLaggards(ctx context.Context, backUp func(context.Context, []*node) error) error {
 	nodes := d.keepersFirst()
 	restored, informed, laggards := nodes[:1], nodes[1:3], nodes[3:5]
-	if err := d.backUp(ctx, restored); err != nil {
+	if err := backUp(ctx, restored); err != nil {
 		return err
 	}
 	// The laggards are cut off where that is possible, since after a restart they would be distrusted too.
@@ -207,19 +223,6 @@ func (d *Driver) fillDisks(ctx context.Context) error {
 		}
 	}
 	return errors.Join(ctxtime.Sleep(ctx, hold/2), d.Cluster.awaitHealth(ctx), d.crash(ctx, nodes[:1], time.Second))
-}
-
-func (d *Driver) rollingRestart(ctx context.Context) error {
-	for _, n := range d.leaderFirst() {
-		one := []*node{n}
-		if err := d.inflict(ctx, harm{down: one, do: n.terminate, undo: func() error { return d.Cluster.start(one) }}); err != nil {
-			return err
-		}
-		if err := errors.Join(d.awaitReady(ctx, n), ctxtime.Sleep(ctx, 2*time.Second)); err != nil {
-			return err
-		}
-	}
-	return ctxtime.Sleep(ctx, rest)
 }
 
 func (d *Driver) join(ctx context.Context) error {

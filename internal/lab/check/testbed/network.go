@@ -56,24 +56,28 @@ func dropDialled(from, to []*node) []string {
 	return []string{dropRule(from, to, fmt.Sprintf("tcp dport %d", nodePort))}
 }
 
+func hosts(nodes []*node) string {
+	return strings.ReplaceAll(strings.Join(addrs(nodes), ","), fmt.Sprintf(":%d", nodePort), "")
+}
+
 func dropRule(from, to []*node, match string) string {
-	hosts := func(nodes []*node) string {
-		return strings.ReplaceAll(strings.Join(addrs(nodes), ","), fmt.Sprintf(":%d", nodePort), "")
-	}
 	return fmt.Sprintf("ip saddr {%s} ip daddr {%s} %s drop", hosts(from), hosts(to), match)
 }
 
+// The hooks of packets between nodes, and of those that come to the clients.
+const betweenNodes, toClients = "forward", "input"
+
 // setRules replaces all rules in one step.
-func setRules(rules []string) error {
+func setRules(hook string, rules ...string) error {
 	return run(fmt.Sprintf(`table ip cuts
 		delete table ip cuts
 		table ip cuts {
-			chain forward {
-				type filter hook forward priority 0
+			chain cuts {
+				type filter hook %s priority 0
 				%s
 			}
 		}
-		`, strings.Join(rules, "\n")), "nft", "-f", "-")
+		`, hook, strings.Join(rules, "\n")), "nft", "-f", "-")
 }
 
 func run(input, program string, args ...string) error {

@@ -59,8 +59,10 @@ func (n *node) backUp() error {
 		return err
 	}
 	time.Sleep(signalDelay)
-	return errors.Join(os.CopyFS(n.disk+".backup", os.DirFS(n.data())), n.resume())
+	return errors.Join(n.copyData(), n.resume())
 }
+
+func (n *node) copyData() error { return os.CopyFS(n.disk+".backup", os.DirFS(n.data())) }
 
 func (n *node) restore() error {
 	return errors.Join(n.wipe(), os.CopyFS(n.data(), os.DirFS(n.disk+".backup")), os.RemoveAll(n.disk+".backup"))

@@ -98,9 +98,17 @@ func (c *checker) checkCompleteness(r *history.Read) {
 	if r.Outcome == history.Failed || !ok {
 		return
 	}
-	if r.Query.Every > 0 {
+	switch q := r.Query; {
+	case q.Total || q.ByFeeder || q.Increase:
+		c.checkTotals(r)
+		return
+	case q.Every > 0:
 		c.checkSummaries(r)
 		return
+	}
+	var latest map[history.Series]int64
+	if r.Query.Latest {
+		latest = c.checkLatest(r)
 	}
 	returned := map[history.Series][]int64{}
 	for _, run := range r.Runs {
@@ -113,6 +121,9 @@ func (c *checker) checkCompleteness(r *history.Read) {
 		times := returned[s.Series]
 		slices.Sort(times)
 		keys := s.from(r.Query.From)
+		if t, given := latest[asAsked(r.Query, s.Series)]; given {
+			keys = s.from(t + 1)
+		}
 		s.mu.Lock()
 		for i := 0; i < len(keys) && keys[i].time < r.Query.To; i++ {
 			k := &keys[i]
@@ -129,6 +140,30 @@ func (c *checker) checkCompleteness(r *history.Read) {
 		}
 		s.mu.Unlock()
 	}
+}
+
+// checkLatest returns the time of each series' one reading. The answer says that there is none after it.
+func (c *checker) checkLatest(r *history.Read) map[history.Series]int64 {
+	latest := map[history.Series]int64{}
+	for _, run := range r.Runs {
+		s := asAsked(r.Query, run.Series)
+		for _, t := range run.Times {
+			if other, given := latest[s]; given && other != t {
+				c.report.violate(Duplicate, r.ID, "read %s gave two last readings of %s", r.Call, s)
+			}
+			latest[s] = t
+		}
+	}
+	c.report.add(&c.report.LastReadings, len(latest))
+	return latest
+}
+
+// asAsked leaves out the feeder where a query follows meters across feeders.
+func asAsked(q history.Query, s history.Series) history.Series {
+	if len(q.Meters) > 0 {
+		s.Feeder = ""
+	}
+	return s
 }
 
 func (c *checker) checkAbsence(r *history.Read, s *series, k *key) {

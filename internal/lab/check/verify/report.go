@@ -30,6 +30,10 @@ type Report struct {
 	CorrectedKeys, CorrectedOperations int
 	// Buckets were checked against the points. For ExactBuckets, only one summary could be right.
 	Summaries, Buckets, ExactBuckets int
+	// TotalRows were checked in totals and increases. For ExactTotalRows, only one could be right.
+	TotalRows, ExactTotalRows, LastReadings int
+	// Shed counts the calls that failed in an overload.
+	Shed int
 	// LargeAnswers came whole by HTTP.
 	LargeAnswers int
 	// FollowedFeeders and FollowedMeters count the answers that Go clients gave from their copies.
@@ -121,10 +125,10 @@ func (r *Report) countAnswer(read *history.Read) {
 	}
 }
 
-func (r *Report) countSummary(buckets, exact int) {
+func (r *Report) add(count *int, n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Summaries, r.Buckets, r.ExactBuckets = r.Summaries+1, r.Buckets+buckets, r.ExactBuckets+exact
+	*count += n
 }
 
 func (r *Report) describeFaults(h *history.History) {
@@ -163,6 +167,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "reads     %s\n          %d whole answers by HTTP had %d points or more\n", &r.Reads, r.LargeAnswers, largeAnswerPoints)
 	fmt.Fprintf(&b, "followed  %d answers for feeders and %d for meters came from Go clients' copies\n", r.FollowedFeeders, r.FollowedMeters)
 	fmt.Fprintf(&b, "summaries %d, of %d buckets; %d of those had one right answer\n", r.Summaries, r.Buckets, r.ExactBuckets)
+	fmt.Fprintf(&b, "figures   %d rows of totals and increases; %d of those had one right answer; %d last readings\n", r.TotalRows, r.ExactTotalRows, r.LastReadings)
+	if r.Shed > 0 {
+		fmt.Fprintf(&b, "overload  made %d calls fail\n", r.Shed)
+	}
 	fmt.Fprintf(&b, "corrected %d keys, with %d reads and writes\n", r.CorrectedKeys, r.CorrectedOperations)
 	if r.Erasures > 0 {
 		fmt.Fprintf(&b, "erased    %d deletes and settings of the retention; %d writes were too old\n", r.Erasures, r.TooOld)

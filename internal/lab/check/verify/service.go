@@ -20,10 +20,16 @@ func (c *checker) checkService(tally *Tally, call history.Call, succeeded bool, 
 		if f.start > call.End {
 			break
 		}
-		if len(f.Down) > 0 && call.Start < f.from+Failover {
+		if f.Overload && call.Start < f.end+Relief {
+			if !succeeded {
+				c.report.Shed++
+			}
 			return
 		}
-		if call.Start < f.end+Recovery {
+		if len(f.Down) > 0 && !f.Planned && call.Start < f.from+Failover {
+			return
+		}
+		if call.Start < f.end || !f.Planned && call.Start < f.end+Recovery {
 			down, since, cause = append(down, f.Down...), min(since, f.start), f.Kind
 		}
 	}

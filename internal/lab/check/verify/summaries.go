@@ -39,7 +39,7 @@ func (c *checker) checkSummaries(r *history.Read) {
 		keys := s.from(r.Query.From)
 		keys = keys[:len(keys)-len(s.from(r.Query.To))]
 		for len(keys) > 0 {
-			start := keys[0].time - (keys[0].time%every+every)%every
+			start := bucketOf(keys[0].time, every)
 			end := sort.Search(len(keys), func(i int) bool { return keys[i].time >= start+every })
 			b := describeBucket(keys[:end], r.Call)
 			keys = keys[end:]
@@ -57,11 +57,15 @@ func (c *checker) checkSummaries(r *history.Read) {
 			}
 		}
 	}
-	c.report.countSummary(len(r.Summaries), exact)
+	c.report.add(&c.report.Summaries, 1)
+	c.report.add(&c.report.Buckets, len(r.Summaries))
+	c.report.add(&c.report.ExactBuckets, exact)
 	if len(rows) > 0 {
 		c.report.violate(WrongSummary, r.ID, "read %s gave %+v out of order, or where nothing was written", r.Call, rows[0])
 	}
 }
+
+func bucketOf(t, every int64) int64 { return t - (t%every+every)%every }
 
 func describeBucket(keys []key, read history.Call) bucket {
 	inf := math.Inf(1)

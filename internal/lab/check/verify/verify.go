@@ -31,6 +31,7 @@ const (
 	Duplicate    Rule = "duplicate"     // an answer has a point twice
 	Stale        Rule = "stale"         // a corrected key is not linearizable
 	WrongSummary Rule = "wrong-summary" // no set of points that the answer could have seen has that summary
+	WrongTotal   Rule = "wrong-total"   // likewise for a total or an increase
 	Garbled      Rule = "garbled"       // an HTTP answer ended as a whole one does, and could not be read
 	Resurrected  Rule = "resurrected"   // an answer has a value that an acknowledged delete or retention had removed
 	ExpiredEarly Rule = "expired-early" // a write was refused for an age that no retention reached
@@ -46,6 +47,8 @@ const (
 	Failover = 5 * time.Second
 	// Recovery is how long after its fault is undone a node still counts as down.
 	Recovery = 15 * time.Second
+	// Relief is how long after an overload calls may still fail.
+	Relief = 2 * time.Second
 )
 
 type checker struct {

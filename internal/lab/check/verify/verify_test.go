@@ -140,6 +140,30 @@ func summary(s *story, at float64, runs ...history.Run) *history.Summary {
 	return &r.Summaries[0]
 }
 
+// register adds a series that reads 100, 101 and so on, for 20 minutes from 0:50. It returns a read of its two hours.
+func register(s *story, increase bool, first, second float64) *history.Read {
+	run := history.Run{Series: history.Series{Feeder: "50", Meter: "50", Channel: "kwh"}}
+	for i := range 20 {
+		run.Times, run.Values = append(run.Times, int64(50+i)*int64(time.Minute)), append(run.Values, float64(100+i))
+	}
+	s.write(30, 31, ack, run)
+	s.read(902, 903, byMeter("50"), run)
+	r := s.read(32, 33, byFeeder("50", "50"))
+	r.Query.Every, r.Query.Total, r.Query.Increase, r.Query.From, r.Query.To = time.Hour, true, increase, 0, int64(2*time.Hour)
+	name := history.Series{Channel: "kwh"}
+	r.Summaries = []history.Summary{{Series: name, Count: 1, Sum: first}, {Series: name, Time: int64(time.Hour), Count: 1, Sum: second}}
+	return r
+}
+
+func increase(s *story) *history.Read { return register(s, true, 10, 9) }
+
+// The last reading holds for two and a half minutes.
+func total(s *story) *history.Read { return register(s, false, 1045.0/60, (1145+119*1.5)/60) }
+
+func latest(s *story, at float64, q history.Query, runs ...history.Run) {
+	s.read(at, at+1, q, runs...).Query.Latest = true
+}
+
 func TestDoctoredHistories(t *testing.T) {
 	two, three := []string{"a", "b"}, []string{"a", "b", "c"}
 	cutTwo := func(s *story) { s.fault(100, 200, two, two, []string{"c", "d", "e", "f", "g", "h"}) }
@@ -230,6 +254,32 @@ func TestDoctoredHistories(t *testing.T) {
 			row := summary(s, 30, early, late)
 			s.reads[6].Summaries = append(s.reads[6].Summaries, *row)
 		}},
+
+		{"right total", "", func(s *story) { total(s) }},
+		{"total holds the last reading too briefly", WrongTotal, func(s *story) { total(s).Summaries[1].Sum = 1145.0 / 60 }},
+		{"total counts a meter twice", WrongTotal, func(s *story) { total(s).Summaries[0].Count++ }},
+		{"total lacks a row", WrongTotal, func(s *story) { r := total(s); r.Summaries = r.Summaries[:1] }},
+		{"total has a row twice", WrongTotal, func(s *story) { r := total(s); r.Summaries = append(r.Summaries, r.Summaries[1]) }},
+		{"total during the write", "", func(s *story) { r := total(s); r.Start, r.Summaries = seconds(30.5), nil }},
+		{"total from the future", WrongTotal, func(s *story) { r := total(s); r.Start, r.End = 0, 1 }},
+		{"right increase", "", func(s *story) { increase(s) }},
+		{"increase lacks the step across the hour", WrongTotal, func(s *story) { increase(s).Summaries[0].Sum = 9 }},
+		{"increase from before a correction", WrongTotal, func(s *story) {
+			increase(s)
+			run := s.reads[6].Runs[0]
+			s.write(31.2, 31.4, ack, history.Run{Series: run.Series, Times: run.Times[:1], Values: []float64{100.5}})
+			s.reads[6].Runs[0].Values = append([]float64{100.5}, run.Values[1:]...)
+		}},
+
+		{"right last readings", "", func(s *story) {
+			latest(s, 30, byFeeder("9", "10"), late, neighbour, doubtful)
+			latest(s, 30, byMeter("5"), twinRight)
+		}},
+		{"last reading is not the last", Missing, func(s *story) { latest(s, 30, byMeter("1"), early) }},
+		{"last readings lack a series", Unseen, func(s *story) { latest(s, 30, byFeeder("9", "10"), late, neighbour) }},
+		{"last reading from before a correction", Stale, func(s *story) { latest(s, 30, byMeter("6"), wrong) }},
+		{"two last readings", Duplicate, func(s *story) { latest(s, 30, byMeter("1"), early, late) }},
+
 		{"garbled in a fault", Garbled, func(s *story) { cutThree(s); failedRead(s, 120, "9").Garbled = true }},
 
 		{"gap covers the loss", "", func(s *story) {
@@ -265,6 +315,15 @@ func TestDoctoredHistories(t *testing.T) {
 		{"three nodes but two seats down", NoService, func(s *story) { cutThree(s); failedRead(s, 120, "10") }},
 		{"recovering", "", func(s *story) { cutThree(s); failedRead(s, 214.9, "9") }},
 		{"not recovered", NoService, func(s *story) { cutThree(s); failedRead(s, 215.1, "9") }},
+		{"fails in a planned stop", NoService, func(s *story) { s.fault(100, 200, two[:1]); s.Faults[0].Planned = true; failedRead(s, 100, "9") }},
+		{"gateway fails once it is ready", NoService, func(s *story) { cutTwo(s); s.Faults[0].Planned = true; failedRead(s, 200.1, "9").Gateway = "a" }},
+		{"fails in an overload", "", func(s *story) { s.fault(100, 200, nil); s.Faults[0].Overload = true; failedRead(s, 201.9, "9") }},
+		{"fails after an overload", NoService, func(s *story) { s.fault(100, 200, nil); s.Faults[0].Overload = true; failedRead(s, 202.1, "9") }},
+		{"point lost in an overload", Missing, func(s *story) {
+			s.fault(100, 200, nil)
+			s.Faults[0].Overload = true
+			s.read(150, 151, byMeter("1"), early)
+		}},
 
 		{"node died", Unhealthy, func(s *story) { cutTwo(s); s.Faults[0].Problem = "panic" }},
 		{"never read back", Inconclusive, func(s *story) { s.fault(950, 960, two) }},
