@@ -80,6 +80,8 @@ func TestOverloadWaitsInTheClientAndTheNodesServeAllTheyCan(t *testing.T) {
 				}
 			case !errors.Is(err, route.ErrUnavailable):
 				t.Fatal(err)
+			case k.took > 3*time.Second+100*ms:
+				t.Fatalf("at %d times capacity, a refusal took %v, which is past the patience", times, k.took)
 			}
 		}
 		if served < 0.9*1500*8 || prompt < 0.9*1500*4 {

@@ -140,25 +140,25 @@ func summary(s *story, at float64, runs ...history.Run) *history.Summary {
 	return &r.Summaries[0]
 }
 
-// register adds a series that reads 100, 101 and so on, for 20 minutes from 0:50. It returns a read of its two hours.
-func register(s *story, increase bool, first, second float64) *history.Read {
-	run := history.Run{Series: history.Series{Feeder: "50", Meter: "50", Channel: "kwh"}}
+// risingSeries adds a series that reads 100, 101 and so on, for 20 minutes from 0:50. It returns a read of its two hours.
+func risingSeries(s *story, increase bool, first, second float64) *history.Read {
+	run := history.Run{Series: history.Series{Feeder: "500", Meter: "50", Channel: "kwh"}}
 	for i := range 20 {
 		run.Times, run.Values = append(run.Times, int64(50+i)*int64(time.Minute)), append(run.Values, float64(100+i))
 	}
 	s.write(30, 31, ack, run)
 	s.read(902, 903, byMeter("50"), run)
-	r := s.read(32, 33, byFeeder("50", "50"))
+	r := s.read(32, 33, byFeeder("500", "500"))
 	r.Query.Every, r.Query.Total, r.Query.Increase, r.Query.From, r.Query.To = time.Hour, true, increase, 0, int64(2*time.Hour)
 	name := history.Series{Channel: "kwh"}
 	r.Summaries = []history.Summary{{Series: name, Count: 1, Sum: first}, {Series: name, Time: int64(time.Hour), Count: 1, Sum: second}}
 	return r
 }
 
-func increase(s *story) *history.Read { return register(s, true, 10, 9) }
+func increase(s *story) *history.Read { return risingSeries(s, true, 10, 9) }
 
 // The last reading holds for two and a half minutes.
-func total(s *story) *history.Read { return register(s, false, 1045.0/60, (1145+119*1.5)/60) }
+func total(s *story) *history.Read { return risingSeries(s, false, 1045.0/60, (1145+119*1.5)/60) }
 
 func latest(s *story, at float64, q history.Query, runs ...history.Run) {
 	s.read(at, at+1, q, runs...).Query.Latest = true
