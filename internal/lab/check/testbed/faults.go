@@ -34,6 +34,7 @@ var scenarios = []scenario{
 	{name: "cut-outbound", run: func(d *Driver, ctx context.Context) error { return d.cutOneWay(ctx, true) }, sandboxed: true},
 	{name: "cut-inbound", run: func(d *Driver, ctx context.Context) error { return d.cutOneWay(ctx, false) }, sandboxed: true},
 	{name: "cut-bridged", run: (*Driver).cutBridged, sandboxed: true},
+	{name: "cut-large-packets", run: (*Driver).cutLargePackets, sandboxed: true},
 	{name: "cut-clients", run: (*Driver).cutClients, sandboxed: true},
 	{name: "restore-two-disks", run: (*Driver).restoreTwoDisks},
 	{name: "restore-among-laggards", run: func(d *Driver, ctx context.Context) error { return d.restoreAmongLaggards(ctx, d.backUp) }},
@@ -158,6 +159,12 @@ func (d *Driver) cutBridged(ctx context.Context) error {
 	nodes := d.leaderFirst()
 	near := nodes[:1+d.Rand.IntN(2)]
 	return d.inflict(ctx, cutting(near, dropAll(near, nodes[len(near)+1:])))
+}
+
+// cutLargePackets lets a leader's heartbeats through, and few of its entries.
+func (d *Driver) cutLargePackets(ctx context.Context) error {
+	nodes := d.leaderFirst()
+	return d.inflict(ctx, cutting(nodes[:1], []string{dropRule(nodes[:1], nodes[1:], "meta length > 1200")}))
 }
 
 // cutClients lets the clients hear nothing from a leader and a keeper, whom their peers still reach.
