@@ -2,7 +2,7 @@
 
 A silently incomplete answer looks like any other, so only a record of what clients sent and got can show one. The
 recorder and the checker were written from the promises, the public client and the HTTP API, without reading the
-replication or storage code. [docs/promises.md](../docs/promises.md) has the rules and the latest runs.
+replication or storage code. [The manual](../docs/fault-run.md) has the rules, and [the runs](#runs) are at the end.
 
 ## One rule for every key
 
@@ -31,7 +31,7 @@ values to be unique, so contended keys are never sent the same value twice.
 ## An even load misses the shortcuts
 
 The store gained four shortcuts that only a lopsided load takes. To learn whether the fault run still covered the product, we planted a bug in
-each and ran `kill-one` on nine nodes, with the load as it was and with [the aimed load](../docs/promises.md#the-fault-run) beside it. Each cell is one run, on shared cores.
+each and ran `kill-one` on nine nodes, with the load as it was and with [the aimed load](../docs/fault-run.md) beside it. Each cell is one run, on shared cores.
 
 | planted bug | the even load | with the aimed load, and summaries checked |
 |---|---|---|
@@ -238,3 +238,88 @@ Keeping recovery and repair from taking the cores that queries need would avoid 
 `TestPointsSurviveSplitsAndRestartAtNewAddresses` failed once, with a status that counted five nodes of seven. Our reading: both seeds were left without a seat, named only each other, and forgot the nodes that they had met once they joined.
 They now keep those as contacts. That state came in 9 of 456 repeats of the test's first half before, and in 0 of 375 after. Seven of the 375 failed otherwise: five could not bind a port that another of the 24 copies had taken, and two had merged with such a copy's cluster.
 No deterministic test guards this yet.
+
+## Runs
+
+### Up to 0.1.0
+
+These runs were on one machine, with nine nodes and the aimed load. None is left out, except one of under two minutes that passed, two at an eighth of the load, and the short test.
+
+| commit | seed | minutes | faults | cores | writes | queries | calls owed service | splits; seat moves | verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 1e65b8f | 103 | 7 | 13 kinds | 8 | 86,936 | 185,107 | 140,569 | 130; 846 | **3 `no-service`**: [a client refused queries after a hiccup](#a-hiccup-is-not-overload) |
+| 72318e8 | 57 | 4 | 9 kinds; stopped for that fix | 14 | 52,928 | 115,173 | 97,342 | 83; 398 | passed |
+| 03b57fe | 103 | 7 | the same 13 | 8 | 86,416 | 180,599 | 134,331 | 129; 804 | passed |
+| 03b57fe | 58 | 35 | all kinds, 105 | 14 | 418,446 | 886,568 | 622,428 | 698; 12,691 | passed |
+| 914d76d | 59 | 35 | all kinds, 105 | 12 | 416,224 | 874,966 | 614,657 | 670; 11,946 | **7 `no-service`, not mended**: [queries refused as overload while three nodes restarted](#overload-during-a-recovery) |
+
+These had the even load alone, and all 22 faults once. None broke a rule, and none is left out.
+
+| commit | seed | minutes | writes | queries | calls owed service | splits; seat moves | load average |
+|---|---|---|---|---|---|---|---|
+| 5fb1c83 | 4 | 11 | 123,770 | 241,649 | 174,096 | 173; 1,759 | 33 to 135 |
+| 5fb1c83 | 6 | 11 | 121,168 | 228,720 | 168,853 | 171; 1,575 | 30 to 161 |
+| 5df1681 | 6 | 11 | 121,081 | 228,139 | 166,942 | 162; 1,560 | 33 to 161 |
+| 733964e | 4 | 11 | 124,551 | 246,567 | 179,448 | 177; 1,793 | 11 to 49 |
+| 08048ab | 29 | 11 | 126,092 | 244,737 | 192,268 | 175; 2,013 | 11 to 60 |
+| 32fd1a7 | 41 | 11 | 122,220 | 235,122 | 176,817 | 183; 1,743 | about 40 |
+| 42b044f | 43 | 11 | 124,400 | 238,571 | 178,494 | 161; 1,745 | up to about 67 |
+
+The machine was a 32-core AMD EPYC shared with other work. Queries for a meter's whole history were 3% of the load at 5fb1c83,
+and today's 8% in the rest. A kill on one machine keeps the page cache, so these runs do not test power loss.
+
+**All runs on ten separate machines kept the six promises. The first two failed `no-service`, and the rest broke no rule.**
+They had real power loss and partitions, and all but the fourth had destroyed machines or disks. [Scaling](../docs/scaling.md#the-whole-utility-on-1000-machines) has a record from 1,000 machines.
+
+| commit | servers | minutes | faults | writes | queries | calls owed service | of those, failed |
+|---|---|---|---|---|---|---|---|
+| 6dbf9f3 | 10 | 34 | 106 | 385,411 | 752,373 | 492,143 | 18 queries, begun 15 to 16 s after a 93-second blackout |
+| e4d2224 | 10, and 9 from minute 17 | 35 | 102 | 400,265 | 784,909 | 534,239 | 34 queries, while three or more nodes were down or recovering. The seven examined were refused as overload. |
+| 1d42381 | 10, and 8 for four minutes | 37 | 110 | 425,462 | 838,657 | 547,506 | none |
+| 72318e8 | 10 | 6 | 23 | 75,550 | 164,082 | 104,313 | none |
+| 03b57fe, and 914d76d from minute 9 | 10 | 19 | 57 | 233,790 | 503,439 | 303,971 | none |
+
+At 1d42381, the last call to fail after a 95-second blackout began 4.4 s after it, of the 15 s allowed. Connections still pile up in
+such an outage: one node had 3,429 of its 4,096. [The journal](#the-third-run-on-separate-machines) has the faults,
+and how the runs differed.
+
+Three of four earlier full runs on one machine also failed `no-service`. [The journal](#earlier-runs)
+has those runs, their causes and the fixes.
+
+### Two builds in one cluster
+
+Seven nodes began on 6182583, and each ran e4d2224 from its next start: `--binary` named a script that chose between them. While
+they were mixed, they went through `kill-two`, `cut-minority`, `kill-one`, `pause-leader` and `rolling-restart`. Then came `kill-all`.
+Neither run broke a rule. Each took three minutes on two shared cores, at a fifth of the usual load, with ranges splitting at 64 KiB.
+
+| clients' build | seed | writes | queries | calls owed service | splits; seat moves |
+|---|---|---|---|---|---|
+| 6182583 | 11 | 6,818 | 13,715 | 10,371 | 37; 119 |
+| e4d2224 | 12 | 6,788 | 13,738 | 11,321 | 42; 122 |
+
+Neither is a release, and today's build **cannot** share a cluster with them: its reports and fences differ.
+
+### The simulator, up to 0.1.0
+
+[The simulator](../docs/simulator.md) runs seeds 1 to 150 in every test run. No seed below broke a safety check. Every failure was of service.
+Each is fixed, but all runs of 100,000 except one found new failures, so rare ones probably remain. 2,500 [sieges](../docs/simulator.md#stories) were clean: 1,000 at 35ff65c, and the rest on a draft before it.
+
+| commit | seeds | failed | of those, the simulator's own fault |
+|---|---|---|---|
+| 3319347 | 67,642 from 3,000,000 | 2 | 1 |
+| 1d42381 | 100,000 from 4,000,000 | 3 | 0 |
+| 08048ab | 95,651 from 5,000,000 | 4 | 1 |
+| aeb37e9 | 100,000 from 6,000,000 | 2 | 1 |
+| 42b044f | 100,000 from 7,000,000 | 0 | |
+| ten commits and drafts, 7d897ee to 35ff65c | 107,512 between 8,000,000 and 8,520,000 | 3 | 0 |
+| 72318e8 | 16,112 from 20,000,000 | 0 | |
+| 03b57fe | 64,403 from 20,000,000 | 0 | |
+| 914d76d | 28,199 from 20,100,000 | 0 | |
+| 102b7ab | 5,000 from 21,000,000 | 0 | |
+
+The run at aeb37e9 had 7.6 million acknowledged writes, 7.9 million whole answers, 12.8 million counts of durable copies, 100,000 blackouts,
+135,000 old or empty disks and 74,000 partitions. [The journal](replication.md#what-was-wrong) has each bug. Those that could lose
+a write were all found by review and then shown in stories; no random seed found one.
+
+It then showed one limit of service, since removed. If a seat restarts while a split is in its log but not yet committed, the right half starts out recovering on
+that node, and counts as down until it has a leader or all five answer.

@@ -84,7 +84,7 @@ that [fails without its fix](#do-the-regression-tests-fail), most of them storie
 | seed 8503846 | After a jam in one range, the same leader could not pass on a second, where a new entry was stuck too, and waited out another 1.5 s. | Just after a jam, it waits a fifth as long. |
 | use by hand | A second process under a live node's name was ignored in silence. | Peers log an error. |
 
-Smaller runs of seeds before those in [the promises](../docs/promises.md#simulator): 41,096 at 5df1681 with 5 failures, 15,062 at 70cb231 with 1, and
+Smaller runs of seeds before those in [the list of runs](fault-checks.md#the-simulator-up-to-010): 41,096 at 5df1681 with 5 failures, 15,062 at 70cb231 with 1, and
 about 70,000 on commits and drafts between 6182583 and 3319347 with about 25. All were of service, but for one false alarm about the floor.
 
 The guess that was most wrong: we expected trouble in the two ways of clearing a seat, which are the subtle part. They had been
