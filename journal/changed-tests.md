@@ -1,0 +1,58 @@
+# Are the changed tests as strict?
+
+Sessions, flow control and lineage changed or removed many tests of 0.1.0. A test that is rewritten beside the code that it failed can hide a loss, so each
+was compared with its original by a reviewer who wrote none of the changes. This covers every test file that lost a line since e1d349f. Those not named only followed a renamed function or a new format number, or gained cases.
+
+## Weaker, and restored
+
+| was | what had gone | now |
+|---|---|---|
+| `TestEachWriteOfABundleHasItsOwnDeadlineAndOutcome` | It went with bundles, and was the only test that a leader proposes no write past its deadline. | `TestWritesThatArriveTogetherKeepTheirOwnDeadlinesAndOutcomes`. It fails under all eight seeds without the rule. |
+| `TestOverloadIsRefusedAtOnceAndTheRestServed` | Its replacement put no bound on a refusal. The old 1 ms cannot stay, since queries now wait by design. | A refusal must come within the patience. The 90% served stays, and promptness is new. |
+| `FuzzServeBriefs` | `FuzzServeCalls` has no `Intake`, which is the way of all scans and writes. | `FuzzIntake`. |
+
+## Weaker, and cannot be as strict
+
+| test | why |
+|---|---|
+| `TestPooledConnectionsSurviveAPowerLoss` | A write's first attempt on a dead session is now unknown, where a ping used to find that out first. It still may not be called unsent, and the client's retry is tested. The cost is `ErrUnknown` in place of `ErrRefused` if the range then stays down. |
+| `TestStuckBundleHoldsUpNoOtherAndEndsWithItsWrites` | We put back its check that a cancelled write's calls end at the node, and it failed: a call that has gone now runs to its answer or deadline, on purpose. That it holds up no later write is still checked. |
+| `TestCancellingReachesTheHandlerAndKeepsTheConnection` | No goroutine watches a context, so its caller must be in `Recv` or call `Close`. |
+| `TestSilentSharedConnectionIsPassedOverAndThenReplaced` | Removed. A session is replaced when its machine acknowledges nothing, which is tested. One whose far end acknowledges and never answers is only hedged around. |
+| `TestWideWritesAreSavedOnceThoughRepliesAreLost` | It no longer requires that writes share a packet. That is speed, and no test guards it. |
+| `TestNothingIsSharedWithAnOlderNode` | Removed with the promise of an upgrade from 0.1.0 one node at a time. |
+| The simulator's check of a voter, after a clean stop | The next process owes only what the seat held, as any Raft follower that was away. A later one, as from a restored disk, owes everything, and no voting majority may lack an entry. The allowance also goes to a process that a leader cleared, which could owe more; crashes still test that way in full. |
+| `TestArchivesHoldEveryKindOfStoredThing` | No release has a `lineage` file yet. Take the exception out with the next archive. |
+| `TestWriteMemoryIsBounded` | One write may now pass the budget if it is alone. The body's own limit bounds it. |
+
+## As strict
+
+| test | why |
+|---|---|
+| `TestSlowReaderHoldsBoundedMemoryAndIsNoFault` | 32 frames became 32 times 200 bytes, of which it uses 5,276. The mock no longer holds frames back, so the bound is now the client's own. |
+| Brief calls' tests, now sessions' | Each case has its twin. Stalled clients must now get every reply, within 3 MiB. |
+| `TestDialsArePacedOverAllNodes`, `TestANeverUsedConnectionSurvivesARestart` | There are no spare connections. Their number to a node is bounded, and tested. |
+| The planted head start, `TestScanIsCurrentUntilTheStoreChanges`, `TestMeansPassOverEmptyBuckets` | Their code has gone. |
+| `jamEverySeat`, `jamUntilItResigns` | They only set a story up. That one write is enough is required by the next test. |
+| `TestALeaderOfTwoIdleRangesYieldsBothWhenItsEntriesDoNotGetThrough` | Same limits. The balancer is now held, so it cannot come to the rescue. |
+| `TestALivenessBlipWakesNoSleepingRange` | It passes over the root's empty entries, but an election still shows in the term. |
+| `TestALateRejoinLiftsNoFence` | It holds back the same message, now only in the range that the story is about. |
+| `forgiveLosses` | An emptied disk counts for longer, so a few third losses are no longer drawn. The promise counts it for longer still: until ten seconds of health. |
+| `seeds()` | It adds a seed only when three disks are lost, which no random run does. But promise 6 has a new limit that it does not show: an empty node needs a live member in its `--join`. |
+| The ledger, inside a marked gap | Only a gap of accepted loss is excused. Before, such stories wrote off every point at once. |
+| `TestForeignFolderWithNoIdentityHarmsNoCluster` | Every first assertion stays, and the stranger must now refuse to start. |
+| `testExportAndImport`, `TestLines`, `TestSummaryResumesOnAnotherKeeper` | They follow documented changes: a clash stops an import, a line's good fields are saved, and times in 1970 need `TrustTimes`. |
+| The summaries' model | Totals have a new meaning. The model in `routetest` is written apart from the product's. The store's own test shares the product's arithmetic, as it did before. The history checker's model, written from the manual alone, agrees. |
+| `TestConnectionsBeyondTheLimitAreRefused` | Busy connections meet the same bounds. That idle ones give way is new. |
+
+## The simulator's excuses for service
+
+An excuse may stay only if the promises never covered its case.
+
+| excuse | verdict |
+|---|---|
+| Three of a move's six seats are down (357729a) | **Stays.** It applies only if the removed seat's machine is also down or cut off, so three of the range's machines are away. The promise is for two. The three left cannot know that the move ended, and going on would be unsafe. |
+| A stranded client (90d1d61) | **Stays.** Every address that it was given or ever sent is down, which is at least its three seeds. Only an outside directory could help, and none was promised. 2 of 3,000 seeds. |
+| An evicted writer tries again | **Stays.** The design always gave such a writer an unknown outcome. It needs a table of 2 rows, where the product has 8,192, and an unanswered attempt. The second try must succeed. It no longer covers the directory. 20 of 3,000 seeds. |
+| A split in a recovered log (5b3d0b0) | Removed, and the product mended. |
+| A lost disk counts until it is synced (c2bc78a) | No excuse: it keeps a run within two lost disks. |
