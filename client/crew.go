@@ -31,7 +31,7 @@ type crew struct {
 // newCrew fails unless the client has the admin right.
 func (c *Client) newCrew(ctx context.Context, method protocol.Method, archive *backup.Archive, progress func(BackupProgress)) (*crew, error) {
 	w := &crew{client: c, method: method, relays: make(chan struct{}, relaysAtOnce)}
-	w.Crew = backup.Crew{Do: w.do, Patience: c.timeout, Progress: tellProgress(progress)}
+	w.Crew = backup.Crew{Do: w.do, Patience: c.timeout, Hopeless: []error{ErrClosed}, Progress: tellProgress(progress)}
 	bounded, cancel := c.bounded(ctx)
 	defer cancel()
 	if _, _, err := askAny(bounded, c, func(ctx context.Context, addr string) (backup.Result, error) {
@@ -100,7 +100,8 @@ func (w *crew) send(ctx context.Context, addr string, task backup.Task) (backup.
 	if err == nil {
 		defer stream.Close()
 	}
-	for frame := []byte(nil); err == nil; silence.Reset(backup.Silence) {
+	for ; err == nil; silence.Reset(backup.Silence) {
+		var frame []byte
 		if frame, err = stream.Recv(); err == nil && len(frame) > len(backup.Working) {
 			result, err := backup.DecodeOutcome(frame)
 			if err != nil {

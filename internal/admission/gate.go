@@ -20,6 +20,8 @@ type Gate struct {
 	cores   int
 	epoch   time.Time
 	refused [flow.Classes]atomic.Int64
+	// served is the time at cores of all classes but Bulk.
+	served atomic.Int64
 
 	mu    sync.Mutex
 	queue flow.Queue[waiter]
@@ -191,7 +193,9 @@ func (t *Turn) next() (Job, flow.Class, bool) {
 	if t.began > 0 {
 		took := g.now() - t.began
 		t.used += took
-		g.queue.Charge(t.class, took)
+		if g.queue.Charge(t.class, took); t.class != flow.Bulk {
+			g.served.Add(int64(took))
+		}
 	} else {
 		g.starting--
 	}

@@ -16,8 +16,9 @@ type Crew struct {
 	Do func(ctx context.Context, machine string, task Task) (Result, error)
 	// Near, if set, names the machines that keep a part's points.
 	Near func(Part) []string
-	// Patience is how long a task may go on failing.
+	// Patience is how long a task may go on failing while no other gets done. A Hopeless error ends the work at once.
 	Patience time.Duration
+	Hopeless []error
 	// Progress, if set, hears of each task that is done, one at a time.
 	Progress func(action Action, done, of int)
 }
@@ -40,10 +41,11 @@ type board struct {
 	changed *sync.Cond
 	states  []taskState
 	// near and waiting list positions in parts. They may list some that have since been taken.
-	near    map[string][]int
-	waiting []int
-	results []Result
-	done    int
+	near     map[string][]int
+	waiting  []int
+	results  []Result
+	done     int
+	lastDone time.Time
 }
 
 type taskState struct {
@@ -130,7 +132,7 @@ func (b *board) report(i int, result Result, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
-		b.results[i] = result
+		b.results[i], b.lastDone = result, time.Now()
 		if b.done++; b.Progress != nil {
 			b.Progress(b.task.Action, b.done, len(b.parts))
 		}
@@ -143,8 +145,8 @@ func (b *board) report(i int, result Result, err error) {
 	if state.failures++; state.failures == 1 {
 		state.firstFailed = time.Now()
 	}
-	if slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) }) ||
-		state.failures >= leastTries && time.Since(state.firstFailed) > b.Patience {
+	if slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) ||
+		state.failures >= leastTries && min(time.Since(state.firstFailed), time.Since(b.lastDone)) > b.Patience {
 		b.stop(err)
 		return
 	}

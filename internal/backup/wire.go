@@ -14,8 +14,9 @@ import (
 
 // A node that has a task sends the frame Working every Beat, and its outcome last. After Silence, the task goes to another.
 const (
-	Working       = "."
-	Beat, Silence = time.Second, 8 * time.Second
+	Working = "."
+	Beat    = time.Second
+	Silence = 8 * time.Second
 )
 
 // MarshalMsg puts words for the admin log first. That logs nothing after them, where the storage's keys are.

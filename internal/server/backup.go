@@ -15,12 +15,8 @@ import (
 	"meterline/internal/transport"
 )
 
-const (
-	// While clients' work waits for cores, a task rests for giveWay after each workSlice.
-	workSlice, giveWay = time.Millisecond, 100 * time.Millisecond
-	// taskPatience lets a task ride out a failover, where a query would give up.
-	taskPatience = 15 * time.Second
-)
+// taskPatience lets a task ride out a failover, where a query would give up.
+const taskPatience = 15 * time.Second
 
 var errSuperseded = errors.New("this node was held up for so long that the task has gone to another")
 
@@ -41,14 +37,23 @@ func (s *server) doBackupTask(ctx context.Context, method protocol.Method, reque
 	}
 	defer c.Close()
 	ctx, cancel := context.WithCancel(ctx)
-	pulse := &pulse{gate: s.gate, began: time.Now()}
+	pulse := &pulse{began: time.Now()}
 	var beating sync.WaitGroup
 	beating.Go(func() {
 		defer cancel()
 		pulse.beat(ctx, reply)
 	})
 	turn := s.gate.Enter(flow.Bulk)
-	worker := backup.Worker{Points: c.BackupPoints(s.Advertise), Pause: pulse.pause}
+	background := admission.Background{Turn: turn}
+	worker := backup.Worker{Points: c.BackupPoints(s.Advertise), Pause: func() (time.Duration, error) {
+		switch {
+		case pulse.lapsed():
+			return 0, errSuperseded
+		case method == protocol.MethodRestore: // it would give way to its own writes
+			return 0, nil
+		}
+		return background.Rest(), nil
+	}}
 	result, err := worker.Do(admission.WithTurn(ctx, turn), task)
 	turn.Leave()
 	cancel()
@@ -56,39 +61,20 @@ func (s *server) doBackupTask(ctx context.Context, method protocol.Method, reque
 	return reply.Finish(backup.EncodeOutcome(result, err))
 }
 
-// pulse tells a task's caller that it is running, and tells the task when to rest.
+// pulse tells a task's caller that it is running.
 type pulse struct {
-	gate  *admission.Gate
 	began time.Time
-	// beaten and looked count from began.
+	// beaten counts from began.
 	beaten atomic.Int64
-	looked time.Duration
 }
 
 // lapsed means that the caller has given up, though word of that may still be on its way.
-func (p *pulse) lapsed(now time.Duration) bool {
-	return now-time.Duration(p.beaten.Load()) > backup.Silence
+func (p *pulse) lapsed() bool {
+	return time.Since(p.began)-time.Duration(p.beaten.Load()) > backup.Silence
 }
 
 func (p *pulse) beat(ctx context.Context, reply *transport.Reply) {
-	for sleep(ctx, backup.Beat) && !p.lapsed(time.Since(p.began)) && reply.Send([]byte(backup.Working)) == nil {
+	for sleep(ctx, backup.Beat) && !p.lapsed() && reply.Send([]byte(backup.Working)) == nil {
 		p.beaten.Store(int64(time.Since(p.began)))
 	}
-}
-
-func (p *pulse) pause() (time.Duration, error) {
-	now := time.Since(p.began)
-	if now < p.looked+workSlice {
-		return 0, nil
-	}
-	if p.looked = now; p.lapsed(now) {
-		return 0, errSuperseded
-	}
-	for _, class := range []flow.Class{flow.Write, flow.Small, flow.Scan} {
-		if p.gate.Load(class).Congested {
-			p.looked += giveWay
-			return giveWay, nil
-		}
-	}
-	return 0, nil
 }
