@@ -60,13 +60,13 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 		w.heardAt = now // nothing was owed
 	}
 	// With no answers at all, this is an outage or a client too far behind to hear any.
-	silent := now-w.heardAt > MaxPause
+	silent := w.Silent(now)
 	if silent && now-w.narrowedAt > Late {
 		w.narrow(now)
 	}
 	w.Advance(now)
 	t.since = now
-	hopeless := !silent && now+w.pace.timeFor(float64(w.line.size)) > t.Deadline
+	hopeless := !silent && w.line.size > Few && now+w.pace.timeFor(float64(w.line.size)) > t.Deadline
 	if oldest := w.line.first; oldest != nil && (now-oldest.since > (oldest.Deadline-oldest.since)/3 || hopeless && now-oldest.since > MaxPause) {
 		w.oldUntil = now + Memory
 	}
@@ -86,6 +86,9 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	}
 	return true
 }
+
+// Silent reports whether nothing has been heard for long. It is for a window that is in use.
+func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt > MaxPause }
 
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {

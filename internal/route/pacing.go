@@ -84,9 +84,7 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refuse
 func (e *env) leave() {
 	e.router.mu.Lock()
 	defer e.router.unlock(e.now)
-	if in := &e.entrance; in.gate != nil {
-		in.gate.Leave(e.now, &in.ticket)
-	}
+	e.entrance.pass(e.now)
 }
 
 // enter reports whether a new call may leave at once. If not, it has failed or is in line.
@@ -108,10 +106,16 @@ func (e *env) enter(call *Call) bool {
 	} else if call.ticket.Granted() {
 		call.sentAt = e.now
 	}
-	// It may never be answered, and the gate must hear of that now.
-	if in := &e.entrance; call.ticket.PassedOver() && in.gate != nil && !in.passedOver {
+	switch in := &e.entrance; {
+	case in.gate == nil:
+	case call.window().Silent(e.now):
+		// While other nodes answer, this is an outage and no overload, and must hold up nothing else.
+		if e.now-r.heardAt < flow.Memory {
+			in.pass(e.now)
+		}
+	case call.ticket.PassedOver() && !in.passedOver:
 		in.passedOver = true
-		in.gate.Late(e.now, in.admittedAt, false)
+		in.gate.Late(e.now, in.admittedAt, false) // it may never be answered, and the gate must hear of that now
 	}
 	return call.ticket.Granted()
 }
@@ -128,7 +132,7 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	}
 	// The least wait ever seen is distance, and the rest is queues.
 	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
-	r.nearest = min(cmp.Or(r.nearest, flow.MaxPause), wait)
+	r.heardAt, r.nearest = now, min(cmp.Or(r.nearest, flow.MaxPause), wait)
 	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
 	wait = max(wait-n.distance, 1)
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
@@ -175,6 +179,12 @@ func (c *Call) settle(now time.Duration) {
 	in := &c.env.entrance
 	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && in.gate != nil && !in.passedOver {
 		in.gate.Answered(now, in.admittedAt, in.inLine+in.onTheWay, false)
+		in.pass(now)
+	}
+}
+
+func (in *entrance) pass(now time.Duration) {
+	if in.gate != nil {
 		in.gate.Leave(now, &in.ticket)
 		in.gate = nil
 	}

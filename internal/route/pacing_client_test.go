@@ -116,3 +116,37 @@ func TestAHiccupFailsNoQuery(t *testing.T) {
 		}
 	}
 }
+
+// A partition leaves most ranges silent. The queries for those must neither fill the gate nor pass for an overload.
+func TestAPartialOutageShutsNoDoor(t *testing.T) {
+	for _, rate := range []int{100, 2000} {
+		w := warmWorld(t)
+		for _, addr := range w.addrs {
+			w.paused[addr] = true
+		}
+		w.after(700*ms, func() {
+			for _, addr := range w.addrs[5:] {
+				delete(w.paused, addr)
+			}
+		})
+		began := w.now
+		for at := 2 * time.Second; at < 6*time.Second; at += 50 * ms {
+			w.after(at, func() {
+				if w.router.Busy(w.now, false) {
+					t.Errorf("at %d a second, the door was shut after %s", rate, w.now-began)
+				}
+			})
+		}
+		sound := func(i int) bool { return i%10 == 0 }
+		for i, k := range w.offer(rate, 6*time.Second, func(i int) route.Request {
+			if sound(i) {
+				return feeders(2, 2)
+			}
+			return feeders(1, 1)
+		}) {
+			if sound(i) && (k.op.Err() != nil || k.began > began+2*time.Second && k.took > 100*ms) {
+				t.Fatalf("at %d a second, a query of a sound range at %s took %s: %v", rate, k.began-began, k.took, k.op.Err())
+			}
+		}
+	}
+}

@@ -57,6 +57,8 @@ type Router struct {
 	budget flow.Budget
 	// nearest is the least distance of any node.
 	nearest time.Duration
+	// heardAt is when any node last answered.
+	heardAt time.Duration
 	// The gates hold back whole queries and writes.
 	queryGate, writeGate flow.Window
 	// granted has the calls that must be sent when mu is released.
