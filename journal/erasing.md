@@ -63,6 +63,16 @@ An old write is not refused whole. The gateway would have had to send the rest a
 Seven planted bugs are caught in the simulator (`TestPlantedBugs`), and four on real processes (`experiments/planted-on-processes/shortcuts.sh`). One of those, a delete that reaches
 only a meter's first feeder, got through at first: the load seldom deleted a meter that had moved. It now aims at them.
 
+## What was run
+
+The simulator with `--erase`: 1 of the first 150 seeds failed, as above, and none of 700 from 1000 and 800 from 5000 after that.
+These fault runs had `--erase` and seven nodes, on three cores of a machine with a load average of 40 to 180.
+
+| seed | minutes | faults | writes; queries | deletes and retentions | verdict |
+|---|---|---|---|---|---|
+| 1 | 3 | 6 kinds | 12,917; 35,900 | 330 | passed |
+| 2 | 7 | 12 kinds, at eb32787 | 50,783; 115,858 | 748 | **8 `no-service`**. Seven were first writes that waited for a stopped range of the meter's other feeder, which only `--skip-directory` now needs. One was a query refused as busy. |
+
 ## What it costs
 
 All on three cores of a machine with a load average near 45, with five nodes. An A/B of waits would have shown only that noise, so these are shares of one profile.

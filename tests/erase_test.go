@@ -424,3 +424,27 @@ func TestRangesFollowARetentionThatNobodyToldThem(t *testing.T) {
 		return errors.Join(pool.Ask(t.Context(), c.directory()[0].leader.addr, protocol.MethodWrite, request, new(protocol.WriteReply)), u.has(c.db))
 	})
 }
+
+// A range that says where its meters have been answers only for those that it has points of.
+func TestDeleteInAClusterThatSkipsTheDirectory(t *testing.T) {
+	c := startCluster(t, setup{initFlags: []string{"--skip-directory"}})
+	u := customer{c, "u", 1000}
+	has := func(slots ...int64) {
+		t.Helper()
+		throughout(t, time.Second/2, func() error { return u.has(c.db, slots...) })
+	}
+	u.write(0, 1)
+	has(0)
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	has()
+	u.write(1, 2) // on the other feeder
+	has(1)
+	u.write(2, 4)
+	has(1, 2, 3)
+	check(t, c.command("delete", "--feeder", "11", "--yes").is(0))
+	has(2)
+	u.write(5, 6)
+	has(2, 5)
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	has()
+}
