@@ -278,6 +278,37 @@ func TestEarlierOfTwoBackupsGivesWay(t *testing.T) {
 	mustRestore(t, a, 0, live)
 }
 
+func TestEachKindOfChangeToAnOldBandIsNoticed(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	live.report(2, 0, 3000)
+	one, two := live[seriesOf(0)], live[seriesOf(1)]
+	for _, change := range []func(){
+		func() {},
+		func() { one[start] ^= 1 },
+		func() { one[start], one[start+step] = one[start+step], one[start] },
+		func() { one[start], two[start] = two[start], one[start] },
+		func() { one[start+1] = one[start]; delete(one, start) },
+		func() { live[seriesOf(2)] = two; delete(live, seriesOf(1)) },
+	} {
+		change()
+		backUp(t, a, live)
+		mustRestore(t, a, 0, live)
+	}
+}
+
+// The second backup may still be removing what only the first holds.
+func TestBackupReusesNothingFromBeforeItsBase(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	live.report(2, 0, 10)
+	first, _ := backUp(t, a, live)
+	second, _ := backUp(t, a, model{})
+	folder := second.Parts[0].Span.folder()
+	check(t, a.store.Remove(t.Context(), folder+"/"+second.Parts[0].Index))
+	backUp(t, a, live)
+	check(t, a.sweep(t.Context(), folder, first.ID, nil))
+	mustRestore(t, a, 0, live)
+}
+
 func TestPruneLeavesOtherFilesAlone(t *testing.T) {
 	a := openArchive(t, t.TempDir())
 	m, _ := backUp(t, a, model{})
