@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// Background work has a hundredth of the cores while clients use a tenth of them or more. The scans that it
-	// asks for take about as much again. Class Bulk alone would give it a ninth; journal/backup.md has what that costs.
+	// asks for take about as much again. Class Bulk alone costs clients far more; see journal/backup.md.
 	backgroundShare, busyShare = 0.01, 0.1
 	// usageWindow is how often the clients' use is taken.
 	usageWindow = 100 * time.Millisecond

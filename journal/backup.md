@@ -1,0 +1,72 @@
+# Backup
+
+The only online backup was an export, at 50 times the stored size, through one client. The aim: incremental, parallel, at most 1.3 times a stored copy,
+right after deletes and retention, and costing the main job under 3%.
+
+## How to know what has changed
+
+Only the last of these was built. The others fell on reasoning, and have no numbers.
+
+| option | why not, or why |
+|---|---|
+| Copy segment files | Three keepers have different files, compaction rewrites them, splits share them, and deletions lie in the manifest. It would tie backups to a layout that was being changed. |
+| Copy what was written since a log index | It reads least. But it must also replay deletes and retention in order, and follow indexes through splits and accepted losses. Any slip brings erased points back, and nothing would notice. |
+| Copy the times since the last backup | Misses late readings, corrections and deletes. |
+| **Read everything, and store what differs** | Right by construction: a backup is what a scan returned. It needs no state in the cluster, and a resumed backup is only another backup. It costs a full read, at 7 to 10 ns a point. |
+
+Chunking by content, as file backups do, fits badly: every series grows at its end, so every chunk of a short series changes. So a part is cut by time, into bands.
+Fingerprints are of points and not of blocks, since compaction recuts blocks. They are sums, so one pass serves all bands.
+
+Bands come from the data and not from a calendar. A day of 15-minute readings is 96 points, which a block's header and key would swell by a quarter.
+So a band is closed only when its mean series has 1,024 points, and until then the open one is stored again. It closes where the series that still
+report have all reported, with no clock involved.
+
+A resumed backup could have kept its finished parts unread. Then a delete made between the two runs would be missing from a backup that the
+operator began after it. So it reads them again, and only saves the storing.
+
+There is no lock. A killed command would leave one behind, and an expiry needs clocks. Names carry the number of the backup that stored them, and the earlier of two gives way.
+
+The S3 library is minio-go, with static keys and a stated region, so it has no chain of credentials to fall back on.
+
+## What it costs the main job
+
+I expected class `Bulk`, a rate of 8 MiB a second, and a rest whenever the gate was congested to be enough. They were not: a closed loop saturates the cores long before a queue
+is 25 ms deep, so the rest never came. `admission.Background` now goes by the share of the cores that clients have used.
+
+Five nodes shared one core, so each took its allowance of a core of which it had a fifth. That overstates the cost, by up to five times. `meterlab bench --meters 4000 --aged 6 --mix meter-1d
+--saturate --workers 32` ran on two other cores, with `--split-bytes 32MiB`. A first backup was started and killed in turns, and `meterline_scans_total` was read over 1 or 2 s of each. The load average was 40 to 160 on 32 cores.
+
+| design | pairs | scans a second, off and on | loss, and its standard error |
+|---|---|---|---|
+| Rest when congested (commit 56f59b9) | 12 | 4,176 and 2,265 | 45.4% ± 1.8 |
+| A hundredth of the cores, once clients use a quarter | 12 | 3,648 and 3,539 | 1.9% ± 4.4 |
+| The same | 70 | 4,371 and 4,034 | 6.4% ± 1.9 |
+| **The same, once clients use a tenth** | 50 | 3,590 and 3,509 | 1.8% ± 1.8 |
+
+The slowest 1% could not be resolved to 3% on that machine. These are p99s in ms at `--rate 1500`, with five nodes on two cores, in the order run. A fifth of the default rate stands in for nodes with cores of their own.
+
+| design | no backup | default rate | a fifth of it |
+|---|---|---|---|
+| A quarter | 7.6, 10.2, 17.6, 9.3 | 61.7, 19.8, 22.1, 14.4 | |
+| A tenth | 13.0, 10.7, 39.2, 145 | 19.1, 17.1, 84.8, 182 | 7.2, 28.7, 40.4, 50.1 |
+
+At the default rate every pair is worse. Nodes that share cores each see themselves as nearly idle, so such a cluster should lower `--rate`. It remains to measure this on separate machines.
+
+## Size and speed
+
+The figures are in [the manual](../docs/backup.md#size-and-speed). The data came from `meterlab bench --meters 4000 --aged 6`, from `--meters 50000 --channels 3 --fleet-history 20m`,
+and from random hundredths below 2 for the quarter hours. A stored copy is a third of the nodes' `points/`, soon after loading, so later compaction may shrink it. The first backup at the default rate took 12 s.
+The restored cluster's daily counts, least, greatest, first and last values were those of the original.
+
+Two fifths of an unchanged backup's CPU is the fingerprint. A restore costs what ordinary writes do, since it decodes blocks and writes points. That is what rebuilds the directory and fits any size of cluster.
+
+## Checks
+
+Four bugs were planted. Keeping a band that has lost points, and pruning too much, failed the tests at once. Comparing counts alone, and reusing objects from before the base, passed; each now has a test.
+The first test of sizes used values with a period of 251, which compression across blocks all but removed, so it measured only the indexes.
+
+## Not done
+
+- Skipping the read. Keepers could keep a fingerprint for each file. It matters once a fleet holds several years.
+- A restore begins in one range, and spreads only as that splits. Splitting at the backup's bounds first would help a large fleet.
+- A restored cluster does not carry a partial backup's marks, and does not mark its answers while a restore is unfinished.
