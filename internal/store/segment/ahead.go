@@ -53,7 +53,7 @@ func (w *wishes) send() {
 func (w *wishes) enough() bool { return w.bytes > w.file.Ahead }
 
 // grow doubles the reach of a read that has used up its last.
-func (m *Mapping) grow() { m.Ahead = min(2*m.Ahead, maxAhead) }
+func (m *Mapping) grow() { m.Ahead = min(max(2*m.Ahead, maxGap), maxAhead) }
 
 // WantTables and then WantPages, each followed by a Fetch, spare the first Next its waits. So all files of a scan wait together.
 func (c *Cursor) WantTables() {
