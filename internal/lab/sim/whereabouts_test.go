@@ -78,13 +78,13 @@ func (w *world) stalledWrite(points []point, at stage) (resume func()) {
 }
 
 // vouches asks every machine, as a client would that guessed each of the feeders, and reports whether any could say.
-func (w *world) vouches(meter string, feeders ...string) (any bool) {
+func (w *world) vouches(meter string, feeders ...string) (some bool) {
 	for _, feeder := range feeders {
 		for _, m := range w.running() {
-			any = w.grantOn(m, feeder, meter)() || any
+			some = w.grantOn(m, feeder, meter)() || some
 		}
 	}
-	return any
+	return some
 }
 
 func (w *world) grantOn(m *machine, feeder, meter string) (open func() bool) {
