@@ -8,6 +8,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | **Aims** | [The job and the target](job-and-target.md) | What is measured, and on what data? |
 | | [The baseline](baseline.md) | Where did the first complete version stand? |
 | **Finding keys** | [Key order and the directory](key-order-and-directory.md) | How is a meter found by its number? |
+| | [Short series](short-series.md) | What does a feeder's last five minutes cost the client? |
 | | [Skipping the directory](skipping-the-directory.md) | When may a meter's own range say where else it has been? |
 | | [The tree](tree.md) | Links, summaries and status without a master |
 | | [The top of the tree](top-of-the-tree.md) | Plain tree, copied top or skip graph? |

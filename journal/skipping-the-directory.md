@@ -6,7 +6,7 @@ complete. A scan of one meter returns the list, so a client with a guess needs n
 ## The problem
 
 Directory scans were 41% of all scans, each with a read check of its own. In an outage 70% of queries are by meter. A client that
-[follows](following.md) a feeder has those points already, and would still make one call for each query.
+[follows](../docs/architecture.md#following) a feeder has those points already, and would still make one call for each query.
 
 ## The options
 
@@ -68,7 +68,12 @@ as a switch, every range must ask for notices before any vouches. That is not bu
 
 ## Registering new meters
 
-`experiments/registering` gives first readings to meters in batches of 1,000.
+`experiments/registering` gives first readings to meters in batches of 1,000. These are single runs of five nodes on three cores of a very busy machine, each after its own baseline.
+
+| server CPU, s | without | with |
+|---|---|---|
+| 4 million meters, each looked up | 74 | 318 |
+| 3 million, with the filter | 32, 41 | 40, 48 |
 
 We had guessed that a look-up costs a few microseconds. It costs about 35: a seek in every file and head, and a second round of calls and read checks.
 So the directory's leader keeps a 32-bit print of each meter, and its reply to step 1 names the entries that may not be first. Only those are looked up.
@@ -80,13 +85,27 @@ under a mark of loss, every entry is looked up.
 Most of a burst's queries are a client's first of that meter. When three of its last 1,024 misses were on one feeder, it learns all meters of that feeder's next
 answer. A guess is a hash and a number, with no pointer, so a client keeps up to two million.
 
+## What it gains
+
+Ten one-thread nodes with TLS and 500,000 meters, two clients that do not follow, no writes (commit cf8b35b). One run each, on three cores of a busy machine.
+
+| for each query | `outage`: off | on | `daily`: off | on |
+|---|---|---|---|---|
+| Scans | 1.71 | 1.03 | 1.76 | 1.07 |
+| Packets | 12.2 | 8.9 | 17.0 | 13.1 |
+| Server CPU, ms | 1.12 | 1.10 | 2.37 | 2.18 |
+
+Seats were still moving in the first column. `daily` flatters it, as the benchmark gives history to few meters, so nearly every query has a guess.
+At these rates a node's CPU is mostly wake-ups, which two scans shared.
+
 ## What was wrong
 
 - A client that may only write cannot scan, so step 2 is a method of its own.
 - A proof took a fixed number of meters. In the simulator one that ran out of time was tried again unchanged, for ever. Its size now adapts.
 - A new cluster's first proof chased the load, and was still running in the simulator's overloads. Records are now whole from the founding.
 - The simulator's clients seldom guess wrongly, so it also asks keepers directly, under any feeder, and checks each word against the ledger. Fifteen bugs are planted. Random seeds
-  catch five of them, and the rest have stories.
+  catch five of them, and the rest have stories. With it on, at commit eef99ae, 600 new seeds and 200 with deletes were clean.
+- A fault run with it on (eef99ae, seed 1601, seven nodes on three crowded cores) had no wrong answer in 173,686 reads. Four queries by feeder were refused as busy during a partition, which broke `no-service`.
 
 ## Still open
 
