@@ -141,6 +141,20 @@ func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
 			f = s.miss(now, w.Feeder, w.From, false)
 		}
 	}
+	return s.join(now, w, f)
+}
+
+// Rejoin is Join for a query that has been turned away before, and so adds no heat.
+func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.Meter != "" {
+		return s.join(now, w, s.meters[w.Meter])
+	}
+	return s.join(now, w, s.feeders[w.Feeder])
+}
+
+func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
 	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
 		return false
 	}

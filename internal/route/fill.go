@@ -9,7 +9,7 @@ import (
 )
 
 // maxFills is how many copies are fetched at once.
-const maxFills = 8
+const maxFills = 24
 
 // fill fetches a new copy by an ordinary scan.
 type fill struct {

@@ -14,8 +14,8 @@ type followed struct {
 	since  time.Duration
 	feeder string
 	reader *follow.Reader
-	// plain means that no copy will answer.
-	plain bool
+	// plain means that no copy will answer, and joined that it has had its last chance of one.
+	plain, joined bool
 }
 
 // newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
@@ -45,6 +45,7 @@ func (f *followed) step(q *Query) bool {
 	}
 	if f.since == 0 {
 		f.since, f.plain = max(q.now, 1), !q.router.shelf.Join(q.now, &f.waiter)
+		f.joined = !f.plain
 	}
 	c, decided := f.waiter.Outcome()
 	if c != nil {
@@ -55,6 +56,20 @@ func (f *followed) step(q *Query) bool {
 		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
 	}
 	return !f.plain
+}
+
+// rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.
+// A line of thousands then drains at the cost of a copy's answers.
+func (f *followed) rejoin(q *Query) bool {
+	if f == nil || f.joined || q.now == f.since {
+		return false
+	}
+	if f.joined = true; !q.router.shelf.Rejoin(q.now, &f.waiter) {
+		return false
+	}
+	q.leave()
+	f.plain, f.since, q.entrance.gate, q.passed = false, q.now, nil, true
+	return f.step(q)
 }
 
 func (f *followed) active() bool { return f != nil && f.since > 0 && !f.plain }

@@ -131,10 +131,14 @@ func (q *Query) Step(now time.Duration) {
 	if q.begin(now); q.followed.step(q) {
 		return
 	}
+	inLine := !q.admitted
 	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience); !admitted {
 		if refused {
 			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
 		}
+		return
+	}
+	if inLine && q.followed.rejoin(q) {
 		return
 	}
 	if q.census != nil {
@@ -158,8 +162,11 @@ func (q *Query) Step(now time.Duration) {
 
 // Next moves to the next run of points, if one has arrived.
 func (q *Query) Next() bool {
+	if !q.done && q.followed.active() {
+		return q.followed.next(q)
+	}
 	if q.done || !q.admitted {
-		return !q.done && q.followed.active() && q.followed.next(q)
+		return false
 	}
 	state := q.read()
 	if state == ready {
