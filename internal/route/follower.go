@@ -25,7 +25,7 @@ const (
 	maxWaveGap = 45 * time.Millisecond
 	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
 	maxGathered = 16
-	// A part that has been in two slow calls may be their cause, and is asked for alone.
+	// A part that has been in two slow calls may be their cause, and shares a call with no other range.
 	aloneAfter = 2
 )
 
@@ -176,14 +176,14 @@ func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *f
 	alone := len(p.Tried) >= aloneAfter
 	var shared *followCall
 	for _, call := range f.calls[first:] {
-		if len(call.needs) == protocol.MaxFollowAsks || !slices.Contains(keepers, call.addr) {
+		if len(call.needs) == protocol.MaxFollowAsks || call.alone != alone || !slices.Contains(keepers, call.addr) {
 			continue
 		}
 		// A range's parts go together, and then share their read check.
 		if slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
 			return call
 		}
-		if shared == nil && !alone && !call.alone {
+		if shared == nil && !alone {
 			shared = call
 		}
 	}

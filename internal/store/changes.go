@@ -105,11 +105,17 @@ type Version struct {
 // Version returns that of the store when the scan began.
 func (sc *Scan) Version() Version { return Version{sc.through, sc.view.lastDeletion} }
 
+// Allowance bounds the work of some calls to Changes, which use it up. Both are in bytes.
+type Allowance struct{ Read, Reply int }
+
+// replyPointBytes is about the most that a point needs, so that a reply too large is given up before it is made.
+const replyPointBytes = 16
+
 var changeBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
 
 // Changes returns the last value of each selected key that was written after since, or nil if there is none.
 // It fails with ErrNotCovered, ErrHole or ErrTooFarBehind. Any goroutine may call it.
-func (s *Store) Changes(sel keys.Selection, since Version, maxPoints int) (points batch.Batch, through uint64, err error) {
+func (s *Store) Changes(sel keys.Selection, since Version, left *Allowance) (points batch.Batch, through uint64, err error) {
 	// In this order, an index past a split never goes with the span from before it.
 	through = s.through.Load()
 	v := s.view.Load()
@@ -130,21 +136,28 @@ func (s *Store) Changes(sel keys.Selection, since Version, maxPoints int) (point
 	defer changeBuilders.Put(selected)
 	selected.Reset()
 	for _, c := range list {
-		if !addSelected(selected, c.batch, &sel, maxPoints) {
+		if !addSelected(selected, c.batch, &sel, left) {
 			return nil, 0, ErrTooFarBehind
 		}
 	}
 	if selected.Sort(); selected.Len() > 0 {
 		points, _ = selected.Encode(nil, 0, selected.Len(), math.MaxInt)
 	}
+	if left.Reply -= len(points); left.Reply < 0 {
+		return nil, 0, ErrTooFarBehind
+	}
 	return points, through, nil
 }
 
 // addSelected reports whether the selected points of b fitted.
-func addSelected(out *batch.Builder, b batch.Batch, sel *keys.Selection, maxPoints int) bool {
+func addSelected(out *batch.Builder, b batch.Batch, sel *keys.Selection, left *Allowance) bool {
+	if left.Read -= changeOverhead; left.Read < 0 {
+		return false
+	}
 	if first, last := b.Bounds(); last.Less(sel.Span.Start) || !first.Less(sel.Span.End) {
 		return true
 	}
+	left.Read -= len(b)
 	for r := b.Reader(); r.Next(); {
 		times, values := r.Points()
 		if times[len(times)-1] < sel.From {
@@ -156,7 +169,7 @@ func addSelected(out *batch.Builder, b batch.Batch, sel *keys.Selection, maxPoin
 				out.Add(r.Series(), t, values[i])
 			}
 		}
-		if out.Len() > min(maxPoints, batch.MaxPoints) {
+		if out.Len() > min(left.Reply/replyPointBytes, batch.MaxPoints) {
 			return false
 		}
 	}

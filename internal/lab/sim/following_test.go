@@ -183,6 +183,29 @@ func TestABurstSharesItsCalls(t *testing.T) {
 	})
 }
 
+func TestALineOfQueriesByMeterDrainsThroughCopies(t *testing.T) {
+	script(t, func(w *world) {
+		const queries = 2000
+		writer, v := w.clients[0], w.newWatcher(route.Following{Bytes: 16 << 20})
+		// These meters have never moved.
+		points := w.spread()
+		for i := range points {
+			points[i].Meter = strconv.Itoa(7000 + i)
+		}
+		w.complain(w.write(writer, points))
+		calls, answered := w.countCalls(), 0
+		for range queries {
+			request := route.Request{Meters: []string{pick(w, points...).Meter}, From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true}
+			c := &client{w: w, router: v.driver.router}
+			c.query(request, func(err error) { w.complain(err); answered++ })
+		}
+		w.until("all are answered", func() bool { return answered == queries })
+		if copied := v.follower.Stats().Answers; copied == 0 || calls[protocol.MethodFollow] > int(copied)/4 {
+			w.failf("copies answered %d queries by %d calls", copied, calls[protocol.MethodFollow])
+		}
+	})
+}
+
 func TestACallerWhoWaitsForEachAnswerIsNotHeldBack(t *testing.T) {
 	script(t, func(w *world) {
 		timed := func(read func() error) time.Duration {
