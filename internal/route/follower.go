@@ -23,6 +23,8 @@ const (
 	// callGap is the time that a core earns a call in.
 	callGap    = 5 * time.Millisecond
 	maxWaveGap = 45 * time.Millisecond
+	// A client that is behind spaces its waves by gapPerLateness times its timers' lateness, if that is more.
+	gapPerLateness = 6
 	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
 	maxGathered = 16
 	// A part that has been in two slow calls may be their cause, and shares a call with no other range.
@@ -53,6 +55,7 @@ type Follower struct {
 	waveAt, ageAt time.Duration
 	// thronged says until when a node is left to other clients.
 	thronged map[string]time.Duration
+	lateness time.Duration
 	// troubled means that some part must be asked of another keeper.
 	troubled bool
 	needs    []follow.Need
@@ -69,6 +72,8 @@ type followCall struct {
 	needs   []follow.Need
 	request protocol.FollowRequest
 	alone   bool
+	// owedSince is when it was sent, plus the time for which this client has been held up since.
+	owedSince time.Duration
 	// hedged means that its parts have been given to other keepers.
 	hedged bool
 }
@@ -91,6 +96,7 @@ func (f *Follower) Step(now time.Duration) {
 	if f.done {
 		return
 	}
+	f.noteLateness(now)
 	f.now, f.wake = now, math.MaxInt64
 	f.calls = slices.DeleteFunc(f.calls, f.collect)
 	f.calls = slices.DeleteFunc(f.calls, f.outlived)
@@ -104,6 +110,19 @@ func (f *Follower) Step(now time.Duration) {
 	}
 	if now < f.ageAt {
 		f.due(f.ageAt)
+	}
+}
+
+// noteLateness finds out whether this client is short of CPU, by how late its timers are. Replies then lie
+// unread, which is not their keepers' doing, and fewer calls leave more time for the queries.
+func (f *Follower) noteLateness(now time.Duration) {
+	if f.wake <= f.now || now < f.wake {
+		return
+	}
+	late := min(now-f.wake, flow.Silence)
+	f.lateness += (late - f.lateness) / 8
+	for _, call := range f.calls {
+		call.owedSince += late
 	}
 }
 
@@ -144,14 +163,14 @@ func (f *Follower) ask(wave bool) {
 	}
 	clear(f.needs)
 	for _, call := range f.calls[first:] {
-		call.request.Crowded = crowded
+		call.request.Crowded, call.owedSince = crowded, f.now
 		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
 		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
 		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
 	}
 	if f.troubled = false; wave {
 		f.waveAt = f.now
-		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*f.callGap, maxWaveGap)
+		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*f.callGap, min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
 	}
 }
 
@@ -302,14 +321,14 @@ func readEntries(span keys.Span, raw []byte) (entries []string, fault protocol.F
 func (f *Follower) outlived(call *followCall) bool {
 	r := f.router
 	needed := slices.ContainsFunc(call.needs, call.owes)
-	if call.hedged && !needed || f.due(call.started+r.followPatience()) {
+	if call.hedged && !needed || f.due(call.owedSince+r.followPatience()) {
 		r.overtaken(f.now, call.Call)
 		f.hangUp(call)
 		return true
 	}
-	if !call.hedged && f.due(call.started+f.hedgeDelay(call)) {
+	if !call.hedged && f.due(call.owedSince+f.hedgeDelay(call)) {
 		call.env.now = f.now
-		if sentAt, _ := r.progress(call.Call); !needed || f.due(call.started+flow.Silence) || sentAt > 0 && r.afford() {
+		if sentAt, _ := r.progress(call.Call); !needed || f.due(call.owedSince+flow.Silence) || sentAt > 0 && r.afford() {
 			f.passOn(call)
 		}
 	}
