@@ -114,31 +114,3 @@ func earlier(from int64, by time.Duration) int64 {
 
 func (d *demand) earn(bytes int64) { d.debt = max(d.debt-bytes, 0) }
 func (d *demand) affords() bool    { return d.debt < maxDebt }
-
-// crowd tells whether holding back a wave would gather more queries. Callers who wait for each answer
-// before they ask again cannot be more than have lately waited at once, so for them nothing is held back.
-type crowd struct {
-	// joined have come since the last wave, and waiting includes those of earlier ones.
-	joined, waiting int
-	// expected is how many waited when the last wave had its first answer. Until then it is departing.
-	expected  int
-	departing bool
-}
-
-// join reports whether the caller is the first for its wave, or the last expected.
-func (c *crowd) join() bool {
-	c.joined, c.waiting = c.joined+1, c.waiting+1
-	if c.departing {
-		c.expected++
-	}
-	return c.joined == 1 || c.joined == c.expected && !c.departing
-}
-
-func (c *crowd) leave() { c.waiting, c.departing = c.waiting-1, false }
-
-// again asks for a wave on behalf of queries that came too late for a fill.
-func (c *crowd) again() { c.joined = max(c.joined, 1) }
-
-func (c *crowd) complete() bool { return c.joined >= c.expected }
-
-func (c *crowd) depart() { c.expected, c.joined, c.departing = c.waiting, 0, true }

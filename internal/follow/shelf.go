@@ -1,15 +1,9 @@
 package follow
 
 import (
-	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/whereabouts"
 )
 
 const (
@@ -22,46 +16,6 @@ const (
 	// A copy may take 1/copyShare of the budget.
 	copyShare = 4
 )
-
-// Round numbers read checks in the order in which they were sent for.
-type Round uint64
-
-// Waiter is a query that waits for a copy to be checked.
-type Waiter struct {
-	// One of Feeder and Meter is set.
-	Feeder, Meter string
-	From          int64
-	// Wake is called at most once, and must not block.
-	Wake func()
-
-	// after is the last round that was sent for before it came.
-	after Round
-	// span is a meter's keys.
-	span keys.Span
-	// lookUp is its entries in the directory, unless its range is expected to vouch for it. It is checked once they show one feeder.
-	lookUp  *Part
-	feeder  *feeder
-	copy    *Copy
-	decided atomic.Bool
-}
-
-// lacks reports whether the query needs a part, which has had no check since it came.
-func (w *Waiter) lacks(p *Part) bool {
-	return p.Checked <= w.after && (w.Meter == "" || p.Span.Overlaps(w.span))
-}
-
-// Span returns the keys that the copy is to answer for.
-func (w *Waiter) Span() keys.Span { return cmp.Or(w.span, allPoints) }
-
-var allPoints = keys.Space(keys.SpacePoints)
-
-// Outcome returns the copy that may answer, or nil if the query must go the plain way.
-func (w *Waiter) Outcome() (c *Copy, decided bool) {
-	if !w.decided.Load() {
-		return nil, false
-	}
-	return w.copy, true
-}
 
 // feeder is one that has a copy, or is getting one.
 type feeder struct {
@@ -91,7 +45,7 @@ type Fill struct {
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Note, Served and Stats. The rest is for the one that makes the calls.
+// Rejoin, Note, Served and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -129,51 +83,6 @@ func (s *Shelf) Stats() Stats {
 	defer s.mu.Unlock()
 	s.stats.Feeders = len(s.all)
 	return s.stats
-}
-
-// Join reports whether a query that has just begun is to wait for a copy.
-func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.meters[w.Meter]
-	if w.Meter == "" {
-		if f = s.feeders[w.Feeder]; !f.serves(w.From) && !f.awaits(w.From) {
-			f = s.miss(now, w.Feeder, w.From, false)
-		}
-	}
-	return s.join(now, w, f)
-}
-
-// Rejoin is Join for a query that has been turned away before, and so adds no heat.
-func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if w.Meter != "" {
-		return s.join(now, w, s.meters[w.Meter])
-	}
-	return s.join(now, w, s.feeders[w.Feeder])
-}
-
-func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
-	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
-		return false
-	}
-	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
-	if w.Meter != "" {
-		if w.span, w.feeder = keys.Meter(f.name, w.Meter), f; !f.vouched {
-			w.lookUp = &Part{Span: keys.Directory(w.Meter)}
-		}
-		f.worth.add(now, meterWorth)
-	} else {
-		f.worth.add(now, feederWorth)
-	}
-	if !f.awaited {
-		f.awaited, s.awaited = true, append(s.awaited, f)
-	}
-	if s.crowd.join() {
-		s.wake()
-	}
-	return true
 }
 
 func (f *feeder) serves(from int64) bool { return f != nil && f.copy != nil && f.copy.From <= from }
@@ -285,7 +194,9 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 	s.stats.Bytes -= fill.bytes
 	s.demand.earn(usualFillBytes - 2*fetched)
 	if c == nil {
-		s.demand.shun(now+restFor, f.name)
+		if s.demand.shun(now+restFor, f.name); f.copy != nil {
+			f.copy.filledBytes = f.copy.bytes // or its size would order another at once
+		}
 	} else {
 		for _, p := range c.Parts {
 			p.Checked = fill.round
@@ -336,181 +247,12 @@ func (s *Shelf) count(f *feeder) {
 	s.stats.Bytes += f.bytes
 }
 
-// settle decides for the waiters that have had their check, or that no copy will serve.
-func (s *Shelf) settle(f *feeder) {
-	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
-		switch {
-		case w.decided.Load():
-		case f.serves(w.From) && !slices.ContainsFunc(f.copy.Parts, w.lacks):
-			if w.Meter == "" || w.lookUp != nil && w.lookUp.Checked > 0 || f.copy.hasAllOf(w.Meter, w.span) {
-				s.decide(w, f.copy)
-			} else if w.lookUp == nil {
-				s.decide(w, nil)
-			}
-		case !f.serves(w.From) && !f.awaits(w.From):
-			s.decide(w, nil)
-		}
-		return w.decided.Load()
-	})
-	if f.copy == nil && f.fill == nil {
-		delete(s.feeders, f.name)
-		s.all = slices.DeleteFunc(s.all, func(other *feeder) bool { return other == f })
-	}
-}
-
-func (s *Shelf) decide(w *Waiter, c *Copy) {
-	w.copy = c
-	w.decided.Store(true)
-	s.crowd.leave()
-	w.Wake()
-}
-
 // holder returns nil if c is no longer kept.
 func (s *Shelf) holder(c *Copy) *feeder {
 	if f := s.feeders[c.Feeder]; f != nil && f.copy == c {
 		return f
 	}
 	return nil
-}
-
-// Need is a part of a copy that some queries wait for or, with no Copy, one query's entries in the directory.
-type Need struct {
-	Copy *Copy
-	Part *Part
-	// Record is the part's when it was asked for.
-	Record *whereabouts.Record
-	waiter *Waiter
-}
-
-// NextRound appends the parts that need a call which is not yet out. Calls sent afterwards belong to the round.
-// Unless it is a wave, it leaves out those that have had no trouble.
-func (s *Shelf) NextRound(needs []Need, wave bool) ([]Need, Round) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.awaited = slices.DeleteFunc(s.awaited, func(f *feeder) bool {
-		if f.copy != nil {
-			for _, p := range f.copy.Parts {
-				unasked := func(w *Waiter) bool { return f.serves(w.From) && w.lacks(p) && p.Asked <= w.after }
-				if (wave || len(p.Tried) > 0) && slices.ContainsFunc(f.waiters, unasked) {
-					needs = append(needs, Need{Copy: f.copy, Part: p, Record: p.Record})
-				}
-			}
-		}
-		for _, w := range f.waiters {
-			if p := w.lookUp; p != nil && p.Checked == 0 && p.Asked == 0 && (wave || len(p.Tried) > 0) {
-				needs = append(needs, Need{Part: p, waiter: w})
-			}
-		}
-		f.awaited = len(f.waiters) > 0
-		return !f.awaited
-	})
-	if s.round++; wave {
-		s.crowd.depart()
-	}
-	return needs, s.round
-}
-
-// Crowd reports whether any query waits for the next wave, and whether all that are expected do.
-func (s *Shelf) Crowd() (some, all bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.crowd.joined > 0, s.crowd.complete()
-}
-
-// Recall asks for another wave, for queries that the last one could not ask for.
-func (s *Shelf) Recall() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.crowd.again()
-}
-
-// Checked brings a part up to date by a round's result, whose batch is valid.
-func (s *Shelf) Checked(now time.Duration, need Need, round Round, result *protocol.FollowResult) {
-	c, p := need.Copy, need.Part
-	var meters []string
-	// Replies may pass each other, and an older one would undo a correction.
-	if result.Index > p.At.Index && len(result.Points) > 0 {
-		meters = c.apply(result.Points)
-	}
-	if result.Index >= p.At.Index {
-		if p.At.Index, p.Record = result.Index, nil; result.Vouches {
-			p.Record = cmp.Or(result.Record, need.Record)
-		}
-	}
-	p.Checked = max(p.Checked, round)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.holder(c)
-	if f == nil {
-		return
-	}
-	for _, meter := range meters {
-		s.meters[meter] = f
-	}
-	if result.Record != nil {
-		s.unlist(f, result.Record)
-	}
-	f.vouched = p.Record != nil && !p.Record.Proven.Empty()
-	s.settle(f)
-	if s.count(f); f.fill == nil && (now >= f.renewAt || c.bytes > 2*c.filledBytes) && f.asked != noAsk && s.demand.affords() {
-		s.order(f, f.asked)
-	}
-	s.trim(now)
-}
-
-// LookedUp ends a look-up that found the given entries, or none if it failed.
-func (s *Shelf) LookedUp(need Need, round Round, entries []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	w, p := need.waiter, need.Part
-	if p.Span = (keys.Span{}); w.decided.Load() {
-		return
-	}
-	if len(entries) == 1 && entries[0] == string(keys.AppendDirectoryEntry(nil, w.span.Start.Series)) {
-		p.Checked = round
-	} else if s.decide(w, nil); len(entries) > 1 {
-		delete(s.meters, w.Meter)
-	}
-	s.settle(w.feeder)
-}
-
-// unlist spares the meters that have moved a wait for a copy that cannot answer them.
-func (s *Shelf) unlist(f *feeder, record *whereabouts.Record) {
-	for _, row := range record.Rows {
-		if series, err := keys.ParseSeries(row); err == nil && s.meters[series.Meter] == f {
-			delete(s.meters, series.Meter)
-		}
-	}
-}
-
-// Stale drops a copy that its keeper cannot bring up to date. Its waiters get a new one.
-func (s *Shelf) Stale(c *Copy) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.holder(c)
-	if f == nil {
-		return
-	}
-	if s.replace(f, nil); f.fill == nil && len(f.waiters) > 0 && s.demand.affords() {
-		from := f.asked
-		for _, w := range f.waiters {
-			from = min(from, w.From)
-		}
-		s.order(f, from)
-	}
-	s.settle(f)
-}
-
-// Rest sends a copy's queries the plain way for a while, since that can search, retry and explain.
-func (s *Shelf) Rest(now time.Duration, c *Copy) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f := s.holder(c); f != nil {
-		for _, w := range f.waiters {
-			s.decide(w, nil)
-		}
-		f.waiters, f.restUntil = nil, now+restFor
-	}
 }
 
 // Age drops the copies that are no longer asked for, and reports whether any is left.

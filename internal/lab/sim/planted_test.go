@@ -101,7 +101,7 @@ var plantedBugs = []plantedBug{
 		new: "if BUG || !xs.inUse.Load() {",
 	},
 	{
-		name: "answer from a copy by a check that was sent before the query began", file: "follow/shelf.go", old: "p.Checked <= w.after &&",
+		name: "answer from a copy by a check that was sent before the query began", file: "follow/waiter.go", old: "p.Checked <= w.after &&",
 		new: "(p.Checked < w.after || !BUG && p.Checked == w.after) &&", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
 	},
 	{
@@ -133,7 +133,7 @@ var plantedBugs = []plantedBug{
 		name: "answer from one feeder's copy for a meter that has moved", file: "follow/copy.go", old: "known && len(others) == 0", new: "known && (BUG || len(others) == 0)",
 	},
 	{
-		name: "answer for a meter from a copy whatever the directory says", file: "follow/shelf.go", old: "if len(entries) == 1 &&", new: "if BUG || len(entries) == 1 &&",
+		name: "answer for a meter from a copy whatever the directory says", file: "follow/round.go", old: "if len(entries) == 1 &&", new: "if BUG || len(entries) == 1 &&",
 	},
 	{
 		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
