@@ -72,6 +72,10 @@ These fault runs had `--erase` and seven nodes, on three cores of a machine with
 |---|---|---|---|---|---|
 | 1 | 3 | 6 kinds | 12,917; 35,900 | 330 | passed |
 | 2 | 7 | 12 kinds, at eb32787 | 50,783; 115,858 | 748 | **8 `no-service`**. Seven were first writes that waited for a stopped range of the meter's other feeder, which only `--skip-directory` now needs. One was a query refused as busy. |
+| 3 | 3 | 6 kinds, at cad3d03 | 25,759; 60,120 | 388 | passed |
+
+A longer sweep found a file that was never purged (seed 31101284, at 3ac8fe5). The disk had been full just when its rewrite was to go in the manifest, and on an idle node
+nothing tried that again. `purge` reported it truly. A failed save now wakes the flusher.
 
 ## What it costs
 

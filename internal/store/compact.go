@@ -40,8 +40,7 @@ func (e *Engine) Compact() (bool, error) {
 	if err != nil && !errors.Is(err, ErrHole) && !errors.Is(err, errFault) {
 		return false, err
 	}
-	_, err = e.save()
-	return true, err
+	return true, e.saveOrLeaveToFlush()
 }
 
 // nextCompaction gives the stores their turns in order of id.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -122,4 +123,41 @@ func TestAFileThatIsTakenBackBringsNoDeletedPointBack(t *testing.T) {
 	settle(t, r.engine)
 	r.disk.SetHook(nil)
 	r.expectWhole()
+}
+
+func TestDeletedBytesGoThoughTheManifestFoundNoRoomAfterTheirRewrite(t *testing.T) {
+	r := newRig(t, Options{})
+	gone := seriesKey(1, 1, "kw")
+	r.write(at(seriesKey(1, 0, "kw"), epoch, 1), at(gone, epoch, 2), at(seriesKey(1, 2, "kw"), epoch, 3))
+	r.store.Checkpoint(r.index)
+	settle(t, r.engine)
+	r.delete(wholeMeter("1"))
+	// As in a node, flushes happen only when they are asked for.
+	flushIfWoken := func() {
+		for len(r.engine.Wake()) > 0 {
+			<-r.engine.Wake()
+			for more := true; more; {
+				var err error
+				more, err = r.engine.Flush()
+				must(r, err)
+			}
+		}
+	}
+	flushIfWoken()
+	r.disk.SetHook(func(op vfs.Op, name string) error {
+		if op.Mutates() && strings.Contains(name, "manifest") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	var err error
+	for more := true; more && err == nil; {
+		more, err = r.engine.Compact()
+	}
+	if r.disk.SetHook(nil); !vfs.Shortage(err) {
+		t.Fatalf("the rewrite ended with %v", err)
+	}
+	if flushIfWoken(); r.engine.HasRemnants() {
+		t.Error("the old file is still there")
+	}
 }

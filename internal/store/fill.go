@@ -117,10 +117,7 @@ func (f *Filler) commit() error {
 		return err
 	}
 	f.buffer, f.pending.Start = e.newHead(), f.pending.End
-	if _, err = e.save(); err != nil {
-		e.signal()
-	}
-	return err
+	return e.saveOrLeaveToFlush()
 }
 
 func (f *Filler) install(filled Hole, files []*file) error {

@@ -33,6 +33,15 @@ func (e *Engine) save() (bool, error) {
 	return swept || len(saves) > 0, errors.Join(e.check(err), e.check(sweepErr))
 }
 
+// saveOrLeaveToFlush is for the steps that are not repeated after a shortage. Until the manifest is saved, the files that they replaced stay.
+func (e *Engine) saveOrLeaveToFlush() error {
+	_, err := e.save()
+	if err != nil {
+		e.signal()
+	}
+	return err
+}
+
 // takeSavable takes the dirty stores, but for those that wait for a flush to
 // complete a split, skip or deletion, and those tied to them.
 func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) {
