@@ -53,6 +53,11 @@ What shows it is a full machine beside idle keepers. Round trips still catch a s
 - Four ranges at once chose the idlest machine. They now choose by chance among those with room.
 - Raft's bound on uncommitted entries declined the split that would have relieved the range. The bound is now ours, and on points alone.
 
+The worst mistake came out only on starved processes. A busy loop and refusals were first folded into a machine's load, which every range's balancing
+follows. That signal comes and goes within seconds, so 190 small ranges made 158 changes of leader and 190 moves in 25 s, and writes failed with no fault on.
+The model repeats it: 146 changes of leader in 30 s, and now none. Pressure is now a figure of its own, for ranges that take a fifth of a machine or more.
+That costs the overloaded range a second: 366 saved a second and spread in 6.3 s, against 400 and 5.2 (six seeds). The table above is from before.
+
 ## What is left
 
 - This has about 600 more lines than what it replaced, and three fewer named constants. Reading the log off the loop is a third of the growth.

@@ -98,8 +98,11 @@ type promise struct {
 	of    cluster.RangeID
 	node  string
 	delta amounts
-	copy  bool
-	until time.Duration
+	// fullness is a share of the machine, for a move that relieves a range on a full one.
+	relieves cluster.RangeID
+	fullness float64
+	copy     bool
+	until    time.Duration
 }
 
 // holdings returns what a machine has, with what this leader has promised it.
@@ -144,16 +147,12 @@ func soften(level float64) float64 {
 
 // workPrice returns the cores that a range's machines really use for each one that they count.
 func (r *Range) workPrice() float64 {
-	// Most of what an idle machine uses is not for its ranges.
-	used, counted, most := 0.0, 1e-9, 2.0
+	used, counted := 0.0, 1e-9
 	for i := range r.Members {
 		m := &r.Members[i].Machine
 		used, counted = used+m.Load*float64(m.Cores), counted+m.Work
-		if m.Load > busyLoad {
-			most = math.Inf(1)
-		}
 	}
-	return min(max(used/counted, 0.125), most)
+	return min(max(used/counted, 0.125), 2)
 }
 
 func (r *Range) readWork() float64 {

@@ -49,7 +49,7 @@ func (b *Balancer) fanOut(r *Range) bool {
 	serving, load := r.count(whole), 0.0
 	for i := range r.Members {
 		if r.Members[i].Whole {
-			load += r.Members[i].Machine.Load / float64(serving)
+			load += fullness(&r.Members[i].Machine) / float64(serving)
 		}
 	}
 	share := b.machineShare(r, max(serving, 1))

@@ -47,7 +47,7 @@ type Pressure struct {
 }
 
 // Update takes the time that the loop has been busy so far and the calls refused, and
-// returns a least load for the machine. It ignores what does not last two samples.
+// returns the pressure, from 0 to 1. It ignores what does not last two samples.
 func (p *Pressure) Update(now, looped time.Duration, refused int64) float64 {
 	busy := float64(looped-p.looped) / float64(max(now-p.at, 1))
 	sample := min(busy, max(2*busy-busyLoad, 0), 1) // a loop with time to spare is no limit

@@ -33,7 +33,8 @@ type machine struct {
 	// downAt is when it stopped answering, or zero.
 	downAt time.Duration
 	// strain is the cores that it uses for work that no seat counts.
-	strain float64
+	strain   float64
+	pressure float64
 
 	ranges []*modelRange
 	filter LoadFilter
@@ -158,7 +159,7 @@ func (m *machine) findPartners() {
 
 // work has a machine copy, use its cores and report.
 func (w *model) work(m *machine) {
-	report := cluster.Machine{Node: m.node, Capacity: m.disk, Cores: 1, Seats: len(m.ranges), Leaving: m.leaving}
+	report := cluster.Machine{Node: m.node, Capacity: m.disk, Cores: 1, Seats: len(m.ranges), Leaving: m.leaving, Pressure: m.pressure}
 	var copying []*seat
 	for _, r := range m.ranges {
 		for _, s := range r.seats {

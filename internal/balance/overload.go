@@ -1,16 +1,34 @@
 package balance
 
+import "meterline/internal/cluster"
+
 // A range whose writes fill its machines cannot wait for the lottery in spread.go, and has no need
 // to: few ranges can each be leastShare of one machine, so they make no herd. One that would fill
 // any machine splits first, since its next keeper could never catch up. Wide scans are fanOut's.
 
+// Only these rules go by a machine's Pressure. On starved machines it comes and goes within seconds,
+// and every small range would follow it to and fro.
+
 // fullLoad is the load of a machine that is turning work away, or is about to.
 const fullLoad = 1 - idleGap/2
+
+func fullness(m *cluster.Machine) float64 { return max(m.Load, m.Pressure) }
+
+// expectedFullness allows for the moves that this leader has begun.
+func (b *Balancer) expectedFullness(m *cluster.Machine) float64 {
+	expected := fullness(m)
+	for i := range b.promised {
+		if b.promised[i].node == m.Node.Name {
+			expected += b.promised[i].fullness
+		}
+	}
+	return expected
+}
 
 // shareOf returns how much of a seat's machine goes to the range.
 func (r *Range) shareOf(present *layout, i int) float64 {
 	m := present[i].machine
-	return m.Load * min(r.burden(present, i)[coresBusy]/r.workPrice()/max(m.Work, 1e-9), 1)
+	return fullness(m) * min(r.burden(present, i)[coresBusy]/r.workPrice()/max(m.Work, 1e-9), 1)
 }
 
 // keeperShare returns how much of a machine a keeper needs. A keeper that gives it more is slow.
@@ -35,13 +53,13 @@ func (b *Balancer) unload(r *Range) bool {
 	present, share := r.layout(), r.keeperShare()
 	for i, p := range present {
 		// A machine that is taking on a copy is full only for that long.
-		from, load := p.machine, min(p.machine.Load, b.load(p.machine))
+		from, load := p.machine, min(fullness(p.machine), b.expectedFullness(p.machine))
 		if !p.keeper || load < fullLoad || from.Copying > 0 || r.shareOf(&present, i) < leastShare {
 			continue
 		}
 		for j, heir := range present {
-			if p.leader && heir.keeper && b.load(heir.machine) < load/2 && !unwanted(heir.machine) {
-				best.consider(j, present.withLeader(j), b.load(heir.machine)-2)
+			if p.leader && heir.keeper && b.expectedFullness(heir.machine) < load/2 && !unwanted(heir.machine) {
+				best.consider(j, present.withLeader(j), b.expectedFullness(heir.machine)-2)
 			}
 		}
 		if r.copyTime() > longCopy {
@@ -49,7 +67,7 @@ func (b *Balancer) unload(r *Range) bool {
 		}
 		targets, _ := b.targets(r, i)
 		for _, to := range targets {
-			if b.load(to)+share >= fullLoad || b.doubtful(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
+			if b.expectedFullness(to)+share >= fullLoad || b.doubtful(r, to) || b.busyCopying(to) || b.permit(from, to) == onHold {
 				continue
 			}
 			if c := b.handOver(r, i, to, 0); c.found && c.goal.exposure().total() <= present.exposure().total() {
@@ -57,5 +75,29 @@ func (b *Balancer) unload(r *Range) bool {
 			}
 		}
 	}
-	return b.begin(r, &best, "overload")
+	if !b.begin(r, &best, "overload") {
+		return false
+	}
+	for i, p := range present {
+		note := func(m *cluster.Machine, change float64) {
+			b.promised = append(b.promised, promise{node: m.Node.Name, fullness: change, relieves: r.Descriptor.ID, until: b.now + reportLag + r.copyTime()})
+		}
+		next := best.goal[i]
+		if stays := p.keeper && next.keeper && p.machine == next.machine; p.keeper && !stays {
+			note(p.machine, -share)
+		} else if next.keeper && !stays {
+			note(next.machine, share)
+		}
+	}
+	return true
+}
+
+// relief favours dropping the keeper that unload meant to, which Load may not show yet.
+func (b *Balancer) relief(r *Range, i int) float64 {
+	for _, p := range b.promised {
+		if p.relieves == r.Descriptor.ID && p.node == r.Members[i].Node.Name && p.fullness < 0 {
+			return exposureCost / 2
+		}
+	}
+	return 0
 }

@@ -247,7 +247,7 @@ func (b *Balancer) trimKeepers(r *Range) bool {
 	for i := range r.Members {
 		if r.Members[i].Whole {
 			goal := b.surviving(r).withKeeper(i, false)
-			best.consider(i, goal, b.placementCost(r, &goal))
+			best.consider(i, goal, b.placementCost(r, &goal)-b.relief(r, i))
 		}
 	}
 	b.promised = append(b.promised, copies...)

@@ -110,6 +110,9 @@ func (b *Balancer) splitAt(r *Range, at keys.Key, why string) bool {
 
 // hot reports whether a range is hot, leaving out some of its work.
 func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
+	if r.fillsKeepers() && 2*apart.Seat(true, true) < r.Writes.Seat(true, true)+r.readWork() {
+		return true
+	}
 	present := r.layout()
 	for i, p := range present {
 		work := r.burden(&present, i)[coresBusy] - apart.Seat(p.keeper, p.leader)*r.workPrice()

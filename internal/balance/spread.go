@@ -85,7 +85,7 @@ func (b *Balancer) tryLead(r *Range, to int) bool {
 	if b.now < b.leadsHeldUntil && r.since < b.leadsHeldFrom && b.level(&b.around.Self, coresBusy) <= softLevel {
 		return false
 	}
-	return !unwanted(c.goal[to].machine) && b.gamble(r, &c, 0, 1)
+	return !unwanted(c.goal[to].machine) && c.goal[to].machine.Pressure < busyLoad && b.gamble(r, &c, 0, 1)
 }
 
 // targets returns the machines that could take over seat i's role, and those of them that are strangers.
@@ -121,7 +121,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 	for _, at := range order {
 		to := targets[at]
 		c := b.handOver(r, i, to, 0)
-		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.doubtful(r, to) {
+		if !c.found || c.goal.exposure().total() > present.exposure().total() || b.doubtful(r, to) || to.Pressure >= busyLoad {
 			continue
 		}
 		price, chance := seatPrice, 1.0

@@ -22,6 +22,8 @@ type Machine struct {
 	// Copying counts the keepers that still lack some history.
 	Copying int
 	Ties    Ties
+	// Pressure is how full it is just now. It is quicker than Load, and far less steady.
+	Pressure float64
 }
 
 // Ties says how many ranges a machine shares with each of its partners. It is

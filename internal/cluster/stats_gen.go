@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -35,6 +35,7 @@ func (z *Machine) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Cores)
 	o = msgp.AppendInt(o, z.Copying)
 	o = msgp.AppendString(o, string(z.Ties))
+	o = msgp.AppendFloat64(o, z.Pressure)
 	return
 }
 
@@ -46,8 +47,8 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	bts, err = z.Node.UnmarshalMsg(bts)
@@ -129,13 +130,18 @@ func (z *Machine) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Ties = Ties(zb0002)
 	}
+	z.Pressure, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pressure")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Machine) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties))
+	s = 3 + z.Node.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(string(z.Ties)) + msgp.Float64Size
 	return
 }
 

@@ -154,7 +154,7 @@ func (n *Node) describe() {
 	}
 	m.Capacity, m.Ties = m.Bytes+n.room, cluster.TiesTo(fellows)
 	m.Load = min(n.load.Update(n.now, n.gauges.CPU, m.Work)/float64(m.Cores), 1)
-	m.Load = max(m.Load, n.pressure.Update(n.gaugedAt, n.gauges.Looped, n.gauges.Refused+n.Seats.Counts().WritesRefused))
+	m.Pressure = n.pressure.Update(n.gaugedAt, n.gauges.Looped, n.gauges.Refused+n.Seats.Counts().WritesRefused)
 	n.machine = m
 	n.peers.SetSelf(m, n.gauges.Stalled)
 	n.index.SetMachine(m)
