@@ -77,6 +77,8 @@ These fault runs had `--erase` and seven nodes, on three cores of a machine with
 A longer sweep found a file that was never purged (seed 31101284, at 3ac8fe5). The disk had been full just when its rewrite was to go in the manifest, and on an idle node
 nothing tried that again. `purge` reported it truly. A failed save now wakes the flusher.
 
+Of 500 seeds from 9000, at 14fe65d, seed 9088 found no service with two machines lost, and is **not mended**. Its write had an unanswered attempt at the lost leader and had been evicted from the retry table, so its outcome stayed unknown. No delete turned it back.
+
 ## What it costs
 
 All on three cores of a machine with a load average near 45, with five nodes. An A/B of waits would have shown only that noise, so these are shares of one profile.
