@@ -70,7 +70,18 @@ func (m *machine) runCore() {
 		wait += m.w.upTo(time.Millisecond)
 	}
 	p.used, p.owing = p.used+p.owing, 0
-	m.timer(wait, func() { m.inProcess(p.finishTask) })
+	m.pay(wait)
+}
+
+// pay waits out a task. A long one goes by steps, so that it speeds up when its machine does.
+func (m *machine) pay(wait time.Duration) {
+	const step = 100 * time.Millisecond
+	p, slowdown := m.process, max(m.slowdown, 1)
+	if wait <= step {
+		m.timer(wait, func() { m.inProcess(p.finishTask) })
+		return
+	}
+	m.timer(step, func() { m.pay(time.Duration(float64(wait-step) * max(m.slowdown, 1) / slowdown)) })
 }
 
 func (p *processor) finishTask() {
