@@ -33,6 +33,8 @@ Beating every 2 s and probing on demand would have put the client's first wait i
 of 625, so there was little to gain. Nodes therefore slow down only while nobody calls. A write that wakes a resting range whose leader is gone
 waits 1.22 s at the median and 1.37 at p90, against 1.06 and 1.22 (simulated, 200 seeds).
 
+With 32 threads each on five busy cores, an idle node of five used 5.5 ms of CPU a second against 10.5 in 0.1.0. With one query a second it used 17 against 14. Idle cores, where threads spin, were not measured.
+
 Waking on any log entry never let a cluster rest, since the first range writes one every 5 s. A seat that rests finds a death late, seemed
 to hear more than its leader, and was given the lead. Leaving overdue peers out of that count made it flicker; the leader now waits longer.
 
