@@ -34,6 +34,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
 | | [One flow control](flow-control.md), [sessions](sessions.md) | Where does the excess wait, and in what order? |
 | | [HTTP under load](http-under-load.md) | What does a refusal cost, and can one user shut out the rest? |
+| | [Following](following.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
 | **Checks** | [Fault checks](fault-checks.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md) | What the checks found, and whether they can fail |
