@@ -60,7 +60,22 @@ We estimate that the first seconds cost 1.5 s of CPU more, in fills and in plain
 
 ## On one machine
 
-BENCH
+Five nodes and one driver of one thread each, with TLS, on a 32-core AMD EPYC machine that other work kept overloaded. The counts repeat, and the waits are rough.
+`meterlab bench --meters 160000 --stricken 50 --mix outage --rate 100 --check-share 0.1`, for 6 to 8 s from the start of the burst. Rates leave out its first second, and waits do not. Parts were turned off by a patch.
+
+| for the driver, a second | runs | scans; calls for copies | its packets; all packets | MB received | its CPU; the nodes', ms | meter: p50, p99, ms | on time |
+|---|---|---|---|---|---|---|---|
+| `outage`, not following | 2 | 1,750; 0 | 4,360; 11,400 | 55 | 521 to 554; 1,450 to 1,610 | 2 to 4, 20 to 33 | 100% |
+| Feeders only, on three cores | 1 | 1,465; 203 | 3,620; 10,300 | 17 | 496; 1,190 | 4, 228 | 94% |
+| Feeders and meters with no waves, on three cores | 1 | 104; 1,147 | 3,220; 9,260 | 14 | 464; 1,090 | 5, 252 | 93% |
+| **Following** | 3 | 111; 201 | 1,200; 4,240 | 14 | 350 to 382; 850 to 1,080 | 10 to 12, 67 to 103 | 98.9 to 99.97% |
+| `daily` at 100, not following | 2 | 186; 0 | 690; 1,860 | 10 | 120; 435 | 2, 14 | 100% |
+| `daily` at 100, following | 2 | 96; 75 | 630; 1,780 | 9 | 118; 430 | 2, 9 | 100% |
+
+**Where packets are cheap and the client has CPU to spare, following makes a burst's waits longer:** waves add 8 ms, and the first second's fills make the tail. It saves a third of the client's CPU, and 72% of its packets.
+With 24 fills at once, 96 to 98.5% were on time, and on three cores 91%. With four, 98 to 99.7% were. So a client now makes four unless it is already behind; that rule has not run on 100 machines.
+
+With nothing to follow (`go test ./client -bench NothingToFollow`, empty answers, five pairs of runs), a query that never repeats took from 1.5% less to 6.8% more, 4.3% more at the median, or 2 µs. A new client's first query took from 9% less to 3% more.
 
 A followed feeder's five minutes cost 67 to 86 ns a series (`go test ./internal/follow -bench Read`, on a busy machine, over 53 feeders that do not fit the cache).
 That was 121 to 142 before the reader told the processor to load six series ahead, and 78 to 102 with that alone.

@@ -3,13 +3,18 @@ package route
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"meterline/internal/follow"
 	"meterline/internal/keys"
 )
 
-// maxFills is how many copies are fetched at once.
-const maxFills = 24
+// Few copies are fetched at once, since answers wait while they are built. A client that is already
+// behind gets few turns, and fetches one more for each latenessPerFill by which its timers are late.
+const (
+	usualFills, maxFills = 4, 24
+	latenessPerFill      = 2 * time.Millisecond
+)
 
 // fill fetches a new copy by an ordinary scan.
 type fill struct {
@@ -20,7 +25,7 @@ type fill struct {
 
 func (f *Follower) stepFills() {
 	f.fills = slices.DeleteFunc(f.fills, f.stepFill)
-	for len(f.fills) < maxFills {
+	for len(f.fills) < min(usualFills+int(f.lateness/latenessPerFill), maxFills) {
 		order := f.shelf.NextFill()
 		if order == nil {
 			return
