@@ -180,13 +180,9 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag, Settings: map[string]string{}}
-	for _, name := range []string{bucketsSetting, retentionSetting} {
-		if state, err := setting.Get(ctx, settingLog{c, name}); err != nil {
-			return nil, err
-		} else if state.IsSet {
-			m.Settings[name] = state.Value
-		}
+	m := &backup.Manifest{Cluster: info.Cluster, Began: time.Now().UTC(), FeederTag: info.FeederTag, MeterTag: info.MeterTag}
+	if m.Settings, err = c.settings(ctx); err != nil {
+		return nil, err
 	}
 	// A cluster that 0.1.0 founded accepts every bucket without a setting, and a new one would not.
 	buckets, err := c.Buckets(ctx)
@@ -194,6 +190,21 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 		m.Settings[bucketsSetting], err = buckets.encode()
 	}
 	return m, err
+}
+
+// settings returns those that a backup holds, as far as they are set.
+func (c *Client) settings(ctx context.Context) (map[string]string, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	values := map[string]string{}
+	for _, name := range []string{bucketsSetting, retentionSetting} {
+		if state, err := setting.Get(ctx, settingLog{c, name}); err != nil {
+			return nil, err
+		} else if state.IsSet {
+			values[name] = state.Value
+		}
+	}
+	return values, nil
 }
 
 func (c *Client) foundedInfo(ctx context.Context) (Info, error) {

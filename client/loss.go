@@ -13,7 +13,7 @@ import (
 	"meterline/internal/route"
 )
 
-// Loss is keys that may lack acknowledged points of any time, since an operator accepted a loss.
+// Loss is keys that may lack acknowledged points of any time, since an operator accepted a loss or a restore is incomplete.
 // A query that meets them fails, or with Partial gives what there is.
 type Loss struct {
 	Range string `json:"range"`

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"meterline/internal/backup"
@@ -17,6 +19,7 @@ import (
 type RestoreOptions struct {
 	VerifyOptions
 	// Overwrite restores into feeders that have points. The backup's values then replace those of the same keys.
+	// The cluster keeps its settings, and its answers are not marked meanwhile.
 	Overwrite bool
 	// Partial accepts a backup with keys that were marked as possibly lost. The restore ends with a *PartialError.
 	Partial bool
@@ -25,8 +28,9 @@ type RestoreOptions struct {
 // restoringSetting names the restore that has begun and not finished, which may be repeated.
 const restoringSetting, noRestore = "restoring", "none"
 
-// Restore verifies a backup, and then writes its points to the cluster. Unless it is of some feeders only,
-// it also gives the cluster the backup's settings. It needs the admin right. After a failure, call it again.
+// Restore verifies a backup, and then writes its points to the cluster. Until then their keys are marked, as after
+// a loss. An empty cluster also gets the backup's settings, unless only some feeders are restored.
+// It needs the admin right. After a failure, call it again.
 func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOptions) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
 	b, err := options.choose(ctx, source)
@@ -40,7 +44,7 @@ func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOpt
 	if err != nil {
 		return report, err
 	}
-	name := fmt.Sprintf("backup %s %.8x", b.manifest.ID, sha256.Sum256(fmt.Appendf(nil, "%q", options.Feeders)))
+	name := fmt.Sprintf("backup %s %.8x", b.manifest.ID, sha256.Sum256(fmt.Appendf(nil, "%q %t", options.Feeders, options.Overwrite)))
 	if err := c.checkRestore(ctx, b, name, options.Overwrite); err != nil {
 		return report, err
 	}
@@ -50,20 +54,52 @@ func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOpt
 	if report.Points == 0 && len(options.Feeders) > 0 {
 		return BackupReport{}, invalid(fmt.Errorf("backup %d has no point on those feeders", report.Number))
 	}
+	whole, lacking := b.coverage()
+	marked := lacking
+	if !options.Overwrite {
+		marked = slices.Concat(whole, lacking)
+	}
 	if err = c.set(ctx, restoringSetting, name); err == nil {
+		err = c.erase(ctx, protocol.EraseRequest{Note: "restoring " + name, Spans: marked, Mark: &protocol.RestoreMark{}})
+	}
+	if err == nil {
 		report, err = b.run(ctx, &crew.Crew, backup.Load)
 	}
-	if err == nil && len(options.Feeders) == 0 {
+	// The backup's retention could remove points that the cluster had before.
+	if err == nil && len(options.Feeders) == 0 && !options.Overwrite {
 		err = c.restoreSettings(ctx, b.manifest.Settings)
+	}
+	if err == nil {
+		err = c.erase(ctx, protocol.EraseRequest{Note: "restored " + name, Spans: whole, Mark: &protocol.RestoreMark{Restored: true}})
 	}
 	if err == nil {
 		err = c.set(ctx, restoringSetting, noRestore)
 	}
 	if err != nil {
-		return BackupReport{}, fmt.Errorf("the restore is unfinished, so queries may lack points; repeat it: %w", err)
+		return BackupReport{}, fmt.Errorf("the restore is unfinished, so repeat it: %w", err)
 	}
 	report.Relayed = crew.relayed.Load()
 	return report, report.partial()
+}
+
+// coverage parts the keys that a restore writes into those that the backup has whole, and those that it may lack.
+// The directory is rebuilt from the points, so it is no more whole than they are.
+func (b chosen) coverage() (whole, lacking keys.Spans) {
+	for _, span := range b.task.Only {
+		whole = append(whole, keys.Span(span))
+	}
+	if len(whole) == 0 {
+		whole = keys.Spans{directory, keys.Space(keys.SpacePoints)}
+	}
+	for _, part := range b.parts {
+		for _, lost := range part.Lost {
+			lacking = append(lacking, whole.Within(keys.Span(lost))...)
+		}
+	}
+	if len(lacking) > 0 {
+		lacking = append(lacking, directory)
+	}
+	return whole.Without(lacking...), lacking
 }
 
 func (c *Client) checkRestore(ctx context.Context, b chosen, name string, overwrite bool) error {
@@ -100,7 +136,13 @@ func (c *Client) set(ctx context.Context, name, value string) error {
 	return setting.Set(ctx, settingLog{c, name}, value)
 }
 
+// restoreSettings gives the cluster those that it has not been given.
 func (c *Client) restoreSettings(ctx context.Context, settings map[string]string) (err error) {
+	own, err := c.settings(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(settings, func(name, _ string) bool { return own[name] != "" })
 	if value, ok := settings[bucketsSetting]; ok {
 		err = c.set(ctx, bucketsSetting, value)
 	}

@@ -69,4 +69,7 @@ The first test of sizes used values with a period of 251, which compression acro
 
 - Skipping the read. Keepers could keep a fingerprint for each file. It matters once a fleet holds several years.
 - A restore begins in one range, and spreads only as that splits. Splitting at the backup's bounds first would help a large fleet.
-- A restored cluster does not carry a partial backup's marks, and does not mark its answers while a restore is unfinished.
+- A restore's marks are a list of spans beside a range's mark of loss, so that ending a restore cannot lift a real loss. `--overwrite` marks nothing while it runs, and `--feeder`
+  leaves the directory unmarked, since either would stop the queries of a cluster that is in use. With `--skip-directory`, a range may vouch for a meter whose other feeder a partial backup lacks.
+- At first every whole restore set the backup's retention. Review found that `--overwrite` into a live cluster, whose retention had since been turned off, so removed 768,000 of 1,536,001 points unasked.
+  Now only a cluster that was empty takes settings, and only those that it lacks.

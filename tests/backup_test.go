@@ -140,12 +140,14 @@ func TestKilledBackupResumesAndKilledRestoreIsRepeated(t *testing.T) {
 
 	cmd, _ = other.begin("restore", dest, "--rate", "400KB")
 	eventually(t, "some points", func() error {
-		n, _ := other.db.Count(t.Context(), client.Query{All: true})
+		n, _ := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
 		return expect(n > 0, "none")
 	})
 	abort(t, cmd)
-	n, err := other.db.Count(t.Context(), client.Query{All: true})
-	check(t, errors.Join(err, expect(n < report.Points, "the restore was over before it was killed")))
+	n, err := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
+	partial, _ := errors.AsType[*client.PartialError](err)
+	check(t, expect(partial != nil && !slices.ContainsFunc(partial.Missing, func(gap client.Gap) bool { return !gap.Lost }), "the count ended with %v", err))
+	check(t, expect(n < report.Points, "the restore was over before it was killed"))
 	cmd, output := other.begin("restore", dest, "--rate", "1MB")
 	kill(other.nodes[1], other.nodes[2])
 	if err := cmd.Wait(); err != nil {
@@ -178,7 +180,8 @@ func TestLaterBackupsFollowDeletesAndRetention(t *testing.T) {
 	check(t, other.command("restore", dest, "--feeder", "1,5..6").is(0))
 	check(t, expect(other.export("--all") == c.export("--feeder", "1,5..6"), "the feeders differ"))
 	check(t, other.command("retention").is(0, "off"))
-	check(t, other.command("restore", dest, "--overwrite").is(0))
+	check(t, other.command("delete", "--feeder", "1,5..6", "--yes").is(0))
+	check(t, other.command("restore", dest).is(0))
 	for _, query := range [][]string{{"--all"}, {"--meter", "1,9,lone," + customer}} {
 		got := other.export(query...)
 		check(t, expect(got == c.export(query...) && !strings.Contains(got, customer) && !strings.Contains(got, "2001-"), "%s differs", query))
@@ -234,6 +237,13 @@ func TestBackupOfKeysThatMayBeLostNeverPassesForWhole(t *testing.T) {
 	check(t, c.command("restore", dest, "--overwrite").is(1, "partial"))
 	check(t, c.command("restore", dest, "--overwrite", "--partial").is(3, "possibly lost"))
 	check(t, c.command("restore", dest, "--overwrite", "--number", "1").is(0))
+	c.marked([]string{"--all", "--latest"}) // the backup is older than what was lost
+
+	other := newCluster(t, setup{}).found()
+	check(t, other.command("restore", dest, "--partial").is(3, "possibly lost"))
+	other.marked([]string{"--all", "--latest"}, []string{"--meter", "absent"})
+	check(t, other.command("loss", "resent", "--all").is(0, "no range is marked"))
+	check(t, other.command("query", "--meter", "1", "--latest").is(0))
 }
 
 // TestRestoreDrill runs the commands of docs/backup.md as they are written, but for the folders and ports.

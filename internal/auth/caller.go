@@ -54,6 +54,7 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodPurge:   "purge",
 	protocol.MethodBackup:  "backup",
 	protocol.MethodRestore: "restore",
+	protocol.MethodMark:    "mark",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.

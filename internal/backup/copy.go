@@ -144,7 +144,7 @@ func (c *copier) rewrite(from, to, others int64) ([]band, error) {
 // noteLost takes the outcome of a scan.
 func (c *copier) noteLost(lost []keys.Span, err error) error {
 	if err == nil && len(lost) > 0 && !c.Partial {
-		return invalidf("%s may lack acknowledged points, since a loss was accepted; send the data again and run `meterline loss resent`, or ask for a partial backup", lost[0])
+		return invalidf("%s may lack acknowledged points, since a loss was accepted or a restore is incomplete; finish the restore, or send the data again and run `meterline loss resent`, or ask for a partial backup", lost[0])
 	}
 	for _, span := range lost {
 		if !slices.ContainsFunc(c.lost, func(known Span) bool { return keys.Span(known).Covers(span) }) {

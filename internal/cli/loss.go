@@ -13,7 +13,7 @@ import (
 func lossCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "loss",
-		Short: "Show or lift the marks that 'node forget --accept-loss' leaves",
+		Short: "Show or lift the marks that 'node forget --accept-loss' or an incomplete restore leaves",
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return usagef("choose list or resent") },
 	}
@@ -40,7 +40,7 @@ func printLosses(out io.Writer, losses []client.Loss) {
 		sayf(out, "no range is marked as having lost points")
 		return
 	}
-	sayf(out, "These keys may lack points of any time. Send that data again, and then run `meterline loss resent`.")
+	sayf(out, "These keys may lack points of any time. Finish any restore, or send that data again and then run `meterline loss resent`.")
 	sayf(out, "RANGE\tFROM\tUP TO")
 	for _, loss := range losses {
 		sayf(out, "%s\t%s\t%s", loss.Range, loss.From, loss.To)

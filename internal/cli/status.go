@@ -114,7 +114,7 @@ func printStatus(out io.Writer, s client.Status) {
 	case s.RangesUnavailable > 0:
 		health = "UNAVAILABLE in part or whole"
 	case s.RangesPartial > 0:
-		health = "PARTIAL after an accepted loss"
+		health = "PARTIAL after an accepted loss or an incomplete restore"
 	case !healthy(s):
 		health = "DEGRADED, but serving"
 	}

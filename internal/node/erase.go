@@ -10,7 +10,7 @@ import (
 	"meterline/internal/protocol"
 )
 
-// Erase checks a call of MethodDelete or MethodRetain, and gives it to its range. It calls done exactly once.
+// Erase checks a call of MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.
 func (n *Node) Erase(now time.Duration, method protocol.Method, request *protocol.EraseRequest, done func(protocol.WriteResult)) {
 	if err := checkErase(method, request); err != nil {
 		done(protocol.WriteResult{Fault: n.fault(protocol.Invalid, "refuses a request: "+err.Error())})
@@ -23,7 +23,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	switch {
 	case len(request.Spans) == 0 || len(request.Spans) > protocol.MaxEraseSpans:
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
-	case (request.Retention != nil) != (method == protocol.MethodRetain):
+	case request.Method() != method:
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
@@ -31,7 +31,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)
 	}
 	for _, span := range request.Spans {
-		if span.Empty() || !pointSpace.Covers(span) {
+		if span.Empty() || !pointSpace.Covers(span) && (method != protocol.MethodMark || !directorySpace.Covers(span)) {
 			return errors.New("a span is empty, or reaches beyond the points")
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	MaxEraseChannels = 16
 )
 
-// EraseRequest is a range's part of a delete or of a change of retention. It goes to the leader,
+// EraseRequest is a range's part of a delete, a change of retention or a restore's mark. It goes to the leader,
 // and is Moved unless the range holds all of Spans.
 type EraseRequest struct {
 	// Note says what is asked in words, for the admin log.
@@ -31,6 +31,24 @@ type EraseRequest struct {
 	Channels []string
 	// Retention is set for MethodRetain.
 	Retention *Retention
+	// Mark is set for MethodMark, which removes nothing.
+	Mark *RestoreMark
+}
+
+// Method returns the call that carries the request.
+func (r *EraseRequest) Method() Method {
+	switch {
+	case r.Retention != nil:
+		return MethodRetain
+	case r.Mark != nil:
+		return MethodMark
+	}
+	return MethodDelete
+}
+
+// RestoreMark has the answers for some keys marked as partial, or no longer if they are Restored.
+type RestoreMark struct {
+	Restored bool
 }
 
 // Retention is one version of the cluster's setting. A zero Period keeps everything.

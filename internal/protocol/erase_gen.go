@@ -74,9 +74,9 @@ func (z *Custody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Note"
-	o = append(o, 0x88, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
 	o = msgp.AppendString(o, z.Note)
 	// string "Range"
 	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
@@ -122,6 +122,16 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Period"
 		o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
 		o = msgp.AppendDuration(o, z.Retention.Period)
+	}
+	// string "Mark"
+	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 1
+		// string "Restored"
+		o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Mark.Restored)
 	}
 	return
 }
@@ -266,6 +276,46 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Mark":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Mark = nil
+			} else {
+				if z.Mark == nil {
+					z.Mark = new(RestoreMark)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Mark")
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Mark")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Restored":
+						z.Mark.Restored, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Mark", "Restored")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Mark")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -293,6 +343,12 @@ func (z *EraseRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize
+	}
+	s += 5
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 9 + msgp.BoolSize
 	}
 	return
 }
@@ -406,6 +462,58 @@ func (z *PurgeReply) Msgsize() (s int) {
 	for za0002 := range z.Remnants {
 		s += msgp.StringPrefixSize + len(z.Remnants[za0002])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RestoreMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Restored"
+	o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Restored)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Restored":
+			z.Restored, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restored")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestoreMark) Msgsize() (s int) {
+	s = 1 + 9 + msgp.BoolSize
 	return
 }
 

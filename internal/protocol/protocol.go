@@ -36,6 +36,7 @@ const (
 	MethodPurge                     // nothing: PurgeReply
 	MethodBackup                    // backup.Task: backup.Working, ..., an outcome
 	MethodRestore                   // the same
+	MethodMark                      // EraseRequest: WriteResult
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -14,7 +14,7 @@ import (
 // deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
 const deletePause = 250 * time.Millisecond
 
-// erasing is the one delete or change of retention that a leader has proposed and not yet applied.
+// erasing is the one delete, change of retention or restore's mark that a leader has proposed and not yet applied.
 type erasing struct {
 	proposal uint64
 	request  *protocol.EraseRequest
@@ -53,6 +53,9 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 		return s.result(nil, rangestate.Outside), true
 	case request.Retention != nil:
 		return protocol.WriteResult{Index: s.state.Applied.Index}, erased.Retention.Version >= request.Retention.Version
+	case request.Mark != nil:
+		last := s.state.RestoreMarked
+		return protocol.WriteResult{Fault: s.fault(protocol.Outdated, "it was sent before a restore's last mark"), Index: last}, request.Since < last
 	default:
 		return s.result(nil, rangestate.Outdated), request.Since < erased.Deleted
 	}
@@ -67,8 +70,13 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	for _, span := range request.Spans {
 		change.Selections = append(change.Selections, keys.Selection{Span: span, From: request.From, To: request.To, Channels: request.Channels})
 	}
-	if request.Retention != nil {
+	switch {
+	case request.Retention != nil:
 		change = s.retentionChange(*request.Retention)
+	case request.Mark != nil && request.Mark.Restored:
+		change.Action = rangestate.EndRestore
+	case request.Mark != nil:
+		change.Action = rangestate.BeginRestore
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
 	if change == nil || !s.proposeCommand(&command) {
@@ -100,11 +108,14 @@ func (s *seat) abandonErase(e *erasing) {
 
 // deletionsBy returns what a change that has just taken effect removes from the store.
 func (s *seat) deletionsBy(change *rangestate.Change) (deletions []store.Deletion) {
-	if change.Action == rangestate.Retain {
+	switch change.Action {
+	case rangestate.Retain:
 		return expiry(&s.state.Erased)
-	}
-	for _, selection := range change.Selections {
-		deletions = append(deletions, store.Deletion{Selection: selection})
+	case rangestate.Delete:
+		for _, selection := range change.Selections {
+			deletions = append(deletions, store.Deletion{Selection: selection})
+		}
+	default:
 	}
 	return deletions
 }

@@ -186,7 +186,7 @@ func (h *Host) Losses() (losses []protocol.Loss) {
 			continue
 		}
 		if span, marked := s.state.Loss(); marked {
-			losses = append(losses, protocol.Loss{Range: s.rangeID, Span: span, Accepted: s.state.LossAccepted})
+			losses = append(losses, protocol.Loss{Range: s.rangeID, Span: span, Accepted: s.state.LastMarked()})
 		}
 	}
 	return losses

@@ -16,7 +16,7 @@ import (
 // erasesAtOnce bounds the ranges that an Erase deals with at a time.
 const erasesAtOnce = 64
 
-// Erase brings a delete or a change of retention to every range that holds some of its keys.
+// Erase brings a delete, a change of retention or a restore's mark to every range that holds some of its keys.
 // It goes on with the others while one range fails, and gives up when none has made progress for a while.
 type Erase struct {
 	env
@@ -129,13 +129,10 @@ func (e *Erase) advance(p *erasePart) error {
 		e.hangUp(p)
 		p.sinceIn, p.since = at.route.ID, max(at.index, at.route.Changed.Index)
 	}
-	request, method := e.request, protocol.MethodDelete
+	request := e.request
 	request.Range, request.Since = p.sinceIn, p.since
 	request.Spans = p.spans[:min(len(p.spans), protocol.MaxEraseSpans)]
-	if request.Retention != nil {
-		method = protocol.MethodRetain
-	}
-	call := e.send(&Call{Addr: to.addr, Method: method, Class: flow.Write}, &request)
+	call := e.send(&Call{Addr: to.addr, Method: request.Method(), Class: flow.Write}, &request)
 	p.attempts = append(p.attempts, eraseAttempt{call, at.route, len(request.Spans)})
 	p.sent(&e.env, call)
 	return nil

@@ -12,8 +12,8 @@ func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
 	}
 	part := f.selection
 	if part.Span = part.Span.Intersect(*head.Lost); !part.Empty() {
-		f.lost = &Gap{Span: part.Span, Lost: true, loss: lossID{route.ID, head.Epoch}, Reason: "range " + route.ID.String() + " may lack acknowledged points, since a loss was accepted; " +
-			"ask for a partial answer, or send the data again and run `meterline loss resent`"}
+		f.lost = &Gap{Span: part.Span, Lost: true, loss: lossID{route.ID, head.Epoch}, Reason: "range " + route.ID.String() + " may lack acknowledged points, since a loss was accepted or a restore is incomplete; " +
+			"ask for a partial answer, finish the restore, or send the data again and run `meterline loss resent`"}
 	}
 }
 

@@ -205,8 +205,8 @@ func (t *Tree) Status() (protocol.Status, bool) {
 
 func (o *Overview) warnings() (warnings []string) {
 	if n := o.Totals.Partial; n > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d of the ranges may lack acknowledged points after an accepted loss, and give only partial answers; "+
-			"`meterline loss list` names the keys: send that data again, and run `meterline loss resent`", n))
+		warnings = append(warnings, fmt.Sprintf("%d of the ranges may lack acknowledged points after an accepted loss or an incomplete restore, and give only partial answers; "+
+			"`meterline loss list` names the keys: finish the restore, or send that data again, and run `meterline loss resent`", n))
 	}
 	if n := o.Totals.ZoneBound; n > 0 {
 		warnings = append(warnings, fmt.Sprintf("the cluster cannot survive the loss of zone %s: %d of the ranges have three seats or more in one zone, "+

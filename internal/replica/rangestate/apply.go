@@ -37,6 +37,9 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 		if c.Action == Retain {
 			return Effect{Changed: c.Retention != nil && s.retain(*c.Retention)}
 		}
+		if c.Action == BeginRestore || c.Action == EndRestore {
+			return Effect{Changed: s.markRestore(c)}
+		}
 		s.change(c)
 		return Effect{Changed: true}
 	}
@@ -132,8 +135,8 @@ func (s *State) change(c *Change) {
 	case Prove:
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
-		if c.Number == s.LossAccepted {
-			s.Lost = keys.Span{}
+		if c.Number == s.LastMarked() {
+			s.Lost, s.Unrestored = keys.Span{}, nil
 		}
 	}
 }
@@ -142,12 +145,6 @@ func (s *State) acceptLoss(span keys.Span) {
 	s.edit().Epoch++
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	s.Lost, s.Whereabouts = s.Lost.Hull(span), s.Whereabouts.Doubting(s.Stamp())
-}
-
-// Loss returns the range's own part of Lost, which both halves of a split inherit whole.
-func (s *State) Loss() (span keys.Span, marked bool) {
-	span = s.Lost.Intersect(s.Descriptor.Span)
-	return span, !span.Empty()
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {

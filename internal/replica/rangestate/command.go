@@ -60,7 +60,7 @@ const (
 	Reseat
 	// Rewind accepts the same of seats that have come back empty, and keeps the seats.
 	Rewind
-	// Resent lifts the mark of the loss that was accepted at index Number.
+	// Resent lifts all marks, if the last was made at index Number.
 	Resent
 	// Branch starts the branch with id Number, after a recovery with no leader. So do Reseat and Rewind.
 	Branch
@@ -70,6 +70,10 @@ const (
 	Delete
 	// Retain adopts a later Retention, and removes the points before its horizon.
 	Retain
+	// BeginRestore marks the spans of Selections as incomplete, and EndRestore lifts such marks.
+	// Neither does anything if there has been another since index Number.
+	BeginRestore
+	EndRestore
 )
 
 // Change is any entry other than point writes.

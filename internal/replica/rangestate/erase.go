@@ -1,10 +1,6 @@
 package rangestate
 
-import (
-	"slices"
-
-	"meterline/internal/keys"
-)
+import "meterline/internal/keys"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Erased Retention
@@ -38,8 +34,7 @@ func (r Retention) Oldest() int64 {
 
 // delete takes effect only if the sender knew of the last one, and so at most once.
 func (s *State) delete(c *Change) bool {
-	outside := func(sel keys.Selection) bool { return !s.Descriptor.Span.Covers(sel.Span) }
-	if c.Number < s.Erased.Deleted || slices.ContainsFunc(c.Selections, outside) {
+	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) {
 		return false
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index

@@ -52,6 +52,9 @@ type State struct {
 	// Whereabouts lists the other feeders of the meters that have moved. It is nil unless the cluster skips the directory.
 	Whereabouts *whereabouts.Record
 	Erased      Erased
+	// Unrestored are the keys that a restore has yet to fill, or could not. RestoreMarked is the latest entry that said so.
+	Unrestored    []keys.Span
+	RestoreMarked uint64
 }
 
 // Genesis returns the first state of a founding range.

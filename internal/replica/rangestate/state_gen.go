@@ -3,6 +3,7 @@
 package rangestate
 
 import (
+	"meterline/internal/keys"
 	"meterline/internal/lineage"
 	"meterline/internal/whereabouts"
 
@@ -17,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -81,6 +82,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Erased")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unrestored)))
+	for za0002 := range z.Unrestored {
+		o, err = z.Unrestored[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrestored", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.RestoreMarked)
 	return
 }
 
@@ -241,6 +251,39 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrestored")
+			return
+		}
+		if zb0003 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unrestored) >= int(zb0003) {
+			z.Unrestored = (z.Unrestored)[:zb0003]
+		} else {
+			z.Unrestored = make([]keys.Span, zb0003)
+		}
+		for za0002 := range z.Unrestored {
+			bts, err = z.Unrestored[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unrestored", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RestoreMarked, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreMarked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -255,7 +298,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Applied.Msgsize() + z.Descriptor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Sibling.Msgsize() + z.Replaces.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Salvager.Msgsize() + z.Retries.Msgsize() + z.Lost.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Branches {
 		s += z.Branches[za0001].Msgsize()
 	}
@@ -264,6 +307,10 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Whereabouts.Msgsize()
 	}
-	s += z.Erased.Msgsize()
+	s += z.Erased.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Unrestored {
+		s += z.Unrestored[za0002].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
