@@ -31,12 +31,19 @@ var errBusy = errors.New("this node is busy; try again, or try another node")
 // admit is the door. It refuses a request, before anything is spent on it, if its class
 // is behind at this node's cores or in the cluster, or if there is no memory for it.
 func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int) bool {
-	l.class = class
-	if a.config.Gate.Crowded(class) || a.clusterBusy(class) || l.grow(bytes) != nil {
-		sendJSON(w, http.StatusServiceUnavailable, newErrorBody(http.StatusServiceUnavailable, errBusy.Error()))
-		return false
+	var why string
+	switch l.class = class; {
+	case a.config.Gate.Crowded(class):
+		why = "its cores are taken"
+	case class != flow.Bulk && a.clusterBusy(class): // vast queries stand in no line
+		why = "the cluster is behind with its earlier requests"
+	case l.grow(bytes) != nil:
+		why = "its memory for requests is in use"
+	default:
+		return true
 	}
-	return true
+	refuse(w, http.StatusServiceUnavailable, "this node is busy: "+why+"; try again, or try another node")
+	return false
 }
 
 // inTurn runs work that needs a core. It must wait for nothing but the client, unless it sets the turn aside.
