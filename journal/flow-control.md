@@ -63,6 +63,8 @@ On processes, with the load of the first paragraph (single runs, on two virtual 
   range would have done the same. A place now lapses after 200 ms if later calls are prompt, and after a second in any case.
 - **That lapsing places were enough for an outage.** In a fault run that cut the cluster in half, queries for dead ranges narrowed the gate and then filled it, and a gateway
   refused queries for sound ranges. An operation whose node has been silent for half a second now gives up its place at once, provided that other nodes are answering.
+- **That HTTP's door may shut as soon as a line is old.** When paused nodes woke, the queries that had waited for them all went on at once, and a gateway refused
+  one that was owed service. The door now lets a crowd of up to 512 stand for half a second.
 - **That an operation can free its own places.** It runs on its caller's goroutine, so 250 slow readers would have held them all. The reader of
   the connection frees a place, and sends the next call.
 - **That a hedge may wait when the budget is spent.** With two keepers dead and the third stalling, each hopeless hedge restarted a wait of 750 ms, and

@@ -10,15 +10,30 @@ const (
 	Few = 64
 )
 
-// Crowded reports whether a class is behind, with more than a Few waiting.
+// door tells a crowd that stays from one that passes, as when the queries that waited out a failure all go on at once.
+type door struct{ crowdedFrom, crowdedAt time.Duration }
+
+// shut is asked while work is behind, with so many waiting.
+func (d *door) shut(now time.Duration, waiting int) bool {
+	if waiting <= Few {
+		return false
+	}
+	if now-d.crowdedAt > Memory {
+		d.crowdedFrom = now
+	}
+	d.crowdedAt = now
+	return now-d.crowdedFrom > MaxPause || waiting > 8*Few
+}
+
+// Crowded reports whether a class has been behind for a while, with more than a Few waiting.
 func (q *Queue[T]) Crowded(now time.Duration, c Class) bool {
 	k := &q.classes[c]
-	return len(k.jobs)-k.first > Few && q.Load(now, c).RetryAfter > 0
+	return q.Load(now, c).RetryAfter > 0 && k.door.shut(now, len(k.jobs)-k.first)
 }
 
 // Crowded is the same for the line, in a client that takes in others' work.
 // With no answers at all the line stands for an outage, which work should wait out.
 func (w *Window) Crowded(now time.Duration) bool {
 	w.Advance(now)
-	return w.line.size > 0 && w.out.size+w.Waiting() > Few && now-w.heardAt <= MaxPause && loadOf(now-w.line.first.since, QueueTarget).RetryAfter > 0
+	return w.line.size > 0 && !w.Silent(now) && loadOf(now-w.line.first.since, QueueTarget).RetryAfter > 0 && w.door.shut(now, w.out.size+w.Waiting())
 }

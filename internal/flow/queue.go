@@ -18,6 +18,7 @@ type class[T any] struct {
 	first int
 	// used is the time that it has had, divided by its share.
 	used time.Duration
+	door door
 }
 
 type job[T any] struct {

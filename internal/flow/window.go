@@ -26,6 +26,7 @@ type Window struct {
 	overtakenFrom time.Duration
 	// lateShare is that of recent answers.
 	lateShare float64
+	door      door
 }
 
 // Ticket is one place in a Window, or in its line.

@@ -32,7 +32,7 @@ func TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind(t *testing.T) {
 	g := newGateway(t, defaultLimits, answering(1, nil))
 	release := takeAllCores(g)
 	nothing := admission.JobFunc(func(*admission.Turn) {})
-	for range flow.Few + 1 {
+	for range 8*flow.Few + 1 {
 		g.config.Gate.Go(flow.Write, nothing)
 	}
 	g.config.Gate.Go(flow.Scan, nothing) // a hold-up, and no crowd
