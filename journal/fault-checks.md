@@ -239,7 +239,55 @@ Keeping recovery and repair from taking the cores that queries need would avoid 
 They now keep those as contacts. That state came in 9 of 456 repeats of the test's first half before, and in 0 of 375 after. Seven of the 375 failed otherwise: five could not bind a port that another of the 24 copies had taken, and two had merged with such a copy's cluster.
 No deterministic test guards this yet.
 
+## Totals, clean stops and overload
+
+The record had no total, increase or last reading. It excused SIGTERM like a crash, which covered every call of a rolling restart, and its load never passed capacity.
+
+- **Last readings** needed no new rule. An answer says that no key comes after the one that it gives, and those absences are checked like any other.
+- **Totals** have a second model, written from the manual. While the set of a series' readings is certain, a total or an increase is a weighted sum of them, so a correction in flight widens it only a little.
+  A series whose first write is in doubt allows anything up to its largest value. So the recorder repeats such writes, and 85 to 90% of rows have one right answer.
+- **A restart paced by `/ready`** gets no allowance.
+- **Overload** excuses failed calls until 2 s after it, and nothing else. 512 closed-loop callers made only 24 recorded calls fail, so there are 2,048. They share the nodes' cores.
+
+Each new rule fails on doctored histories. These bugs were also planted in real nodes:
+
+| bug | broke |
+|---|---|
+| A reading holds for 2 intervals, not 2.5 | `wrong-total`, 284 times |
+| A keeper's remembered last readings hide later files | `missing` twice, `stale` once. That is thin: few queries meet such a file. |
+| No seat resumes on its peers' word | `no-service`, 86 times |
+| `/ready` is 200 at once | **Nothing.** A node is back in about a second, and a call waits for 3.5 or 6. The rule finds failed calls, and not slow ones. |
+
+They found these in the store:
+
+| found | cause | outcome |
+|---|---|---|
+| 11 writes failed under `kill-three`, seed 59 | To let queries skip the directory, a meter's first write on a new feeder had to reach its old feeders' ranges. | [The skip](skipping-the-directory.md) is off by default. The same run then passed. |
+| A gateway refused a query of a healthy range as busy, in `cut-in-half` | Calls that waited for stopped ranges filled its line. | Mended; `TestAPartialOutageShutsNoDoor`. |
+| 10 writes failed with no fault, while three clusters shared seven cores | The balancer passed leads back and forth between starved nodes, 158 times in 25 s. | f37e9a8 keeps passing pressure out of balancing. We have not run that case again. |
+| A gateway refused one query as busy, as two paused nodes woke | Probably 12 s of waiting queries that resumed together. | See the last runs. |
+
 ## Runs
+
+### Since 0.1.0
+
+Nine nodes on one machine, a 32-core AMD EPYC that was shared with other work. Most runs shared their seven cores with a sweep of the simulator, and those before seed 1405 with each other. None broke a rule of safety, and none is left out but those with planted bugs.
+
+| commit | seed | minutes | faults | load average | writes | queries | calls owed service | verdict |
+|---|---|---|---|---|---|---|---|---|
+| 611c0ea | 59 | 3 | `kill-three`, five times | 33 to 64 | 47,134 | 101,932 | 85,033 | **11 `no-service`** |
+| 611c0ea | 1401 | 12 | all 22 of the time | 62 to 137 | 149,080 | 307,564 | 233,686 | **11 `no-service`** |
+| 56f59b9 | 1402 | 1 | 2 kinds | 62 to 92 | 13,933 | 29,994 | 35,473 | passed |
+| b3b30ab | 1403 | 5 | 8 new kinds | 85 to 137 | 49,359 | 100,992 | 72,044 | passed |
+| 3ac8fe5 | 1404 | 3 | 6 kinds, `--erase` | 80 to 137 | 40,940 | 88,923 | 72,431 | passed |
+| e590c45 | 59 | 3 | `kill-three`, five times | 57 to 72 | 46,100 | 102,334 | 76,669 | passed |
+| 3ad873b | 1405 | 8 | 12 kinds, `--erase` | 41 to 73 | 103,020 | 225,862 | 152,924 | **1 `no-service`** |
+
+| commit | simulator's seeds | failed |
+|---|---|---|
+| 611c0ea | 3,000 from 31,000,000 | 0 |
+| 3ac8fe5 | 3,000 from 31,100,000, `--erase` | 1: a node kept deleted points in old files past the limit |
+| e590c45 | 6,000 from 31,200,000 | 1: a client's seeds were two dead nodes and an emptied one that could not join |
 
 ### Up to 0.1.0
 

@@ -7,7 +7,7 @@ declare -A bugs=(
   [torn-piece]='transport/gather.go s/n, err := g.ResponseWriter.Write(p)/p[len(p)-1] = 0\n&/'
   [short-hold]='digest/hold.go s/ \* 5 \/ 2/ * 2/'
   [stale-roll-call]='store/latest.go s/ && layers\[0\].through <= c.through//'
-  [ready-too-soon]='httpapi/health.go s/if a.config.Cleared() {/if true {/'
+  [never-vouch]='replica/farewell.go s/if vouching < 2 /if vouching < 9 /'
   [copy-outlives-delete]='store/changes.go s/ || since.Deletion != v.lastDeletion//'
   [delete-first-feeder-only]='../client/delete.go s/spans = append(spans, span)/&[:1]/'
   [expired-points-stored]='replica/erase.go s/points = points.From(retention.Horizon)//'
@@ -22,5 +22,5 @@ for name in ${@:-${!bugs[@]}}; do
   echo "{\"Replace\": {\"$(realpath "internal/$file")\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
   go build -overlay "$scratch/overlay.json" -o "$scratch/" ./cmd/...
   echo "== $name"
-  "$scratch/meterlab" check --erase --binary "$scratch/meterline" --dir "$scratch/$name" --faults kill-one,restarts-beside-dead ${FLAGS:-} 2>&1 | grep -E '^(VIOLATED|passed)'
+  "$scratch/meterlab" check --erase --binary "$scratch/meterline" --dir "$scratch/$name" --faults kill-one,stop-two-beside-dead ${FLAGS:-} 2>&1 | grep -E '^(VIOLATED|passed)'
 done

@@ -90,6 +90,9 @@ type Query struct {
 	Total, ByFeeder, Increase, Latest bool
 }
 
+// Integrates reports whether the query is for a total or an increase.
+func (q Query) Integrates() bool { return q.Total || q.ByFeeder || q.Increase }
+
 // Summary describes one series in the bucket that begins at Time.
 type Summary struct {
 	Series

@@ -74,6 +74,9 @@ func (n native) summarize(ctx context.Context, r *history.Read) error {
 		run := rows.Run()
 		series := history.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}
 		for _, s := range run.Summaries {
+			if r.Query.Integrates() {
+				s.First, s.Last = 0, 0 // They are NaN, which JSON cannot show.
+			}
 			r.Summaries = append(r.Summaries, history.Summary{Series: series, Time: s.Time, Count: s.Count, Min: s.Min, Max: s.Max, Sum: s.Sum, First: s.First, Last: s.Last})
 		}
 		if first {

@@ -99,7 +99,7 @@ func (c *checker) checkCompleteness(r *history.Read) {
 		return
 	}
 	switch q := r.Query; {
-	case q.Total || q.ByFeeder || q.Increase:
+	case q.Integrates():
 		c.checkTotals(r)
 		return
 	case q.Every > 0:
