@@ -260,11 +260,7 @@ func (l *leg) untried(at place, keepers []string) []string {
 }
 
 func (l *leg) hedgeDelay() time.Duration {
-	delay := l.env.router.hedgeDelay()
-	if l.suited {
-		delay = max(delay, suitedHedgeDelay)
-	}
-	return min(delay<<min(len(l.calls)-1, 8), l.env.router.silence())
+	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
 
 // hedgeDue races no call that is only in line, which would multiply the lines, unless its node has fallen silent.
@@ -276,6 +272,9 @@ func (l *leg) hedgeDue() bool {
 	sentAt, heardAt := r.progress(l.calls[len(l.calls)-1].Call)
 	if l.env.due(max(since, heardAt) + r.silence()) {
 		return true
+	}
+	if l.suited { // A race would cost another keeper several times the disk, and spread an overload.
+		return sentAt > 0 && l.env.due(max(since, sentAt)+max(r.silence(), reaskAfter))
 	}
 	return sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }

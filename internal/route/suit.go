@@ -10,13 +10,12 @@ import (
 	"meterline/internal/keys"
 )
 
-// costs says about how much dearer a scan is than at best, by the order of the keeper's old history.
-// Each is the worse of the ratios for disk and for CPU in journal/old-data.md.
+// costs ranks the orders of keepers' old history for one shape of scan. The second is 5 times as dear as the first, and the last 20 to 100 times.
 type costs [cluster.InTiles + 1]int
 
 var (
-	alongSeries = costs{cluster.BySeries: 1, cluster.InTiles: 5, cluster.AnyOrder: 12, cluster.ByTime: 25}
-	acrossTime  = costs{cluster.ByTime: 1, cluster.InTiles: 16, cluster.AnyOrder: 100, cluster.BySeries: 100}
+	alongSeries = costs{cluster.BySeries: 1, cluster.InTiles: 2, cluster.AnyOrder: 3, cluster.ByTime: 4}
+	acrossTime  = costs{cluster.ByTime: 1, cluster.InTiles: 2, cluster.AnyOrder: 3, cluster.BySeries: 3}
 )
 
 const (
@@ -26,8 +25,6 @@ const (
 	longSeries = 5 * 24 * time.Hour
 	// A listing skips from name to name, which does not shorten the slices that it must open.
 	longListing = 6 * time.Hour
-	// Racing a keeper that is only waiting for its disk would give another several times the work.
-	suitedHedgeDelay = 50 * time.Millisecond
 )
 
 // costsOf returns nil if any keeper will do. Now is the time of day, or MaxTime if that is not known.
@@ -45,15 +42,14 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *costs {
 	return &acrossTime
 }
 
-// suited cuts keepers down to those that should serve a scan soonest, given their orders and
-// this client's other scans on them. Suspects stay, for pick to pass over and to probe.
+// suited cuts keepers down to the best that is not a suspect, however busy it is: overflow to a dearer
+// one would take its disk down too. Suspects stay, for pick to pass over and to probe.
 func (r *Router) suited(route *cluster.Route, keepers []string, c *costs) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	cost := func(addr string) int {
-		n := r.health.node(addr)
-		if seat, _ := seatAt(route, addr); !n.suspect() {
-			return (n.scans + 1) * c[min(seat.Order, cluster.InTiles)]
+		if seat, _ := seatAt(route, addr); !r.health.node(addr).suspect() {
+			return c[min(seat.Order, cluster.InTiles)]
 		}
 		return 0
 	}

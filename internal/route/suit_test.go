@@ -35,7 +35,7 @@ func TestCostsFollowTheShapeOfAScan(t *testing.T) {
 	}
 }
 
-func TestTheSecondBestKeeperTakesWhatTheBestCannot(t *testing.T) {
+func TestTheNextKeeperIsAskedOnlyWhenTheBestIsDown(t *testing.T) {
 	r, route := New(Config{Rand: rand.New(rand.NewPCG(1, 1))}), new(cluster.Route)
 	addrs := []string{"series", "time", "tiles"}
 	for i, addr := range addrs {
@@ -47,11 +47,8 @@ func TestTheSecondBestKeeperTakesWhatTheBestCannot(t *testing.T) {
 			t.Errorf("picked %s, want %s", got, want)
 		}
 	}
-	r.health.node("time").scans = 14
+	r.health.node("time").scans = 1000
 	expect("time")
-	r.health.node("time").scans = 16
-	expect("tiles")
-	r.health.node("time").scans = 0
 	r.Reached(0, "time", false)
 	expect("tiles")
 	r.Reached(0, "tiles", false)

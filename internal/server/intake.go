@@ -39,6 +39,10 @@ func (s *server) Admit(method uint8, asked flow.Class) (take bool, retryAfter ti
 		if retryAfter = r.writes.load(r.clock()).RetryAfter; retryAfter > 0 {
 			s.gate.Refuse(class)
 		}
+	} else if retryAfter == 0 {
+		if retryAfter = s.diskGate.Busy(class); retryAfter > 0 {
+			s.gate.Refuse(class)
+		}
 	}
 	return true, retryAfter
 }

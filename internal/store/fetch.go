@@ -16,6 +16,12 @@ type stretch struct {
 	from, to int64
 }
 
+// await leaves any error to the read that follows.
+func (s stretch) await() { s.file.Await(s.from, s.to) }
+
+// maxRequests bounds one reader's share of the disk's queue, in which the log's syncs wait too.
+const maxRequests = 24
+
 func (f *fetcher) aside(wait func()) {
 	if f.waiter == nil {
 		wait()
@@ -29,11 +35,14 @@ func (f *fetcher) fetch() {
 		return
 	}
 	f.aside(func() {
-		for _, s := range f.missing {
+		for i, s := range f.missing {
 			s.file.Request(s.from, s.to)
+			if i >= maxRequests {
+				f.missing[i-maxRequests].await()
+			}
 		}
-		for _, s := range f.missing {
-			s.file.Await(s.from, s.to) // The read that follows will meet any error.
+		for _, s := range f.missing[max(len(f.missing)-maxRequests, 0):] {
+			s.await()
 		}
 	})
 	f.missing = emptied(f.missing)
