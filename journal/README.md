@@ -41,6 +41,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [What the code assumes](what-the-code-assumes.md) | Of Raft, the file system and collectors; and how is a newer format refused? |
 | | [Deletion in the store](deletion-in-the-store.md) | How does a deletion hold through merges and copies? |
 | | [Deletes and retention across a cluster](erasing.md) | What keeps a late call, an old disk or a wrong clock from undoing them, or overdoing them? |
+| | [Old data](old-data.md) | Tiles, or keepers that differ? |
 | | [Errors that pass](errors-that-pass.md) | When may a file be deleted? |
 | **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |
 | | [Compressing answers](compressing-answers.md) | When does it pay to send fewer bytes? |
