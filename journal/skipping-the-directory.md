@@ -98,6 +98,21 @@ Ten one-thread nodes with TLS and 500,000 meters, two clients that do not follow
 Seats were still moving in the first column. `daily` flatters it, as the benchmark gives history to few meters, so nearly every query has a guess.
 At these rates a node's CPU is mostly wake-ups, which two scans shared.
 
+At saturation it shows more. These are five one-thread nodes, or VictoriaMetrics 1.151, on two cores of a busy machine, with 64 closed loops from a third core (commit af4977f).
+
+| server CPU for a meter's hour, ms; seeds 161 to 163 | | over the peer |
+|---|---|---|
+| Off | 0.154, 0.138, 0.188 | 1.2 to 1.5 |
+| On | 0.096, 0.093, 0.095 | 0.8 to 0.9 |
+| The peer | 0.110, 0.118, 0.122 | |
+| Release 0.1.0, run two minutes later | 0.076, 0.071, 0.101 | |
+
+**The target of half the peer's is missed, and the default has become dearer than 0.1.0:** back to back on seed 164, 0.139 against 0.091. The cause was not isolated.
+In the profile, starting the store's reader is 21%, of which 8 are asking the kernel whether pages are in memory. Peers' datagrams are 27%.
+
+On those cores a headline query's median wait was 2.7 and 3.1 times the plain-Go floor for a meter, and 3.2 and 4.1 for a feeder, with it off (two seeds). The target is 1.5.
+`experiments/small-reads/run.sh` is meant to repeat all this on a quiet machine, and has not been run.
+
 ## What was wrong
 
 - A client that may only write cannot scan, so step 2 is a method of its own.
@@ -106,6 +121,7 @@ At these rates a node's CPU is mostly wake-ups, which two scans shared.
 - The simulator's clients seldom guess wrongly, so it also asks keepers directly, under any feeder, and checks each word against the ledger. Fifteen bugs are planted. Random seeds
   catch five of them, and the rest have stories. With it on, at commit eef99ae, 600 new seeds and 200 with deletes were clean.
 - A fault run with it on (eef99ae, seed 1601, seven nodes on three crowded cores) had no wrong answer in 173,686 reads. Four queries by feeder were refused as busy during a partition, which broke `no-service`.
+  Another, with deletes (cf8b35b, seed 1602), had no wrong answer in 178,172. Its 13 writes without service all waited for an earlier feeder.
 
 ## Still open
 
