@@ -23,6 +23,7 @@ was compared with its original by a reviewer who wrote none of the changes. This
 | `TestNothingIsSharedWithAnOlderNode` | Removed with the promise of an upgrade from 0.1.0 one node at a time. |
 | The simulator's check of a voter, after a clean stop | The next process owes only what the seat held, as any Raft follower that was away. A later one, as from a restored disk, owes everything, and no voting majority may lack an entry. The allowance also goes to a process that a leader cleared, which could owe more; crashes still test that way in full. |
 | `TestArchivesHoldEveryKindOfStoredThing` | No release has a `lineage` file yet. Take the exception out with the next archive. |
+| `TestALineIsCrowdedOnlyIfLongOldAndMoving`, `TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind` | They follow the mended door, which lets up to 512 wait for half a second. Both new thresholds are pinned, but the first refusals of a mild overload come that much later. |
 | `TestWriteMemoryIsBounded` | One write may now pass the budget if it is alone. The body's own limit bounds it. |
 
 ## As strict
@@ -43,6 +44,7 @@ was compared with its original by a reviewer who wrote none of the changes. This
 | `TestForeignFolderWithNoIdentityHarmsNoCluster` | Every first assertion stays, and the stranger must now refuse to start. |
 | `testExportAndImport`, `TestLines`, `TestSummaryResumesOnAnotherKeeper` | They follow documented changes: a clash stops an import, a line's good fields are saved, and times in 1970 need `TrustTimes`. |
 | The summaries' model | Totals have a new meaning. The model in `routetest` is written apart from the product's. The store's own test shares the product's arithmetic, as it did before. The history checker's model, written from the manual alone, agrees. |
+| `TestKilledBackupResumesAndKilledRestoreIsRepeated`, `TestLaterBackupsFollowDeletesAndRetention` | The first now also requires a mark. The second restores settings into an emptied cluster, as `--overwrite` now leaves them; `TestRestoreRemovesNothingByAnOldRetention` has that flag. |
 | `TestConnectionsBeyondTheLimitAreRefused` | Busy connections meet the same bounds. That idle ones give way is new. |
 
 ## The simulator's excuses for service
@@ -52,7 +54,11 @@ An excuse may stay only if the promises never covered its case.
 | excuse | verdict |
 |---|---|
 | Three of a move's six seats are down (357729a) | **Stays.** It applies only if the removed seat's machine is also down or cut off, so three of the range's machines are away. The promise is for two. The three left cannot know that the move ended, and going on would be unsafe. |
-| A stranded client (90d1d61) | **Stays.** Every address that it was given or ever sent is down, which is at least its three seeds. Only an outside directory could help, and none was promised. 2 of 3,000 seeds. |
+| A stranded client (90d1d61) | **Stays.** Every address that it was given or ever sent is down, which is at least its three seeds. Only an outside directory could help, and none was promised. 2 of 3,000 seeds. See below. |
 | An evicted writer tries again | **Stays.** The design always gave such a writer an unknown outcome. It needs a table of 2 rows, where the product has 8,192, and an unanswered attempt. The second try must succeed. It no longer covers the directory. 20 of 3,000 seeds. |
 | A split in a recovered log (5b3d0b0) | Removed, and the product mended. |
 | A lost disk counts until it is synced (c2bc78a) | No excuse: it keeps a run within two lost disks. |
+
+**The stranded client's excuse was widened.** Seed 31,205,128 at e590c45 and seed 31,302,839 at af4977f (`--erase`) gave a new client three seeds, of which two were down and the third had been emptied.
+That node's `--join` named only the other two, so it could not find the cluster. A node that has lost its disk and whose `/health` is not yet 200 now counts as away, and both seeds pass.
+Three of the client's three addresses had failed, which no promise covers. But in the second, 0.1.0 would have let a peer enlist the node. Refusing that keeps strangers out, and this is its price.

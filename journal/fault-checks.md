@@ -265,7 +265,7 @@ They found these in the store:
 | 11 writes failed under `kill-three`, seed 59 | To let queries skip the directory, a meter's first write on a new feeder had to reach its old feeders' ranges. | [The skip](skipping-the-directory.md) is off by default. The same run then passed. |
 | A gateway refused a query of a healthy range as busy, in `cut-in-half` | Calls that waited for stopped ranges filled its line. | Mended; `TestAPartialOutageShutsNoDoor`. |
 | 10 writes failed with no fault, while three clusters shared seven cores | The balancer passed leads back and forth between starved nodes, 158 times in 25 s. | f37e9a8 keeps passing pressure out of balancing. We have not run that case again. |
-| A gateway refused one query as busy, as two paused nodes woke | Probably 12 s of waiting queries that resumed together. | See the last runs. |
+| A gateway refused one query as busy, as two paused nodes woke | Probably 12 s of waiting queries that resumed together. | The door lets a passing crowd through (2b7ac6b). |
 
 ## Runs
 
@@ -282,12 +282,14 @@ Nine nodes on one machine, a 32-core AMD EPYC that was shared with other work. M
 | 3ac8fe5 | 1404 | 3 | 6 kinds, `--erase` | 80 to 137 | 40,940 | 88,923 | 72,431 | passed |
 | e590c45 | 59 | 3 | `kill-three`, five times | 57 to 72 | 46,100 | 102,334 | 76,669 | passed |
 | 3ad873b | 1405 | 8 | 12 kinds, `--erase` | 41 to 73 | 103,020 | 225,862 | 152,924 | **1 `no-service`** |
+| af4977f | 1406 | 4 | 7 kinds | 33 to 53 | 52,405 | 116,699 | 88,670 | passed |
 
 | commit | simulator's seeds | failed |
 |---|---|---|
 | 611c0ea | 3,000 from 31,000,000 | 0 |
-| 3ac8fe5 | 3,000 from 31,100,000, `--erase` | 1: a node kept deleted points in old files past the limit |
-| e590c45 | 6,000 from 31,200,000 | 1: a client's seeds were two dead nodes and an emptied one that could not join |
+| 3ac8fe5 | 3,000 from 31,100,000, `--erase` | 1: a node kept deleted points in old files past the limit. A merge's save of the manifest had met a full disk; mended in 14fe65d. |
+| e590c45 | 6,000 from 31,200,000 | 1: a client's seeds were two dead nodes and an emptied one that could not find the cluster. [Now excused](changed-tests.md#the-simulators-excuses-for-service). |
+| af4977f | 3,000 from 31,300,000, `--erase` | 1, of the same kind |
 
 ### Up to 0.1.0
 

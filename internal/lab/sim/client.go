@@ -52,8 +52,8 @@ type client struct {
 
 func (w *world) newClient() *client {
 	seeds := w.seeds()
-	// A client that is given no live address can do nothing.
-	if at := slices.IndexFunc(w.machines, (*machine).answers); at >= 0 && !w.anyAnswers(seeds) {
+	// A client that is given no live member can do nothing.
+	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
 	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})
@@ -62,8 +62,11 @@ func (w *world) newClient() *client {
 
 func (m *machine) answers() bool { return m.process != nil && !m.paused }
 
-func (w *world) anyAnswers(addrs []string) bool {
-	return slices.ContainsFunc(addrs, func(addr string) bool { return w.byAddr[addr].answers() })
+// guides leaves out a node that has lost its disk and has yet to find the cluster again.
+func (m *machine) guides() bool { return m.answers() && (!m.lost || m.node.Ready()) }
+
+func (w *world) anyGuides(addrs []string) bool {
+	return slices.ContainsFunc(addrs, func(addr string) bool { return w.byAddr[addr].guides() })
 }
 
 func (c *client) noteAddresses(frame []byte) {
@@ -76,7 +79,7 @@ func (c *client) noteAddresses(frame []byte) {
 
 // restartIfStranded gives the client new seeds if every machine that it has ever heard of is away.
 func (c *client) restartIfStranded() (restarted bool) {
-	if c.w.anyAnswers(c.heardOf) {
+	if c.w.anyGuides(c.heardOf) {
 		return false
 	}
 	c.w.counts["stranded clients"]++
