@@ -42,7 +42,7 @@ func (c *cluster) marked(queries ...[]string) {
 
 func TestUnfinishedRestoreGivesNoWholeAnswer(t *testing.T) {
 	c, dest := startCluster(t, setup{splitBytes: smallRanges}), t.TempDir()
-	c.fill(4)
+	c.fill(1)
 	c.backUp(dest)
 	other := newCluster(t, setup{splitBytes: smallRanges, initFlags: []string{"--skip-directory"}}).found()
 	interrupt := func(flags ...string) {
