@@ -117,12 +117,13 @@ function checkAddress() {
 
 function load(view) {
   const subject = subjectOf(view);
+  const of = location.hash;
   loading.run(async (signal) => {
     checkAddress();
     const window = await fetchWindow(view, signal);
     showWindow(window);
     update(byId("welcome-notice"));
-    const outcome = subject ? await answer(view, subject, window, signal) : { troubled: await showSuggestions(view, signal) };
+    const outcome = subject ? await answer(view, subject, window, of, signal) : { troubled: await showSuggestions(view, signal) };
     if (!outcome) return;
     setBusy(false);
     const inUse = () => chart.pointedTime !== undefined || byId("values").open;
@@ -145,7 +146,7 @@ function remedies({ bound, choices: times = [], mend }) {
 }
 
 // answer shows a subject's readings and says whether an outage touched them. It returns nothing if it has gone to another view.
-async function answer(view, subject, window, signal) {
+async function answer(view, subject, window, of, signal) {
   if (!related || related.missing.length > 0 || related.channels.length === 0 || (view.channel && !related.channels.includes(view.channel))) {
     related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
   }
@@ -162,7 +163,8 @@ async function answer(view, subject, window, signal) {
     window.from = first?.from ?? window.to - lengthOf("24h");
     window.exact.from = bounds({ from: window.from, to: window.to }).from;
   }
-  known = { of: location.hash, window };
+  // A move changes the address before this load is told to stop, and its window is the newer.
+  if (of === location.hash) known = { of, window };
   const series = await fetchSeries(question, signal);
   // Imported files are often years old. Unless a window was chosen, go to them.
   const found = series.rows.length + series.missing.length === 0 && !isChosen(view) && (await findReadings(question, signal));
