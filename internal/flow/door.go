@@ -26,9 +26,11 @@ func (d *door) shut(now time.Duration, waiting int) bool {
 }
 
 // Crowded reports whether a class has been behind for a while, with more than a Few waiting.
+// Handshakes wait for nothing but a core, so a crowd of them is given no time to pass.
 func (q *Queue[T]) Crowded(now time.Duration, c Class) bool {
 	k := &q.classes[c]
-	return q.Load(now, c).RetryAfter > 0 && k.door.shut(now, len(k.jobs)-k.first)
+	waiting := len(k.jobs) - k.first
+	return q.Load(now, c).RetryAfter > 0 && (c == Handshake && waiting > Few || k.door.shut(now, waiting))
 }
 
 // Crowded is the same for the line, in a client that takes in others' work.
