@@ -130,6 +130,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()
 	}
+	half.recoveriesEndBy = s.recoveriesEndBy
 	half.touch()
 	s.usage.shareWith(&half.usage)
 	if fresh {

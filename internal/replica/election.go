@@ -23,6 +23,8 @@ type follower struct {
 	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
 	hearsay cluster.Position
+	// recoveriesEndBy is when a seat that is known to have been recovering will have finished, or asked again.
+	recoveriesEndBy time.Duration
 	// hindrance is why another seat says that it cannot be cleared.
 	hindrance string
 

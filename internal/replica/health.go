@@ -103,7 +103,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	}
 	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
 	whole := s.wholeKeepers(leaving.ID)
-	if s.host.now-s.leader.since < reportGrace && running+len(silent) < len(s.state.Descriptor.Seats) {
+	// A seat that was lately recovering may still count as a lost disk, so it is not taken on trust.
+	if s.host.now-s.leader.since < reportGrace && s.host.now >= s.recoveriesEndBy && running+len(silent) < len(s.state.Descriptor.Seats) {
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
