@@ -35,6 +35,8 @@ We tried letting all other work run after each refusal, or each eighth (experime
 | A core for each node, writes, % of peak (after each eighth; the driver fell behind) | 55 to 58; 39 to 57 | 47 to 52; 25 to 49 |
 
 It helps starved nodes and not others, and refusals then take seconds, which makes senders open more connections. It was not shipped.
+We also suspected the door's half second of patience. With five nodes on two cores at five times capacity, it served 3 to 14% of peak reads, against 6 to 24% for a door that shuts at once (six runs each),
+and 7 to 42% of writes against 8 to 34% (seven). So both collapse.
 What is left to try is to stop accepting connections while refusals take over a tenth of the cores, so that the kernel sheds for nothing, with another way in for peers.
 
 ## One user beside others

@@ -95,3 +95,13 @@ All 72 passed, and so did 18 more of each at 75184c4, on eight cores beside eigh
 | A disk never counts as full, against the test of shedding | A disk with no room is also far above the mean, and sheds for balance. | The test of refused writes catches it. |
 
 `TestForgetReplacesALostNodeAtOnce` also failed once by itself: its node had no seat to be forgotten in. It now takes the node that keeps the most.
+
+## Healthy too soon
+
+A test of three blackouts, each with two disks emptied, stuck once in a full run. On separate machines it stuck in 32 of 817 runs, always with three disks counted as lost: the two, and one from the round before.
+For a second after an election, a leader took seats that had not reported on trust, so that a passing of the lead would not flicker in `status`. After a blackout that called a range healthy
+while an emptied seat was still uncleared, and the test believed it. The refusal was right, and no write was lost.
+
+We first suspected lineage, and then a foreign process on the UDP ports. Printing the workers' errors showed the cause at once. Counting only seats that have acknowledged an entry would be exact,
+but brings the flicker back. Now a seat that has itself recovered, or has heard another ask to rejoin, trusts no one for three seconds. The unchanged test then passed 1,171 of 1,171 runs.
+A seat still reports just before its clearing is synced, so a blackout within that one sync could do the same.

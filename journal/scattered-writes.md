@@ -107,6 +107,17 @@ Bundles are now a flag on the calls of a [session](sessions.md). The first [flow
 refused, and the servers were no less busy for it (70%). Their cost is in waves and not in writes, so narrowing a window only emptied the waves. The gate also went by each write's slowest
 call, and the slowest of eighty is nearly always late. Now such calls narrow a window only when their node says that it is congested, and the gate goes by the quickest call.
 
+That did not bring back 0.1.0's result. One run each of 40 s, on 80 servers with 2,000 `daily` queries a second; the drivers fell behind in all three:
+
+| | writes failed | write p50, ms | queries on time | servers busy; stolen, % | packets a second at a server |
+|---|---|---|---|---|---|
+| 0.1.0 | 0.6% | 490, then 841 | 63% | 65; 10 | 12,900 |
+| 7e9e3eb, the same machines | 4.8% | 284, then 389 | 85% | 61; 4 | 8,200 |
+| 7e9e3eb, other machines, with more history | 75% | most failed | 37% | 70; 12 | 9,400 |
+
+A third fewer packets leave the node's own CPU higher, 28% against 25%. Once the host throttles the servers, most writes fail, which 0.1.0 was spared at the same share of stolen time.
+We suspect that a write needs all of its eighty calls, so that windows which shed a few of each fail nearly all. That is not shown.
+
 What relays could do is *computed* here, and not measured. A flow is one pair of machines, with a request, a reply and an acknowledgement for each departure. These machines can afford about 2,500
 packets a second, of which peers take 1,000 or more.
 

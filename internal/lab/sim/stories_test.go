@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
 
@@ -103,5 +105,34 @@ func TestWitnessesSayWhatToDoWhenEveryKeeperIsGone(t *testing.T) {
 		}
 		w.runFor(failoverLimit)
 		w.requireRefusal("meterline node forget")
+	})
+}
+
+// An operator who is told that all is well may go on to empty two more disks.
+func TestNoNewLeaderCallsARangeHealthyWhileAnEmptiedSeatIsUncleared(t *testing.T) {
+	script(t, func(w *world) {
+		emptied := w.settled(pointsRange).witnesses[0]
+		w.blackout()
+		emptied.disk, emptied.lost = vfs.NewMemory(), true
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+				return to == emptied && m.Range == pointsRange && m.Kind == replica.KindExcerpt
+			})
+			return false
+		}
+		for _, m := range w.machines {
+			m.start()
+		}
+		var led replica.Held
+		w.until("the range has a leader", func() bool {
+			return slices.ContainsFunc(w.running(), func(m *machine) bool {
+				led, _ = m.node.Seats.Held(pointsRange)
+				return led.Leading
+			})
+		})
+		if !led.Stats.UnderReplicated {
+			w.failf("the range is called healthy, though %s has nothing of it", emptied.self.Name)
+		}
+		w.weather.withhold = nil
 	})
 }
