@@ -55,3 +55,8 @@ ranges of a few kilobytes that added one or two.
 | A writer that the directory has evicted | A gap that the client had since closed, by repeating directory entries freely. Removed. |
 | Three seats that cannot know that a move has ended | Kept. Three of the six seats of a move are down. To go on they would have to act on an entry that may be uncommitted, while seats that have not applied the move's start could elect another leader. |
 | A client all of whose known machines are away | Kept. Nothing can tell it where the cluster has gone. |
+
+## Farewell comes last
+
+At first the seats parted before HTTP requests were let finish. For those three seconds the node still answered searches, with seats that knew no leader, so a client
+that asked it saw leaderless ranges. `TestSIGTERMHandsOverLeadershipFirst` failed in 118 of 499 runs, and had passed by luck before. Requests now finish first, and it passed 252 of 252.

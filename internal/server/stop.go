@@ -10,8 +10,8 @@ import (
 // DefaultStopWait lets a peer that has just been restarted be cleared, and is well within a service manager's patience.
 const DefaultStopWait = 15 * time.Second
 
-// stopCleanly makes a planned stop cost no election and no range its majority, and lets the next start resume with no leader.
-func (r *runner) stopCleanly() {
+// handOver makes a planned stop cost no election, and no range its majority.
+func (r *runner) handOver() {
 	seats, began, said := r.node.Seats, r.clock(), false
 	spared := r.within(r.StopWait, func() bool {
 		seats.BeginStop(r.clock())
@@ -26,7 +26,11 @@ func (r *runner) stopCleanly() {
 		r.Logger.Warn("stopping, though a range is left under three cleared seats")
 	}
 	r.within(shutdownPatience, func() bool { return len(seats.Led(r.clock())) == 0 })
-	r.within(shutdownPatience, func() bool { return seats.Part(r.clock()) })
+}
+
+// part lets the next start resume with no leader. It comes last, since parted seats know no leader and would say so to clients.
+func (r *runner) part() {
+	r.within(shutdownPatience, func() bool { return r.node.Seats.Part(r.clock()) })
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownPatience)
 	defer cancel()
 	r.saveHints(ctx, nil)
