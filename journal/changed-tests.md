@@ -24,6 +24,7 @@ was compared with its original by a reviewer who wrote none of the changes. This
 | The simulator's check of a voter, after a clean stop | The next process owes only what the seat held, as any Raft follower that was away. A later one, as from a restored disk, owes everything, and no voting majority may lack an entry. The allowance also goes to a process that a leader cleared, which could owe more; crashes still test that way in full. |
 | `TestArchivesHoldEveryKindOfStoredThing` | No release has a `lineage` file yet. Take the exception out with the next archive. |
 | `TestALineIsCrowdedOnlyIfLongOldAndMoving`, `TestTheDoorRefusesBeforeTheBodyAndOnlyTheClassThatIsBehind` | They follow the mended door, which lets up to 512 wait for half a second. Both new thresholds are pinned, but the first refusals of a mild overload come that much later. |
+| `TestTheSecondBestKeeperTakesWhatTheBestCannot` | It now requires the opposite, as scans no longer overflow to a keeper in a dearer order. That is a choice of speed. |
 | `TestWriteMemoryIsBounded` | One write may now pass the budget if it is alone. The body's own limit bounds it. |
 
 ## As strict
@@ -62,3 +63,4 @@ An excuse may stay only if the promises never covered its case.
 **The stranded client's excuse was widened.** Seed 31,205,128 at e590c45 and seed 31,302,839 at af4977f (`--erase`) gave a new client three seeds, of which two were down and the third had been emptied.
 That node's `--join` named only the other two, so it could not find the cluster. A node that has lost its disk and whose `/health` is not yet 200 now counts as away, and both seeds pass.
 Three of the client's three addresses had failed, which no promise covers. But in the second, 0.1.0 would have let a peer enlist the node. Refusing that keeps strangers out, and this is its price.
+The author of flow control reviewed the change, found it wider than before, and accepted it.

@@ -283,6 +283,16 @@ Nine nodes on one machine, a 32-core AMD EPYC that was shared with other work. M
 | e590c45 | 59 | 3 | `kill-three`, five times | 57 to 72 | 46,100 | 102,334 | 76,669 | passed |
 | 3ad873b | 1405 | 8 | 12 kinds, `--erase` | 41 to 73 | 103,020 | 225,862 | 152,924 | **1 `no-service`** |
 | af4977f | 1406 | 4 | 7 kinds | 33 to 53 | 52,405 | 116,699 | 88,670 | passed |
+| c80817c | 1407 | 31 | all 31 kinds, until the time was up | 18 to 146 | 377,980 | 793,072 | 653,604 | **577 `no-service`, not mended** |
+| 2dc4655 | 1408 | 17 | all 31 kinds, `--erase`, on 15 cores | 63 to 146 | 228,726 | 504,432 | 387,602 | **2,143 `no-service`, not mended** |
+| 789a438 | 1409 | 5 | 8 kinds, `--erase`, on 8 cores | 105 to 146 | 63,731 | 134,905 | 95,787 | passed |
+| f493cee | 1410 | 3 | the 5 kinds with clean stops | 21 to 35 | 43,204 | 99,876 | 72,899 | passed |
+
+The load averages are samples, so the peaks were higher. The two long runs need repeating on a quiet machine. This is all that we know of their failures:
+
+- **Seed 1407, about 400 queries of many feeders** ran out of their 6 s, all through the second half, when there were 250 to 550 ranges. Most were totals, and 48 were of points. Some met no fault, and about 100 fell in a minute when other tests ran on the same cores. We did not find where the time went.
+- **Seed 1407, about 190 calls under `kill-two`,** within 15 s. Most name a third node that gave no answer. It logged seven times that it was held up, and the others twice in all, so the cores were not short for everyone.
+- **Seed 1408:** all fell within 160 s, most under `restarts-beside-dead`. Writes found no leader for seconds. The nodes logged about 140 times that they were held up. Starved nodes should cost only time, so this is a miss even if other work was the cause.
 
 | commit | simulator's seeds | failed |
 |---|---|---|
@@ -290,6 +300,10 @@ Nine nodes on one machine, a 32-core AMD EPYC that was shared with other work. M
 | 3ac8fe5 | 3,000 from 31,100,000, `--erase` | 1: a node kept deleted points in old files past the limit. A merge's save of the manifest had met a full disk; mended in 14fe65d. |
 | e590c45 | 6,000 from 31,200,000 | 1: a client's seeds were two dead nodes and an emptied one that could not find the cluster. [Now excused](changed-tests.md#the-simulators-excuses-for-service). |
 | af4977f | 3,000 from 31,300,000, `--erase` | 1, of the same kind |
+| c80817c | 3,000 from 31,400,000 | 0 |
+| 2dc4655 | 9,551 from 31,500,000 | 0 |
+| 789a438 | 9,201 from 31,700,000 | **1, not mended:** in seed 31,701,927 a write ended unknown. Its first attempt went to a paused leader, and the range had evicted the writer. The excuse for that did not apply, probably as a flood had filled a table of 100. |
+| 789a438 | 3,320 from 31,800,000, `--erase` | 0 |
 
 ### Up to 0.1.0
 
