@@ -292,7 +292,7 @@ The load averages are samples, so the peaks were higher. The two long runs need 
 
 - **Seed 1407, about 400 queries of many feeders** ran out of their 6 s, all through the second half, when there were 250 to 550 ranges. Most were totals, and 48 were of points. Some met no fault, and about 100 fell in a minute when other tests ran on the same cores. We did not find where the time went.
 - **Seed 1407, about 190 calls under `kill-two`,** within 15 s. Most name a third node that gave no answer. It logged seven times that it was held up, and the others twice in all, so the cores were not short for everyone.
-- **Seed 1408:** all fell within 160 s, most under `restarts-beside-dead`. Writes found no leader for seconds. The nodes logged about 140 times that they were held up. Starved nodes should cost only time, so this is a miss even if other work was the cause.
+- **Seed 1408:** all fell within 160 s, most under `restarts-beside-dead`. Writes found no leader for seconds. The nodes logged about 140 times that they were held up. The whole test suite was running on their cores then. Starved nodes should cost only time, so it is still a miss.
 
 | commit | simulator's seeds | failed |
 |---|---|---|
