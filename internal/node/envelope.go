@@ -17,7 +17,7 @@ import (
 //msgp:ignore Packet
 //msgp:limit arrays:262144
 
-const envelopeVersion = 2
+const envelopeVersion = 3
 
 // Envelope is all that one node has for another at one moment.
 type Envelope struct {

@@ -19,8 +19,8 @@ import (
 //msgp:vartuple State
 //msgp:limit arrays:1048576
 
-// formatVersion is the first byte of every snapshot and command. Format 2 added fields at the ends of tuples, so one decoder reads both.
-const formatVersion = 2
+// formatVersion is the first byte of every snapshot and command. Each format has only added fields at the ends of tuples, so one decoder reads all.
+const formatVersion = 3
 
 // State is a range's replicated state after the entry at Applied.
 type State struct {
@@ -106,7 +106,7 @@ func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error)) er
 	if len(data) == 0 {
 		return errors.New(what + " is empty")
 	}
-	if err := format.Check(what, data[0], formatVersion); err != nil && data[0] != 1 {
+	if err := format.Check(what, data[0], formatVersion); err != nil && (data[0] == 0 || data[0] > formatVersion) {
 		return err
 	}
 	if _, err := unmarshal(data[1:]); err != nil {
