@@ -216,6 +216,9 @@ func (g *Integrator) AddPart(p *Part) {
 	}
 }
 
+// Overflowed reports whether the series has given more than MaxRows shares.
+func (g *Integrator) Overflowed() bool { return len(g.list) > MaxRows }
+
 // Finish ends the series. Its shares are valid until Reset, and are not all there if they are more than MaxRows.
 func (g *Integrator) Finish() []Share {
 	g.integrate(len(g.recent.Times))

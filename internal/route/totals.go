@@ -85,10 +85,14 @@ func (t *totals) add(p *part) {
 	} else {
 		t.lanes.Add(p.Feeder, p.points.Times, p.points.Values)
 	}
+	t.checkSize()
 }
 
 func (t *totals) endSeries() {
 	for _, shares := range append(t.lanes.Finish(), t.integrator.Finish()) {
+		if t.query.err != nil {
+			break
+		}
 		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
 		t.checkSize()
 	}
@@ -96,7 +100,7 @@ func (t *totals) endSeries() {
 }
 
 func (t *totals) checkSize() {
-	if t.total.Len() > digest.MaxRows {
+	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
 		t.query.fail(errTotalTooLarge)
 	}
 }
