@@ -184,10 +184,9 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 	if m.Settings, err = c.settings(ctx); err != nil {
 		return nil, err
 	}
-	// A cluster that 0.1.0 founded accepts every bucket without a setting, and a new one would not.
-	buckets, err := c.Buckets(ctx)
-	if err == nil && buckets.All {
-		m.Settings[bucketsSetting], err = buckets.encode()
+	buckets, err := c.bucketsToBackUp(ctx)
+	if buckets != "" {
+		m.Settings[bucketsSetting] = buckets
 	}
 	return m, err
 }

@@ -185,10 +185,10 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 		check(t, n.postTo("staging", staging).is(http.StatusServiceUnavailable, "meterline buckets"))
 		answer, _ := n.send(http.MethodPost, "/write?precision=s&db=staging", staging)
 		check(t, answer.is(http.StatusServiceUnavailable, "meterline buckets"))
-		check(t, errors.Join(n.postTo("raw", raw).is(http.StatusNoContent), n.postTo("", raw).is(http.StatusNoContent)))
+		check(t, errors.Join(n.postTo("raw", raw).is(http.StatusNoContent), n.postTo("", staging).is(http.StatusServiceUnavailable, "meterline buckets")))
 	}
 	c.wantCopies("1", "9@0=1")
-	check(t, expect(c.nodes[1].metric(`meterline_http_writes_refused_total{reason="bucket"}`) == 2, "the refusals were not counted"))
+	check(t, expect(c.nodes[1].metric(`meterline_http_writes_refused_total{reason="bucket"}`) == 3, "the refusals were not counted"))
 
 	for _, slip := range [][]string{{"buckets", "list"}, {"buckets", "set"}, {"buckets", "set", "a,b"}, {"buckets", "set", "a", "--all"}} {
 		check(t, c.command(slip...).is(2))
@@ -199,7 +199,7 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 			return errors.Join(n.postTo("staging", raw).is(http.StatusNoContent), n.postTo("raw", raw).is(http.StatusServiceUnavailable))
 		})
 	}
-	for body, status := range map[string]int{`{}`: 400, `{"name": ["a"]}`: 400, `{"names": [""]}`: 400, `{"names": ["a"], "all": true}`: 400, `{"names": ["b"]}`: 204} {
+	for body, status := range map[string]int{`{}`: 400, `{"name": ["a"]}`: 400, `{"names": ["` + strings.Repeat("n", 129) + `"]}`: 400, `{"names": ["a"], "all": true}`: 400, `{"names": ["b"]}`: 204} {
 		answer, _ := c.nodes[2].send(http.MethodPut, "/v1/buckets", body)
 		check(t, answer.is(status))
 	}
@@ -208,7 +208,7 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 	}
 	c.tryToSetWithAWriteToken()
 	c.blackout()
-	check(t, c.nodes[3].get("/v1/buckets").is(http.StatusOK, `{"names":["b"]}`))
+	check(t, c.nodes[3].get("/v1/buckets").is(http.StatusOK, `{"names":["b"],"orgs":[""]}`))
 	check(t, c.nodes[3].postTo("raw", raw).is(http.StatusServiceUnavailable, "meterline buckets"))
 	check(t, expect(c.logged(`act=set token=admin-`) > 0, "the change was not logged"))
 }

@@ -37,7 +37,7 @@ SIGHUP reloads the tokens and certificates.`,
 			config.HTTP = func(g server.Gateway) http.Handler {
 				return httpapi.New(httpapi.Config{
 					Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
-					Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
+					Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
 				})
 			}
 			ctx, stop := untilSignal(cmd.Context())

@@ -256,9 +256,9 @@ func (z *RangeStats) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, z.ID)
 	// string "FeederTag"
 	o = append(o, 0xa9, 0x46, 0x65, 0x65, 0x64, 0x65, 0x72, 0x54, 0x61, 0x67)
@@ -269,6 +269,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GuardsBuckets"
 	o = append(o, 0xad, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendBool(o, z.GuardsBuckets)
+	// string "GuardsOrgs"
+	o = append(o, 0xaa, 0x47, 0x75, 0x61, 0x72, 0x64, 0x73, 0x4f, 0x72, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.GuardsOrgs)
 	// string "SkipsDirectory"
 	o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x44, 0x69, 0x72, 0x65, 0x63, 0x74, 0x6f, 0x72, 0x79)
 	o = msgp.AppendBool(o, z.SkipsDirectory)
@@ -317,6 +320,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GuardsBuckets")
 				return
 			}
+		case "GuardsOrgs":
+			z.GuardsOrgs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GuardsOrgs")
+				return
+			}
 		case "SkipsDirectory":
 			z.SkipsDirectory, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -337,7 +346,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 14 + msgp.BoolSize + 15 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.StringPrefixSize + len(z.FeederTag) + 9 + msgp.StringPrefixSize + len(z.MeterTag) + 14 + msgp.BoolSize + 11 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 

@@ -25,7 +25,7 @@ import (
 	"meterline/internal/setting"
 )
 
-// Config connects the gateway to its node. Guard, Gate and Memory may be left out.
+// Config connects the gateway to its node. Guard, Gate, Memory and Running may be left out.
 type Config struct {
 	Client *client.Client
 	// Ready reports whether the node can route requests, and Cleared whether all its seats vote too.
@@ -36,6 +36,8 @@ type Config struct {
 	Memory         admission.Budget
 	Logger         *slog.Logger
 	Version        string
+	// Running ends with the node. Until then the list of buckets is kept current.
+	Running context.Context
 }
 
 // API serves the gateway's routes.
@@ -77,6 +79,9 @@ func newAPI(config Config, l limits) *API {
 		buckets: setting.NewCache(config.Client.Buckets), refusals: newRefusals(config),
 	}
 	a.metrics = newMetrics(a)
+	if config.Running != nil {
+		go a.buckets.KeepCurrent(config.Running)
+	}
 	const open auth.Right = 0
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 

@@ -38,7 +38,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g.API = newAPI(Config{Ready: func() bool { return false }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, l)
 	g.info.Store(&client.Info{Cluster: "test", FeederTag: "feeder", MeterTag: "meter"})
 	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) {
-		return client.Buckets{Names: []string{"b", "d", "raw", "telegraf"}}, nil
+		return client.Buckets{Names: []string{"", "b", "d", "raw", "telegraf"}, AllOrgs: true}, nil
 	})
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
 	g.clusterBusy = func(flow.Class) bool { return false }

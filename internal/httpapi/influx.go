@@ -18,9 +18,8 @@ import (
 type writeOptions struct {
 	precision lineproto.Precision
 	// stamp gives the node's time to lines that have none.
-	stamp bool
-	// bucket and db are the two versions' names for where the points go.
-	bucket, db string
+	stamp  bool
+	source source
 }
 
 // parseWriteOptions refuses whatever asks for something that a write would not do.
@@ -42,7 +41,7 @@ func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
 	if level := f.Get("consistency"); !slices.Contains([]string{"", "any", "one", "quorum", "all"}, level) {
 		return options, fmt.Errorf("consistency: %.32q is not one of any, one, quorum and all", level)
 	}
-	options.bucket, options.db = f.Get("bucket"), f.Get("db")
+	options.source = sourceOf(f)
 	var stampErr error
 	options.stamp, stampErr = f.flag("stamp")
 	options.precision, err = lineproto.ParsePrecision(f.Get("precision"))

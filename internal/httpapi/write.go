@@ -84,7 +84,7 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	if err != nil {
 		return err
 	}
-	if err := a.admitBuckets(ctx, deadline, options); err != nil {
+	if err := a.admitSource(ctx, deadline, options.source); err != nil {
 		return err
 	}
 	parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag

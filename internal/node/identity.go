@@ -35,6 +35,7 @@ type identity struct {
 	MeterTag       string `json:"meter_tag"`
 	SkipsDirectory bool   `json:"skips_directory,omitzero"`
 	GuardsBuckets  bool   `json:"guards_buckets,omitzero"`
+	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
 }
@@ -64,7 +65,7 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 		return cluster.Settings{}, fmt.Errorf("the folder belongs to node %q, not %q", id.Name, self.Name)
 	}
 	self.Name = id.Name
-	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, SkipsDirectory: id.SkipsDirectory}, nil
+	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, GuardsOrgs: id.GuardsOrgs, SkipsDirectory: id.SkipsDirectory}, nil
 }
 
 // checkOwnership refuses data that belongs to no known cluster. Every cluster has the
@@ -82,6 +83,7 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
 		SkipsDirectory: settings.SkipsDirectory,
 		GuardsBuckets:  settings.GuardsBuckets,
+		GuardsOrgs:     settings.GuardsOrgs,
 	}.save(disk)
 }
 

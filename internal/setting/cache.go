@@ -7,9 +7,11 @@ import (
 )
 
 const (
-	// readPatience bounds one read. A caller that has an older value to fall back on waits only briefWait of it.
-	readPatience = 3 * time.Second
-	briefWait    = 250 * time.Millisecond
+	// MaxAge is how soon a node follows a change that it can read.
+	MaxAge = readEvery + readPatience
+
+	readEvery    = 3 * time.Second
+	readPatience = 2 * time.Second
 )
 
 // Cache is one node's copy of a setting. However many ask, it has one read
@@ -21,55 +23,62 @@ type Cache[T any] struct {
 	value T
 	known bool
 	err   error
-	// began is when the last read did. done is closed when it has ended.
-	began time.Time
-	done  chan struct{}
+	// tried is when the last read that has ended began.
+	tried time.Time
+	// done, unless nil, is closed when the read under way has ended.
+	done chan struct{}
 }
 
 // NewCache returns a cache that reads nothing until it is asked.
 func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return &Cache[T]{read: read} }
 
-// Get returns the value as it was at most maxAge ago or, if that cannot be
-// read promptly, the last that was read. It fails only if none ever was.
-func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (T, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.done == nil && time.Since(c.began) >= maxAge {
-		c.began, c.done = time.Now(), make(chan struct{})
-		go c.refresh(context.WithoutCancel(ctx))
-	}
-	if done := c.done; done != nil {
-		if c.known {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadline(ctx, c.began.Add(briefWait))
-			defer cancel()
+// KeepCurrent reads until ctx ends, so that what an outage leaves the node with is recent, and callers seldom wait.
+func (c *Cache[T]) KeepCurrent(ctx context.Context) {
+	tick := time.NewTicker(readEvery)
+	defer tick.Stop()
+	for ctx.Err() == nil {
+		_, _ = c.Get(ctx, 0) // those who need the value get the error
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
 		}
+	}
+}
+
+// Get returns the value as it was at most maxAge ago or, if a read as recent as that has failed, the last that was read.
+func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (value T, err error) {
+	asked := time.Now()
+	c.mu.Lock()
+	for c.tried.Before(asked.Add(-maxAge)) || !c.known && c.tried.Before(asked) {
+		if c.done == nil {
+			c.done = make(chan struct{})
+			go c.refresh(context.WithoutCancel(ctx))
+		}
+		done := c.done
 		c.mu.Unlock()
 		select {
 		case <-done:
 		case <-ctx.Done():
+			return value, ctx.Err()
 		}
 		c.mu.Lock()
 	}
-	switch {
-	case c.known:
-		return c.value, nil
-	case c.err != nil:
-		return c.value, c.err
+	defer c.mu.Unlock()
+	if !c.known {
+		return value, c.err
 	}
-	return c.value, ctx.Err()
+	return c.value, nil
 }
 
 func (c *Cache[T]) refresh(ctx context.Context) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	value, err := c.read(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err = err; err == nil {
+	if c.tried, c.err = began, err; err == nil {
 		c.value, c.known = value, true
-	} else if !c.known {
-		c.began = time.Time{} // with nothing to fall back on, the next caller tries again
 	}
 	close(c.done)
 	c.done = nil

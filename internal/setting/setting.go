@@ -39,6 +39,9 @@ type State struct {
 	Version int64
 }
 
+// Open reports whether a proposal may still be adopted.
+func (s State) Open() bool { return !s.IsSet && len(s.Proposals) < 2 }
+
 // Get returns a setting's state.
 func Get(ctx context.Context, log Log) (State, error) {
 	entries, err := log.Read(ctx)

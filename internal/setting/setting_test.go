@@ -113,14 +113,45 @@ func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 		if askers.Wait(); reads.Load() < 9 || reads.Load() > 10 {
 			t.Errorf("%d reads in 9.5 s", reads.Load())
 		}
-		down.Store(true)
+		go cache.KeepCurrent(t.Context())
 		time.Sleep(time.Second)
-		began := time.Now()
+		down.Store(true)
 		for range 100 {
-			if value, err := cache.Get(t.Context(), time.Second); value != reads.Load() || err != nil || time.Since(began) > briefWait {
+			began := time.Now()
+			if value, err := cache.Get(t.Context(), MaxAge); value != reads.Load() || err != nil || time.Since(began) > 0 {
 				t.Fatalf("in an outage: %d, %v after %v", value, err, time.Since(began))
 			}
+			time.Sleep(290 * time.Millisecond)
 		}
-		time.Sleep(readPatience)
+		t.Cleanup(func() { time.Sleep(readPatience) })
 	})
+}
+
+func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		kept bool
+		lag  time.Duration
+	}{"an idle node meets an outage": {true, time.Hour}, "a paused node meets a hiccup": {false, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			var stored, lag atomic.Int64
+			cache := NewCache(func(ctx context.Context) (int64, error) {
+				select {
+				case <-time.After(time.Duration(lag.Load())):
+				case <-ctx.Done():
+				}
+				return stored.Load(), ctx.Err()
+			})
+			if c.kept {
+				go cache.KeepCurrent(t.Context())
+			}
+			_, _ = cache.Get(t.Context(), MaxAge)
+			stored.Store(1)
+			time.Sleep(16 * time.Second)
+			lag.Store(int64(c.lag))
+			if value, err := cache.Get(t.Context(), MaxAge); value != 1 || err != nil {
+				t.Errorf("%s: %d, %v", name, value, err)
+			}
+			t.Cleanup(func() { time.Sleep(readPatience) })
+		})
+	}
 }
