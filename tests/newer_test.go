@@ -83,7 +83,7 @@ func (f folder) editSeat(change func(*wal.Group)) {
 	f.withLog(func(log *wal.Log) {
 		groups := log.Groups()
 		change(groups[slices.IndexFunc(groups, func(g *wal.Group) bool { return len(g.Snapshot()) > 0 })])
-		log.Seal()
+		log.Submit()
 		_, err := log.Sync()
 		check(f.t, err)
 	})

@@ -59,7 +59,7 @@ func (l walLog) trim(group, through uint64, snapshot []byte) {
 }
 
 func (l walLog) commit() {
-	l.Seal()
+	l.Submit()
 	get(l.Sync())
 }
 

@@ -6,16 +6,33 @@ import (
 
 	"meterline/internal/protocol"
 	"meterline/internal/vfs"
+	"meterline/internal/wal"
 )
 
-// AuditFiles looks for files that have been deleted from outside, and saves those that are still open. Any goroutine may call it.
+// AuditFiles looks for files that have been deleted or replaced from outside, and saves those that are still open. Any goroutine may call it.
 func (n *Node) AuditFiles() error {
 	logs, logErr := n.Log.Audit()
 	points, err := n.Stores.Audit()
 	if missing := slices.Concat(logs, points); len(missing) > 0 {
-		n.logger.Error("files were deleted while in use, and are being written or copied again; find what deletes them", "files", missing)
+		n.logger.Error("files were deleted while in use, or replaced, and are being written or copied again; find what deletes them", "files", missing)
 	}
 	return errors.Join(logErr, err)
+}
+
+// SyncLog is Log.Sync, which first saves any file that has been deleted or replaced from outside.
+func (n *Node) SyncLog() (ticket uint64, err error) {
+	for {
+		if ticket, err = n.Log.Sync(); !errors.Is(err, wal.ErrDetached) {
+			return ticket, err
+		}
+		// An emptied folder is not to be filled again.
+		if err = n.CheckFolder(); err == nil {
+			err = n.AuditFiles()
+		}
+		if err != nil {
+			return ticket, err
+		}
+	}
 }
 
 // FilesAside returns the files that errors have put out of use. Any goroutine may call it.

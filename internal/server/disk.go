@@ -54,7 +54,7 @@ func (r *runner) syncLog(ctx context.Context) error {
 		r.syncBegan.Store(int64(began))
 		var ticket uint64
 		err := r.persist(ctx, "syncing the log", func() (err error) {
-			ticket, err = r.node.Log.Sync()
+			ticket, err = r.node.SyncLog()
 			return err
 		})
 		if err != nil || ctx.Err() != nil {
@@ -62,7 +62,10 @@ func (r *runner) syncLog(ctx context.Context) error {
 		}
 		r.syncBegan.Store(0)
 		r.metrics.syncSeconds.Observe((r.clock() - began).Seconds())
-		r.post(func(now time.Duration) { r.node.Seats.Synced(now, ticket) })
+		r.post(func(now time.Duration) {
+			r.syncing = false
+			r.node.Seats.Synced(now, ticket)
+		})
 	}
 }
 

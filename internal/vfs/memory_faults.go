@@ -78,6 +78,23 @@ func (n *inode) afterCrash(rng *rand.Rand) *inode {
 	return &inode{data: contents, durable: slices.Clone(contents)}
 }
 
+// Tear is the power loss of a disk that writes whole sectors, at its worst:
+// every sector that an unsynced write touches is left as zeros.
+func (m *Memory) Tear(sectorBytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.boot++
+	m.relinks, m.names = nil, maps.Clone(m.durable)
+	for _, n := range m.names {
+		size := int64(len(n.durable))
+		for _, e := range n.edits {
+			from, to := e.offset/sectorBytes*sectorBytes, (e.end()+sectorBytes-1)/sectorBytes*sectorBytes
+			clear(n.durable[min(from, size):min(to, size)])
+		}
+		n.data, n.edits = slices.Clone(n.durable), nil
+	}
+}
+
 // Synced returns a new disk with what the unluckiest power cut would leave of one folder.
 func (m *Memory) Synced(dir string) *Memory {
 	m.mu.Lock()

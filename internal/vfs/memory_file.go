@@ -135,6 +135,12 @@ func (f *memoryFile) Size() (int64, error) {
 	return int64(len(f.inode.data)), f.check()
 }
 
+func (f *memoryFile) Named() (bool, error) {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	return f.disk.names[f.name] == f.inode, f.check()
+}
+
 func (f *memoryFile) Close() error {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()

@@ -32,6 +32,9 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the file's contents durable, but not its name.
 	Sync() error
+	// Named reports whether the name by which the file was opened still leads to it.
+	// One that has been deleted or replaced can be written and synced as before.
+	Named() (bool, error)
 	// Map returns the whole of a file that is no longer written, read-only and
 	// valid until Close. Reading it can fault if the disk fails.
 	Map() ([]byte, error)

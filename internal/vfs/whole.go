@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 )
 
@@ -11,9 +12,9 @@ const TempSuffix = ".tmp"
 
 // WriteAtomic replaces a file durably. After a crash or an error the name holds
 // all of the old contents or all of the new. Calls for one name must not overlap.
-func WriteAtomic(fs FS, name string, data []byte) error {
+func WriteAtomic(disk FS, name string, data []byte) error {
 	temp := name + TempSuffix
-	f, err := fs.Create(temp)
+	f, err := disk.Create(temp)
 	if err != nil {
 		return err
 	}
@@ -21,18 +22,18 @@ func WriteAtomic(fs FS, name string, data []byte) error {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = fs.Rename(temp, name)
+		err = disk.Rename(temp, name)
 	}
 	if err != nil {
-		_ = fs.Remove(temp) // Only to give the space back; err says what matters.
+		_ = disk.Remove(temp) // Only to give the space back; err says what matters.
 		return err
 	}
-	return fs.SyncDir(path.Dir(name))
+	return disk.SyncDir(path.Dir(name))
 }
 
 // ReadFile returns a copy of the whole file.
-func ReadFile(fs FS, name string) ([]byte, error) {
-	f, err := fs.Open(name)
+func ReadFile(disk FS, name string) ([]byte, error) {
+	f, err := disk.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -46,4 +47,16 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	return data, nil
+}
+
+// Touch durably makes an empty file, which a full disk still has room for. It keeps one that exists.
+func Touch(disk FS, name string) error {
+	f, err := disk.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = disk.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), disk.SyncDir(path.Dir(name)))
 }

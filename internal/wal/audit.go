@@ -1,17 +1,15 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 
 	"meterline/internal/vfs"
 )
 
-// Audit writes again the files that have been deleted from outside, and returns their names.
-// A deleted file can still be read, written and synced, so nothing else would show that the next
+// Audit writes again the files that have been deleted or replaced from outside, and returns their names.
+// Such a file can still be read, written and synced, so nothing else would show that the next
 // start lacks it. A file that has been cut short gives ErrCorrupt. It may run while Sync and Clean do.
 func (l *Log) Audit() (restored []string, err error) {
 	s := l.stream
@@ -34,24 +32,53 @@ func (s *stream) missing() (missing []*segment, err error) {
 	s.mu.Lock()
 	segments := slices.Clone(s.segments)
 	s.mu.Unlock()
-	names, err := s.folder.fs.List(s.folder.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	for _, seg := range segments {
-		s.mu.Lock()
-		file, written := seg.file, seg.size
-		s.mu.Unlock()
-		if size, err := file.Size(); err != nil {
+		if err := s.checkLength(seg); err != nil {
 			return nil, err
-		} else if size < written {
-			return nil, fmt.Errorf("%w: %s was cut short while in use", ErrCorrupt, s.folder.path(seg.start))
 		}
-		if !slices.Contains(names, segmentName(seg.start)) {
+		if named, err := s.fileOf(seg).Named(); err != nil {
+			return nil, err
+		} else if !named {
 			missing = append(missing, seg)
 		}
 	}
 	return missing, nil
+}
+
+func (s *stream) fileOf(seg *segment) vfs.File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seg.file
+}
+
+// checkLength fails if a file has been cut short. The next Open would take that for a torn tail, so it is noted.
+func (s *stream) checkLength(seg *segment) error {
+	s.mu.Lock()
+	file, written := seg.file, seg.size
+	s.mu.Unlock()
+	size, err := file.Size()
+	if err != nil || size >= written {
+		return err
+	}
+	if err := s.folder.noteDamage(); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s was cut short while in use", ErrCorrupt, s.folder.path(seg.start))
+}
+
+// checkNames fails unless the next Open would find every file that is still needed. It needs syncing, which keeps those from being cleaned.
+func (s *stream) checkNames() error {
+	s.mu.Lock()
+	live := s.segments[max(s.segmentAfter(s.keep)-1, 0):]
+	s.mu.Unlock()
+	for _, seg := range live {
+		if named, err := seg.file.Named(); err != nil {
+			return err
+		} else if !named {
+			return fmt.Errorf("%w: %s", ErrDetached, s.folder.path(seg.start))
+		}
+	}
+	return nil
 }
 
 func (s *stream) restore(seg *segment) error {
@@ -62,23 +89,15 @@ func (s *stream) restore(seg *segment) error {
 	if s.failure != nil || !slices.Contains(s.segments, seg) {
 		return s.failure
 	}
-	disk, name, content := s.folder.fs, s.folder.path(seg.start), make([]byte, seg.size)
+	content := make([]byte, seg.size)
 	if _, err := io.ReadFull(io.NewSectionReader(seg.file, 0, seg.size), content); err != nil {
 		return err
 	}
-	if err := disk.Mkdir(s.folder.dir); err != nil {
+	if err := s.folder.fs.Mkdir(s.folder.dir); err != nil {
 		return err
 	}
-	err := vfs.WriteAtomic(disk, name, content)
-	var file vfs.File
-	if err == nil {
-		file, err = disk.Open(name)
-	}
+	file, err := s.folder.put(seg.start, content)
 	if err != nil {
-		// The copy may have the name, and must not pass for the file that takes the writes.
-		if failure := disk.Remove(name); failure != nil && !errors.Is(failure, fs.ErrNotExist) {
-			s.failure = failure
-		}
 		return err
 	}
 	s.mu.Lock()

@@ -72,7 +72,7 @@ func TestAShortageOnlyDelaysASync(t *testing.T) {
 		disk, l := severalFiles(t)
 		disk.SetHook(func(vfs.Op, string) error { return shortage })
 		push(l.Group(1), 150)
-		l.Seal()
+		l.Submit()
 		if _, err := l.Sync(); !errors.Is(err, shortage) {
 			t.Fatalf("got %v", err)
 		}

@@ -20,7 +20,7 @@ var firstFile = folder{dir: testDir}.path(0)
 // TestEveryCorruptByteGivesAnOldState uses a log whose first files are gone and
 // whose live records have been copied forward.
 func TestEveryCorruptByteGivesAnOldState(t *testing.T) {
-	disk, o := vfs.NewMemory(), Options{SegmentBytes: 200, PadBytes: -1}
+	disk, o := vfs.NewMemory(), Options{SegmentBytes: 250, PadBytes: -1, BlockBytes: 8}
 	l := open(t, disk, o)
 	l.Group(1).SetMeta([]byte("tombstone"))
 	past := []plainLog{{}}

@@ -18,7 +18,7 @@ func TestExpungeRemovesDroppedEntriesAndKeepsTheRest(t *testing.T) {
 	// With one entry all lies in the file that is being written. With many, the files are far too well used to be worth freeing.
 	for _, live := range []uint64{1, 500} {
 		disk := vfs.NewMemory()
-		options := Options{SegmentBytes: 4096, RelogBytes: 8192}
+		options := Options{SegmentBytes: 4096, RelogBytes: 8192, BlockBytes: 64}
 		log, err := Open(disk, "log", options)
 		must(err)
 		secret, kept := log.Group(1), log.Group(2)
@@ -31,7 +31,7 @@ func TestExpungeRemovesDroppedEntriesAndKeepsTheRest(t *testing.T) {
 		onDisk := func() (found bool) {
 			for range 40 {
 				log.Maintain(func(f *Fetch) { f.Read(); f.Relog() })
-				log.Seal()
+				log.Submit()
 				_, err := log.Sync()
 				must(err)
 				must(log.Clean())

@@ -76,6 +76,7 @@ type unit struct {
 	frame    []byte
 	ticket   uint64
 	keep     int64 // Log.keep when it was sealed
+	filler   bool  // it ends a block, so a sync may stop after it
 }
 
 // units lets a busy log reuse its buffers, while an idle one holds none.

@@ -129,7 +129,7 @@ func runLoad(t *testing.T, dir string) {
 			}
 		}
 		l.Maintain(relogAtOnce)
-		l.Seal()
+		l.Submit()
 		sealed <- struct{}{}
 		g := l.Group(cluster.RangeID(round % loadGroups))
 		entries, err := g.Entries(g.Base().Index+1, g.Last().Index+1, 1<<20)

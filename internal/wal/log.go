@@ -26,6 +26,8 @@ var (
 	// ErrCorrupt means that stored bytes are not those written. Opening the log
 	// again drops them.
 	ErrCorrupt = errors.New("log is corrupt")
+	// ErrDetached means that a file was deleted or replaced from outside. Sync can be called again after Audit.
+	ErrDetached = errors.New("a log file was deleted or replaced while in use")
 	// ErrClosed is returned by Sync and Clean after Close.
 	ErrClosed = errors.New("log is closed")
 )
@@ -43,6 +45,8 @@ type Options struct {
 	// PadBytes is how many zeros are written ahead of small units (256 KiB), so
 	// that their syncs need not record a new file size. Negative means none.
 	PadBytes int64
+	// BlockBytes is how much an interrupted write may spoil around itself (4 KiB). It is at most 16 KiB.
+	BlockBytes int64
 }
 
 func (o Options) withDefaults() Options {
@@ -51,6 +55,7 @@ func (o Options) withDefaults() Options {
 		CacheBytes:   cmp.Or(o.CacheBytes, 8<<20),
 		RelogBytes:   cmp.Or(o.RelogBytes, 2<<20),
 		PadBytes:     cmp.Or(o.PadBytes, 256<<10),
+		BlockBytes:   cmp.Or(o.BlockBytes, 4<<10),
 	}
 }
 
@@ -66,6 +71,8 @@ type Log struct {
 	open   *unit  // the changes since the last Seal; nil if there are none yet
 	sealed int64  // the position at which open starts
 	ticket uint64 // of the last Seal
+	// submitted is the end of the log at the last Submit, and origin some position at which a block begins.
+	submitted, origin int64
 
 	keep        int64  // no live record lies below this position
 	maintained  int64  // the end of the log after the last Maintain
@@ -129,8 +136,20 @@ func (l *Log) Seal() uint64 {
 	return l.ticket
 }
 
-// Sync makes every unit sealed before the call durable. It returns the last
-// durable ticket, with an error too. After a vfs.Shortage nothing is lost and
+// Submit is Seal, and lets Sync have all units so far. It fills their last block, since a later write
+// into that could spoil them. So it is to be called only when a Sync is about to begin.
+func (l *Log) Submit() uint64 {
+	if l.Seal(); l.sealed > l.submitted {
+		u := newFiller(l.sealed, l.origin, l.options.BlockBytes)
+		u.ticket, u.keep = l.ticket, l.keep
+		l.sealed, l.submitted = u.end(), u.end()
+		l.stream.enqueue(u)
+	}
+	return l.ticket
+}
+
+// Sync makes every unit submitted before the call durable. It returns the last
+// durable ticket, with an error too. After a vfs.Shortage or ErrDetached nothing is lost and
 // Sync can be called again; any other error is final for this Log.
 func (l *Log) Sync() (ticket uint64, err error) { return l.stream.sync() }
 
@@ -147,6 +166,7 @@ func (l *Log) DiskBytes() int64 { return l.stream.diskBytes() }
 
 // Damaged reports that Open lost synced units to corruption or to a missing
 // file. Each group is then in a state that it had at some Seal, or is absent.
+// Every Open reports it until the first unit after one is durable, so that unit must record what follows from it.
 func (l *Log) Damaged() bool { return l.damaged }
 
 // ReadFailed reports that Entries or Maintain could not read an entry back. The

@@ -98,7 +98,7 @@ func open(t testing.TB, fs vfs.FS, o Options) *Log {
 
 // commit seals, syncs and cleans.
 func commit(t testing.TB, l *Log) {
-	want := l.Seal()
+	want := l.Submit()
 	got, err := l.Sync()
 	must(t, err)
 	if got != want {

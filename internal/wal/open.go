@@ -43,8 +43,8 @@ func (l *Log) recover() (err error) {
 	if s.segments, err = s.folder.openAll(); err != nil {
 		return err
 	}
-	if len(s.segments) == 0 {
-		return nil
+	if l.damaged, err = s.folder.damageIsNoted(); err != nil || len(s.segments) == 0 {
+		return err
 	}
 	r, used, err := bestReplay(s.segments)
 	if err != nil {
@@ -56,7 +56,7 @@ func (l *Log) recover() (err error) {
 	if _, err := last.file.ReadAt(tail, offset); err != nil {
 		return err
 	}
-	l.damaged = !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
+	l.damaged = l.damaged || !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
 	l.unsettled = leftovers{files: used, tail: tail[:valid], cut: tail[valid:], offset: offset}
 
 	for id, replayed := range r.groups {
@@ -66,7 +66,7 @@ func (l *Log) recover() (err error) {
 		}
 	}
 	s.synced, s.keep = r.end, r.keep
-	l.sealed, l.maintained, l.keep = r.end, r.end, r.keep
+	l.sealed, l.submitted, l.maintained, l.keep = r.end, r.end, r.end, r.keep
 	l.raiseKeep(r.start) // Once this is synced, the missing start is no longer news.
 	return nil
 }
@@ -110,22 +110,49 @@ type leftovers struct {
 // frame, and makes the rest durable. After damage, what is cut off is set aside.
 // An existing log needs no free space for it.
 func (l *Log) Settle() error {
+	if err := l.settle(); err != nil {
+		return fmt.Errorf("open log in %s: %w", l.stream.folder.dir, err)
+	}
+	return nil
+}
+
+func (l *Log) settle() error {
 	s, left := l.stream, l.unsettled
 	l.unsettled = leftovers{}
-	err := s.folder.fs.Mkdir(s.folder.dir)
-	if err == nil && left.files > 0 {
-		last := s.segments[left.files-1]
-		if err = s.cutAfter(left.files); err == nil && l.damaged && len(left.cut) > 0 {
-			err = vfs.CopyAside(s.folder.fs, s.folder.path(last.start+left.offset+int64(len(left.tail))), left.cut)
+	if err := s.folder.fs.Mkdir(s.folder.dir); err != nil {
+		return err
+	}
+	if err := s.folder.removeDrafts(); err != nil {
+		return err
+	}
+	if s.noted = l.damaged; l.damaged {
+		if err := s.folder.noteDamage(); err != nil {
+			return err
 		}
-		if err == nil {
-			err = last.endWith(left.tail, left.offset)
+		l.write(&record{typ: recordKeep, keep: l.keep}) // so that there is a unit to end the note, if no group has anything to record
+	}
+	if left.files == 0 {
+		return nil
+	}
+	if err := s.cutAfter(left.files); err != nil {
+		return err
+	}
+	if l.damaged && len(left.cut) > 0 {
+		if err := vfs.CopyAside(s.folder.fs, s.folder.path(s.synced), left.cut); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("open log in %s: %w", s.folder.dir, err)
+	if err := s.endWith(left.tail, left.offset); err != nil {
+		return err
 	}
 	s.marked = len(left.tail) <= headerSize
+	last := s.segments[len(s.segments)-1]
+	// A block that holds only a closing mark has nothing to lose.
+	if used := last.size % l.options.BlockBytes; used == 0 || used == headerSize && s.marked {
+		l.origin = last.start
+	} else {
+		l.origin, s.retired = s.synced, last
+	}
 	return nil
 }
 
@@ -141,11 +168,40 @@ func (s *stream) cutAfter(n int) error {
 	return s.folder.fs.SyncDir(s.folder.dir)
 }
 
-// endWith makes the file end durably with tail, so that no stale frame is left
-// to line up with future ones.
-func (seg *segment) endWith(tail []byte, offset int64) error {
-	// Syncing is not enough: after a failed fsync, Linux still serves the pages
-	// but counts them as clean. Writing them again makes them dirty.
+// endWith makes the log end durably with tail, which is at offset in its last file, so that no stale frame is left to line up with future ones.
+//
+// Syncing is not enough: after a failed fsync, Linux still serves the pages but counts them as clean.
+// Yet the tail may as well have been acknowledged, and a write in place could spoil it. So it gets a file of its own.
+func (s *stream) endWith(tail []byte, offset int64) error {
+	last := s.segments[len(s.segments)-1]
+	if len(tail) <= headerSize && offset%s.options.BlockBytes == 0 {
+		return last.overwriteEnd(tail, offset)
+	}
+	file, err := s.folder.put(last.start+offset, tail)
+	if vfs.Full(err) && s.folder.isAsRead(last, offset) {
+		return last.overwriteEnd(tail, offset) // Only a log that opens can free space.
+	} else if err != nil {
+		return err
+	}
+	if offset == 0 {
+		_ = last.close() // It has no name.
+		s.segments = s.segments[:len(s.segments)-1]
+	}
+	s.segments = append(s.segments, &segment{start: last.start + offset, size: int64(len(tail)), file: file})
+	return nil
+}
+
+// isAsRead reports whether a failed put at an offset in the last file has taken no name.
+func (f folder) isAsRead(last *segment, offset int64) bool {
+	if offset == 0 {
+		named, _ := last.file.Named()
+		return named
+	}
+	names, err := f.fs.List(f.dir)
+	return err == nil && !slices.Contains(names, segmentName(last.start+offset))
+}
+
+func (seg *segment) overwriteEnd(tail []byte, offset int64) error {
 	if _, err := seg.file.WriteAt(tail, offset); err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ func newRun(t *testing.T, seed uint64) *run {
 		CacheBytes:   1 << rng.IntN(14),
 		RelogBytes:   16 << rng.IntN(8),
 		PadBytes:     []int64{-1, 600, 4000}[rng.IntN(3)],
+		BlockBytes:   16 << (seed % 5),
 	}
 	r.disk.SetHook(r.beforeDiskCall)
 	r.reopen()
@@ -212,6 +213,7 @@ func (r *run) seal() {
 }
 
 func (r *run) sync() {
+	r.log.Submit()
 	ticket, err := r.log.Sync()
 	if ticket < r.synced || err == nil && int(ticket) != len(r.tickets)-1 {
 		r.t.Fatalf("Sync returned ticket %d; %d was synced and %d sealed", ticket, r.synced, len(r.tickets)-1)

@@ -9,7 +9,7 @@ import (
 	"meterline/internal/vfs"
 )
 
-var smallSizes = Options{SegmentBytes: 4 << 10, CacheBytes: 4 << 10, RelogBytes: 8 << 10, PadBytes: -1}
+var smallSizes = Options{SegmentBytes: 4 << 10, CacheBytes: 4 << 10, RelogBytes: 8 << 10, PadBytes: -1, BlockBytes: 64}
 
 func TestStuckAndIdleGroupsPinBoundedDisk(t *testing.T) {
 	const stuckBytes, busyBytes, rounds = 200_000, 5000, 2000

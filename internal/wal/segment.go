@@ -77,11 +77,29 @@ func (f folder) create(start int64) (*segment, error) {
 	return &segment{start: start, file: file}, nil
 }
 
+// put durably makes or replaces a segment's file, in one step.
+func (f folder) put(start int64, content []byte) (vfs.File, error) {
+	if err := vfs.WriteAtomic(f.fs, f.path(start), content); err != nil {
+		return nil, err
+	}
+	return f.fs.Open(f.path(start))
+}
+
+// removeDrafts deletes what a crash has left of a put, since no purge would find it.
+func (f folder) removeDrafts() error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, vfs.TempSuffix) {
+			err = errors.Join(err, f.fs.Remove(path.Join(f.dir, name)))
+		}
+	}
+	return err
+}
+
 func (f folder) remove(s *segment) error {
 	if err := f.fs.Remove(f.path(s.start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_ = s.close() // Nothing in it matters now.
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"io/fs"
 	"sort"
 	"sync"
@@ -18,8 +19,9 @@ type stream struct {
 	// syncing is held by sync and close, and guards what only they use.
 	syncing sync.Mutex
 	failure error    // final
-	retired *segment // takes no more units, since it is to be expunged
+	retired *segment // takes no more units, since it is to be expunged or ends inside a block
 	marked  bool     // a closing mark would prove nothing new, or could be false
+	noted   bool     // the folder has the note of the damage that Open found
 
 	// cleaning is held by clean and close.
 	cleaning sync.Mutex
@@ -100,7 +102,7 @@ func (s *stream) readAt(p []byte, position int64) (int, error) {
 	return file.ReadAt(p[:min(int64(len(p)), end-position)], position-start)
 }
 
-// clean does not sync the folder: Open knows a dead file that comes back.
+// clean counts a file as gone only once no crash can bring it back, since a purge relies on that.
 func (s *stream) clean() error {
 	s.cleaning.Lock()
 	defer s.cleaning.Unlock()
@@ -114,10 +116,17 @@ func (s *stream) clean() error {
 		if err := s.folder.remove(seg); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		s.segments = s.segments[1:]
-		s.mu.Unlock()
 	}
+	if len(dead) == 0 {
+		return nil
+	}
+	if err := s.folder.fs.SyncDir(s.folder.dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.mu.Lock()
+	s.segments = s.segments[len(dead):]
+	s.mu.Unlock()
+	_ = closeAll(dead) // Nothing in them matters now.
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -31,6 +32,9 @@ func (s *stream) sync() (uint64, error) {
 	s.mu.Lock()
 	waiting := s.queue
 	s.mu.Unlock()
+	for len(waiting) > 0 && !waiting[len(waiting)-1].filler {
+		waiting = waiting[:len(waiting)-1]
+	}
 	err := s.failure
 	for err == nil && len(waiting) > 0 {
 		var n int
@@ -38,7 +42,7 @@ func (s *stream) sync() (uint64, error) {
 			err = fmt.Errorf("write log: %w", err)
 			// A retry writes all unsynced bytes again, so it is sound even when
 			// it was the fsync that found no room and dropped them.
-			if !vfs.Shortage(err) {
+			if !vfs.Shortage(err) && !errors.Is(err, ErrDetached) {
 				s.failure = err
 			}
 		}
@@ -55,8 +59,12 @@ func (s *stream) syncSome(waiting []*unit) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	// The write would hide it, by making the file long again.
+	if err := s.checkLength(seg); err != nil {
+		return 0, err
+	}
 	n := 1
-	for n < len(waiting) && waiting[n].position-seg.start < limit {
+	for n < len(waiting) && (waiting[n].position-seg.start < limit || !waiting[n-1].filler) {
 		n++
 	}
 	batch := waiting[:n]
@@ -64,6 +72,12 @@ func (s *stream) syncSome(waiting []*unit) (int, error) {
 		return 0, err
 	}
 	if err := seg.file.Sync(); err != nil {
+		return 0, err
+	}
+	if err := s.checkNames(); err != nil {
+		return 0, err
+	}
+	if err := s.forgetDamage(); err != nil {
 		return 0, err
 	}
 	s.marked = false
@@ -99,6 +113,9 @@ func (s *stream) writableSegment(keep int64) (seg *segment, limit int64, err err
 	}
 	// If this fails the file may still exist, so the last one must not grow. It
 	// will not: the limit cannot rise until something more is synced.
+	if err := s.checkNames(); err != nil { // the folder may have gone too
+		return nil, 0, err
+	}
 	if seg, err = s.folder.create(s.synced); err != nil {
 		return nil, 0, err
 	}

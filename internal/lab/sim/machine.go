@@ -299,7 +299,8 @@ func (m *machine) sync() {
 		m.after(m.diskDelay(m.w.shape.slowDisk), m.sync)
 		return
 	}
-	if ticket, err := m.node.Log.Sync(); m.diskStep(err, m.sync) {
+	m.node.Log.Submit()
+	if ticket, err := m.node.SyncLog(); m.diskStep(err, m.sync) {
 		for _, id := range m.node.Seats.Ranges() {
 			m.syncedEnds[id] = m.node.Log.Group(id).Last()
 		}

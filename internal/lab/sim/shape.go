@@ -45,7 +45,7 @@ func drawShape(w *world) shape {
 			RepairAfter: pick(w, time.Second, 3*time.Second, time.Hour),
 			SplitBytes:  1 << 30, MinSplitBytes: pick[int64](w, 8000, 16000, 1<<30),
 		},
-		log:    wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1},
+		log:    wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1, BlockBytes: 32},
 		store:  store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
 		prices: usualPrices, clockRates: []float64{1, 1, 0.8, 1.3},
 		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
