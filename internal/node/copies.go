@@ -66,11 +66,18 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 	} else if err != nil || stored.SeparatedAs == label {
 		return stored.Cluster, false, err
 	}
+	sum := sha256.Sum256([]byte(stored.Cluster + "/" + label))
+	id = fmt.Sprintf("%x", sum[:8])
+	for _, dir := range ownedDirs {
+		// An earlier try may have been cut short.
+		if err := checkOwner(disk, dir, stored.Cluster, id); err != nil {
+			return "", false, err
+		}
+	}
 	// The copy's root range may end before what this node has heard of it.
 	if err := disk.Remove(lineageFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", false, err
 	}
-	sum := sha256.Sum256([]byte(stored.Cluster + "/" + label))
-	stored.Cluster, stored.SeparatedAs = fmt.Sprintf("%x", sum[:8]), label
+	stored.Cluster, stored.SeparatedAs = id, label
 	return stored.Cluster, true, stored.save(disk)
 }

@@ -68,12 +68,20 @@ func loadIdentity(disk vfs.FS, self *cluster.Node) (cluster.Settings, error) {
 	return cluster.Settings{ID: id.Cluster, FeederTag: id.FeederTag, MeterTag: id.MeterTag, GuardsBuckets: id.GuardsBuckets, GuardsOrgs: id.GuardsOrgs, SkipsDirectory: id.SkipsDirectory}, nil
 }
 
-// checkOwnership refuses data that belongs to no known cluster. Every cluster has the
+// checkOwnership refuses data that belongs to another cluster, or to no known one. Every cluster has the
 // same first ranges, so the node would offer them to whichever it joined.
 func (n *Node) checkOwnership() error {
 	seated := slices.ContainsFunc(n.Log.Groups(), func(g *wal.Group) bool { return len(g.Meta()) > 0 })
 	if n.settings.ID == "" && (seated || len(n.Stores.Stores()) > 0) {
 		return fmt.Errorf("the folder holds data but no %s, which says whose it is; put that file back, or empty the folder to join as a new disk", identityFile)
+	}
+	if seated {
+		if err := checkOwner(n.disk, logDir, n.settings.ID); err != nil {
+			return err
+		}
+	}
+	if len(n.Stores.Stores()) > 0 {
+		return checkOwner(n.disk, storeDir, n.settings.ID)
 	}
 	return nil
 }
@@ -89,6 +97,9 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 
 func (id identity) save(disk vfs.FS) error {
 	data, err := json.MarshalIndent(id, "", "  ")
+	if err == nil {
+		err = claimDirs(disk, id.Cluster)
+	}
 	if err != nil {
 		return err
 	}

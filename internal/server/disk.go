@@ -19,6 +19,8 @@ const (
 	spaceRetry = 250 * time.Millisecond
 	// scrubEvery paces the scrub, which reads one bounded piece at a time.
 	scrubEvery = time.Second
+	// leastRead is what a step of verifying counts as, so that one that gets nowhere does not spin.
+	leastRead  = 4 << 10
 	hintsEvery = 10 * time.Second
 	// rearrangingRest leaves queries that many times the disk and CPU that changing the order of files takes.
 	rearrangingRest = 2
@@ -143,6 +145,24 @@ func (r *runner) scrub(ctx context.Context) error {
 			return err
 		})
 	})
+}
+
+// verify reads the files that were on the disk at the start. Their ranges lack a copy until then, so it goes at the pace of a repair.
+func (r *runner) verify(ctx context.Context) error {
+	throttle := r.newRepairThrottle()
+	readAll := func() error {
+		return r.drain(ctx, "verifying the files", func() (bool, error) {
+			bytes, more, err := r.node.Stores.Verify()
+			if more {
+				_ = pay(ctx, throttle, max(bytes, leastRead)) // It fails only when ctx ends.
+			}
+			return more, err
+		})
+	}
+	if err := readAll(); err != nil {
+		return err
+	}
+	return r.every(ctx, scrubEvery, readAll)
 }
 
 // tidy checks that the folder is still there, deletes dead log files, and keeps the hints and the ballast in place.

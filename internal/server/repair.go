@@ -26,10 +26,22 @@ const (
 	copyPatience = 5 * time.Second
 )
 
+func (r *runner) newRepairThrottle() *rate.Limiter {
+	perSecond := cmp.Or(r.RepairRate, DefaultRepairRate)
+	return rate.NewLimiter(rate.Limit(perSecond), int(perSecond))
+}
+
+// pay waits until a throttle allows so many bytes.
+func pay(ctx context.Context, throttle *rate.Limiter, bytes int) (err error) {
+	for ; bytes > 0 && err == nil; bytes -= throttle.Burst() {
+		err = throttle.WaitN(ctx, min(bytes, throttle.Burst()))
+	}
+	return err
+}
+
 // repair copies missing history from other keepers, for the worst-off ranges first.
 func (r *runner) repair(ctx context.Context) error {
-	perSecond := cmp.Or(r.RepairRate, DefaultRepairRate)
-	throttle := rate.NewLimiter(rate.Limit(perSecond), int(perSecond))
+	throttle := r.newRepairThrottle()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	// busyUntil is when each range may next be tried; a running one has the zero time.
@@ -106,10 +118,8 @@ func (r *runner) copyFrom(ctx context.Context, source cluster.Node, mend *node.M
 		}
 		watchdog.Stop()
 		r.metrics.bytesCopied.Add(float64(len(frame)))
-		for owed := len(frame); owed > 0; owed -= throttle.Burst() {
-			if err := throttle.WaitN(ctx, min(owed, throttle.Burst())); err != nil {
-				return err
-			}
+		if err := pay(ctx, throttle, len(frame)); err != nil {
+			return err
 		}
 		if done, err := mend.Take(frame); done || err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"meterline/internal/store/manifest"
 )
 
-// Audit looks for files that have been deleted from outside, and returns their names. A file
+// Audit looks for files that have been deleted from outside, or a manifest that has been replaced, and returns their names. A file
 // that is open can still be read, so it is written again. Any other becomes a hole.
 func (e *Engine) Audit() (missing []string, err error) {
 	e.saveMu.Lock() // which keeps files from being swept
@@ -36,8 +36,9 @@ func (e *Engine) Audit() (missing []string, err error) {
 			}
 		}
 	}
-	if slices.Sort(missing); slices.Contains(names, manifest.Name) || len(e.manifest.Stores()) == 0 {
-		return missing, nil
+	slices.Sort(missing)
+	if detached, err := e.manifest.Detached(); err != nil || !detached && slices.Contains(names, manifest.Name) || len(e.manifest.Stores()) == 0 {
+		return missing, err
 	}
 	if err = e.files.fs.Mkdir(e.files.dir); err == nil {
 		err = e.manifest.Rewrite()

@@ -62,7 +62,7 @@ func (e *Engine) nextCompaction() *compaction {
 			continue
 		}
 		s.tidy.Store(false)
-		if !e.hasRoomFor(inputs) {
+		if inputs = s.fitIntoRoom(v, inputs); inputs == nil {
 			continue
 		}
 		c := &compaction{store: s, epoch: v.epoch, asOf: v.checkpoint, packer: e.newPacker(s.layout(v.clock), contentsOf(inputs...))}
@@ -78,13 +78,25 @@ func (e *Engine) nextCompaction() *compaction {
 	return nil
 }
 
-// hasRoomFor keeps a merge from taking the last space, which the log needs more.
-func (e *Engine) hasRoomFor(inputs []*layer) bool {
-	free, _, err := e.files.fs.Space()
-	for _, l := range inputs {
-		free -= 2 * l.bytes
+// fitIntoRoom keeps a merge from taking the last space, which the log needs more. In its place
+// it returns a layer that must be rewritten, for which room for one copy is enough, or nil.
+func (s *Store) fitIntoRoom(v *view, merge []*layer) []*layer {
+	free, _, err := s.engine.files.fs.Space()
+	spare := free
+	for _, l := range merge {
+		spare -= 2 * l.bytes
 	}
-	return err != nil || free > 0
+	if err != nil || spare > 0 {
+		return merge
+	}
+	for _, g := range v.groups(s.layout(v.clock)) {
+		for _, l := range g.layers {
+			if l.bytes < free && s.engine.mustRewrite(v, l) {
+				return []*layer{l}
+			}
+		}
+	}
+	return nil
 }
 
 func (e *Engine) endCompaction() {
@@ -136,6 +148,7 @@ func (c *compaction) complete(e *Engine) error {
 	writes := Hole{v.span, last.since, last.through}
 	for _, l := range inputs {
 		writes.Since = min(writes.Since, l.since)
+		l.file.replaced.Store(true)
 	}
 	v.layers = slices.Insert(v.layers, slices.Index(v.layers, last), layersOf(files, writes, c.asOf)...)
 	v.layers = slices.DeleteFunc(v.layers, func(l *layer) bool { return slices.Contains(inputs, l) })

@@ -23,8 +23,7 @@ const lazyShare = 4
 // Delete checkpoints at index, and applies deletions, whose Index it sets to that. Scans that begin
 // later see none of their points. They are durable once Status.Flushed has reached index.
 func (s *Store) Delete(index uint64, deletions ...Deletion) {
-	s.Advance(index)
-	s.restructure(func(v *view) *view {
+	s.restructure(index, func(v *view) *view {
 		for _, d := range deletions {
 			d.Index = index
 			s.addDeletion(v, d)
@@ -40,12 +39,26 @@ func (s *Store) addDeletion(v *view, d Deletion) {
 	if d.Selection.From >= d.Selection.To {
 		return
 	}
+	if !d.Lazy {
+		s.engine.files.taintReplaced(d.Selection.Span, v.files())
+	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty
 	v.deletions = slices.DeleteFunc(slices.Clone(v.deletions), func(old *Deletion) bool {
 		sel := &old.Selection
 		return old.Index <= d.Index && (old.Lazy || !d.Lazy) && d.covers(sel.Span, window{sel.From, sel.To - 1})
 	})
 	v.deletions = append(v.deletions, &d)
+}
+
+// taintReplaced marks the files that a store no longer uses, but that a slow scan may keep on the disk.
+func (s *fileSet) taintReplaced(deleted keys.Span, used []*file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for f := range s.all {
+		if f.replaced.Load() && f.index.Span.Overlaps(deleted) && !slices.Contains(used, f) {
+			f.tainted.Store(true)
+		}
+	}
 }
 
 func (d *Deletion) covers(span keys.Span, times window) bool {

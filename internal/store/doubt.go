@@ -17,6 +17,12 @@ const recheckPoints = 1 << 20
 
 // doubt takes damaged keys out of use in every layer over a file.
 func (e *Engine) doubt(damage *segment.DamageError) {
+	var damaged *file
+	defer func() {
+		if damaged != nil && e.options.OnDamage != nil {
+			e.options.OnDamage(e.files.name(damaged.number))
+		}
+	}()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	struck := func(l *layer) bool {
@@ -37,6 +43,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 			for _, side := range around(damage.Span) {
 				v.layers = appendClipped(v.layers, l, side)
 			}
+			damaged = l.file
 			v.addDoubted(l.file, Hole{l.span.Intersect(damage.Span), l.since, l.through}, l.asOf)
 		}
 		s.change(v)
@@ -110,6 +117,7 @@ func (s *Store) takeBack(d doubted, damaged keys.Span) {
 	if at < 0 {
 		return
 	}
+	s.engine.queueForVerify(d.file)
 	v.doubted = slices.Delete(v.doubted, at, at+1)
 	for _, side := range around(damaged) {
 		v.insert(layersOf([]*file{d.file}, d.within(side), d.asOf), d.Through)

@@ -66,8 +66,9 @@ type Engine struct {
 	compaction    *compaction
 	lastCompacted cluster.RangeID
 
-	scrubMu  sync.Mutex
-	scrubbed scrubPosition
+	scrubMu    sync.Mutex
+	scrubbed   scrubPosition
+	unverified []*file
 }
 
 // Stores returns the stores by id. The caller must not change the slice.
@@ -86,10 +87,16 @@ func (e *Engine) Store(id cluster.RangeID) *Store {
 	return nil
 }
 
-// Create makes an empty store with Through 0, in place of any other with that id.
+// Create makes an empty store with Through 0, in place of any other with that id. The files of that one
+// are set aside: an error may have put it behind, and nothing says that other copies of them exist.
 func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if old := e.Store(id); old != nil {
+		for _, f := range old.view.Load().files() {
+			f.suspect.Store(true)
+		}
+	}
 	e.drop(id)
 	s := e.add(id, &view{span: span, head: e.newHead(), whole: true})
 	e.markDirty(s)

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"meterline/internal/keys"
 	"meterline/internal/store/segment"
 	"meterline/internal/vfs"
 )
@@ -25,7 +26,7 @@ type file struct {
 	sum    uint32
 	// index is nil if the file has been doubted ever since the start.
 	index *segment.Index
-	// suspect says that some read of the file has failed. In place of being deleted, it is set aside.
+	// suspect says that some read of the file has failed, or its store was replaced. In place of being deleted, it is set aside.
 	suspect atomic.Bool
 	// repeatCheck is guarded by Engine.compactMu.
 	repeatCheck repeatCheck
@@ -35,11 +36,16 @@ type file struct {
 	holders atomic.Int32
 	// tainted says that it may hold deleted points.
 	tainted atomic.Bool
+	// replaced says that a merge has taken its place in some store.
+	replaced atomic.Bool
 	// waste is what scans have spent on this file, in points decoded, that a merge would have saved.
 	waste atomic.Int64
 	// frail says that the file's name or root is gone from the disk, so that it
 	// could not be opened again. It stays open until it has been rewritten.
 	frail atomic.Bool
+	// unverified says that it was found on the disk, and has been read only up to verifiedTo, which Engine.scrubMu guards.
+	unverified atomic.Bool
+	verifiedTo keys.Key
 
 	mu      sync.Mutex
 	handle  vfs.File
@@ -247,11 +253,20 @@ func (s *fileSet) sweep() (swept bool, err error) {
 		if failure := s.dispose(f.number, f.suspect.Load()); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
-		s.mu.Lock()
-		delete(s.all, f)
-		s.mu.Unlock()
 	}
-	return len(garbage) > 0, err
+	if len(garbage) == 0 {
+		return false, nil
+	}
+	// A purge counts the files until no power cut can bring them back.
+	if failure := s.fs.SyncDir(s.dir); !errors.Is(failure, fs.ErrNotExist) {
+		err = errors.Join(err, failure)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range garbage {
+		delete(s.all, f)
+	}
+	return true, err
 }
 
 func (s *fileSet) dispose(number uint64, suspect bool) error {

@@ -65,6 +65,7 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(loaded)) {
+		e.queueForVerify(loaded[number])
 		loaded[number].release()
 	}
 	return e, nil

@@ -104,11 +104,15 @@ func (g group) choose(e *Engine, v *view) []*layer {
 		return g.layers[len(g.layers)-busyFanIn:]
 	}
 	for i, l := range g.layers {
-		if l.file.frail.Load() || v.needsPurge(l) || e.partlyDead(l) {
+		if e.mustRewrite(v, l) {
 			return g.layers[i : i+1]
 		}
 	}
 	return nil
+}
+
+func (e *Engine) mustRewrite(v *view, l *layer) bool {
+	return l.file.frail.Load() || v.needsPurge(l) || e.partlyDead(l)
 }
 
 // busy reports whether more points are likely to come to g's window soon, and

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"meterline/internal/cluster"
@@ -24,6 +25,28 @@ func (e *Engine) Scrub() (bool, error) {
 		return false, err
 	}
 	e.recheck()
+	for spent := 0; spent < e.options.StepPoints; {
+		s, l := e.nextToScrub()
+		if l == nil {
+			e.scrubbed = scrubPosition{}
+			return false, nil
+		}
+		if p := &e.scrubbed; p.file != l.file.number {
+			p.file, p.key = l.file.number, keys.Everything.Start
+		}
+		read, err := e.scrub(s, l, &e.scrubbed.key)
+		if err != nil {
+			return true, err
+		}
+		spent += layerCost + read.points
+	}
+	return true, nil
+}
+
+// layerCost is the work of beginning to read a file, in points.
+const layerCost = 1 << 17
+
+func (e *Engine) nextToScrub() (*Store, *layer) {
 	for _, s := range e.Stores() {
 		if s.id < e.scrubbed.store {
 			continue
@@ -32,11 +55,10 @@ func (e *Engine) Scrub() (bool, error) {
 			e.scrubbed = scrubPosition{store: s.id}
 		}
 		if l := e.scrubbed.next(s.view.Load()); l != nil {
-			return true, e.scrub(s, l)
+			return s, l
 		}
 	}
-	e.scrubbed = scrubPosition{}
-	return false, nil
+	return nil, nil
 }
 
 func (p scrubPosition) next(v *view) *layer {
@@ -52,39 +74,42 @@ func (p scrubPosition) next(v *view) *layer {
 	return next
 }
 
-func (e *Engine) scrub(s *Store, l *layer) error {
-	p := &e.scrubbed
+// effort is what a step has read.
+type effort struct{ points, bytes int }
+
+// scrub reads a step's worth of a layer from a key on, and moves the key past what was sound.
+func (e *Engine) scrub(s *Store, l *layer, from *keys.Key) (read effort, err error) {
 	r := reader{engine: e}
 	defer r.close()
 	if !r.hold(l) {
-		return nil
+		return read, nil
 	}
-	if p.file != l.file.number {
-		p.file, p.key = l.file.number, keys.Everything.Start
-		if index, err := e.files.readIndex(p.file); lost(err) || err == nil && index.Sum != l.file.index.Sum {
+	if *from == keys.Everything.Start {
+		if index, err := e.files.readIndex(l.file.number); lost(err) || err == nil && index.Sum != l.file.index.Sum {
 			l.file.frail.Store(true)
 			s.tidy.Store(false)
 		}
 	}
-	r.sel = keys.All(keys.Span{Start: p.key, End: keys.Everything.End})
-	err := r.guard(func() error {
-		for spent := 0; ; {
+	r.sel = keys.All(keys.Span{Start: *from, End: keys.Everything.End})
+	err = r.guard(func() error {
+		for {
 			next := r.runs.Next()
 			switch {
 			case next == nil && r.runs.Err() != nil:
 				return r.runs.Err()
 			case next == nil:
-				p.key = l.span.End
+				*from = l.span.End
 				return nil
-			case spent >= e.options.StepPoints:
-				p.key = next.Key()
+			case read.points >= e.options.StepPoints:
+				*from = next.Key()
 				return nil
 			}
-			spent += runCost + next.Count()
+			read.points += runCost + next.Count()
+			read.bytes += cmp.Or(len(next.Block), next.Count())
 		}
 	})
 	if errors.Is(err, ErrHole) || errors.Is(err, errFault) {
-		return nil
+		return read, nil
 	}
-	return err
+	return read, err
 }

@@ -40,6 +40,8 @@ type Status struct {
 	Holes []Hole
 	// Whole means no holes, now or after a crash.
 	Whole bool
+	// Unverified means that some file has not been read since the start, or could not be opened again.
+	Unverified bool
 	// Purging is the index of the first deletion, other than lazy ones, whose points the store's files may still hold. It is 0 if there is none.
 	Purging uint64
 	// Bytes is on disk, counting its share of shared files. HeadBytes is in memory.
@@ -63,6 +65,8 @@ func (s *Store) Status() Status {
 	for _, l := range v.layers {
 		if l.head != nil {
 			status.HeadBytes += l.head.Bytes()
+		} else if l.file != nil && (l.file.unverified.Load() || l.file.frail.Load()) {
+			status.Unverified = true
 		}
 	}
 	return status
@@ -133,12 +137,13 @@ func (s *Store) Edition() uint64 { return s.edition.Load() }
 
 // Checkpoint advances to index, freezes the head and queues its flush.
 func (s *Store) Checkpoint(index uint64) {
-	s.Advance(index)
-	s.restructure(func(v *view) *view { return v })
+	s.restructure(index, func(v *view) *view { return v })
 }
 
-// restructure freezes the head at Through, and publishes what edit makes of that view.
-func (s *Store) restructure(edit func(*view) *view) {
+// restructure freezes the head at index, or at Through if that is later, and publishes what edit makes of that view.
+// Only then does it advance, so that no reader has the new index with the old view.
+func (s *Store) restructure(index uint64, edit func(*view) *view) {
+	defer s.Advance(index)
 	e := s.engine
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -146,7 +151,7 @@ func (s *Store) restructure(edit func(*view) *view) {
 	if v.dropped {
 		return
 	}
-	through := s.through.Load()
+	through := max(index, s.through.Load())
 	if v.head.Series() > 0 {
 		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through, asOf: v.checkpoint})
 		e.frozen = append(e.frozen, v.head)
@@ -160,9 +165,8 @@ func (s *Store) restructure(edit func(*view) *view) {
 // gets the rest without copying, unless it exists already. Both halves become
 // durable in one step; until then a crash gives back the unsplit store.
 func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
-	s.Advance(index)
 	e, whole := s.engine, s.view.Load().head
-	s.restructure(func(v *view) *view {
+	s.restructure(index, func(v *view) *view {
 		v.barrier = v.checkpoint
 		sides := around(keys.Span{Start: at, End: at})
 		if span := v.span.Intersect(sides[1]); e.Store(right) == nil && !span.Empty() {
@@ -185,7 +189,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 // If it no longer knows them all, it must make the store anew.
 func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 	s.changes.restart(index)
-	s.restructure(func(v *view) *view {
+	s.restructure(0, func(v *view) *view {
 		if !span.Covers(v.span) {
 			v = v.narrowed(v.span.Intersect(span), s.engine.newHead())
 		}

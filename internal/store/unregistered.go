@@ -42,7 +42,7 @@ func (s *Store) Holds(pair []byte) bool {
 
 // ForgetNames must follow a checkpoint after which a pair may turn out to have no points left.
 func (s *Store) ForgetNames() {
-	s.restructure(func(v *view) *view {
+	s.restructure(0, func(v *view) *view {
 		v.head = s.engine.newHead()
 		return v
 	})

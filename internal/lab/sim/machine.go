@@ -332,6 +332,12 @@ func (m *machine) keepHouse() {
 	}
 	m.startRepairs()
 	m.prove()
+	for more := true; more; {
+		var err error
+		if _, more, err = n.Stores.Verify(); !m.diskStep(err, func() {}) {
+			return
+		}
+	}
 	var err error
 	switch w.rand.IntN(16) {
 	case 0:

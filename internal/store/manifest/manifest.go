@@ -28,8 +28,8 @@ type Manifest struct {
 	name   string
 	stores map[cluster.RangeID]Store
 
-	// file is nil when its tail is unknown, after Read or a failed write.
-	// The next commit then writes a new file.
+	// file is nil after a failed write, and limit is zero after Read. Its
+	// tail is unknown in both cases, so the next commit writes a new file.
 	file        vfs.File
 	size, limit int64
 	sequence    uint64
@@ -84,7 +84,8 @@ func (m *Manifest) Settle() error {
 			break
 		}
 	}
-	return errors.Join(err, file.Close(), m.fs.SyncDir(path.Dir(m.name)))
+	m.file = file
+	return errors.Join(err, m.fs.SyncDir(path.Dir(m.name)))
 }
 
 func apply(stores map[cluster.RangeID]Store, edit *Edit) {
@@ -112,7 +113,7 @@ func (m *Manifest) Damaged() bool { return m.damaged }
 // Commit makes an edit durable, and keeps it. After an error the edit may or
 // may not survive a crash, and Commit may be called again with any edit.
 func (m *Manifest) Commit(edit *Edit) error {
-	if m.file == nil || m.size > m.limit {
+	if m.file == nil || m.size >= m.limit {
 		return m.rewrite(edit)
 	}
 	frames, err := encode(m.sequence, edit)
@@ -122,13 +123,28 @@ func (m *Manifest) Commit(edit *Edit) error {
 	if _, err = m.file.WriteAt(frames, m.size); err == nil {
 		err = m.file.Sync()
 	}
+	var detached bool
+	if err == nil {
+		detached, err = m.Detached()
+	}
 	if err != nil {
 		return errors.Join(err, m.Close())
+	} else if detached {
+		return m.rewrite(edit)
 	}
 	m.size += int64(len(frames))
 	m.sequence++
 	apply(m.stores, edit)
 	return nil
+}
+
+// Detached reports whether the open file has been deleted or replaced from outside.
+func (m *Manifest) Detached() (bool, error) {
+	if m.file == nil {
+		return false, nil
+	}
+	named, err := m.file.Named()
+	return !named, err
 }
 
 // Rewrite replaces the file with a new one that says the same.
