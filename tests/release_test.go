@@ -159,6 +159,8 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 	archived := map[string]bool{
 		"ballast": true, // only zeros
 		"lineage": true, // TestStoredLineageIsReadOrLeftOut holds one until a release has it
+		// These are empty, and TestStoredNamesOfOwnersAreRead holds their names until a release has them.
+		"log/cluster-0": true, "points/cluster-0": true,
 	}
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {

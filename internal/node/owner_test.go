@@ -69,3 +69,12 @@ func TestPointsOfAnotherClusterAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredNamesOfOwnersAreRead(t *testing.T) {
+	disk := folderWithPoints(t, "5f2af16af2e4f7aa")
+	for _, dir := range []string{"log", "points"} {
+		if !slices.Contains(disk.Files(), dir+"/cluster-5f2af16af2e4f7aa") || checkOwner(disk, dir, "another") == nil {
+			t.Errorf("%s has no owner among %v", dir, disk.Files())
+		}
+	}
+}
