@@ -138,6 +138,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
+	m.Lineage = crew.lineage()
 	if task.Base, err = archive.Begin(ctx, m, bounds); err != nil {
 		return report, err
 	}
@@ -146,7 +147,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved
 	}
-	if err == nil {
+	if m.Lineage = crew.lineage(); err == nil {
 		err = archive.Finish(ctx, m)
 	}
 	if err != nil {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"meterline/internal/backup"
 	"meterline/internal/batch"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/transport"
@@ -26,6 +28,10 @@ type crew struct {
 	method  protocol.Method
 	relays  chan struct{}
 	relayed atomic.Bool
+
+	mu sync.Mutex
+	// line is the furthest that the nodes have reported.
+	line lineage.Line
 }
 
 // newCrew fails unless the client has the admin right.
@@ -105,9 +111,9 @@ func (w *crew) send(ctx context.Context, addr string, task backup.Task) (backup.
 		if frame, err = stream.Recv(); err == nil && len(frame) > len(backup.Working) {
 			result, err := backup.DecodeOutcome(frame)
 			if err != nil {
-				err = fmt.Errorf("node %s: %w", addr, err)
+				return result, fmt.Errorf("node %s: %w", addr, err)
 			}
-			return result, err
+			return result, w.hear(result.Lineage)
 		}
 	}
 	switch {
@@ -121,6 +127,20 @@ func (w *crew) send(ctx context.Context, addr string, task backup.Task) (backup.
 		err = unavailable(err.Error())
 	}
 	return backup.Result{}, err
+}
+
+func (w *crew) hear(text string) error {
+	line, err := lineage.Parse(text)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.line = w.line.Advance(line.Mark())
+	return err
+}
+
+func (w *crew) lineage() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.line.String()
 }
 
 // BackupPoints is used only by a node, for its part in backups and restores. near is its address.

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,7 +97,21 @@ func TestBackupHoldsEveryPointThroughKillsSplitsAndMoves(t *testing.T) {
 	f.live(16)
 
 	owed := f.owed()
-	cmd, output := c.begin("backup", dest, "--rate", "200KB")
+	db, err := client.New(client.Config{Addrs: addrs(c.nodes), Timeout: 2 * time.Minute})
+	check(t, err)
+	defer db.Close()
+	// However long the split takes, the backup hands out no more parts once half are done.
+	split, tellSplit := context.WithCancel(t.Context())
+	defer tellSplit()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Rate: 200_000, Progress: func(p client.BackupProgress) {
+			if 2*p.Done >= p.Parts {
+				<-split.Done()
+			}
+		}})
+		ended <- err
+	}()
 	eventually(t, "the backup to begin", func() error { return expect(len(backupFiles(t, dest, "backups/*")) > 0, "it has not") })
 	f.outage.Store(true)
 	kill(victims[0])
@@ -104,10 +119,9 @@ func TestBackupHoldsEveryPointThroughKillsSplitsAndMoves(t *testing.T) {
 	c.add()
 	eventually(t, "a split", func() error { return expect(len(c.ranges()) > len(spans), "%d ranges", len(spans)) })
 	check(t, expect(len(backupFiles(t, dest, "backups/*.finished")) == 0, "the backup was over before the split"))
+	tellSplit()
 	f.stop()
-	if err := cmd.Wait(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	check(t, <-ended)
 	victims[1].resume()
 	victims[0].start()
 
@@ -246,6 +260,27 @@ func TestBackupOfKeysThatMayBeLostNeverPassesForWhole(t *testing.T) {
 	check(t, other.command("query", "--meter", "1", "--latest").is(0))
 }
 
+func TestCopyOfAClusterIsRefusedItsOriginalsPlace(t *testing.T) {
+	live, copied := backUp(t)
+	dest := t.TempDir()
+	start(copied.c.nodes...)
+	copied.verify()
+	// Paused, the copy is as good as cut off.
+	for _, n := range copied.c.nodes {
+		n.pause()
+	}
+	start(live.c.nodes...)
+	live.write("after")
+	live.c.awaitHealthy()
+	live.c.backUp(dest)
+	kill(live.c.nodes...)
+	for _, n := range copied.c.nodes {
+		n.resume()
+	}
+	copied.c.awaitHealthy()
+	check(t, copied.c.command("backup", dest, "--keep", "1").is(1, "another copy"))
+}
+
 // TestRestoreDrill runs the commands of docs/backup.md as they are written, but for the folders and ports.
 func TestRestoreDrill(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6})
@@ -260,8 +295,13 @@ func TestRestoreDrill(t *testing.T) {
 	}
 	port := freePorts(t, 5)
 	local := strings.NewReplacer("/mnt/backups", filepath.Join(c.dir, "backups"), "9420", strconv.Itoa(port))
-	prelude := fmt.Sprintf("set -eu\ntrap 'kill $(jobs -p) 2>/dev/null || true' EXIT\nexport PATH=%q:$PATH METERLINE_ADDR=%s\n", filepath.Dir(binary), c.nodes[0].addr)
-	check(t, run(t, t.TempDir(), "bash", "-c", prelude+local.Replace(strings.Join(script, "\n"))).is(0, "is finished", "is sound", "is restored", "the drill passed"))
+	prelude := fmt.Sprintf("export PATH=%q:$PATH METERLINE_ADDR=%s\n", filepath.Dir(binary), c.nodes[0].addr)
+	lines := local.Replace(strings.Join(script, "\n"))
+	check(t, run(t, t.TempDir(), "bash", "-c", prelude+lines).is(0, "is finished", "is sound", "is restored", "the drill passed"))
+
+	failing := `meterline() { test "$1 $2" != "backup verify" && command meterline "$@"; }` + "\n"
+	failed := run(t, t.TempDir(), "bash", "-c", prelude+failing+lines)
+	check(t, errors.Join(failed.is(1, "is finished"), expect(!strings.Contains(failed.text, "passed"), "the drill passed though verify failed")))
 }
 
 // freePorts returns the first of n in a row.

@@ -10,9 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/objects"
 )
 
@@ -81,7 +80,10 @@ func (a *Archive) Choose(ctx context.Context, number int) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	at := slices.IndexFunc(entries, func(e Entry) bool { return number == 0 || e.ID.Number() == number })
+	at := slices.IndexFunc(entries, func(e Entry) bool { return number == 0 || e.Finished && e.ID.Number() == number })
+	if at < 0 { // two attempts can take one number
+		at = slices.IndexFunc(entries, func(e Entry) bool { return e.ID.Number() == number })
+	}
 	switch {
 	case len(entries) == 0:
 		return nil, invalidf("%s holds no backup", a.Place.Path)
@@ -111,22 +113,23 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (ba
 		return "", err
 	}
 	var parts []Part
-	for _, e := range entries {
-		last, err := a.Manifest(ctx, e)
-		if errors.Is(err, ErrDamaged) {
-			continue
-		} else if err != nil {
-			return "", err
-		}
-		// Otherwise a new and empty cluster could, on schedule, push out the backups that it is waiting for.
-		if parts = last.Parts; last.Cluster != m.Cluster {
-			return "", invalidf("%s holds backups of another cluster; give this one a place of its own", a.Place.Path)
-		}
-		break
-	}
 	number, chance := 1, make([]byte, 4)
 	if rand.Read(chance); len(entries) > 0 {
-		number += entries[0].ID.Number()
+		last, err := a.lastReadable(ctx, entries)
+		if err == nil {
+			err = a.admit(m, last)
+		}
+		if err != nil {
+			return "", err
+		}
+		number, parts = number+entries[0].ID.Number(), last.Parts
+	} else {
+		// Pruning spares higher numbers than its own, which a removed manifest may have left.
+		highest, err := a.highestStored(ctx)
+		if err != nil {
+			return "", err
+		}
+		number += highest.Number()
 	}
 	m.ID, m.Parts = ID(fmt.Sprintf("%08d-%x", number, chance)), plan(parts, bounds)
 	if err := a.store.Put(ctx, Entry{ID: m.ID}.name(), encode(m)); err != nil {
@@ -134,6 +137,28 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (ba
 	}
 	entries, err = a.List(ctx)
 	return lastFinished(entries), err
+}
+
+func (a *Archive) lastReadable(ctx context.Context, entries []Entry) (m *Manifest, err error) {
+	for _, e := range entries {
+		if m, err = a.Manifest(ctx, e); !errors.Is(err, ErrDamaged) {
+			return m, err
+		}
+	}
+	return nil, fmt.Errorf("no manifest in %s can be read, so it may hold another cluster's backups: %w", a.Place.Path, err)
+}
+
+// admit keeps an empty cluster, or a copy, from pushing out on schedule the backups of the one that has the points.
+func (a *Archive) admit(m, last *Manifest) error {
+	if last.Cluster != m.Cluster {
+		return invalidf("%s holds backups of another cluster; give this one a place of its own", a.Place.Path)
+	}
+	own, ownErr := lineage.Parse(m.Lineage)
+	stored, err := lineage.Parse(last.Lineage)
+	if err = errors.Join(ownErr, err); err == nil && own.Judge(stored.Mark()) != lineage.Kin {
+		err = invalidf("%s holds backups of another copy of this cluster, or of a history that this one was put back from; give this one a place of its own", a.Place.Path)
+	}
+	return err
 }
 
 // maxPartRanges is how many ranges a part may grow to. Then it is cut, and stored afresh, which adds a constant share to what is copied.
@@ -158,15 +183,39 @@ func plan(last []Part, bounds []keys.Key) (parts []Part) {
 	return parts
 }
 
-// Finish stores a manifest whose parts are all filled in.
+// Finish stores a manifest whose parts are all filled in, if the place has their objects.
+// Those who stored them have read them back, but perhaps from another folder with the same path.
 func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 	if _, err := a.listIfNewest(ctx, m.ID); err != nil {
 		return err
 	}
-	if err := a.store.Put(ctx, Entry{m.ID, true}.name(), encode(m)); err != nil {
+	if err := sideBySide(ctx, m.Parts, a.confirm); err != nil {
 		return err
 	}
+	finished := Entry{m.ID, true}.name()
+	if err := a.store.Put(ctx, finished, encode(m)); err != nil {
+		return err
+	}
+	// A later attempt may have pruned the objects while the manifest was on its way.
+	if _, err := a.listIfNewest(ctx, m.ID); err != nil {
+		return errors.Join(err, a.store.Remove(context.WithoutCancel(ctx), finished))
+	}
 	return a.store.Remove(ctx, Entry{ID: m.ID}.name())
+}
+
+func (a *Archive) confirm(ctx context.Context, part Part) error {
+	folder := part.Span.folder()
+	x, err := getIndex(ctx, a.store, folder, part.Index)
+	if err != nil {
+		return err
+	}
+	sizes, err := a.store.List(ctx, folder)
+	for p := range x.pieces {
+		if err == nil && sizes[p.Name] != p.Bytes {
+			err = damaged(folder+"/"+p.Name, errors.New("it is missing or cut"))
+		}
+	}
+	return err
 }
 
 func (a *Archive) listIfNewest(ctx context.Context, id ID) ([]Entry, error) {
@@ -175,74 +224,6 @@ func (a *Archive) listIfNewest(ctx context.Context, id ID) ([]Entry, error) {
 		err = invalidf("a later backup to %s has begun, and takes over from number %d", a.Place.Path, id.Number())
 	}
 	return entries, err
-}
-
-// pruneAtOnce is how many parts are pruned side by side.
-const pruneAtOnce = 16
-
-// Prune removes all but the last keep finished backups, of which newest is one, and all that only the others hold.
-func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
-	entries, err := a.listIfNewest(ctx, newest)
-	if err != nil {
-		return err
-	}
-	indexes, manifests := map[string][]string{}, map[string]bool{}
-	for _, e := range entries {
-		if e.Finished && len(manifests) < keep {
-			m, err := a.Manifest(ctx, e)
-			if err != nil {
-				return err
-			}
-			manifests[string(e.ID)+finishedSuffix] = true
-			for _, part := range m.Parts {
-				indexes[part.Span.folder()] = append(indexes[part.Span.folder()], part.Index)
-			}
-		}
-	}
-	// Manifests go first, so that none is left without its objects.
-	if err := a.sweep(ctx, manifestsFolder, newest, manifests); err != nil {
-		return err
-	}
-	folders, err := a.store.List(ctx, partsFolder)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pruneAtOnce)
-	for name := range folders {
-		if folder := partsFolder + "/" + name; folderPattern.MatchString(name) {
-			group.Go(func() error { return a.prunePart(ctx, folder, newest, indexes[folder]) })
-		}
-	}
-	return group.Wait()
-}
-
-func (a *Archive) prunePart(ctx context.Context, folder string, newest ID, indexes []string) error {
-	kept := map[string]bool{}
-	for _, name := range indexes {
-		x, err := getIndex(ctx, a.store, folder, name)
-		if err != nil {
-			return err
-		}
-		kept[name] = true
-		for _, b := range x.Bands {
-			for _, p := range b.Pieces {
-				kept[p.Name] = true
-			}
-		}
-	}
-	return a.sweep(ctx, folder, newest, kept)
-}
-
-// sweep removes what attempts up to newest have stored in a folder, unless it is kept.
-func (a *Archive) sweep(ctx context.Context, folder string, newest ID, kept map[string]bool) error {
-	names, err := a.store.List(ctx, folder)
-	for name := range names {
-		if id := idOf(name); err == nil && id != "" && id <= newest && !kept[name] {
-			err = a.store.Remove(ctx, folder+"/"+name)
-		}
-	}
-	return err
 }
 
 func get(ctx context.Context, store objects.Store, name string, limit int64) ([]byte, error) {

@@ -10,21 +10,18 @@ import (
 	"meterline/internal/keys"
 )
 
-// copier brings a part's objects up to date with the cluster.
+// copier brings a part's objects up to date with the cluster. It reads each that the part is to have, new or not, as a restore would.
 type copier struct {
 	*job
-	// stored has the sizes of the objects in the part's folder.
-	stored map[string]int64
 	// spare names, by their contents, the objects that unfinished backups have left.
 	spare map[string]string
 	lost  []Span
+	// held sums up the pieces that the part has so far.
+	held tally
 }
 
-func (j *job) copy() (err error) {
+func (j *job) copy() error {
 	c := &copier{job: j, spare: map[string]string{}}
-	if j.turn.Aside(func() { c.stored, err = j.store.List(j.ctx, j.folder) }); err != nil {
-		return err
-	}
 	old, err := c.takeStock()
 	if err != nil {
 		return err
@@ -34,10 +31,10 @@ func (j *job) copy() (err error) {
 		return err
 	}
 	data := encode(fresh)
-	part := Part{Span: j.Part.Span, Bytes: int64(len(data)), Lost: c.lost}
+	part := Part{Span: j.Part.Span, Points: c.held.points, Bytes: int64(len(data)), Lost: c.lost, Holds: Join(c.held.extents)}
 	for _, b := range fresh.Bands {
 		for _, p := range b.Pieces {
-			part.Points, part.Bytes = part.Points+p.Points, part.Bytes+p.Bytes
+			part.Bytes += p.Bytes
 		}
 	}
 	part.Index, err = c.put(data, indexSuffix)
@@ -47,7 +44,11 @@ func (j *job) copy() (err error) {
 
 // takeStock returns the newest sound index that may be built on, or nil.
 func (c *copier) takeStock() (newest *index, err error) {
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(c.stored))) {
+	var stored map[string]int64
+	if c.turn.Aside(func() { stored, err = c.store.List(c.ctx, c.folder) }); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(stored))) {
 		id := idOf(name)
 		switch {
 		case !objectPattern.MatchString(name) || id < c.Base || id > c.Backup:
@@ -76,18 +77,23 @@ func (c *copier) refresh(old *index) (*index, error) {
 	for _, f := range now {
 		total += f.Points
 	}
-	keeps := func(i int) bool {
-		b := &old.Bands[i]
-		return len(b.Pieces) > 0 && b.fingerprint() == now[i] && !slices.ContainsFunc(b.Pieces, func(p piece) bool { return c.stored[p.Name] != p.Bytes })
+	keeps := make([]bool, len(old.Bands))
+	for i, b := range old.Bands {
+		if len(b.Pieces) > 0 && b.fingerprint() == now[i] {
+			err := c.adopt(b.From, old.end(i), b.Pieces...)
+			if keeps[i] = err == nil; err != nil && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+		}
 	}
 	fresh := new(index)
 	for i := 0; i < len(old.Bands); i++ {
-		if keeps(i) {
+		if keeps[i] {
 			fresh.Bands = append(fresh.Bands, old.Bands[i])
 			continue
 		}
 		from, points := old.Bands[i].From, now[i].Points
-		for ; i+1 < len(old.Bands) && !keeps(i+1); i++ {
+		for ; i+1 < len(old.Bands) && !keeps[i+1]; i++ {
 			points += now[i+1].Points
 		}
 		bands := []band{{From: from}}
@@ -99,6 +105,20 @@ func (c *copier) refresh(old *index) (*index, error) {
 		fresh.Bands = append(fresh.Bands, bands...)
 	}
 	return fresh, nil
+}
+
+// adopt counts pieces of the band between two times as the part's, if all are sound.
+func (c *copier) adopt(from, to int64, pieces ...piece) error {
+	var all tally
+	for _, p := range pieces {
+		found, err := c.readPiece(p, from, to)
+		if err != nil {
+			return err
+		}
+		all.merge(found)
+	}
+	c.held.merge(all)
+	return nil
 }
 
 // fingerprints reads what the cluster holds in each of an index's bands.
@@ -127,7 +147,7 @@ func (c *copier) rewrite(from, to, others int64) ([]band, error) {
 	for i := range bands {
 		bands[i].From = cuts[i]
 		w.store = func(p piece, data []byte) (err error) {
-			p.Name, err = c.put(data, pieceSuffix)
+			p.Name, err = c.putPiece(p, data, cuts[i], cuts[i+1])
 			bands[i].Pieces = append(bands[i].Pieces, p)
 			return err
 		}
@@ -154,14 +174,26 @@ func (c *copier) noteLost(lost []keys.Span, err error) error {
 	return err
 }
 
-func (c *copier) put(data []byte, suffix string) (name string, err error) {
-	c.turn.Aside(func() {
-		contents := "." + checksum(data) + suffix
-		if name = c.spare[contents]; name == "" || c.stored[name] != int64(len(data)) {
-			name = string(c.Backup) + contents
-			err = c.store.Put(c.ctx, c.folder+"/"+name, data)
-			c.result.Moved += int64(len(data))
+// putPiece takes a spare object if that is sound, and otherwise stores one.
+func (c *copier) putPiece(p piece, data []byte, from, to int64) (name string, err error) {
+	if p.Name = c.spare["."+checksum(data)+pieceSuffix]; p.Name != "" {
+		if err := c.adopt(from, to, p); !errors.Is(err, ErrDamaged) {
+			return p.Name, err
 		}
-	})
+	}
+	if p.Name, err = c.put(data, pieceSuffix); err != nil {
+		return "", err
+	}
+	return p.Name, c.adopt(from, to, p)
+}
+
+// put looks first, so that a task leaves nothing under a bare mount point, or in a place that has since been pruned.
+func (c *copier) put(data []byte, suffix string) (name string, err error) {
+	if err := c.see(); err != nil {
+		return "", err
+	}
+	name = string(c.Backup) + "." + checksum(data) + suffix
+	c.turn.Aside(func() { err = c.store.Put(c.ctx, c.folder+"/"+name, data) })
+	c.result.Moved += int64(len(data))
 	return name, err
 }

@@ -66,6 +66,8 @@ type Manifest struct {
 	ID      ID        `json:"id"`
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"`
+	// Lineage tells the cluster from its copies, which have the same id.
+	Lineage string `json:"lineage,omitzero"`
 	// FeederTag and MeterTag are those of `meterline init`.
 	FeederTag string            `json:"feeder_tag"`
 	MeterTag  string            `json:"meter_tag"`
@@ -83,6 +85,8 @@ type Part struct {
 	Bytes  int64  `json:"bytes,omitzero"`
 	// Lost lists the keys that were marked as possibly lost.
 	Lost []Span `json:"lost,omitempty"`
+	// Holds covers its points.
+	Holds []Extent `json:"holds,omitempty"`
 }
 
 // index lists a part's bands, which tile all times in order.
@@ -111,6 +115,16 @@ func (x *index) end(i int) int64 {
 		return x.Bands[i+1].From
 	}
 	return keys.MaxTime
+}
+
+func (x *index) pieces(yield func(piece) bool) {
+	for _, b := range x.Bands {
+		for _, p := range b.Pieces {
+			if !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 func (b *band) fingerprint() (sum fingerprint) {

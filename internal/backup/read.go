@@ -24,23 +24,28 @@ func (j *job) read() error {
 			return err
 		}
 	}
+	var all tally
 	for i, b := range x.Bands {
 		if held != nil && held[i] == b.fingerprint() {
-			j.result.Points += held[i].Points
+			all.points += held[i].Points
 			continue
 		}
 		for _, p := range b.Pieces {
 			if !Wanted(j.Only, keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
 				continue
 			}
-			if err := j.readPiece(p, keys.Selection{Span: keys.Span(j.Part.Span), From: b.From, To: x.end(i)}); err != nil {
+			found, err := j.readPiece(p, b.From, x.end(i))
+			if err != nil {
 				return err
 			}
+			all.merge(found)
+			j.result.Moved += p.Bytes
 		}
 	}
-	if len(j.Only) == 0 && j.result.Points != j.Part.Points {
+	if len(j.Only) == 0 && all.points != j.Part.Points {
 		return damaged(j.folder+"/"+j.Part.Index, errors.New("its count of points is not the manifest's"))
 	}
+	j.result.Points, j.result.Extents = all.points, Join(all.extents)
 	return nil
 }
 
@@ -49,23 +54,23 @@ func Wanted(only []Span, span keys.Span) bool {
 	return len(only) == 0 || slices.ContainsFunc(only, func(s Span) bool { return span.Overlaps(keys.Span(s)) })
 }
 
-func (j *job) readPiece(p piece, bounds keys.Selection) error {
+// readPiece checks a piece of the band between two times, and sums up the points that are asked for.
+func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 	data, err := j.get(p.Name, maxPieceBytes)
 	if err != nil {
-		return err
+		return found, err
 	}
-	j.result.Moved += p.Bytes
-	r, more := newPieceReader(data, bounds), true
+	r, more := newPieceReader(data, keys.Selection{Span: keys.Span(j.Part.Span), From: from, To: to}), true
 	// advance moves on by one block, and reports whether its points are asked for.
 	advance := func() bool {
 		if more = r.next(); !more || len(j.Only) > 0 && !Wanted(j.Only, keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
 			return false
 		}
-		j.result.Points += int64(len(r.Times))
+		found.add(r.series, r.Times)
 		return true
 	}
 	for more && err == nil {
-		if err = j.pace(0); err != nil || j.Action == Check {
+		if err = j.pace(0); err != nil || j.Action != Load {
 			advance()
 			continue
 		}
@@ -80,10 +85,10 @@ func (j *job) readPiece(p piece, bounds keys.Selection) error {
 		})
 	}
 	if err != nil {
-		return err
+		return found, err
 	}
 	if err := r.end(p.fingerprint); err != nil {
-		return damaged(j.folder+"/"+p.Name, err)
+		return found, damaged(j.folder+"/"+p.Name, err)
 	}
-	return nil
+	return found, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"meterline/internal/admission"
@@ -63,10 +64,15 @@ type Result struct {
 	Part Part `json:",omitzero"`
 	// Points were found, and Moved bytes went to or from the place.
 	Points, Moved int64
+	// Extents covers the points that Check found.
+	Extents []Extent `json:",omitempty"`
+	// Lineage is that of the node which did the task, if one did.
+	Lineage string `json:",omitzero"`
 }
 
-// ErrUnseen means that a place does not show the backup to this machine, as with a folder that is not shared.
-var ErrUnseen = errors.New("the backup cannot be seen from here")
+// ErrUnseen means that a place does not show the backup to this machine, as with a folder that is not shared,
+// or does not let it do its task.
+var ErrUnseen = errors.New("the backup cannot be reached from here")
 
 // Worker carries out tasks. If a task's context has an admission.Turn, the work takes turns with the node's.
 type Worker struct {
@@ -101,28 +107,42 @@ func (w *Worker) Do(ctx context.Context, task Task) (Result, error) {
 		return Result{}, invalidf("%q names no backup", task.Backup)
 	}
 	j := &job{Worker: w, Task: &task, ctx: ctx, store: store, folder: task.Part.Span.folder(), turn: admission.TurnOf(ctx)}
+	err = j.do()
+	return j.result, err
+}
+
+func (j *job) do() (err error) {
 	if err := j.see(); err != nil {
-		return Result{}, err
+		return err
 	}
-	switch task.Action {
+	switch j.Action {
 	case Copy:
 		err = j.copy()
 	case Check, Load:
 		err = j.read()
 	default:
-		err = invalidf("unknown action %q; upgrade this node", task.Action)
+		err = invalidf("unknown action %q; upgrade this node", j.Action)
 	}
-	return j.result, err
+	// If the place has gone meanwhile, then what was stored or missed says nothing of the backup.
+	if unseen := j.see(); errors.Is(unseen, ErrUnseen) || err == nil {
+		return unseen
+	}
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w: %w", ErrUnseen, err)
+	}
+	return err
 }
 
-// see keeps a node from filling a folder of its own that only has the same path.
+// see keeps a node from filling a folder of its own that only has the same path, and from adding to a backup that is over.
 func (j *job) see() (err error) {
 	var names map[string]int64
 	j.turn.Aside(func() { names, err = j.store.List(j.ctx, manifestsFolder) })
 	_, begun := names[string(j.Backup)+begunSuffix]
 	_, finished := names[string(j.Backup)+finishedSuffix]
-	if err == nil && !begun && !finished || errors.Is(err, fs.ErrPermission) {
+	if err == nil && !begun && (!finished || j.Action == Copy) {
 		return fmt.Errorf("%w: %s", ErrUnseen, j.Place.Path)
+	} else if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w: %w", ErrUnseen, err)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func reporter(cmd *cobra.Command, words func(io.Writer, client.BackupReport)) fu
 			return err
 		}
 		if report.Relayed {
-			sayf(cmd.ErrOrStderr(), "The points passed through this machine, since nodes do not see the folder. Shared storage is faster.")
+			sayf(cmd.ErrOrStderr(), "The points passed through this machine, since nodes do not see the folder or may not use it. Shared storage is faster.")
 		}
 		return cmp.Or(show(cmd.OutOrStdout(), report, *asJSON, words), err)
 	}

@@ -61,9 +61,6 @@ func (b *bucket) explain(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
-	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.key(name), err)
 }
 
@@ -75,16 +72,58 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.explain(name, err)
 }
 
-func (b *bucket) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+// getTries allows for a body that is cut short, which the library does not ask for again.
+const getTries = 3
+
+func (b *bucket) Get(ctx context.Context, name string, limit int64) (data []byte, err error) {
+	for range getTries {
+		var again bool
+		if data, again, err = b.get(ctx, name, limit); !again {
+			break
+		}
+	}
+	return data, b.explain(name, err)
+}
+
+func (b *bucket) get(ctx context.Context, name string, limit int64) (data []byte, again bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestPatience)
 	defer cancel()
 	body, info, _, err := b.api.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, b.explain(name, err)
+	if notFound(err) {
+		err = b.confirmAbsent(ctx, name)
+		return nil, err != nil, cmp.Or(err, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, false, err
 	}
 	defer body.Close()
-	data, err := readWhole(body, info.Size, limit)
-	return data, b.explain(name, err)
+	// Without a length, a body that is cut short could pass for a damaged object.
+	if info.Size < 0 {
+		if info.Size, err = b.listedSize(ctx, name); err != nil {
+			return nil, false, err
+		}
+	}
+	data, err = readWhole(body, info.Size, limit)
+	return data, err != nil && !errors.Is(err, ErrTooLarge), err
+}
+
+func notFound(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// confirmAbsent is for after notFound, which is also what the library makes of a proxy's own 404.
+func (b *bucket) confirmAbsent(ctx context.Context, name string) error {
+	_, err := b.listedSize(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("the storage lists it, and answers that it is not found"))
+}
+
+func (b *bucket) listedSize(ctx context.Context, name string) (int64, error) {
+	for object := range b.api.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(name)}) {
+		if object.Err != nil || object.Key == b.key(name) {
+			return object.Size, object.Err
+		}
+	}
+	return 0, cmp.Or(ctx.Err(), fs.ErrNotExist)
 }
 
 func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, error) {
@@ -106,5 +145,9 @@ func (b *bucket) List(ctx context.Context, folder string) (map[string]int64, err
 func (b *bucket) Remove(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestPatience)
 	defer cancel()
-	return b.explain(name, b.api.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+	err := b.api.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	if notFound(err) {
+		err = b.confirmAbsent(ctx, name)
+	}
+	return b.explain(name, err)
 }

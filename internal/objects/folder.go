@@ -20,11 +20,15 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
+	for dir := filepath.Dir(path); len(dir) > len(f); dir = filepath.Dir(dir) {
+		f.share(dir, 0o070)
+	}
 	draft := path + "." + rand.Text() + ".tmp"
 	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o660)
 	if err != nil {
 		return err
 	}
+	f.share(draft, 0o060)
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(draft, path)
@@ -70,7 +74,7 @@ func (f folder) Get(_ context.Context, name string, limit int64) ([]byte, error)
 }
 
 func readWhole(from io.Reader, size, limit int64) ([]byte, error) {
-	if size < 0 || size > limit {
+	if size > limit {
 		return nil, ErrTooLarge
 	}
 	data := make([]byte, size)

@@ -56,6 +56,7 @@ func (s *server) doBackupTask(ctx context.Context, method protocol.Method, reque
 	}}
 	result, err := worker.Do(admission.WithTurn(ctx, turn), task)
 	turn.Leave()
+	result.Lineage = s.member.Line().String()
 	cancel()
 	beating.Wait()
 	return reply.Finish(backup.EncodeOutcome(result, err))
