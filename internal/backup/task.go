@@ -133,10 +133,15 @@ func (j *job) do() (err error) {
 	return err
 }
 
+// seePatience lets a task go to another machine soon if this one's mount hangs.
+const seePatience = 10 * time.Second
+
 // see keeps a node from filling a folder of its own that only has the same path, and from adding to a backup that is over.
 func (j *job) see() (err error) {
 	var names map[string]int64
-	j.turn.Aside(func() { names, err = j.store.List(j.ctx, manifestsFolder) })
+	ctx, cancel := context.WithTimeout(j.ctx, seePatience)
+	defer cancel()
+	j.turn.Aside(func() { names, err = j.store.List(ctx, manifestsFolder) })
 	_, begun := names[string(j.Backup)+begunSuffix]
 	_, finished := names[string(j.Backup)+finishedSuffix]
 	if err == nil && !begun && (!finished || j.Action == Copy) {

@@ -12,15 +12,11 @@ import (
 	"path"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
-
-// requestPatience ends a transfer that has stalled. It allows the largest object about 100 KB a second.
-const requestPatience = 3 * time.Minute
 
 // bucket is a Store under a prefix in S3-compatible storage.
 type bucket struct {

@@ -54,5 +54,5 @@ func (p *Place) Open() (Store, error) {
 	}
 	path, err := filepath.Abs(p.Path)
 	*p = Place{Path: path}
-	return folder(path), err
+	return patient{folder(path), path}, err
 }
