@@ -30,7 +30,7 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
 // What may have been lost stays marked until Resent.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: options.AcceptLoss})
 	if err != nil {
 		return nil, err
 	}
@@ -41,21 +41,11 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 			heard[partner.Name] = true
 		}
 	}
-	requests := map[string]*protocol.ForgetRequest{}
-	for addr, reply := range nodes {
+	for _, reply := range nodes {
 		for _, seat := range reply.Seats {
-			name := seat.Node.Name
-			if !slices.Contains(options.Names, name) && (running[name] || heard[name]) {
-				continue
+			if name := seat.Node.Name; slices.Contains(options.Names, name) || !running[name] && !heard[name] {
+				forgotten = append(forgotten, name)
 			}
-			if running[name] {
-				seat.Seat = 0 // its seat stays
-			}
-			if requests[addr] == nil {
-				requests[addr] = &protocol.ForgetRequest{AcceptLoss: options.AcceptLoss}
-			}
-			requests[addr].Seats = append(requests[addr].Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
-			forgotten = append(forgotten, name)
 		}
 	}
 	slices.Sort(forgotten)
@@ -69,12 +59,62 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 			return nil, fmt.Errorf("%w: no range has a seat on a node named %q", ErrInvalid, name)
 		}
 	}
-	if err := tell(ctx, c, protocol.MethodForget, requests); err != nil || !options.AcceptLoss {
+	order := forgetOrder{names: forgotten, running: running, acceptLoss: options.AcceptLoss}
+	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {
 		return forgotten, err
 	}
-	if err := c.mendDirectory(ctx); err != nil {
+	err = persist(ctx, func() error {
+		err := c.mendDirectory(ctx)
+		if err != nil {
+			c.repeatOrder(ctx, order)
+		}
+		return err
+	})
+	if err != nil {
 		return forgotten, fmt.Errorf("the loss is accepted, but the meter directory is not yet rebuilt; "+
 			"forget any other lost nodes, and then run this again: %w", err)
 	}
 	return forgotten, nil
+}
+
+// forgetOrder is an operator's word on some nodes.
+type forgetOrder struct {
+	names []string
+	// running are the nodes that have answered since it was given. Their seats stay.
+	running    map[string]bool
+	acceptLoss bool
+}
+
+// requests returns each node's part of the order.
+func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
+	var extents []protocol.Extent
+	for _, reply := range nodes {
+		o.running[reply.Node.Name] = true
+		extents = append(extents, reply.Extents...)
+	}
+	living := protocol.Nested(extents)
+	requests := map[string]*protocol.ForgetRequest{}
+	for addr, reply := range nodes {
+		for _, seat := range reply.Seats {
+			if _, named := slices.BinarySearch(o.names, seat.Node.Name); !named {
+				continue
+			}
+			if o.running[seat.Node.Name] {
+				seat.Seat = 0
+			}
+			if requests[addr] == nil {
+				requests[addr] = &protocol.ForgetRequest{AcceptLoss: o.acceptLoss, Living: living}
+			}
+			requests[addr].Seats = append(requests[addr].Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+		}
+	}
+	return requests
+}
+
+// repeatOrder reaches the seats that have appeared since, such as those that the survivors' last entries split off.
+// Its own failure adds nothing to that of the attempt before it.
+func (c *Client) repeatOrder(ctx context.Context, order forgetOrder) {
+	if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Extents: true}); err == nil {
+		_ = tell(ctx, c, protocol.MethodForget, order.requests(nodes))
+	}
 }

@@ -73,7 +73,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if err := c.lift(ctx, chosen); err != nil || !slices.ContainsFunc(marked, inDirectory) {
 		return err
 	}
-	return c.mendDirectory(ctx)
+	return persist(ctx, func() error { return c.mendDirectory(ctx) })
 }
 
 // lossPatience is how long ranges get to come back after a loss is accepted, or to lift their marks.
@@ -111,26 +111,35 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss) error {
 // no points of the meter, so a lost entry would hide even the meter's later readings from queries by number.
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
 func (c *Client) mendDirectory(ctx context.Context) error {
-	var proven []protocol.Loss
-	err := persist(ctx, func() error {
-		// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
-		if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
-			return err
-		}
-		nodes, err := c.roster(ctx, protocol.RosterRequest{})
-		if err != nil {
-			return err
-		}
-		lossy, err := c.listMetersInDirectory(ctx)
-		if err == nil && !lossy {
-			proven = slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
-		}
-		return err
-	})
-	if err != nil || len(proven) == 0 {
+	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
+	if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
-	return c.lift(ctx, proven)
+	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	if err != nil {
+		return err
+	}
+	marks := slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
+	if len(marks) > 0 {
+		if err := c.doubtRegistrations(ctx); err != nil {
+			return err
+		}
+	}
+	if lossy, err := c.listMetersInDirectory(ctx); err != nil || lossy || len(marks) == 0 {
+		return err
+	}
+	return c.lift(ctx, marks)
+}
+
+// doubtRegistrations must come before the listing, or a write whose entry was lost could land behind it.
+func (c *Client) doubtRegistrations(ctx context.Context) error {
+	d := c.newDriver(ctx)
+	defer d.end()
+	doubt := c.router.Doubt(d, c.timeout)
+	for !doubt.Done() {
+		d.advance(doubt)
+	}
+	return doubt.Err()
 }
 
 // lossOnly takes the end of a partial answer, and fails unless every range was read.

@@ -98,7 +98,7 @@ type Descriptor struct {
 	Level uint8
 	// Changed is the entry that made this version.
 	Changed Position
-	// Epoch counts the losses that an operator has accepted, which may have taken the log back.
+	// Epoch rises with each loss that an operator accepts, which may have taken the log back. See Fork.
 	Epoch uint64
 	Seats []Seat
 	// Former lists past keepers whose files may still be needed for repair.
@@ -187,6 +187,6 @@ type Route struct {
 	// Leader is zero when unknown.
 	Leader SeatID
 	// Floor is the log index through which three keepers hold the range's
-	// points in synced files. It only rises.
+	// points in synced files. It only rises, but for a Fork.
 	Floor uint64
 }

@@ -25,7 +25,7 @@ type Branch struct {
 	ID uint64
 	// From is the index of its first entry.
 	From uint64
-	// Rewound means that a loss was accepted, so the branch before may have gone past From.
+	// Rewound means that a loss was accepted, which wrote off all that went on from an earlier point of the line.
 	Rewound bool
 }
 
@@ -59,12 +59,15 @@ type Mark struct {
 // Mark returns the line in full.
 func (l Line) Mark() Mark { return Mark{Head: l.Head(), At: l.At, Branches: l.Branches} }
 
+// Line returns the line of a mark that has its Branches.
+func (m Mark) Line() Line { return Line{m.Branches, m.At} }
+
 // Verdict is how another's mark stands to a line.
 type Verdict uint8
 
 // The verdicts.
 const (
-	// Kin is on the same branch, or on the way to it.
+	// Kin is on the same branch, on the way to it, or on one that it has written off.
 	Kin Verdict = iota
 	// Newer is on a later branch of the same history.
 	Newer
@@ -77,9 +80,9 @@ const (
 // Judge says how a mark stands to the line.
 func (l Line) Judge(m Mark) Verdict {
 	switch {
-	case l.leadsThrough(m.Head, m.At):
+	case l.leadsThrough(m.Head, m.At) || l.WritesOff(m):
 		return Kin
-	case len(m.Branches) > 0 && (Line{m.Branches, m.At}).leadsThrough(l.Head(), l.At):
+	case len(m.Branches) > 0 && (m.Line().leadsThrough(l.Head(), l.At) || m.Line().WritesOff(l.Mark())):
 		return Newer
 	case len(m.Branches) > 0 || m.Head == 0:
 		return Diverged
@@ -97,7 +100,28 @@ func (l Line) leadsThrough(branch, at uint64) bool {
 	if next == 0 && branch != 0 {
 		return len(l.Branches) == maxBranches && at < l.Branches[0].From
 	}
-	return at < l.Branches[next].From || l.Branches[next].Rewound
+	return at < l.Branches[next].From
+}
+
+// WritesOff reports whether a mark has left the line, and only the line has accepted a loss since they parted.
+// The survivors of a loss may have missed any number of entries and branches.
+func (l Line) WritesOff(m Mark) bool {
+	if l.leadsThrough(m.Head, m.At) {
+		return false
+	}
+	theirs := m.Branches
+	if len(theirs) == 0 {
+		theirs = []Branch{{ID: m.Head}}
+	}
+	for _, branch := range slices.Backward(theirs) {
+		if shared := slices.IndexFunc(l.Branches, func(b Branch) bool { return b.ID == branch.ID }); shared >= 0 || branch.ID == 0 {
+			return slices.ContainsFunc(l.Branches[shared+1:], func(b Branch) bool { return b.Rewound })
+		}
+		if branch.Rewound {
+			break
+		}
+	}
+	return false
 }
 
 // Advance returns the further of the line and a mark. A mark of another history changes nothing.
@@ -106,7 +130,7 @@ func (l Line) Advance(m Mark) Line {
 		return Line{l.Branches, max(l.At, m.At)}
 	}
 	if l.Judge(m) == Newer {
-		return Line{m.Branches, m.At}
+		return m.Line()
 	}
 	return l
 }

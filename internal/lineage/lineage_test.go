@@ -70,8 +70,18 @@ func TestAnAcceptedLossMayTakeTheLogBack(t *testing.T) {
 	survivor := log{}.grown(1).recovered(1)
 	heard := survivor.grown(10)
 	rewound := Line{Extend(survivor.Branches, Branch{ID: 2, From: survivor.At + 1, Rewound: true}), survivor.At + 1}
-	if heard.Judge(rewound.Mark()) != Newer || rewound.Judge(heard.Mark()) != Kin || rewound.Judge(heard.recovered(3).Mark()) != Diverged {
-		t.Error("only the branch before a rewind may go past it")
+	for _, lost := range []log{heard, heard.recovered(3), survivor.recovered(3).recovered(4)} {
+		if lost.Judge(rewound.Mark()) != Newer || rewound.Judge(lost.Mark()) != Kin || !rewound.WritesOff(lost.Mark()) || lost.WritesOff(rewound.Mark()) {
+			t.Errorf("%v is not written off", lost.Line)
+		}
+	}
+	if rewound.WritesOff(survivor.Mark()) {
+		t.Error("a survivor is written off")
+	}
+	rival := Line{Extend(survivor.Branches, Branch{ID: 3, From: survivor.At + 1, Rewound: true}), survivor.At + 1}
+	after := log{Line: rewound, entries: make([]uint64, rewound.At)}
+	if rewound.Judge(rival.Mark()) != Diverged || after.recovered(4).Judge(after.recovered(5).Mark()) != Diverged {
+		t.Error("copies pass for each other where both have accepted a loss, or neither has since they parted")
 	}
 }
 

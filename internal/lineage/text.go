@@ -22,5 +22,5 @@ func Parse(text string) (Line, error) {
 	if err != nil {
 		return Line{}, fmt.Errorf("unreadable lineage: %w", err)
 	}
-	return Line{mark.Branches, mark.At}, nil
+	return mark.Line(), nil
 }

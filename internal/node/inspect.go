@@ -29,8 +29,12 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 
 // Roster gives this machine's part of what an operator asks of all.
 func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
+	var extents []protocol.Extent
+	if request.Extents {
+		extents = n.Seats.Extents()
+	}
 	return protocol.RosterReply{
-		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(),
+		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(), Extents: extents,
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
@@ -13,6 +14,7 @@ import (
 // goroutine, which need not be the loop.
 type Mending struct {
 	hole   store.Hole
+	forks  cluster.Forks
 	filler *store.Filler
 	next   keys.Key
 	bytes  int
@@ -20,13 +22,13 @@ type Mending struct {
 
 // StartMending begins an attempt, which must be closed.
 func StartMending(repair *replica.Repair) *Mending {
-	return &Mending{hole: repair.Hole, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
+	return &Mending{hole: repair.Hole, forks: repair.Forks, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
 }
 
 // Request returns the encoded protocol.CopyRequest for what is left.
 func (m *Mending) Request() []byte {
 	need := m.filler.Need()
-	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: need.Retired, Applied: need.Applied}
+	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: need.Retired, Applied: need.Applied, Forks: m.forks}
 	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
 	return encoded
 }

@@ -61,6 +61,16 @@ type ForgetRequest struct {
 	// AcceptLoss lets those ranges restart from what is left, even if more
 	// than two of their seats are gone or empty.
 	AcceptLoss bool
+	// Living are the ranges that some seat of another has yet to see split off, in key order. See Nested.
+	Living []Extent
+}
+
+// Extent is a range's keys, by the descriptor that one of its voters has applied.
+type Extent struct {
+	Range cluster.RangeID
+	Span  keys.Span
+	// Epoch and Changed, an index, are the descriptor's.
+	Epoch, Changed uint64
 }
 
 // ForgottenSeat names one seat of a lost node.
@@ -75,6 +85,8 @@ type RosterRequest struct {
 	// Names, and with Silent all nodes that do not answer this one, are those whose seats to list.
 	Names  []string
 	Silent bool
+	// Extents asks for those.
+	Extents bool
 }
 
 // RosterReply is one node's part.
@@ -84,6 +96,7 @@ type RosterReply struct {
 	Heard, Linked []cluster.Node
 	Seats         []NamedSeat
 	Losses        []Loss
+	Extents       []Extent
 	Condition     Condition
 }
 

@@ -129,11 +129,98 @@ func (z *Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Range"
+	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Span"
+	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.Epoch)
+	// string "Changed"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Changed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Span":
+			bts, err = z.Span.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Span")
+				return
+			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Changed":
+			z.Changed, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Extent) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Seats"
-	o = append(o, 0x82, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = append(o, 0x83, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		// map header, size 2
@@ -155,6 +242,16 @@ func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "AcceptLoss"
 	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x4c, 0x6f, 0x73, 0x73)
 	o = msgp.AppendBool(o, z.AcceptLoss)
+	// string "Living"
+	o = append(o, 0xa6, 0x4c, 0x69, 0x76, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Living)))
+	for za0002 := range z.Living {
+		o, err = z.Living[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Living", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -234,6 +331,29 @@ func (z *ForgetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AcceptLoss")
 				return
 			}
+		case "Living":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Living")
+				return
+			}
+			if zb0004 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Living) >= int(zb0004) {
+				z.Living = (z.Living)[:zb0004]
+			} else {
+				z.Living = make([]Extent, zb0004)
+			}
+			for za0002 := range z.Living {
+				bts, err = z.Living[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Living", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -252,7 +372,10 @@ func (z *ForgetRequest) Msgsize() (s int) {
 	for za0001 := range z.Seats {
 		s += 1 + 6 + z.Seats[za0001].Range.Msgsize() + 5 + z.Seats[za0001].Seat.Msgsize()
 	}
-	s += 11 + msgp.BoolSize
+	s += 11 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Living {
+		s += z.Living[za0002].Msgsize()
+	}
 	return
 }
 
@@ -829,9 +952,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Node"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -906,6 +1029,16 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Accepted"
 		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
 		o = msgp.AppendUint64(o, z.Losses[za0004].Accepted)
+	}
+	// string "Extents"
+	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0005 := range z.Extents {
+		o, err = z.Extents[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents", za0005)
+			return
+		}
 	}
 	// string "Condition"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -1103,6 +1236,29 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Extents":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents")
+				return
+			}
+			if zb0008 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Extents) >= int(zb0008) {
+				z.Extents = (z.Extents)[:zb0008]
+			} else {
+				z.Extents = make([]Extent, zb0008)
+			}
+			for za0005 := range z.Extents {
+				bts, err = z.Extents[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0005)
+					return
+				}
+			}
 		case "Condition":
 			bts, err = z.Condition.UnmarshalMsg(bts)
 			if err != nil {
@@ -1139,6 +1295,10 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0004 := range z.Losses {
 		s += 1 + 6 + z.Losses[za0004].Range.Msgsize() + 5 + z.Losses[za0004].Span.Msgsize() + 9 + msgp.Uint64Size
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0005 := range z.Extents {
+		s += z.Extents[za0005].Msgsize()
+	}
 	s += 10 + z.Condition.Msgsize()
 	return
 }
@@ -1146,9 +1306,9 @@ func (z *RosterReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Names"
-	o = append(o, 0x82, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = append(o, 0x83, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o = msgp.AppendString(o, z.Names[za0001])
@@ -1156,6 +1316,9 @@ func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Silent"
 	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
 	o = msgp.AppendBool(o, z.Silent)
+	// string "Extents"
+	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.Extents)
 	return
 }
 
@@ -1206,6 +1369,12 @@ func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Silent")
 				return
 			}
+		case "Extents":
+			z.Extents, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1224,7 +1393,7 @@ func (z *RosterRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += 7 + msgp.BoolSize
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

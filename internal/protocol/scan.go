@@ -52,6 +52,8 @@ type CopyRequest struct {
 	Since, Through uint64
 	// The keeper must have applied the log through Retired, and no deletion after Applied. See store.Need.
 	Retired, Applied uint64
+	// Forks are those of the asker's history, to which the indexes belong.
+	Forks cluster.Forks
 }
 
 // ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest

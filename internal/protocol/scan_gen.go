@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -29,6 +29,11 @@ func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Through)
 	o = msgp.AppendUint64(o, z.Retired)
 	o = msgp.AppendUint64(o, z.Applied)
+	o, err = z.Forks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Forks")
+		return
+	}
 	return
 }
 
@@ -40,8 +45,8 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -69,13 +74,18 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	bts, err = z.Forks.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Forks")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Forks.Msgsize()
 	return
 }
 

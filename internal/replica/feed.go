@@ -34,6 +34,8 @@ type feedNote struct {
 	checkpoint bool
 	right      *cluster.Descriptor
 	deletions  []store.Deletion
+	// narrowed is the range's span after a fork that may have ended it sooner.
+	narrowed *keys.Span
 }
 
 func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *rangestate.Effect) {
@@ -43,6 +45,9 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 	}
 	if effect.Changed {
 		note.deletions = s.deletionsBy(command.Change)
+		if command.Change.Epoch != 0 {
+			note.narrowed = new(s.state.Descriptor.Span)
+		}
 	}
 	if effect.Right != nil {
 		right := effect.Right.Descriptor
@@ -100,6 +105,11 @@ func (s *seat) attachStore() bool {
 		s.store = nil
 		return false
 	}
+	if st := s.host.Stores.Store(s.rangeID); st != nil && st.WrittenOffBy(s.state.Forks) {
+		s.logger.Warn("dropping files from before an accepted loss; the history will be copied again")
+		s.host.Stores.Drop(s.rangeID)
+		s.store = nil
+	}
 	if s.store == nil {
 		s.openStore()
 	}
@@ -150,7 +160,11 @@ func (s *seat) feedEntry(e wal.Entry) {
 	case note.deletions != nil:
 		s.store.Delete(e.Index, note.deletions...)
 	case note.checkpoint:
-		if s.store.Checkpoint(e.Index); e.Index == s.state.LossAccepted {
+		s.store.SetEpoch(s.state.Forks.EpochAt(e.Index))
+		if s.store.Checkpoint(e.Index); note.narrowed != nil {
+			s.store.Skip(e.Index, *note.narrowed)
+		}
+		if e.Index == s.state.LossAccepted {
 			s.store.ForgetNames()
 		}
 	default:
@@ -169,6 +183,8 @@ type Repair struct {
 	Range cluster.RangeID
 	Store *store.Store
 	Hole  store.Hole
+	// Forks tell the sources which of their files are of the range's history.
+	Forks cluster.Forks
 	// Sources are the live keepers, present and former, in random order.
 	Sources []cluster.Node
 	// Urgent means that the range may be down to one copy of its history.
@@ -181,7 +197,8 @@ type Repair struct {
 func (h *Host) Repairs() []Repair {
 	var urgent, others []Repair
 	for _, s := range h.ordered {
-		if s.store == nil {
+		// A seat that has yet to apply a fork could not tell which files it wrote off.
+		if s.store == nil || !s.known().Changed.SameFork(s.state.Applied) {
 			continue
 		}
 		holes := s.store.Status().Holes
@@ -214,7 +231,7 @@ func (s *seat) repair(hole store.Hole) Repair {
 	urgent := len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2
 	slices.Reverse(nodes) // former keepers are probably down
 	return Repair{
-		Range: s.rangeID, Store: s.store, Hole: hole, Sources: nodes, Urgent: urgent,
+		Range: s.rangeID, Store: s.store, Hole: hole, Forks: s.state.Forks, Sources: nodes, Urgent: urgent,
 		WrittenOff: s.raft != nil && s.state.Salvager == s.id && hole.Through < s.state.LossAccepted && s.marks(hole.Span),
 	}
 }

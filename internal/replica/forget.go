@@ -20,7 +20,7 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	for _, gone := range request.Seats {
 		if s := h.seats[gone.Range]; s != nil {
 			s.forget(gone.Seat)
-			s.takeConsent(consent)
+			s.takeConsent(consent, s.livingWithin(request.Living))
 		}
 	}
 }

@@ -4,14 +4,11 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 	"meterline/internal/store"
-	"meterline/internal/wal"
 )
 
 // A range that has lost more than the promises cover stops until an operator
@@ -27,19 +24,22 @@ func (s *seat) consent() time.Duration { return max(0, s.consentUntil-s.host.now
 // shareConsent spreads an operator's consent to new seats, and ends it when the leader has found no need for it.
 func (s *seat) shareConsent(m *Message) {
 	if m.Consent > 0 && (s.leader == nil || s.wholeKeepers(0) == 0) {
-		s.takeConsent(m.Consent)
+		s.takeConsent(m.Consent, m.Spared)
 	} else if m.Consent == 0 && m.From == s.lead {
 		s.consentUntil = 0
 	}
 }
 
-func (s *seat) takeConsent(consent time.Duration) {
+func (s *seat) takeConsent(consent time.Duration, spared *keys.Span) {
+	if s.consent() == 0 {
+		s.spared = nil
+	}
 	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
 	if consent > s.consent()+consentLasts/4 {
 		s.consentUntil = s.host.now + consent
 		s.host.Index.Changed(s.rangeID) // the former keepers become partners
 	}
-	if s.consent() > 0 && !s.survivorsCanVote() {
+	if s.spare(spared); s.consent() > 0 && !s.survivorsCanVote() {
 		s.recoverAgain() // only a survey can give the range new seats
 	}
 }
@@ -54,6 +54,9 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 	seats := slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool { return s.isGone(other.ID) })
 	if s.consent() == 0 {
 		return false
+	}
+	if len(seats) > cluster.Voters {
+		seats = slices.DeleteFunc(seats, func(other cluster.Seat) bool { return other.Standing == cluster.Outgoing })
 	}
 	for _, node := range h.Index.Spares() {
 		taken := slices.ContainsFunc(seats, func(other cluster.Seat) bool { return other.Node.Name == node.Name })
@@ -82,22 +85,51 @@ func (s *seat) rewrite(own, best *Holding, g *goal, change *rangestate.Change) b
 	if own.Last != best.Last || outranked || !voter {
 		return false
 	}
-	change.Span, change.Number = s.state.Descriptor.Span, s.host.Rand.Uint64()|1
-	command := rangestate.Command{Change: change}
-	at := cluster.Position{Term: g.term + 1, Index: own.Last.Index + 1}
+	s.excuse(change.Seats)
+	entries := s.forkEntries(change, g.term)
+	last := entries[len(entries)-1]
 	s.logger.Warn("going on after the loss of a majority", "keys", change.Span.String(), "new seats", nodeNames(change.Seats))
 	s.changeLog(func() {
-		s.log.Append([]wal.Entry{{Term: at.Term, Index: at.Index, Kind: uint8(pb.EntryNormal), Data: command.Encode()}})
-		s.raiseCommit(at)
+		s.log.Append(entries)
+		s.raiseCommit(cluster.Position{Term: last.Term, Index: last.Index})
 	})
 	s.beginRecovery()
 	return true
 }
 
+// excuse notes the starts whose empty disks a fork accounts for. Until one is cleared it acknowledges
+// nothing, so it can have lost nothing since. Any other empty disk may belong to a later loss.
+func (s *seat) excuse(reseated []cluster.Seat) {
+	for _, other := range slices.Concat(s.surveyed(), reseated) {
+		if held := s.holdingOf(other); held == nil || held.Suspect {
+			s.excused = append(s.excused, uint64(s.host.Peers.Incarnation(other.Node.Name)))
+		}
+	}
+}
+
+// unmarked counts the lost disks that no fork accounts for.
+func (s *seat) unmarked(lost []cluster.Seat) (count int) {
+	excused := slices.Clone(s.excused)
+	for _, held := range s.recovery.survey.holdings {
+		excused = append(excused, held.Excused...)
+	}
+	for _, other := range lost {
+		// A forgotten seat may have run since, unheard.
+		if s.holdingOf(other) == nil || !slices.Contains(excused, uint64(s.host.Peers.Incarnation(other.Node.Name))) {
+			count++
+		}
+	}
+	return count
+}
+
 // salvage writes off the history that no keeper holds, once an operator has accepted the loss.
 func (s *seat) salvage() {
 	if s.consent() > 0 && s.wholeKeepers(0) > 0 {
-		s.consentUntil, s.leader.woken = 0, true
+		// A leader may have outlived its majority, whose seats have yet to ask for the consent.
+		if s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }) {
+			s.consentUntil, s.leader.woken = 0, true
+		}
+		return
 	}
 	if s.consent() == 0 || len(s.liveFormer()) > 0 {
 		return

@@ -4,6 +4,7 @@ package replica
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -414,20 +415,23 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Tombstone)
 	o = msgp.AppendBool(o, z.Suspect)
-	o = msgp.AppendBool(o, z.Marked)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Excused)))
+	for za0002 := range z.Excused {
+		o = msgp.AppendUint64(o, z.Excused[za0002])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
-	for za0002 := range z.Fenced {
-		o, err = z.Fenced[za0002].MarshalMsg(o)
+	for za0003 := range z.Fenced {
+		o, err = z.Fenced[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0002)
+			err = msgp.WrapError(err, "Fenced", za0003)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
-	for za0003 := range z.Gone {
-		o, err = z.Gone[za0003].MarshalMsg(o)
+	for za0004 := range z.Gone {
+		o, err = z.Gone[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Gone", za0003)
+			err = msgp.WrapError(err, "Gone", za0004)
 			return
 		}
 	}
@@ -509,52 +513,69 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Suspect")
 		return
 	}
-	z.Marked, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Marked")
-		return
-	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Fenced")
+		err = msgp.WrapError(err, "Excused")
 		return
 	}
 	if zb0003 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Fenced) >= int(zb0003) {
-		z.Fenced = (z.Fenced)[:zb0003]
+	if cap(z.Excused) >= int(zb0003) {
+		z.Excused = (z.Excused)[:zb0003]
 	} else {
-		z.Fenced = make([]cluster.SeatID, zb0003)
+		z.Excused = make([]uint64, zb0003)
 	}
-	for za0002 := range z.Fenced {
-		bts, err = z.Fenced[za0002].UnmarshalMsg(bts)
+	for za0002 := range z.Excused {
+		z.Excused[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0002)
+			err = msgp.WrapError(err, "Excused", za0002)
 			return
 		}
 	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Gone")
+		err = msgp.WrapError(err, "Fenced")
 		return
 	}
 	if zb0004 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Gone) >= int(zb0004) {
-		z.Gone = (z.Gone)[:zb0004]
+	if cap(z.Fenced) >= int(zb0004) {
+		z.Fenced = (z.Fenced)[:zb0004]
 	} else {
-		z.Gone = make([]cluster.SeatID, zb0004)
+		z.Fenced = make([]cluster.SeatID, zb0004)
 	}
-	for za0003 := range z.Gone {
-		bts, err = z.Gone[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Fenced {
+		bts, err = z.Fenced[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Gone", za0003)
+			err = msgp.WrapError(err, "Fenced", za0003)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gone")
+		return
+	}
+	if zb0005 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Gone) >= int(zb0005) {
+		z.Gone = (z.Gone)[:zb0005]
+	} else {
+		z.Gone = make([]cluster.SeatID, zb0005)
+	}
+	for za0004 := range z.Gone {
+		bts, err = z.Gone[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone", za0004)
 			return
 		}
 	}
@@ -573,13 +594,13 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Fenced {
-		s += z.Fenced[za0002].Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Fenced {
+		s += z.Fenced[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Gone {
-		s += z.Gone[za0003].Msgsize()
+	for za0004 := range z.Gone {
+		s += z.Gone[za0004].Msgsize()
 	}
 	return
 }
@@ -661,8 +682,8 @@ func (z *Lack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -753,6 +774,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Challenge)
 	o = msgp.AppendDuration(o, z.Consent)
+	if z.Spared == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Spared.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+	}
 	return
 }
 
@@ -764,8 +794,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 19 {
-		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
+	if zb0001 != 20 {
+		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
 		return
 	}
 	{
@@ -950,6 +980,22 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Consent")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Spared = nil
+	} else {
+		if z.Spared == nil {
+			z.Spared = new(keys.Span)
+		}
+		bts, err = z.Spared.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -988,6 +1034,11 @@ func (z *Message) Msgsize() (s int) {
 		s += z.Farewell.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.DurationSize
+	if z.Spared == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spared.Msgsize()
+	}
 	return
 }
 

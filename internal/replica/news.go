@@ -64,6 +64,7 @@ func (h *Host) Learn(now time.Duration, route *cluster.Route) {
 // learn acts on a descriptor that some seat has applied. It may tell this node
 // that it has a seat which it does not know of, or has lost one.
 func (h *Host) learn(route *cluster.Route) {
+	h.dropOverruled(route)
 	self, seated := route.SeatOn(h.Self.Name)
 	if s := h.seats[route.ID]; s != nil {
 		s.noteVersion(route.Changed)
@@ -81,7 +82,10 @@ func (h *Host) learn(route *cluster.Route) {
 	}
 	tombstone, buried := h.tombstones[route.ID]
 	stale := buried && route.Generation() < tombstone.Known.Generation()
-	if seated && !stale && !h.awaitsSplit(&route.Descriptor) {
+	if !seated || stale || h.awaitsSplit(&route.Descriptor) {
+		return
+	}
+	if _, overruled := h.overruling(&route.Descriptor); !overruled {
 		// New seats and wiped ones look alike from here, so both go through recovery.
 		h.addSeat(seatMeta{
 			ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), Earlier: tombstone.tenures(),
@@ -118,19 +122,25 @@ func (s *seat) retire(successor cluster.Route) {
 	}
 	s.meta.Known = successor
 	s.failReads(s.fault(protocol.Moved, "the seat has moved"))
-	s.stop()
-	s.retired, s.store = true, nil
+	s.remove(max(s.log.HardState().Term, successor.Changed.Term))
 
 	tombstone := seatMeta{ID: s.id, Tombstone: true, Known: successor, Intact: s.meta.Intact, Earlier: s.meta.Earlier, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn}
-	s.log.Reset(cluster.Position{}, nil)
-	h.expungeWithin(expungeAfterMove)
-	s.log.SetHardState(wal.HardState{Term: max(s.log.HardState().Term, successor.Changed.Term)})
 	s.log.SetMeta(tombstone.encode())
 	h.tombstones[s.rangeID] = tombstone
-	delete(h.seats, s.rangeID)
-	h.ordered = slices.DeleteFunc(h.ordered, func(other *seat) bool { return other == s })
 	h.Index.Released(s.rangeID, successor)
 	s.logger.Debug("gave up seat")
+}
+
+// remove ends the seat, and leaves of its log only a term.
+func (s *seat) remove(term uint64) {
+	h := s.host
+	s.stop()
+	s.retired, s.store = true, nil
+	s.log.Reset(cluster.Position{}, nil)
+	h.expungeWithin(expungeAfterMove)
+	s.log.SetHardState(wal.HardState{Term: term})
+	delete(h.seats, s.rangeID)
+	h.ordered = slices.DeleteFunc(h.ordered, func(other *seat) bool { return other == s })
 }
 
 // admit decides whether to act on a message, and tells a sender that is out of date.

@@ -26,9 +26,10 @@ type lossID struct {
 // entries lost cannot tell which ranges hold its meters, so it tells them all.
 // They cannot prove those meters again until the directory is mended.
 type alarm struct {
-	losses []lossID
-	wave   *rounds
-	told   []keys.Span
+	losses   []lossID
+	progress *alarmed
+	wave     *rounds
+	told     []keys.Span
 }
 
 // alarmed is how far along the keys each loss has been told. It outlasts a write, which may be too short to tell all.
@@ -67,7 +68,7 @@ func (a *alarm) step(e *env) (done bool, err error) {
 		}
 		next := pointSpace.End
 		for _, loss := range a.losses {
-			next = slices.MinFunc([]keys.Key{next, e.router.alarmed.advance(loss, a.told)}, keys.Key.Compare)
+			next = slices.MinFunc([]keys.Key{next, a.progress.advance(loss, a.told)}, keys.Key.Compare)
 		}
 		if next == pointSpace.End {
 			return true, nil

@@ -14,6 +14,7 @@ import (
 // seen is a bound for good, and a range that starts inside another's span is
 // the newer of the two. An entry therefore reaches only as far as the next
 // one, and generations matter only between routes with the same start.
+// Only an accepted loss can take a split back: see Descriptor.Overrules.
 type cache struct {
 	entries []*entry
 	limit   int
@@ -80,6 +81,10 @@ func (c *cache) learn(route cluster.Route, firsthand bool) {
 	if route.Span.Empty() || len(route.Seats) == 0 {
 		return
 	}
+	if i := c.floor(route.Span.Start); i >= 0 && c.entries[i].route.Overrules(&route.Descriptor) {
+		return
+	}
+	c.dropOverruled(&route)
 	i, found := c.find(route.Span.Start)
 	if !found {
 		c.uses++
@@ -100,6 +105,16 @@ func (c *cache) learn(route cluster.Route, firsthand bool) {
 		route.Leader = old.Leader
 	}
 	e.route = &route
+}
+
+func (c *cache) dropOverruled(by *cluster.Route) {
+	if by.Epoch == 0 {
+		return
+	}
+	from, _ := c.find(by.Span.Start)
+	to, _ := c.find(by.Span.End)
+	kept := slices.DeleteFunc(c.entries[from:to], func(e *entry) bool { return by.Overrules(&e.route.Descriptor) })
+	c.entries = slices.Delete(c.entries, from+len(kept), to)
 }
 
 // evict drops the eighth of the entries that has gone unused for longest.

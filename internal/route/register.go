@@ -162,7 +162,7 @@ func (g *registration) stepLookUp() (done bool) {
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
 	for _, gap := range l.query.gaps {
 		if g.alarm == nil {
-			g.alarm = new(alarm)
+			g.alarm = &alarm{progress: &g.env.router.alarmed}
 		}
 		g.alarm.losses = append(g.alarm.losses, gap.loss)
 		for _, entry := range g.entries {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meterline/internal/chunk"
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/run"
 	"meterline/internal/store/head"
@@ -20,6 +21,8 @@ var ErrHoleGone = errors.New("the hole being filled is no longer there")
 type Need struct {
 	Hole
 	Retired, Applied uint64
+	// Forks are those of the asker's history. A store that they write off is no source.
+	Forks cluster.Forks
 }
 
 // Filler closes a hole with history from another keeper's ScanForCopy. One
@@ -43,7 +46,7 @@ func (s *Store) Fill(h Hole) *Filler {
 
 // Need returns what to ask another keeper for next.
 func (f *Filler) Need() Need {
-	return Need{f.hole.within(around(f.pending)[1]), f.retired, f.store.through.Load()}
+	return Need{Hole: f.hole.within(around(f.pending)[1]), Retired: f.retired, Applied: f.store.through.Load()}
 }
 
 // Add takes the chunk that answers for covered, which must start where the

@@ -87,7 +87,7 @@ func editOf(saves []pendingSave) *manifest.Edit {
 			edit.Dropped = append(edit.Dropped, p.store.id)
 			continue
 		}
-		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters, LastDeletion: v.lastDeletion, Retired: v.retired}
+		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters, LastDeletion: v.lastDeletion, Retired: v.retired, Epoch: v.fork}
 		for _, d := range v.deletions {
 			record.Deletions = append(record.Deletions, manifest.Deletion(*d))
 		}

@@ -86,7 +86,7 @@ func (e *Engine) ScanForCopy(need Need) (*Scan, error) {
 		s := stores[0]
 		given := s.through.Load()
 		v := s.view.Load()
-		if !v.dropped && v.span.Contains(span.Start) && given >= max(through, need.Retired) {
+		if !v.dropped && v.span.Contains(span.Start) && given >= max(through, need.Retired) && !need.Forks.WriteOff(v.fork, given) {
 			sound := v.soundPart(span, since, through)
 			if sound.Empty() && !span.Empty() || v.lastDeletion > need.Applied {
 				failure = ErrHole

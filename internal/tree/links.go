@@ -82,7 +82,7 @@ func drift(old, now *cluster.Route) int {
 // outdated reports whether someone who holds old should be sent the present version.
 func outdated(old, now *cluster.Route, onSearchPath bool) bool {
 	switch {
-	case old == nil:
+	case old == nil || old.Epoch != now.Epoch:
 		return true
 	case onSearchPath:
 		return old.Span != now.Span || drift(old, now) > 0
@@ -247,6 +247,10 @@ func (t *Tree) onNote(from cluster.Node, n *Note) {
 	hasRoute := usable(n.Route)
 	t.learn(n.Route, firsthand)
 	t.learnAll(n.Links)
+	if hasRoute && t.table.overruling(n.Route) != nil {
+		t.sendNote(from, Note{Kind: Supply, From: n.To, To: n.From, Links: []*cluster.Route{t.table.overruling(n.Route)}})
+		return
+	}
 	switch s := t.seatByID[n.To]; {
 	case n.Kind == Announce && hasRoute:
 		t.onAnnounce(from, s, n)

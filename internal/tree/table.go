@@ -96,6 +96,10 @@ func (tb *table) newest(r *cluster.Route) *cluster.Route {
 
 // put stores a route, and reports whether it was a new range or generation.
 func (tb *table) put(r *cluster.Route, from source) bool {
+	if tb.overruling(r) != nil {
+		return false
+	}
+	dropped := tb.dropOverruled(r)
 	i, ok := tb.search(r.Span.Start)
 	if !ok {
 		tb.rows = slices.Insert(tb.rows, i, rowOf(r))
@@ -106,7 +110,27 @@ func (tb *table) put(r *cluster.Route, from source) bool {
 	if newer || r.Generation() == old.Generation() && r.Leader != 0 && (from == firsthand || old.Leader == 0) {
 		tb.rows[i] = rowOf(r)
 	}
-	return newer
+	return newer || dropped
+}
+
+// overruling returns the route that shows r to be written off by an accepted loss, if the table has it.
+func (tb *table) overruling(r *cluster.Route) *cluster.Route {
+	if i := tb.floor(r.Span.Start); i >= 0 && tb.rows[i].route.Overrules(&r.Descriptor) {
+		return tb.rows[i].route
+	}
+	return nil
+}
+
+// dropOverruled removes the routes that r shows to be written off, and reports whether there were any.
+func (tb *table) dropOverruled(r *cluster.Route) bool {
+	if r.Epoch == 0 {
+		return false
+	}
+	from, _ := tb.search(r.Span.Start)
+	to, _ := tb.search(r.Span.End)
+	kept := slices.DeleteFunc(tb.rows[from:to], func(other row) bool { return r.Overrules(&other.route.Descriptor) })
+	tb.rows = slices.Delete(tb.rows, from+len(kept), to)
+	return from+len(kept) < to
 }
 
 // relation is what a link is to the range that holds it.
@@ -214,6 +238,11 @@ func (t *Tree) learn(r *cluster.Route, from source) {
 	}
 	if s := t.seatByID[r.ID]; s != nil {
 		t.wake(s)
+	}
+	for _, s := range t.seats[t.seatIndex(r.Span.Start):t.seatIndex(r.Span.End)] {
+		if r.Overrules(&s.route.Descriptor) {
+			t.found = append(t.found, Found{Key: s.route.Span.Start, Route: *r})
+		}
 	}
 	t.table.links(r, func(linked *cluster.Route, _ relation) {
 		if s := t.seatByID[linked.ID]; s != nil && s.speaking {

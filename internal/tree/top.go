@@ -52,6 +52,9 @@ func (tp *top) reaches(r *cluster.Route, key keys.Key) bool {
 func (tp *top) wants(e TopEntry) bool {
 	clearlyOver := func(a, b uint32) bool { return uint64(a)*4 > uint64(b)*5+8 }
 	i, ok := tp.search(e.Route.Span.Start)
+	if end, _ := tp.search(e.Route.Span.End); slices.ContainsFunc(tp.entries[i:end], func(old TopEntry) bool { return e.Route.Overrules(&old.Route.Descriptor) }) {
+		return true
+	}
 	if !ok {
 		if e.Route.Level == 0 {
 			return len(tp.entries) < min(minTop, tp.size)
@@ -93,7 +96,7 @@ func (t *Tree) electTop(nominees []TopEntry) {
 	for _, e := range nominees {
 		t.learn(e.Route, hearsay)
 	}
-	t.setTop(slices.Concat(nominees, t.top.entries))
+	t.setTop(slices.DeleteFunc(slices.Concat(nominees, t.top.entries), func(e TopEntry) bool { return usable(e.Route) && t.table.overruling(e.Route) != nil }))
 }
 
 // request returns what to put in a report to get the uplink's copy.

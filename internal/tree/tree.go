@@ -2,7 +2,7 @@
 //
 // Every range has a random level, and its parent is the nearest range to its
 // left with a higher one. Since a range's start and level never change and
-// ranges never vanish, the links of a range are a pure function of any set of
+// ranges never vanish, but for those that an accepted loss writes off, the links of a range are a pure function of any set of
 // routes that includes them. So a machine keeps one ordered table of routes
 // (table.go), derives its seats' links from it, and repairs in any order by
 // trading routes with the ranges it takes to be its links (links.go).

@@ -322,8 +322,13 @@ func (w *world) forget(gone *machine, acceptLoss bool) {
 }
 
 func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
+	var extents []protocol.Extent
 	for _, m := range w.running() {
-		request := protocol.ForgetRequest{AcceptLoss: acceptLoss}
+		extents = append(extents, m.node.Seats.Extents()...)
+	}
+	living := protocol.Nested(extents)
+	for _, m := range w.running() {
+		request := protocol.ForgetRequest{AcceptLoss: acceptLoss, Living: living}
 		for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
 			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
 		}

@@ -36,6 +36,10 @@ func (w *world) requireLossMarked() {
 // sayResent does what `loss resent --all` does.
 func (w *world) sayResent() {
 	w.rebuildDirectory()
+	w.liftMarks()
+}
+
+func (w *world) liftMarks() {
 	w.until("the marks are lifted", func() bool {
 		losses := w.losses()
 		for _, m := range w.running() {

@@ -15,6 +15,7 @@ import (
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
+	"meterline/internal/route"
 )
 
 var traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
@@ -220,13 +221,18 @@ func (w *world) requireRefusal(words string) {
 
 // rebuildDirectory does what `node forget --accept-loss` does once the ranges are back.
 func (w *world) rebuildDirectory() {
-	c := w.newClient()
 	var entries batch.Builder
 	for _, e := range w.ledger.ordered {
 		entries.Add(keys.AppendDirectoryEntry(nil, e.Key()), 0, 0)
 	}
-	write := c.router.Write(c, &entries, writeTimeout)
-	w.complain(w.await(func(then func(error)) { c.run(write, writeTimeout, func() {}, func() { then(write.Err()) }) }))
+	w.enterInDirectory(&entries)
+}
+
+func (w *world) enterInDirectory(entries *batch.Builder) {
+	c := w.newClient()
+	for _, op := range []route.Operation{c.router.Doubt(c, writeTimeout), c.router.Write(c, entries, writeTimeout)} {
+		w.complain(w.await(func(then func(error)) { c.run(op, writeTimeout, func() {}, func() { then(op.Err()) }) }))
+	}
 }
 
 func (w *world) blackout() {

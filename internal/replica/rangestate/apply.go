@@ -65,7 +65,7 @@ func (s *State) Judge(w *Write) Verdict {
 	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
 		return Outdated
 	}
-	if verdict == Saved && w.Checked != 0 && !s.Whereabouts.Accepts(w.Checked) {
+	if verdict == Saved && w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked)) {
 		return Stale
 	}
 	return verdict
@@ -89,7 +89,7 @@ func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
 
 func (s *State) change(c *Change) {
 	seat, seated := s.Descriptor.Seat(c.Seat.ID)
-	if (c.Action == Branch || c.Action == Reseat || c.Action == Rewind) && c.Number != 0 {
+	if c.StartsBranch() {
 		s.Branches = lineage.Extend(s.Branches, lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
 	}
 	switch c.Action {
@@ -125,13 +125,13 @@ func (s *State) change(c *Change) {
 			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
 		}
 	case Salvage:
-		s.acceptLoss(c.Span)
+		s.acceptLoss(c)
 		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
 	case Reseat:
-		s.acceptLoss(c.Span)
+		s.acceptLoss(c)
 		s.Descriptor.Seats, s.Descriptor.Former, s.Replaces = c.Seats, nil, 0
 	case Rewind:
-		s.acceptLoss(c.Span)
+		s.acceptLoss(c)
 	case Prove:
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
@@ -141,10 +141,16 @@ func (s *State) change(c *Change) {
 	}
 }
 
-func (s *State) acceptLoss(span keys.Span) {
-	s.edit().Epoch++
+func (s *State) acceptLoss(c *Change) {
+	d := s.edit()
+	if d.Epoch++; c.Epoch != 0 {
+		// An entry that the fork itself commits may have moved the epoch on.
+		d.Epoch = max(c.Epoch, cluster.ForkEpoch(d.Epoch-1))
+		s.Forks = append(slices.Clone(s.Forks), cluster.Fork{Epoch: d.Epoch, Index: s.Applied.Index})
+		d.Span = d.Span.Intersect(c.Span)
+	}
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
-	s.Lost, s.Whereabouts = s.Lost.Hull(span), s.Whereabouts.Doubting(s.Stamp())
+	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {
@@ -168,7 +174,7 @@ func (s *State) keeperLeft(node cluster.Node) {
 
 func (s *State) split(c *Change) *State {
 	span := s.Descriptor.Span
-	if !s.Settled() || !span.Start.Less(c.At) || !c.At.Less(span.End) {
+	if !s.Settled() && c.Epoch == 0 || !span.Start.Less(c.At) || !c.At.Less(span.End) {
 		return nil
 	}
 	s.edit().Span.End = c.At

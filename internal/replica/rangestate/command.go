@@ -91,9 +91,17 @@ type Change struct {
 	Span       keys.Span
 	Selections []keys.Selection
 	Retention  *Retention
+	// Epoch is the one that a Reseat or a Rewind begins, and is also on a Split that comes with one. It is absent before format 3.
+	// With it, a Reseat or a Rewind narrows the range to Span.
+	Epoch uint64
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.
 func (c *Change) AltersVoters() bool {
 	return c.Action >= AddLearner && c.Action <= LeaveJoint
+}
+
+// StartsBranch reports whether the change extends the range's lineage.
+func (c *Change) StartsBranch() bool {
+	return (c.Action == Branch || c.Action == Reseat || c.Action == Rewind) && c.Number != 0
 }

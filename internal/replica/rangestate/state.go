@@ -17,6 +17,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple State
+//msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:1048576
 
 // formatVersion is the first byte of every snapshot and command. Each format has only added fields at the ends of tuples, so one decoder reads all.
@@ -55,6 +56,10 @@ type State struct {
 	// Unrestored are the keys that a restore has yet to fill, or could not. RestoreMarked is the latest entry that said so.
 	Unrestored    []keys.Span
 	RestoreMarked uint64
+	// Forks are the accepted losses that took the log back. The right half of a split inherits them.
+	Forks cluster.Forks
+	// Doubted is the latest entry that said that the directory has lost entries. No earlier registration of a meter counts.
+	Doubted whereabouts.Stamp
 }
 
 // Genesis returns the first state of a founding range.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -91,6 +91,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.RestoreMarked)
+	o, err = z.Forks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Forks")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Doubted))
 	return
 }
 
@@ -284,6 +290,26 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Forks.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted")
+				return
+			}
+			z.Doubted = whereabouts.Stamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -311,6 +337,6 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Unrestored {
 		s += z.Unrestored[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -13,7 +13,7 @@ func (s *State) Stamp() whereabouts.Stamp {
 // note applies a saved piece that holds no points.
 func (s *State) note(w *Write) {
 	if w.Kind == whereabouts.Doubt {
-		s.Whereabouts = s.Whereabouts.Doubting(s.Stamp())
+		s.Whereabouts, s.Doubted = s.Whereabouts.Doubting(s.Stamp()), s.Stamp()
 		return
 	}
 	var rows []string

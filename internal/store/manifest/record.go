@@ -33,6 +33,8 @@ type Store struct {
 	Deletions    []Deletion `msg:"deletions,omitempty"`
 	LastDeletion uint64     `msg:"last_deletion,omitempty"`
 	Retired      uint64     `msg:"retired,omitempty"`
+	// Epoch is that of the last fork in the store's history. See cluster.Fork.
+	Epoch uint64 `msg:"epoch,omitempty"`
 }
 
 // Layer is the part of a segment file that lies in Span. It answers for the

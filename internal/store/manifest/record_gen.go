@@ -330,8 +330,8 @@ func (z *Layer) Msgsize() (s int) {
 func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Doubted == nil {
 		zb0001Len--
@@ -348,6 +348,10 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retired == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Epoch == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -438,6 +442,11 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "retired"
 			o = append(o, 0xa7, 0x72, 0x65, 0x74, 0x69, 0x72, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Retired)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "epoch"
+			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendUint64(o, z.Epoch)
 		}
 	}
 	return
@@ -635,6 +644,12 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Retired")
 				return
 			}
+		case "epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -665,6 +680,6 @@ func (z *Store) Msgsize() (s int) {
 	for za0004 := range z.Deletions {
 		s += 1 + z.Deletions[za0004].Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }

@@ -1,0 +1,331 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/batch"
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+	"meterline/internal/vfs"
+)
+
+// In these stories the survivors of a loss have missed something, and the machines that had it may return.
+
+func (w *world) writeTimes(times int) {
+	for range times {
+		w.complain(w.write(w.clients[0], w.spread()))
+	}
+}
+
+// outrunWitnesses stops a range's witnesses while its keepers go on, and then stops those and starts the witnesses.
+func (w *world) outrunWitnesses(meanwhile func()) (keepers []*machine) {
+	r := w.settled(pointsRange)
+	for _, m := range r.witnesses {
+		m.stop(true)
+	}
+	w.runFor(failoverLimit)
+	meanwhile()
+	w.runFor(2 * time.Second)
+	w.lossAccepted = true
+	keepers = append(slices.Clone(r.keepers), r.leader)
+	for _, m := range keepers {
+		m.stop(true)
+		m.lost = true
+	}
+	for _, m := range r.witnesses {
+		m.start()
+	}
+	return keepers
+}
+
+// goOnWithout accepts the loss of machines, by one order for each as long as a range needs it, and has the data given up.
+func (w *world) goOnWithout(lost ...*machine) {
+	w.runFor(3 * time.Second)
+	for range 10 {
+		for _, m := range lost {
+			if m.process == nil {
+				w.forgetOnce(m, true)
+			}
+		}
+		w.consent()
+		if w.runUntil(5*time.Second, func() bool { return w.trouble() == "" }) {
+			break
+		}
+	}
+	w.until("the ranges are whole", func() bool { return w.trouble() == "" })
+	w.requireLossMarked()
+	w.ledger.writeOff()
+	w.sayResent()
+}
+
+func (w *world) startEmptied(machines ...*machine) {
+	for _, m := range machines {
+		m.disk, m.lost = vfs.NewMemory(), true
+		m.start()
+	}
+}
+
+func (w *world) addSpares() {
+	for range cluster.Quorum {
+		w.addMachine().start()
+	}
+}
+
+func (w *world) requireOneCluster() {
+	w.heal()
+	w.runFor(10 * time.Second)
+	w.requireService("after the loss")
+	w.readOften()
+	for _, m := range w.running() {
+		if m.node.Lineage().Head() != w.running()[0].node.Lineage().Head() {
+			w.failf("%s is on another branch", m)
+		}
+		for _, r := range w.newestRoutes() {
+			if known := m.node.Locate(r.Span.End).Routes; r.Epoch > 0 && slices.ContainsFunc(known, func(other cluster.Route) bool { return r.Overrules(&other.Descriptor) }) {
+				w.failf("%s still routes to a range that %s has written off", m, r.ID)
+			}
+		}
+	}
+}
+
+func (w *world) splitUnseen(id cluster.RangeID, feeder string) cluster.RangeID {
+	var before *target
+	w.insist(id, "a split begins", func(t *target) bool {
+		before = t
+		return t.order(func(r *replica.LedRange) bool { return r.SplitAt(keys.Feeders(feeder, feeder).Start, 0) })
+	})
+	return w.rightOf(before)
+}
+
+// The order comes before the emptied machines know of their seats, and only once.
+func TestALeaderThatOutlivesItsMajorityKeepsTheConsent(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		w.lossAccepted = true
+		w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange && m.Kind == replica.KindNews })
+			return false
+		}
+		for _, m := range append(r.witnesses, r.keepers[0]) {
+			m.stop(true)
+			w.startEmptied(m)
+		}
+		w.runFor(time.Second)
+		w.consent()
+		w.runFor(time.Second)
+		w.heal()
+	})
+}
+
+func TestADiskFromBeforeALossBringsBackNothing(t *testing.T) {
+	script(t, func(w *world) {
+		keepers := w.outrunWitnesses(func() { w.writeTimes(30) })
+		old := keepers[0]
+		image := old.disk.Clone()
+		w.startEmptied(keepers...)
+		w.goOnWithout(keepers...)
+		w.writeTimes(pick(w, 1, 60))
+		w.runFor(11 * time.Second)
+		old.stop(true)
+		old.restore(image)
+		old.start()
+		w.until("it is cleared", func() bool { return old.serves(pointsRange) })
+		w.writeTimes(1)
+		w.runFor(time.Second)
+		at := old.node.Log.Group(pointsRange).Last()
+		if !holds(w.settled(pointsRange).leader.node.Log.Group(pointsRange), at) {
+			w.failf("%s counts as a copy with entry %v of its own", old, at)
+		}
+		w.requireOneCluster()
+	})
+}
+
+func TestAForgottenKeeperReturnsAfterALoss(t *testing.T) {
+	script(t, func(w *world) {
+		keepers := w.outrunWitnesses(func() { w.writeTimes(30) })
+		w.startEmptied(keepers[1:]...)
+		w.addSpares()
+		w.goOnWithout(keepers...)
+		w.writeTimes(60)
+		w.requireOneCluster()
+	})
+}
+
+func TestFilesFromBeforeALossFillNoHole(t *testing.T) {
+	script(t, func(w *world) {
+		keepers := w.outrunWitnesses(func() { w.writeTimes(300) })
+		w.addSpares()
+		w.goOnWithout(keepers...)
+		w.writeTimes(5)
+		w.runFor(3 * time.Second)
+		r := w.settled(pointsRange)
+		for _, m := range keepers {
+			m.start()
+		}
+		w.runFor(time.Second)
+		// Each new keeper asks a returned machine, as it would if that were a keeper of a range beside its own.
+		asked := false
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method != protocol.MethodCopy || asked {
+				return false
+			}
+			asked = true
+			request := routetest.Decode[protocol.CopyRequest](x.request)
+			for _, m := range keepers {
+				frames := m.node.NewFrames()
+				frames.OpenCopy(request)
+				parts, _ := frames.Next(true)
+				var frame protocol.ScanFrame
+				if _, err := frame.UnmarshalMsg(parts[0]); err != nil || frame.Fault.Code == protocol.OK && !m.serves(pointsRange) {
+					w.failf("%s offers files from before the loss for %+v", m, request)
+				}
+				frames.Close()
+			}
+			return false
+		}
+		emptied := r.keepers[0]
+		emptied.stop(true)
+		w.startEmptied(emptied)
+		w.until("history is asked for", func() bool { return asked })
+		w.requireOneCluster()
+	})
+}
+
+func TestALossIsAcceptedThoughTheSurvivorsMissedSplits(t *testing.T) {
+	script(t, func(w *world) {
+		keepers := w.outrunWitnesses(func() {
+			w.splitUnseen(w.splitUnseen(pointsRange, "2"), "4")
+			w.writeTimes(10)
+			w.addSpares()
+		})
+		w.goOnWithout(keepers...)
+		w.writeTimes(1) // by a client that knows of the splits
+		w.requireOneCluster()
+	})
+}
+
+// The middle third has moved to other machines, and is sound.
+func TestALossTakesNoKeysFromARangeThatLivesOn(t *testing.T) {
+	script(t, func(w *world) {
+		var middle cluster.RangeID
+		first := w.settled(pointsRange)
+		keepers := w.outrunWitnesses(func() {
+			middle = w.splitUnseen(pointsRange, "2")
+			w.splitUnseen(middle, "4")
+			for _, from := range slices.Concat(first.witnesses, first.keepers) {
+				to := w.spare()
+				to.unlucky = true
+				w.replace(middle, from, to, true)
+			}
+			w.writeTimes(10)
+		})
+		w.runFor(3 * time.Second)
+		before := w.aimAt(middle).Span
+		w.goOnWithout(keepers...)
+		if r := w.aimAt(middle); r == nil || r.Span != before || r.Epoch != 0 {
+			w.failf("range %s is not as it was", middle)
+		}
+		w.writeTimes(1)
+		w.requireOneCluster()
+	})
+}
+
+func TestALossIsAcceptedThoughTheSurvivorsMissedABranch(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		keepers := w.outrunWitnesses(func() {
+			bystander := w.spare()
+			for head := bystander.node.Lineage().Head(); head == bystander.node.Lineage().Head(); {
+				m := pick(w, append(slices.Clone(r.keepers), r.leader)...)
+				w.stopCleanly(m)
+				m.start()
+				w.runFor(5 * time.Second)
+				if w.now > 10*time.Minute {
+					w.failf("the story is stuck before a branch")
+				}
+			}
+		})
+		w.startEmptied(keepers[1:]...)
+		w.goOnWithout(keepers...)
+		w.requireOneCluster()
+	})
+}
+
+func TestASecondLossForksTheLogThoughTheFirstIsStillMarked(t *testing.T) {
+	script(t, func(w *world) {
+		w.emptyMajority()
+		w.heal()
+		first := w.settled(pointsRange).Epoch
+		keepers := w.outrunWitnesses(func() {
+			w.spare()
+			w.writeTimes(10)
+			w.runFor(6 * time.Second)
+		})
+		w.startEmptied(keepers...)
+		w.goOnWithout(keepers...)
+		if w.settled(pointsRange).Epoch == first {
+			w.failf("the log went back within epoch %d", first)
+		}
+		w.requireOneCluster()
+	})
+}
+
+// An emptied keeper learns of a split from the others, just before they are lost too.
+func TestALossIsAcceptedThoughANodeKnowsALaterDescriptor(t *testing.T) {
+	script(t, func(w *world) {
+		emptied := w.settled(pointsRange).keepers[0]
+		keepers := w.outrunWitnesses(func() {
+			w.splitUnseen(pointsRange, "2")
+			w.runFor(time.Second)
+			emptied.stop(true)
+			w.startEmptied(emptied)
+			w.runFor(3 * time.Second)
+		})
+		emptied.start()
+		w.startEmptied(slices.DeleteFunc(slices.Clone(keepers), func(m *machine) bool { return m == emptied })...)
+		w.goOnWithout(keepers...)
+		w.requireOneCluster()
+	})
+}
+
+// A new meter's entry is saved and lost, and its first point arrives only after the directory has been rebuilt.
+func TestARegistrationFromBeforeALossDoesNotCount(t *testing.T) {
+	script(t, func(w *world) {
+		w.writeTimes(1)
+		series := keys.Series{Feeder: "1", Meter: "999", Channel: "kw"}
+		c, hold, waiting, ended := w.newClient(), true, false, false
+		c.timeout = 5 * time.Minute
+		c.detains = func(call *route.Call) bool {
+			registered := call.Method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Registered != 0
+			waiting = waiting || registered
+			return hold && registered
+		}
+		w.apart()
+		r := w.settled(cluster.RootRange)
+		majority := append(r.witnesses, r.leader)
+		w.weather.cut.part(r.keepers, majority)
+		c.write([]point{{series, 1}}, func(err error) { w.complain(err); ended = true })
+		w.until("the entry is saved", func() bool { return waiting })
+		w.wipe(majority)
+		w.requireLossMarked()
+		var entries batch.Builder
+		for _, e := range w.ledger.ordered {
+			if e.Meter != series.Meter {
+				entries.Add(keys.AppendDirectoryEntry(nil, e.Key()), 0, 0)
+			}
+		}
+		w.enterInDirectory(&entries)
+		w.ledger.writeOff()
+		w.liftMarks()
+		hold = false
+		w.until("the write ends", func() bool { return ended })
+		w.complain(w.await(func(then func(error)) { w.newClient().query(byMeter(series.Meter), then) }))
+	})
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/lineage"
+	"meterline/internal/protocol"
+	"meterline/internal/replica/rangestate"
+	"meterline/internal/wal"
+)
+
+// An accepted loss forks a range's history: the log goes on from what the survivors have, and uses
+// the later indexes again. A machine that returns may bring logs, stores and whole ranges that were
+// made from the entries that are written off. None of them may be believed.
+
+// isWrittenOff reports whether another seat's history has forked from this one's within what this one has committed.
+func (s *seat) isWrittenOff(theirs lineage.Mark) bool {
+	own := s.line()
+	if s.state == nil || len(theirs.Branches) == 0 || own.Head() == theirs.Head {
+		return false
+	}
+	own.At = s.log.HardState().Commit
+	for _, c := range s.unappliedChanges(own.At) {
+		if c.StartsBranch() {
+			return false // the next message will tell
+		}
+	}
+	return theirs.Line().WritesOff(own.Mark())
+}
+
+// startOver replaces the seat by one with an empty disk.
+func (s *seat) startOver() {
+	h := s.host
+	s.logger.Warn("dropping a log and files from before an accepted loss; the range's own will be copied")
+	meta := seatMeta{ID: s.id, Known: cluster.Route{Descriptor: *s.known()}, Fenced: s.meta.Fenced}
+	s.remove(s.log.HardState().Term)
+	h.Stores.Drop(s.rangeID)
+	h.addSeat(meta)
+}
+
+// dropOverruled gives up the seats of ranges whose splits a route shows to be written off.
+func (h *Host) dropOverruled(route *cluster.Route) {
+	if route.Epoch == 0 {
+		return
+	}
+	for _, s := range slices.Clone(h.ordered) {
+		if route.Overrules(s.known()) {
+			s.logger.Warn("giving up a range that an accepted loss has written off", "for", route.ID.String())
+			s.meta.Intact, s.meta.Earlier = keys.Span{}, nil
+			s.retire(*route)
+		}
+	}
+}
+
+// overruling returns a route that a seat or a tombstone here has, and that shows a range to be written off.
+func (h *Host) overruling(d *cluster.Descriptor) (cluster.Route, bool) {
+	for _, s := range h.ordered {
+		if s.known().Overrules(d) {
+			return s.route(), true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.tombstones)) {
+		if known := h.tombstones[id].Known; known.Overrules(d) {
+			return known, true
+		}
+	}
+	return cluster.Route{}, false
+}
+
+// Extents returns the keys of the ranges in which this machine is a voter with a log.
+func (h *Host) Extents() (extents []protocol.Extent) {
+	for _, s := range h.ordered {
+		if own, _ := s.known().Seat(s.id); s.state != nil && own.Standing != cluster.Learner {
+			d := &s.state.Descriptor
+			extents = append(extents, protocol.Extent{Range: d.ID, Span: d.Span, Epoch: d.Epoch, Changed: d.Changed.Index})
+		}
+	}
+	return extents
+}
+
+// livingWithin returns the first run of ranges that have split off without this seat's knowledge. They are in key order.
+func (s *seat) livingWithin(living []protocol.Extent) *keys.Span {
+	if s.state == nil {
+		return nil
+	}
+	var run *keys.Span
+	d := &s.state.Descriptor
+	for _, other := range living {
+		switch {
+		case other.Epoch < d.Epoch || other.Span.Start == d.Span.Start || !d.Span.Contains(other.Span.Start):
+		case run == nil:
+			run = new(other.Span)
+		case !run.End.Less(other.Span.Start):
+			*run = run.Hull(other.Span)
+		}
+	}
+	return run
+}
+
+// spare keeps a fork from taking over keys that another range still holds. Of two such runs, the first counts.
+func (s *seat) spare(run *keys.Span) {
+	if run == nil || s.consent() == 0 {
+		return
+	}
+	if old := s.spared; old == nil || cmp.Or(run.Start.Compare(old.Start), old.End.Compare(run.End)) < 0 {
+		s.spared = run
+	}
+}
+
+// forkEntries returns the entries that fork the log by a Rewind or a Reseat. If ranges that split off unseen
+// live on, the range ends where they begin. The keys past them go to a new range, which has a loss of its own to accept.
+func (s *seat) forkEntries(change *rangestate.Change, term uint64) (entries []wal.Entry) {
+	h := s.host
+	change.Epoch = cluster.ForkEpoch(s.known().Epoch)
+	change.Span, change.Number = s.state.Descriptor.Span, h.Rand.Uint64()|1
+	changes := []*rangestate.Change{change}
+	if s.spared != nil {
+		change.Span.End = s.spared.Start
+		rest := &rangestate.Change{Action: rangestate.Split, At: s.spared.End, Number: h.Rand.Uint64() | 2, Epoch: change.Epoch}
+		changes = []*rangestate.Change{rest, change}
+	}
+	for i, c := range changes {
+		command := rangestate.Command{Change: c}
+		entries = append(entries, wal.Entry{Term: term + 1, Index: s.log.Last().Index + 1 + uint64(i), Data: command.Encode()})
+	}
+	entries[len(entries)-1].Term = max(term+1, cluster.FirstTerm(change.Epoch))
+	return entries
+}
