@@ -3,9 +3,11 @@ package route
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 )
 
@@ -28,6 +30,25 @@ func (g *Gap) extend(next Gap) bool {
 	}
 	g.Span.End = next.Span.End
 	return true
+}
+
+// putOff leaves a piece for a later round, and so another sequence number, if an accepted loss may have taken back the bound at its floor.
+func (r *rounds) putOff(p *piece, at place) bool {
+	if at.route == nil || at.route.Epoch == 0 || p.maybeSaved() {
+		return false
+	}
+	p.search.close()
+	p.search, p.settled = nil, true
+	r.later = append(r.later, &piece{from: p.from, to: p.to, first: p.first, floor: p.floor})
+	r.env.stepAgain()
+	return true
+}
+
+// freeFirstPiece takes the floor from the piece that has none to its left in the new round.
+func (r *rounds) freeFirstPiece() {
+	if len(r.pieces) > 0 {
+		slices.MinFunc(r.pieces, func(a, b *piece) int { return a.from - b.from }).floor = keys.Everything.Start
+	}
 }
 
 // Doubt tells every range of points that the directory has lost entries. From then on, none takes a meter's first

@@ -99,6 +99,7 @@ func (r *rounds) step(maySend bool) {
 		r.hangUp()
 		r.pieces, r.later = r.later, nil
 		r.writer.sequence++
+		r.freeFirstPiece()
 	}
 	if maySend && r.failure == nil {
 		r.register()
@@ -171,8 +172,9 @@ func (r *rounds) place(i int) (place, bool) {
 		p = r.pieces[i]
 	}
 	if at.route == nil || at.route.Span.Start.Less(p.floor) {
-		p.route = nil
-		p.locate(r.env)
+		if p.route = nil; !r.putOff(p, at) {
+			p.locate(r.env)
+		}
 		return at, false
 	}
 	if p.route == nil {
