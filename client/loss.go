@@ -46,7 +46,7 @@ func (r roster) losses() (all []protocol.Loss) {
 		all = append(all, reply.Losses...)
 	}
 	slices.SortFunc(all, func(a, b protocol.Loss) int {
-		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(b.Accepted, a.Accepted), a.Span.End.Compare(b.Span.End))
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Accepted, a.Accepted), a.Span.End.Compare(b.Span.End))
 	})
 	all = slices.CompactFunc(all, func(a, b protocol.Loss) bool { return a.Range == b.Range })
 	slices.SortFunc(all, func(a, b protocol.Loss) int { return a.Span.Start.Compare(b.Span.Start) })
@@ -96,7 +96,9 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss) error {
 		requests := map[string]*protocol.ResentRequest{}
 		for addr, reply := range nodes {
 			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
-				return !slices.ContainsFunc(losses, func(loss protocol.Loss) bool { return loss.Accepted == held.Accepted && loss.Span.Covers(held.Span) })
+				return !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {
+					return loss.Epoch == held.Epoch && loss.Accepted == held.Accepted && loss.Span.Covers(held.Span)
+				})
 			})
 			if len(left) > 0 {
 				requests[addr] = &protocol.ResentRequest{Losses: left}

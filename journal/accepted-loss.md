@@ -44,8 +44,3 @@ It now asks every node once. Each reply names the node's partners and its neighb
 a few round trips, 512 at a time, and no range has to be up. On nine processes with 467 ranges, under light writes, `forget --missing` for two took 59 ms, and every range answered after 6.7 s (one run, three busy cores).
 With 3,000 mock nodes on loopback, 70,000 ranges and 60 silent nodes it took 3.0 s, of which 2 are the wait for those. The same roster lists and lifts the marks. Orders still name seats and not nodes,
 so a late one cannot strike a later seat of the same machine.
-
-## Still open
-
-A write that had its directory entry acknowledged before the loss, and whose points land only after the rebuild has passed them, is not found by meter.
-It needs a client that retries one write through the whole incident.

@@ -121,6 +121,8 @@ type Loss struct {
 	Range    cluster.RangeID
 	Span     keys.Span
 	Accepted uint64
+	// Epoch is the range's, to which that index belongs.
+	Epoch uint64
 }
 
 // ResentRequest says that what was lost has been sent again.

@@ -665,9 +665,9 @@ func (z LeaveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Range"
-	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -683,6 +683,9 @@ func (z *Loss) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Accepted"
 	o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Accepted)
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.Epoch)
 	return
 }
 
@@ -722,6 +725,12 @@ func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Accepted")
 				return
 			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -736,7 +745,7 @@ func (z *Loss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Loss) Msgsize() (s int) {
-	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 9 + msgp.Uint64Size
+	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 9 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -830,24 +839,11 @@ func (z *ResentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x81, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
 	for za0001 := range z.Losses {
-		// map header, size 3
-		// string "Range"
-		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-		o, err = z.Losses[za0001].Range.MarshalMsg(o)
+		o, err = z.Losses[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Losses", za0001, "Range")
+			err = msgp.WrapError(err, "Losses", za0001)
 			return
 		}
-		// string "Span"
-		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
-		o, err = z.Losses[za0001].Span.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Losses", za0001, "Span")
-			return
-		}
-		// string "Accepted"
-		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
-		o = msgp.AppendUint64(o, z.Losses[za0001].Accepted)
 	}
 	return
 }
@@ -887,45 +883,10 @@ func (z *ResentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Losses = make([]Loss, zb0002)
 			}
 			for za0001 := range z.Losses {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Losses[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Losses", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Range":
-						bts, err = z.Losses[za0001].Range.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0001, "Range")
-							return
-						}
-					case "Span":
-						bts, err = z.Losses[za0001].Span.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0001, "Span")
-							return
-						}
-					case "Accepted":
-						z.Losses[za0001].Accepted, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0001, "Accepted")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0001)
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -944,7 +905,7 @@ func (z *ResentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ResentRequest) Msgsize() (s int) {
 	s = 1 + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Losses {
-		s += 1 + 6 + z.Losses[za0001].Range.Msgsize() + 5 + z.Losses[za0001].Span.Msgsize() + 9 + msgp.Uint64Size
+		s += z.Losses[za0001].Msgsize()
 	}
 	return
 }
@@ -1011,24 +972,11 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
 	for za0004 := range z.Losses {
-		// map header, size 3
-		// string "Range"
-		o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
-		o, err = z.Losses[za0004].Range.MarshalMsg(o)
+		o, err = z.Losses[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Losses", za0004, "Range")
+			err = msgp.WrapError(err, "Losses", za0004)
 			return
 		}
-		// string "Span"
-		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
-		o, err = z.Losses[za0004].Span.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Losses", za0004, "Span")
-			return
-		}
-		// string "Accepted"
-		o = append(o, 0xa8, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64)
-		o = msgp.AppendUint64(o, z.Losses[za0004].Accepted)
 	}
 	// string "Extents"
 	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
@@ -1195,62 +1143,27 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Losses = make([]Loss, zb0006)
 			}
 			for za0004 := range z.Losses {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Losses[za0004].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Losses", za0004)
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Losses", za0004)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Range":
-						bts, err = z.Losses[za0004].Range.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0004, "Range")
-							return
-						}
-					case "Span":
-						bts, err = z.Losses[za0004].Span.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0004, "Span")
-							return
-						}
-					case "Accepted":
-						z.Losses[za0004].Accepted, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0004, "Accepted")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Losses", za0004)
-							return
-						}
-					}
-				}
 			}
 		case "Extents":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Extents")
 				return
 			}
-			if zb0008 > zb6b23df6limitArrays {
+			if zb0007 > zb6b23df6limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Extents) >= int(zb0008) {
-				z.Extents = (z.Extents)[:zb0008]
+			if cap(z.Extents) >= int(zb0007) {
+				z.Extents = (z.Extents)[:zb0007]
 			} else {
-				z.Extents = make([]Extent, zb0008)
+				z.Extents = make([]Extent, zb0007)
 			}
 			for za0005 := range z.Extents {
 				bts, err = z.Extents[za0005].UnmarshalMsg(bts)
@@ -1293,7 +1206,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0004 := range z.Losses {
-		s += 1 + 6 + z.Losses[za0004].Range.Msgsize() + 5 + z.Losses[za0004].Span.Msgsize() + 9 + msgp.Uint64Size
+		s += z.Losses[za0004].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0005 := range z.Extents {

@@ -218,7 +218,7 @@ func (h *Host) Losses() (losses []protocol.Loss) {
 			continue
 		}
 		if span, marked := s.state.Loss(); marked {
-			losses = append(losses, protocol.Loss{Range: s.rangeID, Span: span, Accepted: s.state.LastMarked()})
+			losses = append(losses, protocol.Loss{Range: s.rangeID, Span: span, Accepted: s.state.LastMarked(), Epoch: s.state.Descriptor.Epoch})
 		}
 	}
 	return losses
@@ -229,7 +229,7 @@ func (h *Host) Resent(now time.Duration, losses []protocol.Loss) {
 	h.now = now
 	for _, loss := range losses {
 		// A split since the operator looked has only narrowed the range, so the word still covers it.
-		if s := h.seats[loss.Range]; s != nil && s.leader != nil {
+		if s := h.seats[loss.Range]; s != nil && s.leader != nil && s.state.Descriptor.Epoch == loss.Epoch {
 			s.proposeChange(&rangestate.Change{Action: rangestate.Resent, Number: loss.Accepted})
 		}
 	}
