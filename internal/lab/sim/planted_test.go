@@ -215,8 +215,8 @@ var plantedBugs = []plantedBug{
 		story: "TestALostNoticeIsSentAgain",
 	},
 	{
-		name: "keep a record's proof through a loss", file: "replica/rangestate/apply.go", old: "func (s *State) acceptLoss(span keys.Span) {",
-		new: "func (s *State) acceptLoss(span keys.Span) {\nif kept := s.Whereabouts; BUG {\ndefer func() { s.Whereabouts = kept }()\n}", story: "TestALostNoticeIsSentAgain",
+		name: "keep a record's proof through a loss", file: "replica/rangestate/apply.go", old: "func (s *State) acceptLoss(c *Change) {",
+		new: "func (s *State) acceptLoss(c *Change) {\nif kept := s.Whereabouts; BUG {\ndefer func() { s.Whereabouts = kept }()\n}", story: "TestALostNoticeIsSentAgain",
 	},
 	{
 		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {", new: "if v.unsettled && !BUG {",
