@@ -176,7 +176,7 @@ func TestFilesFromBeforeALossFillNoHole(t *testing.T) {
 		w.runFor(time.Second)
 		// Each new keeper asks a returned machine, as it would if that were a keeper of a range beside its own.
 		asked := false
-		w.weather.intercept = func(to *machine, x *exchange) bool {
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if x.method != protocol.MethodCopy || asked {
 				return false
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -230,9 +231,13 @@ func (w *world) rebuildDirectory() {
 
 func (w *world) enterInDirectory(entries *batch.Builder) {
 	c := w.newClient()
-	for _, op := range []route.Operation{c.router.Doubt(c, writeTimeout), c.router.Write(c, entries, writeTimeout)} {
+	run := func(op route.Operation) {
 		w.complain(w.await(func(then func(error)) { c.run(op, writeTimeout, func() {}, func() { then(op.Err()) }) }))
 	}
+	if slices.ContainsFunc(w.losses(), func(loss protocol.Loss) bool { return loss.Span.Overlaps(keys.Space(keys.SpaceDirectory)) }) {
+		run(c.router.Doubt(c, writeTimeout))
+	}
+	run(c.router.Write(c, entries, writeTimeout))
 }
 
 func (w *world) blackout() {
