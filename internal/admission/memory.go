@@ -33,6 +33,9 @@ func (b Budget) Calls() int64 { return int64(b / 16) }
 // HTTPQueries is the part for answers on their way to readers.
 func (b Budget) HTTPQueries() int { return int(b / 4) }
 
+// HTTPUnread is the part for the last bytes of answers whose readers have stalled.
+func (b Budget) HTTPUnread() int { return int(b / 32) }
+
 // Copies is the part for the feeders that the node follows for its HTTP readers.
 func (b Budget) Copies() int64 { return int64(b / 16) }
 

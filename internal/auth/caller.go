@@ -95,9 +95,10 @@ func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool 
 	return last != nil && last.method == method && last.grant == c.grant && time.Since(last.at) < pollPause
 }
 
-// adminRequest is AdminAct for HTTP. It leaves out the parameter that may hold a token.
+// adminRequest is AdminAct for HTTP. It leaves out the parameters that may hold a token.
 func (c caller) adminRequest(r *http.Request) error {
 	query := r.URL.Query()
 	query.Del("p")
+	query.Del("u")
 	return AdminAct(c, r.Method+" "+r.URL.Path, query.Encode())
 }

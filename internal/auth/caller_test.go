@@ -1,6 +1,12 @@
 package auth
 
-import "testing"
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
 
 func TestEveryAdminCallIsLogged(t *testing.T) {
 	for i := range 256 {
@@ -9,5 +15,14 @@ func TestEveryAdminCallIsLogged(t *testing.T) {
 		if _, logged := adminActs[method]; logged != onlyAdmin {
 			t.Errorf("method %d: it needs the admin right: %v; it is in adminActs: %v", method, onlyAdmin, logged)
 		}
+	}
+}
+
+func TestAnAdminActLogsNoToken(t *testing.T) {
+	var log strings.Builder
+	guard := &Guard{Logger: slog.New(slog.NewTextHandler(&log, nil))}
+	guard.Require(Admin, http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/v1/purge?u=mtl_a&p=mtl_b&feeder=7", nil))
+	if strings.Contains(log.String(), "mtl_") || !strings.Contains(log.String(), "feeder=7") {
+		t.Error(log.String())
 	}
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"meterline/internal/transport"
 )
@@ -15,6 +17,7 @@ import (
 var (
 	errNoToken      = errors.New("a token is needed: send it as \"Authorization: Token ...\", or as the password")
 	errUnknownToken = errors.New("the token is not one of this cluster's")
+	errRevoked      = errors.New("the token was revoked")
 	errOtherOrigin  = errors.New("a web page from another origin may not use this node")
 )
 
@@ -37,13 +40,21 @@ func (g *Guard) logger() *slog.Logger {
 	return g.Logger
 }
 
-// Require passes on only those requests that hold the right.
+// Require passes on only those requests that hold the right, and ends them when it is withdrawn.
 func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Another origin's page may neither embed an answer nor frame the console.
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")
+		if right == None {
+			if err := g.screen(r); err != nil {
+				transport.Refuse(w, http.StatusForbidden, err.Error())
+			} else {
+				next.ServeHTTP(w, r)
+			}
+			return
+		}
 		held, err := g.identify(r)
 		if err == nil && right == Admin {
 			err = caller{held, r.RemoteAddr, g}.adminRequest(r)
@@ -53,8 +64,10 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 		// A browser asks for a password again only after a 401.
 		wrongLogin := held != nil && r.Header.Get("Sec-Fetch-Mode") == "navigate"
 		switch {
-		case err == nil:
+		case err == nil && held == plainGrant:
 			next.ServeHTTP(w, r)
+		case err == nil:
+			held.serveWhileValid(next, w, r)
 		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Meterline: any user name, and a token as the password", charset="UTF-8"`)
 			transport.Refuse(w, http.StatusUnauthorized, err.Error())
@@ -69,16 +82,46 @@ func (g *Guard) admit(r *http.Request) (transport.Access, error) {
 	return caller{held, r.RemoteAddr, g}, err
 }
 
-func (g *Guard) identify(r *http.Request) (*grant, error) {
+// serveWhileValid cancels the request and its body when the grant is withdrawn. The handler still
+// writes an ending, so that a cut answer reads as one, and then the connection is broken.
+func (g *grant) serveWhileValid(next http.Handler, w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	ended := make(chan struct{})
+	stop := context.AfterFunc(g.valid, func() {
+		defer close(ended)
+		cancel(errRevoked)
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now())
+	})
+	defer func() {
+		if !stop() {
+			<-ended
+			panic(http.ErrAbortHandler)
+		}
+	}()
+	next.ServeHTTP(w, r.WithContext(ctx))
+}
+
+func (g *Guard) plain() bool { return g == nil || g.current.Load() == nil }
+
+// screen keeps out web pages, whether or not the request needs a token.
+func (g *Guard) screen(r *http.Request) error {
 	// With credentials too, since a browser adds its saved password to any page's requests.
 	if fromOtherOrigin(r) {
-		return nil, errOtherOrigin
+		return errOtherOrigin
 	}
-	if g == nil || g.current.Load() == nil {
-		// A page whose own name has been pointed at 127.0.0.1 passes for the same origin.
-		if host := (&url.URL{Host: r.Host}).Hostname(); !isLoopback(host) {
-			return nil, fmt.Errorf("a node without credentials answers only to localhost or a loopback address, not to %q", host)
-		}
+	// A page whose own name has been pointed at 127.0.0.1 passes for the same origin.
+	if host := (&url.URL{Host: r.Host}).Hostname(); g.plain() && !isLoopback(host) {
+		return fmt.Errorf("a node without credentials answers only to localhost or a loopback address, not to %q", host)
+	}
+	return nil
+}
+
+func (g *Guard) identify(r *http.Request) (*grant, error) {
+	if err := g.screen(r); err != nil {
+		return nil, err
+	}
+	if g.plain() {
 		return plainGrant, nil
 	}
 	now := g.current.Load()

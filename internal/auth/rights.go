@@ -19,8 +19,10 @@ type Right uint8
 
 // The rights. Read and Write do not include each other.
 const (
+	// None is for requests that need no token.
+	None Right = iota
 	// Any is met by every valid token.
-	Any Right = iota + 1
+	Any
 	Read
 	Write
 	// Admin includes Read and Write.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 
-	"meterline/client"
 	"meterline/internal/keys"
 )
 
@@ -50,7 +49,7 @@ func (w *pointColumns) Write(series keys.Series, times []int64, values []float64
 	return w.writeColumns(series, w.times[:], w.values[:])
 }
 
-func copySummaryColumns(w columnWriter, answer *client.Summaries) (rows int64, err error) {
+func copySummaryColumns(w columnWriter, answer Summaries) (rows int64, err error) {
 	integers, floats := make([][]int64, len(summaryLayout.integers)), make([][]float64, len(summaryLayout.floats))
 	for err == nil && answer.Next() {
 		run := answer.Run()

@@ -55,6 +55,22 @@ type Rows interface {
 	Close()
 }
 
+// Summaries is to a *client.Summaries what Rows is to points.
+type Summaries interface {
+	Next() bool
+	Run() *client.SummaryRun
+	Err() error
+	Close()
+}
+
+// Names is that to a *client.Names.
+type Names interface {
+	Next() bool
+	Name() client.Name
+	Err() error
+	Close()
+}
+
 // Copy writes an answer and closes it. After a partial answer has been written
 // and marked, it returns the *client.PartialError. After any other error, out
 // has received nothing, or something that readers reject.

@@ -26,7 +26,7 @@ const (
 )
 
 // CopySummaries is Copy for the answer to q.
-func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer *client.Summaries) (rows int64, err error) {
+func CopySummaries(out io.Writer, format Format, q *client.SummaryQuery, answer Summaries) (rows int64, err error) {
 	defer answer.Close()
 	if format.Binary() {
 		return copySummaryColumns(newColumnWriter(out, format, summaryLayout, q.Partial), answer)
@@ -85,7 +85,7 @@ func rounded(value float64, digits int) float64 {
 }
 
 // CopyNames is Copy for a listing at the given level, in one of TextFormats.
-func CopyNames(out io.Writer, format Format, level client.Level, answer *client.Names) (rows int64, err error) {
+func CopyNames(out io.Writer, format Format, level client.Level, answer Names) (rows int64, err error) {
 	defer answer.Close()
 	depth := 1 + slices.Index([]client.Level{client.Feeders, client.Meters, client.Channels}, level)
 	s := newSheet(out, format, string(level), withNames()[:depth])

@@ -48,6 +48,8 @@ type API struct {
 	limits  limits
 	// Writes and queries have separate pools, so that neither starves the other.
 	writes, queries *pool
+	// unread holds the last bytes of answers whose readers have stalled.
+	unread *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
 	info     atomic.Pointer[client.Info]
 	buckets  *setting.Cache[client.Buckets]
@@ -68,6 +70,7 @@ func newAPI(config Config, l limits) *API {
 		config: config, mux: http.NewServeMux(), limits: l,
 		writes:  &pool{limit: int64(config.Memory.HTTPWrites())},
 		queries: &pool{limit: int64(config.Memory.HTTPQueries())},
+		unread:  &pool{limit: int64(config.Memory.HTTPUnread())},
 		clusterBusy: func(class flow.Class) bool {
 			if class == flow.Write {
 				return config.Client.WritesBusy()
@@ -82,15 +85,14 @@ func newAPI(config Config, l limits) *API {
 	if config.Running != nil {
 		go a.buckets.KeepCurrent(config.Running)
 	}
-	const open auth.Right = 0
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 
 	a.route("/api/v2/write", "POST", auth.Write, a.write)
 	a.route("/write", "POST", auth.Write, a.write)
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
-	a.route("/ping", "GET", open, a.ping)
-	a.route("/health", "GET", open, a.health)
-	a.route("/ready", "GET", open, a.ready)
+	a.route("/ping", "GET", auth.None, a.ping)
+	a.route("/health", "GET", auth.None, a.health)
+	a.route("/ready", "GET", auth.None, a.ready)
 	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.deletePoints)
 	a.route("/v1/points", "GET, POST, DELETE", auth.Read, a.read(a.points))
 	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
@@ -129,9 +131,7 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 		w.Header().Set("Allow", methods)
 		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
 	})
-	if right != 0 {
-		handler = a.config.Guard.Require(right, handler)
-	}
+	handler = a.config.Guard.Require(right, handler)
 	if right == auth.Write {
 		handler = a.refusals.watchTokens(handler)
 	}
@@ -146,8 +146,35 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	a.mux.ServeHTTP(w, r)
+	timed := &timedWriter{ResponseWriter: w, slowPeer: a.limits.slowPeer}
+	a.mux.ServeHTTP(timed, r)
+	timed.renew() // for what net/http still holds
 }
+
+// timedWriter gives the reader so long for each write, unless the handler sets the deadlines itself.
+type timedWriter struct {
+	http.ResponseWriter
+	slowPeer time.Duration
+	own      bool
+}
+
+func (t *timedWriter) renew() {
+	if !t.own {
+		_ = http.NewResponseController(t.ResponseWriter).SetWriteDeadline(time.Now().Add(t.slowPeer))
+	}
+}
+
+func (t *timedWriter) Write(p []byte) (int, error) {
+	t.renew()
+	return t.ResponseWriter.Write(p)
+}
+
+func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
+	t.own = true
+	return http.NewResponseController(t.ResponseWriter).SetWriteDeadline(deadline)
+}
+
+func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
 	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")

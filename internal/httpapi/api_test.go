@@ -49,7 +49,7 @@ func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g.url = server.URL
 	t.Cleanup(func() {
 		server.Close()
-		for _, p := range []*pool{g.writes, g.queries} {
+		for _, p := range []*pool{g.writes, g.queries, g.unread} {
 			if requests, memory := p.requests.Load(), p.bytes.Load(); requests != 0 || memory != 0 {
 				t.Errorf("%d requests and %d bytes were never released", requests, memory)
 			}
@@ -204,7 +204,7 @@ func TestCutBodySavesNothing(t *testing.T) {
 	g := newGateway(t, defaultLimits, nil)
 	conn := g.stall("POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\n\r\n" + goodLine + "p,meter=1 w=1.2")
 	_ = conn.CloseWrite()
-	if text, _ := io.ReadAll(conn); !bytes.HasPrefix(text, []byte("HTTP/1.1 400")) || g.saved.Load() != 0 {
+	if text, _ := io.ReadAll(conn); !bytes.HasPrefix(text, []byte("HTTP/1.1 503")) || g.saved.Load() != 0 {
 		t.Errorf("saved %d points: %s", g.saved.Load(), text)
 	}
 }

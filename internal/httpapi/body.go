@@ -32,8 +32,10 @@ const (
 )
 
 var (
-	errTooLarge = errors.New("too large")
-	errEncoding = errors.New("the Content-Encoding must be gzip or identity")
+	errTooLarge   = errors.New("too large")
+	errNoLength   = errors.New("the body needs a Content-Length, or chunks over HTTP/1.1; nothing was saved")
+	errNotArrived = errors.New("the body did not arrive whole")
+	errEncoding   = errors.New("the Content-Encoding must be gzip or identity")
 
 	spareBodies sync.Pool
 	spareGzip   = sync.Pool{New: func() any { return new(gzip.Reader) }}
@@ -43,13 +45,18 @@ var (
 func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]byte, error) {
 	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
 	zipped := encoding == "gzip" || encoding == "x-gzip"
-	if r.ContentLength > int64(a.limits.bodyBytes) {
+	switch {
+	case r.ContentLength > int64(a.limits.bodyBytes):
 		return nil, errTooLarge
-	} else if !zipped && encoding != "" && encoding != "identity" {
+	case !zipped && encoding != "" && encoding != "identity":
 		return nil, errEncoding
+	case r.Method == http.MethodPost && r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
+		return nil, errNoLength // net/http would give an empty body, whatever was sent
 	}
 	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
-	if err != nil {
+	if _, failed := errors.AsType[net.Error](err); failed || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%w in %v, and nothing was saved: %w", errNotArrived, a.limits.slowPeer, err)
+	} else if err != nil {
 		return nil, err
 	}
 	// The body's deadline would cancel a long request.
@@ -144,8 +151,8 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
 		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 	}
-	_, networkFailed := errors.AsType[net.Error](err)
-	if !networkFailed && !errors.Is(err, errBusy) {
+	passing := errors.Is(err, errNotArrived) || errors.Is(err, errBusy)
+	if !passing {
 		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
 	}
 	switch {
@@ -153,10 +160,10 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
 	case errors.Is(err, errEncoding):
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errNoLength):
+		refuse(w, http.StatusLengthRequired, err.Error())
+	case passing:
 		unavailable(w, err)
-	case networkFailed:
-		unavailable(w, fmt.Errorf("the body did not arrive in %v, and nothing was saved: %w", a.limits.slowPeer, err))
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))
 	}

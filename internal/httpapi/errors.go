@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"meterline/client"
 	"meterline/internal/lineproto"
@@ -28,6 +27,7 @@ var errorCodes = map[int]string{
 	http.StatusNotFound:              "not found",
 	http.StatusMethodNotAllowed:      "method not allowed",
 	http.StatusConflict:              "conflict",
+	http.StatusLengthRequired:        "length required",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",
 	http.StatusServiceUnavailable:    "unavailable",
@@ -38,7 +38,6 @@ func newErrorBody(status int, message string) errorBody {
 }
 
 func sendJSON[T any](w http.ResponseWriter, status int, body T) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(defaultLimits.slowPeer))
 	w.Header().Set("Content-Type", "application/json; charset=utf-8")
 	if status == http.StatusServiceUnavailable {
 		// While InfluxDB's Go client waits, it keeps only ten batches.

@@ -57,6 +57,8 @@ func (a *API) inTurn(ctx context.Context, class flow.Class, work func(context.Co
 type pool struct {
 	limit           int64
 	requests, bytes atomic.Int64
+	// small is the part of bytes that is lent to requests other than large ones.
+	small atomic.Int64
 }
 
 // short reports whether the pool is half used.
@@ -66,7 +68,9 @@ func (p *pool) short() bool { return p.bytes.Load() > p.limit/2 }
 type lease struct {
 	pool  *pool
 	class flow.Class
-	bytes int64
+	// small is its part of the pool's.
+	bytes, small int64
+	released     bool
 }
 
 func (p *pool) lease() *lease {
@@ -74,22 +78,32 @@ func (p *pool) lease() *lease {
 	return &lease{pool: p}
 }
 
-// grow takes more memory or, if bytes is negative, gives some back. Large requests leave
-// a quarter to the others. One that is alone always has room, so no request is refused for ever.
+// grow takes more memory or, if bytes is negative, gives some back. Large requests leave a quarter to the others.
+// One that is alone always has room, so no request is refused for ever, and the others then still have their quarter.
 func (l *lease) grow(bytes int) error {
 	limit, more := l.pool.limit, int64(bytes)
+	small := l.bytes + more
 	if l.class == flow.Bulk {
-		limit -= limit / 4
+		limit, small = limit-limit/4, 0
 	}
-	if total := l.pool.bytes.Add(more); more > 0 && total > limit && total > l.bytes+more {
+	total, allSmall := l.pool.bytes.Add(more), l.pool.small.Add(small-l.small)
+	inOwnQuarter := l.class != flow.Bulk && allSmall <= limit/4
+	if more > 0 && total > limit && total > l.bytes+more && !inOwnQuarter {
 		l.pool.bytes.Add(-more)
+		l.pool.small.Add(l.small - small)
 		return errBusy
 	}
-	l.bytes += more
+	l.bytes, l.small = l.bytes+more, small
 	return nil
 }
 
+// release may be repeated.
 func (l *lease) release() {
+	if l.released {
+		return
+	}
+	l.released = true
 	l.pool.bytes.Add(-l.bytes)
+	l.pool.small.Add(-l.small)
 	l.pool.requests.Add(-1)
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strconv"
 )
@@ -36,12 +37,15 @@ func (m *measuredBody) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (m *measuredBody) sendTo(out *answer) error {
+func (m *measuredBody) sendTo(ctx context.Context, out *answer) error {
 	if m.err != nil {
 		return m.err
 	}
 	out.w.Header().Set("Content-Length", strconv.Itoa(m.size))
 	for _, piece := range m.pieces {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if _, err := out.send(piece); err != nil {
 			return err
 		}

@@ -9,7 +9,11 @@ import (
 	"meterline/internal/export"
 )
 
-const heldPointBytes = 16
+const (
+	heldPointBytes = 16
+	// heldTextBytes is one piece. Text that went in several could not be given a failed ending after any of them.
+	heldTextBytes = 512 << 10
+)
 
 // probe finds out whether an answer is partial before any of it is sent, so
 // that the status line can say so: ordinary clients never look at trailers.
@@ -20,7 +24,7 @@ const heldPointBytes = 16
 func (a *API) probe(ctx context.Context, query client.Query, rows export.Rows, lease *lease) (export.Rows, []client.Gap, error) {
 	defer rows.Close()
 	const runOverhead = 128
-	held, heldBytes := &heldRows{}, 0
+	held, heldBytes := &heldRows{ctx: ctx}, 0
 	for rows.Next() {
 		if held == nil {
 			continue
@@ -43,18 +47,59 @@ func (a *API) probe(ctx context.Context, query client.Query, rows export.Rows, l
 		return held, missing, nil
 	}
 	query.Partial = len(missing) > 0
-	return a.query(ctx, query), missing, nil
+	return rowsMissing{a.query(ctx, query), missing}, missing, nil
 }
+
+// firstGaps are those of an answer's first read, which its status and headers have announced.
+type firstGaps []client.Gap
+
+// addTo has the second read end with them too, though they may have closed since.
+func (first firstGaps) addTo(err error) error {
+	missing, failure := export.Gaps(err)
+	if failure != nil || len(first) == 0 {
+		return err
+	}
+	named := map[[2]string]bool{}
+	for _, gap := range first {
+		named[[2]string{gap.From, gap.To}] = true
+	}
+	later := slices.DeleteFunc(slices.Clone(missing), func(gap client.Gap) bool { return named[[2]string{gap.From, gap.To}] })
+	return &client.PartialError{Missing: slices.Concat(first, later)}
+}
+
+type rowsMissing struct {
+	export.Rows
+	first firstGaps
+}
+
+func (r rowsMissing) Err() error { return r.first.addTo(r.Rows.Err()) }
+
+type summariesMissing struct {
+	export.Summaries
+	first firstGaps
+}
+
+func (s summariesMissing) Err() error { return s.first.addTo(s.Summaries.Err()) }
+
+type namesMissing struct {
+	export.Names
+	first firstGaps
+}
+
+func (n namesMissing) Err() error { return n.first.addTo(n.Names.Err()) }
 
 // heldRows replays an answer from memory.
 type heldRows struct {
+	ctx  context.Context
 	runs []client.Columns
 	next int
 	err  error
 }
 
 func (h *heldRows) Next() bool {
-	h.next++
+	if h.next++; h.next <= len(h.runs) && h.ctx.Err() != nil {
+		h.runs, h.err = nil, h.ctx.Err()
+	}
 	return h.next <= len(h.runs)
 }
 
@@ -62,33 +107,29 @@ func (h *heldRows) Columns() *client.Columns { return &h.runs[h.next-1] }
 func (h *heldRows) Err() error               { return h.err }
 func (h *heldRows) Close()                   {}
 
+// A textWriter reads an answer and writes it. The answer is partial at least by the first gaps.
+type textWriter func(ctx context.Context, out io.Writer, format export.Format, partial bool, first firstGaps) (rows int64, err error)
+
 // probeText does for the output of write what probe does for points, if a partial answer is allowed.
-func (a *API) probeText(allowed bool, write func(ctx context.Context, out io.Writer, format export.Format, partial bool) (rows int64, err error)) producer {
+func probeText(allowed bool, write textWriter) producer {
 	return func(ctx context.Context, out *answer) (int64, error) {
 		if allowed {
-			held := &heldText{lease: out.lease, limit: heldPointBytes * a.limits.heldPoints}
-			rows, err := write(ctx, held, out.format, true)
+			held := &heldText{lease: out.lease}
+			rows, err := write(ctx, held, out.format, true, nil)
 			if out.missing, err = export.Gaps(err); err != nil {
 				return 0, err
 			}
 			if !held.dropped {
-				// A reader's time limit is for each piece.
-				for piece := range slices.Chunk(held.text, 512<<10) {
-					if _, err := out.Write(piece); err != nil {
-						return rows, err
-					}
-				}
-				return rows, nil
+				return rows, out.WriteWhole(held.text)
 			}
 		}
-		return write(ctx, out, out.format, len(out.missing) > 0)
+		return write(ctx, out, out.format, len(out.missing) > 0, out.missing)
 	}
 }
 
 // heldText keeps an answer while it fits, and then drops all of it.
 type heldText struct {
 	lease   *lease
-	limit   int
 	text    []byte
 	dropped bool
 }
@@ -96,7 +137,7 @@ type heldText struct {
 func (h *heldText) Write(p []byte) (int, error) {
 	switch {
 	case h.dropped:
-	case len(h.text)+len(p) <= h.limit && h.lease.grow(len(p)) == nil:
+	case len(h.text)+len(p) <= heldTextBytes && h.lease.grow(len(p)) == nil:
 		h.text = append(h.text, p...)
 	default:
 		_ = h.lease.grow(-len(h.text)) // giving back cannot fail

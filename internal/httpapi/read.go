@@ -110,8 +110,16 @@ func (a *API) takeList(w http.ResponseWriter, r *http.Request, lease *lease) (bo
 		return nil, false
 	}
 	body, err := a.readBody(w, r, lease)
+	// A comma is refused later, but not before the line has been split at each.
+	meters := bytes.Count(body, []byte("\n")) + bytes.Count(body, []byte(","))
+	needed := 2*len(body) + listedMeterBytes*meters
+	if int64(needed) > lease.pool.limit {
+		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a list of %d meters needs %d MiB, and this node has %d for queries; send it in parts, or raise --memory",
+			meters, needed>>20, lease.pool.limit>>20))
+		return nil, false
+	}
 	if err == nil {
-		err = lease.grow(2*len(body) + listedMeterBytes*bytes.Count(body, []byte("\n")))
+		err = lease.grow(needed)
 	}
 	if err != nil {
 		a.refuseBody(w, r, err)

@@ -22,9 +22,9 @@ func (a *API) summary(rawQuery string, meters []string) (plan, error) {
 	if query.Total || query.ByFeeder || query.Increase {
 		p.memory = totalOverhead
 	}
-	p.write = a.probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool) (int64, error) {
+	p.write = probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool, first firstGaps) (int64, error) {
 		query.Partial = partial
-		return export.CopySummaries(out, format, &query, a.config.Client.Summarize(ctx, query))
+		return export.CopySummaries(out, format, &query, summariesMissing{a.config.Client.Summarize(ctx, query), first})
 	})
 	return p, err
 }
@@ -49,9 +49,9 @@ func parseSummary(rawQuery string, meters []string) (q client.SummaryQuery, form
 func (a *API) list(level client.Level) planner {
 	return func(rawQuery string, _ []string) (plan, error) {
 		query, format, err := parseList(rawQuery, level)
-		return plan{format: format, class: flow.Scan, write: a.probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool) (int64, error) {
+		return plan{format: format, class: flow.Scan, write: probeText(query.Partial, func(ctx context.Context, out io.Writer, format export.Format, partial bool, first firstGaps) (int64, error) {
 			query.Partial = partial
-			return export.CopyNames(out, format, level, a.config.Client.List(ctx, query))
+			return export.CopyNames(out, format, level, namesMissing{a.config.Client.List(ctx, query), first})
 		})}, err
 	}
 }

@@ -32,16 +32,22 @@ func meterList(lists []string) (meters []string, err error) {
 	return meters, nil
 }
 
+const byteOrderMark = "\ufeff"
+
 // MeterLines reads a file of one id a line, and returns them for Selection.Meters.
 // A line with a comma is refused, since it may be a row of feeder and meter.
 func MeterLines(file io.Reader) (meters []string, err error) {
 	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	for n := 1; lines.Scan(); n++ {
-		line := lines.Text()
-		if strings.TrimSpace(line) == "" || n == 1 && strings.EqualFold(line, "meter") {
+		// Files that were joined have a mark, and perhaps a heading, where each began.
+		line, marked := strings.CutPrefix(lines.Text(), byteOrderMark)
+		if strings.TrimSpace(line) == "" || (n == 1 || marked) && strings.EqualFold(line, "meter") {
 			continue
 		}
 		ids, err := meterList([]string{line})
+		if strings.Contains(line, byteOrderMark) {
+			err = fmt.Errorf("%.64q has a byte-order mark in it, as when a file with no last line end is joined to another", line)
+		}
 		if err == nil && len(ids) > 1 {
 			err = fmt.Errorf(`%.64q has a comma; give one id a line, and write \, if the comma is part of it`, line)
 		}
