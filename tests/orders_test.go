@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"archive/zip"
 	bin "encoding/binary"
 	"os"
 	"path/filepath"
@@ -66,14 +65,7 @@ func (c *cluster) verifyAged(meter int, from, to int64) *node {
 
 func TestOldHistoryMovesToThreeOrdersAndOutlivesEachKeeper(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader(filepath.Join("testdata", "aged", "0.1.0.zip"))
-	check(t, err)
-	defer archive.Close()
-	c := newCluster(t, setup{nodes: 6, prepare: func(n *node) {
-		if n.name == "n0" {
-			check(t, os.CopyFS(filepath.Dir(n.dir), archive))
-		}
-	}})
+	c := newCluster(t, setup{nodes: 6, prepare: unzip(filepath.Join("testdata", "aged", "0.1.0.zip"))})
 	c.awaitHealthy()
 	c.verifyAged(-1, 0, agedSlots)
 	keepers := c.keepersByOrder()

@@ -158,7 +158,6 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 	}
 	archived := map[string]bool{
 		"ballast": true, // only zeros
-		"lineage": true, // TestStoredLineageIsReadOrLeftOut holds one until a release has it
 		// These are empty, and TestStoredNamesOfOwnersAreRead holds their names until a release has them.
 		"log/cluster-0": true, "points/cluster-0": true,
 	}
@@ -185,22 +184,19 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	for _, path := range archives {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			archive, err := zip.OpenReader(path)
-			check(t, err)
-			defer archive.Close()
-			c := newCluster(t, setup{prepare: func(n *node) {
-				if n.name == "n0" {
-					check(t, os.CopyFS(filepath.Dir(n.dir), archive))
-				}
-			}})
+			c := newCluster(t, setup{prepare: unzip(path)})
 			c.awaitHealthy()
 			c.verifyArchivedPoints()
 			c.verifyArchivedSummaries()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
-			for _, bucket := range []string{"one", "another"} { // until an admin lists some, every name passes
-				check(t, c.nodes[0].postTo(bucket, "power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
+			sources := []string{"one", "one&org=any", "", "another"}
+			if filepath.Base(path) != "0.1.0.zip" { // later releases take only the first name
+				sources = sources[:3]
+			}
+			for _, source := range sources {
+				check(t, c.nodes[0].postTo(source, "power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
 			}
 
 			c.add() // on the folder of a node that had left
@@ -239,15 +235,31 @@ func TestWriteTheFoldersOfThisRelease(t *testing.T) {
 	c.verifyArchivedPoints()
 	kill(c.running()...)
 
-	folders := t.TempDir()
+	c.archive(t.TempDir(), filepath.Join("testdata", "releases", *release+".zip"))
+}
+
+// archive adds the folders of the nodes, which must have stopped, to a folder, and zips that.
+func (c *cluster) archive(folder, path string) {
 	for _, n := range c.nodes {
-		check(t, os.Remove(filepath.Join(n.dir, "ballast")))
-		check(t, os.CopyFS(filepath.Join(folders, n.name), os.DirFS(n.dir)))
+		check(c.t, os.Remove(filepath.Join(n.dir, "ballast")))
+		check(c.t, os.CopyFS(filepath.Join(folder, n.name), os.DirFS(n.dir)))
 	}
-	file, err := os.Create(filepath.Join("testdata", "releases", *release+".zip"))
-	check(t, err)
+	file, err := os.Create(path)
+	check(c.t, err)
 	archive := zip.NewWriter(file)
-	check(t, archive.AddFS(os.DirFS(folders)))
-	check(t, archive.Close())
-	check(t, file.Close())
+	check(c.t, archive.AddFS(os.DirFS(folder)))
+	check(c.t, archive.Close())
+	check(c.t, file.Close())
+}
+
+// unzip is a setup's prepare, which gives the nodes the folders of an archive.
+func unzip(path string) func(*node) {
+	return func(n *node) {
+		if n.name == "n0" {
+			archive, err := zip.OpenReader(path)
+			check(n.t, err)
+			defer archive.Close()
+			check(n.t, os.CopyFS(filepath.Dir(n.dir), archive))
+		}
+	}
 }

@@ -2,9 +2,6 @@ package tests
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 )
 
@@ -51,19 +48,4 @@ func TestNamesListedBeforeAnyWriteStillTakeOneOrgAndKeepItInABackup(t *testing.T
 		each.wantSources(http.StatusServiceUnavailable, wrong, "org=test&bucket=raw", "org=grid")
 		each.wantCopies("1", "9@0=1")
 	}
-}
-
-func TestAClusterFoundedBeforeOrgsWereGuardedStopsNoCollector(t *testing.T) {
-	c := startCluster(t, setup{})
-	kill(c.nodes...)
-	for _, n := range c.nodes {
-		path := filepath.Join(n.dir, "identity.json")
-		text, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.WriteFile(path, []byte(strings.Replace(string(text), `"guards_orgs": true`, `"guards_orgs": false`, 1)), 0o600))
-	}
-	start(c.nodes...)
-	lines := copyLines("1", "9@0=1")
-	c.wantSources(http.StatusNoContent, lines, "", "org=grid&bucket=raw", "org=test&bucket=raw", "db=raw", "")
-	c.wantSources(http.StatusServiceUnavailable, lines, "org=grid&bucket=staging")
 }

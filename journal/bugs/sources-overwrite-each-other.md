@@ -10,4 +10,4 @@
 Only a write whose bucket is accepted offers its org. A cluster that an earlier release founded, and a list that one stored, go on taking every org and unnamed writes: nobody recorded which collectors they have, and guessing would stop some.
 It costs this: every HTTP write needs the lists, so a node that starts while the first range is down refuses them all.
 
-**Test.** `TestANewClusterTakesOneSourceUntilOthersAreListed`, `TestNamesListedBeforeAnyWriteStillTakeOneOrgAndKeepItInABackup`, `TestAClusterFoundedBeforeOrgsWereGuardedStopsNoCollector`.
+**Test.** `TestANewClusterTakesOneSourceUntilOthersAreListed`, `TestNamesListedBeforeAnyWriteStillTakeOneOrgAndKeepItInABackup`, and for upgrades `TestFoldersOfEveryReleaseOpenWhole` and `TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole`.
