@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 
@@ -38,6 +39,14 @@ type identity struct {
 	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
+	// Checksum is the CRC-32 of the rest. Releases up to 5a2adf5 wrote none.
+	Checksum *uint32 `json:"checksum,omitempty"`
+}
+
+func (id identity) checksum() uint32 {
+	// The fields are listed, so that adding one leaves the sums of older files right.
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %q %t %t %t %q",
+		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs))
 }
 
 func readIdentity(disk vfs.FS) (id identity, err error) {
@@ -49,7 +58,19 @@ func readIdentity(disk vfs.FS) (id identity, err error) {
 	if id.Format != 0 || err == nil {
 		err = cmp.Or(format.Check("the folder", id.Format, identityVersion), err)
 	}
+	if err == nil && id.Checksum != nil && *id.Checksum != id.checksum() {
+		err = errors.New("it is damaged or was edited; put back a copy of this node's own, or empty the folder to join as a new disk")
+	}
 	return id, err
+}
+
+// sealIdentity gives a checksum to a file that has none. Earlier releases still read it.
+func sealIdentity(disk vfs.FS) error {
+	id, err := readIdentity(disk)
+	if err != nil || id.Checksum != nil {
+		return err
+	}
+	return id.save(disk)
 }
 
 // loadIdentity settles the node's name: the stored one, else the one given, else its address.
@@ -96,6 +117,7 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 }
 
 func (id identity) save(disk vfs.FS) error {
+	id.Checksum = new(id.checksum())
 	data, err := json.MarshalIndent(id, "", "  ")
 	if err == nil {
 		err = claimDirs(disk, id.Cluster)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -90,13 +92,37 @@ func feederList(lists []string) (spans []client.FeederSpan, err error) {
 		if keys.CompareIDs(span.First, span.Last) > 0 {
 			return nil, fmt.Errorf("the span %q runs backward", item)
 		}
-		if first, last := numbered.FindStringSubmatch(span.First), numbered.FindStringSubmatch(span.Last); first != nil && last != nil &&
-			first[1] == last[1] && len(first[2]) != len(last[2]) {
+		first, last := numbered.FindStringSubmatch(span.First), numbered.FindStringSubmatch(span.Last)
+		switch {
+		case first == nil || last == nil || first[1] != last[1] || span.First == span.Last:
+			spans = append(spans, span)
+		case len(first[2]) != len(last[2]):
 			return nil, fmt.Errorf("%q would miss some feeders, since these ids sort as text and so %s10 comes before %[2]s9; list them", item, first[1])
+		default:
+			if spans, err = appendNumbered(spans, first[1], first[2], last[2]); err != nil {
+				return nil, fmt.Errorf("%q: %w", item, err)
+			}
 		}
-		spans = append(spans, span)
 	}
 	return spans, nil
+}
+
+// maxNumbered bounds the names such as F14 that the spans of one list may stand for.
+const maxNumbered = 10_000
+
+// appendNumbered adds the span of text from F1 to F3 without F10 to F29, which sort inside it. F1a and the like stay.
+func appendNumbered(spans []client.FeederSpan, stem, first, last string) ([]client.FeederSpan, error) {
+	from, fromErr := strconv.Atoi(first)
+	to, toErr := strconv.Atoi(last)
+	if fromErr != nil || toErr != nil || to-from > maxNumbered-len(spans)/2 {
+		return nil, fmt.Errorf("spans of names that end in a number may cover %d feeders in all; ask in parts", maxNumbered)
+	}
+	const beforeDigits, afterDigits, highest = "/", ":", string(utf8.MaxRune)
+	for n := from; n < to; n++ {
+		id := fmt.Sprintf("%s%0*d", stem, len(first), n)
+		spans = append(spans, client.FeederSpan{First: id, Last: id + beforeDigits + highest}, client.FeederSpan{First: id + afterDigits, Last: id + highest})
+	}
+	return append(spans, client.Feeder(stem+last)), nil
 }
 
 var (
