@@ -42,7 +42,19 @@ func (r *Range) keeperShare() float64 {
 	return least
 }
 
-func (r *Range) fillsKeepers() bool { return r.keeperShare() > splitShare && !r.readAcross() }
+// fillsKeepers reports whether a range would fill any machine. One that fills its leader holds back what
+// its other keepers get, so they need not look busy. That leader may just be slow, unless the lead has just been passed to it.
+func (r *Range) fillsKeepers() bool {
+	present, needed := r.layout(), splitShare
+	for i, p := range present {
+		if p.leader && r.shareOf(&present, i) >= fullLoad {
+			if needed = leastShare; r.seenAt-r.since < reportLag {
+				needed = 0
+			}
+		}
+	}
+	return r.keeperShare() > needed && !r.readAcross()
+}
 
 // unload moves the lead, or else a keeper, off a machine that is full, to any that has room for it.
 func (b *Balancer) unload(r *Range) bool {
@@ -62,7 +74,8 @@ func (b *Balancer) unload(r *Range) bool {
 				best.consider(j, present.withLeader(j), b.expectedFullness(heir.machine)-2)
 			}
 		}
-		if r.copyTime() > longCopy {
+		// The last leader's machine still looks full, and the range may be about to fill this one too.
+		if r.copyTime() > longCopy || b.now-r.since < reportsIn {
 			continue
 		}
 		targets, _ := b.targets(r, i)

@@ -1,0 +1,11 @@
+# A flooded range moved a keeper before it split
+
+**Found by.** The project, as a test that failed for some seeds.
+
+**How it showed.** In 4 of 48 simulated floods the range had not spread after ten seconds.
+
+**Cause.** A full leader holds back what its followers get, so they looked idle. The range moved a keeper, which took seconds to catch up, and no split can be made meanwhile.
+
+**Fix.** A range that fills a leader just given it counts as filling any machine, and a new leader moves no keeper for a second. 2 of 48 other seeds still end with four keepers where the test wants five.
+
+**Test.** `TestAnOverloadedRangeKeepsItsLeaderAndSpreads`, whose first seed fails without it.
