@@ -243,7 +243,8 @@ func TestDelayedCallsDoNotCrossADelete(t *testing.T) {
 		return &protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{{Range: route.ID, End: route.Span.End, Since: 1, Batch: encoded}}}
 	}
 	saved, abandoned := writeOf(1, 10), writeOf(2, 11)
-	remove := &protocol.EraseRequest{Range: route.ID, Since: 1, Spans: []keys.Span{points}, From: slotTime(2), To: keys.MaxTime}
+	remove := &protocol.EraseRequest{Range: route.ID, Spans: []keys.Span{points}, From: slotTime(2), To: keys.MaxTime}
+	deleted := false
 	// leaderSays sends a call to every node until one gives the answer.
 	leaderSays := func(want protocol.Code, write *protocol.WriteRequest) {
 		t.Helper()
@@ -255,10 +256,19 @@ func TestDelayedCallsDoNotCrossADelete(t *testing.T) {
 				if write != nil {
 					err = pool.Ask(t.Context(), n.addr, protocol.MethodWrite, write, &reply)
 				} else {
-					err = pool.Ask(t.Context(), n.addr, protocol.MethodDelete, remove, &reply.Results[0])
+					err = pool.Ask(t.Context(), n.addr, remove.Method(), remove, &reply.Results[0])
 				}
-				if err == nil {
-					codes = append(codes, reply.Results[0].Fault.Code)
+				if err != nil {
+					continue
+				}
+				// Until the delete has succeeded, the senders are there to answer the leader.
+				switch result := reply.Results[0]; {
+				case !deleted && write != nil && result.Fault.Code == protocol.Overtaken:
+					write.Pieces[0].Seen = result.Index
+				case !deleted && write == nil && (result.Ticket != 0 || result.Fault.Code == protocol.Overtaken):
+					remove.Ticket = result.Ticket
+				default:
+					codes = append(codes, result.Fault.Code)
 				}
 			}
 			return expect(slices.Contains(codes, want), "the codes are %v, and not %d", codes, want)
@@ -267,13 +277,14 @@ func TestDelayedCallsDoNotCrossADelete(t *testing.T) {
 	leaderSays(protocol.OK, saved)
 	check(t, u.has(c.db, 0, 1, 2, 3, 10))
 	leaderSays(protocol.OK, nil)
+	deleted = true
 	u.write(20, 21)
 	kill(c.nodes...)
 	start(c.nodes...)
 	c.awaitHealthy()
 	leaderSays(protocol.OK, saved)
 	leaderSays(protocol.Outdated, abandoned)
-	leaderSays(protocol.Outdated, nil)
+	leaderSays(protocol.Overtaken, nil)
 	check(t, u.has(c.db, 0, 1, 20))
 }
 

@@ -92,6 +92,7 @@ func TestRightsForCalls(t *testing.T) {
 		protocol.MethodLeave:   "admin node",
 		protocol.MethodForget:  "admin node",
 		protocol.MethodResent:  "admin node",
+		protocol.MethodTicket:  "admin node",
 		protocol.MethodMark:    "admin node",
 		protocol.MethodRoster:  "read admin node",
 		protocol.MethodHolders: "write admin node",

@@ -49,6 +49,7 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodLeave:   "leave",
 	protocol.MethodForget:  "forget",
 	protocol.MethodResent:  "resent",
+	protocol.MethodTicket:  "prepare-delete",
 	protocol.MethodDelete:  "delete",
 	protocol.MethodRetain:  "retention",
 	protocol.MethodPurge:   "purge",

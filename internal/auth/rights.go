@@ -57,7 +57,7 @@ func (r Right) MayCall(method uint8) error {
 	case protocol.MethodWrite, protocol.MethodHolders, protocol.MethodLookUp:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent,
-		protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark:
+		protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark:
 		return r.check(Admin)
 	}
 	return r.check(Peer)

@@ -21,12 +21,17 @@ func (b Batch) From(oldest int64) Batch {
 			}
 		}
 	}
-	if kept.Len() == 0 {
+	return kept.encodeAll()
+}
+
+// encodeAll returns nil if there are no points.
+func (b *Builder) encodeAll() Batch {
+	if b.Len() == 0 {
 		return nil
 	}
-	kept.Sort()
-	rest, _ := kept.Encode(nil, 0, kept.Len(), math.MaxInt32)
-	return rest
+	b.Sort()
+	all, _ := b.Encode(nil, 0, b.Len(), math.MaxInt32)
+	return all
 }
 
 // earliest returns a time that no point is before.

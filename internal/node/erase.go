@@ -10,7 +10,7 @@ import (
 	"meterline/internal/protocol"
 )
 
-// Erase checks a call of MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.
+// Erase checks a call of MethodTicket, MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.
 func (n *Node) Erase(now time.Duration, method protocol.Method, request *protocol.EraseRequest, done func(protocol.WriteResult)) {
 	if err := checkErase(method, request); err != nil {
 		done(protocol.WriteResult{Fault: n.fault(protocol.Invalid, "refuses a request: "+err.Error())})
@@ -30,7 +30,10 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	case len(request.Channels) > protocol.MaxEraseChannels:
 		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)
 	}
-	for _, span := range request.Spans {
+	for i, span := range request.Spans {
+		if i > 0 && span.Start.Less(request.Spans[i-1].End) {
+			return errors.New("the spans overlap, or are out of order")
+		}
 		if span.Empty() || !pointSpace.Covers(span) && (method != protocol.MethodMark || !directorySpace.Covers(span)) {
 			return errors.New("a span is empty, or reaches beyond the points")
 		}

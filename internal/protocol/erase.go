@@ -5,10 +5,12 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Custody
+//msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:65536
 
 // Limits on an EraseRequest. Every scan of the range passes over its spans until the files are rewritten.
@@ -23,8 +25,14 @@ type EraseRequest struct {
 	// Note says what is asked in words, for the admin log.
 	Note  string
 	Range cluster.RangeID
-	// Since is a committed index of the range. A delete is Outdated if there has been another since.
-	Since uint64
+	// Since is a committed entry of the range. A mark is Outdated if there has been another since.
+	Since whereabouts.Stamp
+	// Ticket is zero in MethodTicket, which asks for one. A delete is Overtaken unless the leader gave
+	// it for the same selection, and has taken no write to that selection since.
+	Ticket Ticket
+	// Hold is how long such writes are to wait for the delete, up to MaxHold.
+	Hold time.Duration
+	// Spans ascend, and do not overlap.
 	Spans []keys.Span
 	// From, To and Channels narrow a delete, as they do a keys.Selection.
 	From, To int64
@@ -35,6 +43,20 @@ type EraseRequest struct {
 	Mark *RestoreMark
 }
 
+// Ticket names a leader's watch for writes to a selection.
+type Ticket uint64
+
+// MaxHold bounds the time that deletes keep a write waiting at a leader.
+const MaxHold = time.Second
+
+// Deletes reports whether the request is a delete, or asks for a ticket for one.
+func (r *EraseRequest) Deletes() bool { return r.Retention == nil && r.Mark == nil }
+
+// Selection returns what the request selects in one of its spans.
+func (r *EraseRequest) Selection(span keys.Span) keys.Selection {
+	return keys.Selection{Span: span, From: r.From, To: r.To, Channels: r.Channels}
+}
+
 // Method returns the call that carries the request.
 func (r *EraseRequest) Method() Method {
 	switch {
@@ -42,6 +64,8 @@ func (r *EraseRequest) Method() Method {
 		return MethodRetain
 	case r.Mark != nil:
 		return MethodMark
+	case r.Ticket == 0:
+		return MethodTicket
 	}
 	return MethodDelete
 }

@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -74,9 +75,9 @@ func (z *Custody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Note"
-	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = append(o, 0x8b, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
 	o = msgp.AppendString(o, z.Note)
 	// string "Range"
 	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
@@ -87,7 +88,13 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "Since"
 	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	// string "Ticket"
+	o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Ticket))
+	// string "Hold"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendDuration(o, z.Hold)
 	// string "Spans"
 	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -167,26 +174,46 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Since":
-			z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Since")
+					return
+				}
+				z.Since = whereabouts.Stamp(zb0002)
+			}
+		case "Ticket":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ticket")
+					return
+				}
+				z.Ticket = Ticket(zb0003)
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Since")
+				err = msgp.WrapError(err, "Hold")
 				return
 			}
 		case "Spans":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if zb0002 > z8d4f3c36limitArrays {
+			if zb0004 > z8d4f3c36limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Spans) >= int(zb0002) {
-				z.Spans = (z.Spans)[:zb0002]
+			if cap(z.Spans) >= int(zb0004) {
+				z.Spans = (z.Spans)[:zb0004]
 			} else {
-				z.Spans = make([]keys.Span, zb0002)
+				z.Spans = make([]keys.Span, zb0004)
 			}
 			for za0001 := range z.Spans {
 				bts, err = z.Spans[za0001].UnmarshalMsg(bts)
@@ -208,20 +235,20 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Channels":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Channels")
 				return
 			}
-			if zb0003 > z8d4f3c36limitArrays {
+			if zb0005 > z8d4f3c36limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Channels) >= int(zb0003) {
-				z.Channels = (z.Channels)[:zb0003]
+			if cap(z.Channels) >= int(zb0005) {
+				z.Channels = (z.Channels)[:zb0005]
 			} else {
-				z.Channels = make([]string, zb0003)
+				z.Channels = make([]string, zb0005)
 			}
 			for za0002 := range z.Channels {
 				z.Channels[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -241,14 +268,14 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retention == nil {
 					z.Retention = new(Retention)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retention")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retention")
@@ -287,14 +314,14 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mark == nil {
 					z.Mark = new(RestoreMark)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mark")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mark")
@@ -330,7 +357,7 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
@@ -575,5 +602,33 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Retention) Msgsize() (s int) {
 	s = 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Ticket(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ticket) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }

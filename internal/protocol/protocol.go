@@ -37,6 +37,7 @@ const (
 	MethodBackup                    // backup.Task: backup.Working, ..., an outcome
 	MethodRestore                   // the same
 	MethodMark                      // EraseRequest: WriteResult
+	MethodTicket                    // EraseRequest: WriteResult
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown
@@ -64,6 +65,8 @@ const (
 	Unknown
 	// Outdated: there has been a delete since. No attempt was saved before WriteResult.Index, so send it again with that as Since.
 	Outdated
+	// Overtaken: it might undo a later write. A sender that is still there sends it again. See WritePiece.Seen and EraseRequest.Ticket.
+	Overtaken
 )
 
 // Fault is the outcome of a request. The zero value is success.

@@ -10,6 +10,7 @@ import (
 //msgp:tuple WriteRequest WritePiece WriteReply WriteResult
 //msgp:replace whereabouts.Kind with:uint8
 //msgp:replace whereabouts.Stamp with:uint64
+//msgp:replace Ticket with:uint64
 //msgp:limit arrays:4194304
 
 // Limits on one write call, in bytes of encoded batches.
@@ -44,11 +45,16 @@ type WritePiece struct {
 	// End is where the sender believes that the range ends. A range that reaches further refuses
 	// the piece, or the next piece of the write would look to it like a repeat of this one.
 	End keys.Key
-	// Since is a committed index of the range (a WriteResult.Index or Changed.Index)
+	// Since is a committed entry of the range (a WriteResult.Index or a route's generation)
 	// learnt before the piece was first sent. If the range has evicted writers since then it
 	// answers Forgotten. The piece may then go again with a newer Since, unless
 	// an earlier attempt may have been saved: that outcome stays unknown.
-	Since uint64
+	Since whereabouts.Stamp
+	// Seen is a committed entry that the sender knew of when it last wanted the piece saved. The piece changes
+	// no point that was written after that: it is Overtaken, or else it saves the values that are there.
+	Seen whereabouts.Stamp
+	// SeenInCall says that Seen came with an Overtaken answer to this write.
+	SeenInCall bool
 	// Registered vouches that the meters which the leader asked for, at this stamp, have been
 	// registered. With zero, the leader answers Unregistered if the piece has
 	// a (feeder, meter) pair that it does not already store.
@@ -65,8 +71,8 @@ type WriteReply struct {
 // WriteResult is the outcome of one piece.
 type WriteResult struct {
 	Fault Fault
-	// Index is the range's applied log index, with OK and Forgotten. With Unregistered it is a stamp.
-	Index uint64
+	// Index is a committed entry of the range, with OK, Unregistered, Forgotten, Outdated and Overtaken, and perhaps NotLeader.
+	Index whereabouts.Stamp
 	// Unregistered lists the series that need a directory entry, by their
 	// position among the batch's series.
 	Unregistered []uint32
@@ -79,4 +85,6 @@ type WriteResult struct {
 	Relayed bool
 	// Horizon is set with OK if there is a retention. The points from before it were left out.
 	Horizon *int64
+	// Ticket answers MethodTicket.
+	Ticket Ticket
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -29,7 +29,9 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendUint64(o, uint64(z.Since))
+	o = msgp.AppendUint64(o, uint64(z.Seen))
+	o = msgp.AppendBool(o, z.SeenInCall)
 	o = msgp.AppendUint64(o, uint64(z.Registered))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
@@ -44,8 +46,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -63,57 +65,75 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "End")
 		return
 	}
-	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
 	{
 		var zb0002 uint64
 		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		z.Since = whereabouts.Stamp(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		z.Seen = whereabouts.Stamp(zb0003)
+	}
+	z.SeenInCall, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SeenInCall")
+		return
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "Registered")
 			return
 		}
-		z.Registered = whereabouts.Stamp(zb0002)
+		z.Registered = whereabouts.Stamp(zb0004)
 	}
 	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0005 uint8
+		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Kind")
 			return
 		}
-		z.Kind = whereabouts.Kind(zb0003)
+		z.Kind = whereabouts.Kind(zb0005)
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadBytesHeader(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batch")
 		return
 	}
-	if zb0004 > z1ada6268limitArrays {
+	if zb0006 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0004 {
-		z.Batch = make([]byte, zb0004)
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0006 {
+		z.Batch = make([]byte, zb0006)
 	} else {
-		z.Batch = z.Batch[:zb0004]
+		z.Batch = z.Batch[:zb0006]
 	}
-	if uint32(len(bts)) < zb0004 {
+	if uint32(len(bts)) < zb0006 {
 		err = msgp.ErrShortBytes
 		return
 	}
-	copy(z.Batch, bts[:zb0004])
-	bts = bts[zb0004:]
+	copy(z.Batch, bts[:zb0006])
+	bts = bts[zb0006:]
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch)
 	return
 }
 
@@ -270,14 +290,14 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, uint64(z.Index))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unregistered)))
 	for za0001 := range z.Unregistered {
 		o = msgp.AppendUint32(o, z.Unregistered[za0001])
@@ -294,6 +314,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendInt64(o, *z.Horizon)
 	}
+	o = msgp.AppendUint64(o, uint64(z.Ticket))
 	return
 }
 
@@ -305,8 +326,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -314,25 +335,29 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fault")
 		return
 	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		z.Index = whereabouts.Stamp(zb0002)
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unregistered")
 		return
 	}
-	if zb0002 > z1ada6268limitArrays {
+	if zb0003 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Unregistered) >= int(zb0002) {
-		z.Unregistered = (z.Unregistered)[:zb0002]
+	if cap(z.Unregistered) >= int(zb0003) {
+		z.Unregistered = (z.Unregistered)[:zb0003]
 	} else {
-		z.Unregistered = make([]uint32, zb0002)
+		z.Unregistered = make([]uint32, zb0003)
 	}
 	for za0001 := range z.Unregistered {
 		z.Unregistered[za0001], bts, err = msgp.ReadUint32Bytes(bts)
@@ -351,20 +376,20 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sifted")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Familiar")
 		return
 	}
-	if zb0003 > z1ada6268limitArrays {
+	if zb0004 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Familiar) >= int(zb0003) {
-		z.Familiar = (z.Familiar)[:zb0003]
+	if cap(z.Familiar) >= int(zb0004) {
+		z.Familiar = (z.Familiar)[:zb0004]
 	} else {
-		z.Familiar = make([]uint32, zb0003)
+		z.Familiar = make([]uint32, zb0004)
 	}
 	for za0002 := range z.Familiar {
 		z.Familiar[za0002], bts, err = msgp.ReadUint32Bytes(bts)
@@ -394,6 +419,15 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ticket")
+			return
+		}
+		z.Ticket = Ticket(zb0005)
+	}
 	o = bts
 	return
 }
@@ -406,5 +440,6 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
+	s += msgp.Uint64Size
 	return
 }

@@ -23,7 +23,7 @@ func (s *seat) restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	s.state, s.checkpoints = state, nil
+	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
 	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
 	s.descriptorChanged()
 	return nil
@@ -69,6 +69,9 @@ func (s *seat) apply(e wal.Entry) {
 	command, voters := decodeEntry(e)
 	effect := s.state.Apply(at, &command)
 
+	if len(command.Writes) > 0 {
+		s.lastWritten = at.Index
+	}
 	s.noteForFeed(at.Index, &command, &effect)
 	s.usage.noteWrites(&command)
 	s.noteApplied(at.Index, &command)

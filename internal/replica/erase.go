@@ -11,10 +11,7 @@ import (
 	"meterline/internal/store"
 )
 
-// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
-const deletePause = 250 * time.Millisecond
-
-// erasing is the one delete, change of retention or restore's mark that a leader has proposed and not yet applied.
+// erasing is the one change of retention or restore's mark that a leader has proposed and not yet applied.
 type erasing struct {
 	proposal uint64
 	request  *protocol.EraseRequest
@@ -40,6 +37,9 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 	default:
 		if result, settled := s.judgeErase(request); settled {
 			done(result)
+		} else if request.Deletes() {
+			h.Peers.NoteWork(now)
+			s.takeDelete(eraseCall{request, done})
 		} else if !s.proposeErase(request, done) {
 			refuse(protocol.Overloaded, "it is busy with another change")
 		}
@@ -52,12 +52,12 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 	case slices.ContainsFunc(request.Spans, func(span keys.Span) bool { return !s.state.Descriptor.Span.Covers(span) }):
 		return s.result(nil, rangestate.Outside), true
 	case request.Retention != nil:
-		return protocol.WriteResult{Index: s.state.Applied.Index}, erased.Retention.Version >= request.Retention.Version
+		return protocol.WriteResult{Index: s.state.Stamp()}, erased.Retention.Version >= request.Retention.Version
 	case request.Mark != nil:
 		last := s.state.RestoreMarked
-		return protocol.WriteResult{Fault: s.fault(protocol.Outdated, "it was sent before a restore's last mark"), Index: last}, request.Since < last
+		return protocol.WriteResult{Fault: s.fault(protocol.Outdated, "it was sent before a restore's last mark"), Index: s.stampAt(last)}, s.indexOf(request.Since) < last
 	default:
-		return s.result(nil, rangestate.Outdated), request.Since < erased.Deleted
+		return protocol.WriteResult{}, false
 	}
 }
 
@@ -66,17 +66,15 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	if e.done != nil || s.host.now < e.nextAt {
 		return false
 	}
-	change := &rangestate.Change{Action: rangestate.Delete, Number: request.Since}
+	change := &rangestate.Change{Action: rangestate.BeginRestore, Number: s.indexOf(request.Since)}
 	for _, span := range request.Spans {
-		change.Selections = append(change.Selections, keys.Selection{Span: span, From: request.From, To: request.To, Channels: request.Channels})
+		change.Selections = append(change.Selections, request.Selection(span))
 	}
 	switch {
 	case request.Retention != nil:
 		change = s.retentionChange(*request.Retention)
-	case request.Mark != nil && request.Mark.Restored:
+	case request.Mark.Restored:
 		change.Action = rangestate.EndRestore
-	case request.Mark != nil:
-		change.Action = rangestate.BeginRestore
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
 	if change == nil || !s.proposeCommand(&command) {
@@ -93,7 +91,7 @@ func (s *seat) eraseApplied(proposal uint64, changed bool) {
 	}
 	s.leader.erasing = erasing{nextAt: s.host.now + deletePause, expireAt: e.expireAt}
 	if changed && e.request.Retention == nil {
-		e.done(protocol.WriteResult{Index: s.state.Applied.Index})
+		e.done(protocol.WriteResult{Index: s.state.Stamp()})
 		return
 	}
 	result, _ := s.judgeErase(e.request)
@@ -155,10 +153,15 @@ func (s *seat) skipTo(index uint64, span keys.Span) {
 
 // feedBatch gives the store the points of a saved batch that retention lets in. The writer is told of the rest.
 func (s *seat) feedBatch(index uint64, points batch.Batch) {
+	if points = s.unexpired(index, points); points != nil {
+		s.store.Apply(index, points)
+	}
+}
+
+// unexpired returns nil if the entry at index stores none of the points.
+func (s *seat) unexpired(index uint64, points batch.Batch) batch.Batch {
 	if retention := s.erasedAt(index).Retention; retention.Period != 0 {
 		points = points.From(retention.Horizon)
 	}
-	if points != nil {
-		s.store.Apply(index, points)
-	}
+	return points
 }

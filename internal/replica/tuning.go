@@ -17,6 +17,8 @@ type Tuning struct {
 	MessageBytes int
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
+	// RecentSeries is how many of the series last written a machine's leaders remember, at least.
+	RecentSeries int
 }
 
 // DefaultTuning is what nodes run with.
@@ -29,6 +31,7 @@ func DefaultTuning() Tuning {
 		MaxUnsyncedBytes: 64 << 20,
 		MessageBytes:     512 << 10,
 		RetryWriters:     8192,
+		RecentSeries:     200_000,
 	}
 }
 

@@ -20,19 +20,28 @@ type Write struct {
 	Generation uint64
 	// End is where the client believes that the range ends.
 	End keys.Key
+	// Write.Since is set from SinceStamp.
 	rangestate.Write
+	// These are the Since, Seen and SeenInCall of a protocol.WritePiece.
+	SinceStamp, Seen whereabouts.Stamp
+	SeenInCall       bool
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
 	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
 	Stored uint64
-	// Entries says that the batch is of directory entries.
-	Entries bool
+	// Entries says that the batch is of directory entries, and Readings that it is of points.
+	Entries, Readings bool
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
 	Nodes int
 	// Done is called exactly once. The Host does not use Batch after that.
 	Done func(protocol.WriteResult)
+
+	queuedAt time.Duration
+	// These are set when an ordered write is taken from the queue. own leaves out the points that have taken a later write's value.
+	times timeSpan
+	own   batch.Batch
 }
 
 // writeQueue merges a range's writes into few entries: while one entry is on
@@ -65,7 +74,13 @@ func (h *Host) Write(now time.Duration, w Write) {
 		return
 	}
 	q := &s.leader.writeQueue
-	q.queued, q.queuedBytes = append(q.queued, w), q.queuedBytes+len(w.Batch)
+	w.queuedAt = now
+	at := len(q.queued)
+	// One that was turned back has had its wait, and the leader keeps only so much to compare it with.
+	for w.SeenInCall && at > 0 && !q.queued[at-1].SeenInCall {
+		at--
+	}
+	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+len(w.Batch)
 	h.waveFor(&w).note(now, &w)
 	s.touch()
 }
@@ -83,6 +98,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.End.Less(s.state.Descriptor.Span.End) {
 		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
 	}
+	w.Since = s.indexOf(w.SinceStamp)
 	if w.Stored != 0 && s.state.Whereabouts != nil {
 		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
 	}
@@ -94,7 +110,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	case !s.hasLiveMajority():
 		return refuse(protocol.Unavailable, s.majorityProblem())
 	case s.leader == nil:
-		return refuse(protocol.NotLeader, "this seat does not lead")
+		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
 	case h.diskFull || !s.known().Majority(s.hasRoom):
@@ -112,7 +128,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 
 func (s *seat) unregistered(positions []uint32) protocol.WriteResult {
 	return protocol.WriteResult{
-		Fault: protocol.Fault{Code: protocol.Unregistered}, Index: uint64(s.state.Stamp()), Unregistered: positions, Notify: s.state.Whereabouts != nil,
+		Fault: protocol.Fault{Code: protocol.Unregistered}, Index: s.state.Stamp(), Unregistered: positions, Notify: s.state.Whereabouts != nil,
 	}
 }
 
@@ -138,7 +154,7 @@ func (h *Host) backlogged() bool {
 }
 
 func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult {
-	result := protocol.WriteResult{Index: s.state.Applied.Index}
+	result := protocol.WriteResult{Index: s.state.Stamp()}
 	switch verdict {
 	case rangestate.Outside:
 		result.Fault = s.fault(protocol.Moved, "the keys are outside the range")
@@ -147,13 +163,11 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 	case rangestate.Forgotten:
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
 	case rangestate.Outdated:
-		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.state.Erased.Deleted
+		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.stampAt(s.state.Erased.Deleted)
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
 	default:
-		if retention := s.state.Erased.Retention; retention.Period != 0 {
-			result.Horizon = new(retention.Horizon)
-		}
+		result.Horizon = s.horizonFor(w, verdict)
 		// A client that only ever reached the leader would know no live seat when that fails.
 		if w.Generation < s.state.Descriptor.Generation() {
 			result.Fault.Routes = []cluster.Route{s.route()}
@@ -162,30 +176,74 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 	return result
 }
 
+// horizonFor returns the horizon that held when a piece was saved. The retention may have changed before its repeat.
+func (s *seat) horizonFor(w *Write, verdict rangestate.Verdict) *int64 {
+	if verdict == rangestate.Repeated && s.state.Retries.Judge(&w.Write) == rangestate.Repeated {
+		return s.state.Retries.HorizonOf(w.Writer)
+	}
+	if retention := s.state.Erased.Retention; retention.Period != 0 {
+		return new(retention.Horizon)
+	}
+	return nil
+}
+
 func (s *seat) proposeWrites() {
 	if s.leader == nil {
 		return
 	}
+	s.advanceDeletes()
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
 	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
 		s.dropLateWrites()
-		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
-		bytes := 0
-		for _, w := range q.queued {
-			if bytes >= limit {
-				break
-			}
-			command.Writes, bytes = append(command.Writes, w.Write), bytes+len(w.Batch)
-		}
-		// Raft declines during a transfer of the lead.
-		if bytes == 0 || s.raft.Propose(command.Encode()) != nil {
+		entry := s.takeEntry(limit)
+		if len(entry) == 0 {
 			return
 		}
-		taken := len(command.Writes)
-		q.proposed = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: q.queued[:taken:taken]})
-		q.queued, q.queuedBytes, q.proposedBytes = q.queued[taken:], q.queuedBytes-bytes, q.proposedBytes+bytes
+		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
+		bytes := 0
+		for _, w := range entry {
+			command.Writes, bytes = append(command.Writes, w.Write), bytes+len(w.Batch)
+		}
+		if s.raft.Propose(command.Encode()) != nil {
+			for _, w := range entry {
+				w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "it cannot add to its log now")})
+			}
+			return
+		}
+		q.proposed, q.proposedBytes = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: entry}), q.proposedBytes+bytes
 	}
+}
+
+// takeEntry takes from the queue the writes for the next entry, and those that are turned back.
+func (s *seat) takeEntry(limit int) (entry []Write) {
+	commit, ok := s.commitToProposeOn()
+	if !ok {
+		return nil
+	}
+	q, bytes := &s.leader.writeQueue, 0
+	waiting := q.queued[:0]
+	for _, w := range q.queued {
+		size, order := len(w.Batch), inALaterEntry
+		if bytes < limit && !s.waitsForDelete(&w) {
+			order = s.orderOf(&w, entry, commit)
+		}
+		switch order {
+		case inThisEntry:
+			s.dropTickets(w.voids)
+			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
+		case turnedBack:
+			q.queuedBytes -= size
+			s.turnBack(&w, commit)
+		case afterThoseInFlight:
+			waiting, bytes = append(waiting, w), limit
+		case inALaterEntry:
+			waiting = append(waiting, w)
+		}
+	}
+	clear(q.queued[len(waiting):])
+	q.queued = waiting
+	return entry
 }
 
 func (s *seat) dropLateWrites() {
@@ -210,6 +268,9 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
 		q.proposedBytes -= len(w.Batch)
+		if verdicts[i] == rangestate.Saved && w.ordered() {
+			s.keepSaved(&w)
+		}
 		result := s.result(&w, verdicts[i])
 		if familiar != nil && verdicts[i] == rangestate.Saved {
 			result.Sifted, result.Familiar = true, familiar[i]

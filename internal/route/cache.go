@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/whereabouts"
 )
 
 // cache holds routes in key order.
@@ -24,8 +25,8 @@ type cache struct {
 type entry struct {
 	// route is replaced and never changed, since operations keep the pointer.
 	route *cluster.Route
-	// index is the greatest log index that the range has reported to a write.
-	index   uint64
+	// index is the latest committed entry that the range has reported to a write.
+	index   whereabouts.Stamp
 	lastUse uint64
 	// shunned is a keeper that lately refused to serve this range, perhaps
 	// because it is still copying history.
@@ -39,6 +40,11 @@ type place struct {
 	entry
 	// span is the range's keys, or the hole between two cached ranges.
 	span keys.Span
+}
+
+// committed returns the latest entry of the range that is known to be committed.
+func (e *entry) committed() whereabouts.Stamp {
+	return max(e.index, whereabouts.StampAt(e.route.Epoch, e.route.Changed.Index))
 }
 
 func (c *cache) find(start keys.Key) (int, bool) {

@@ -16,6 +16,27 @@ import (
 // erasesAtOnce bounds the ranges that an Erase deals with at a time.
 const erasesAtOnce = 64
 
+// firstHold is how long writes wait for a delete. It doubles each time that they overtake it.
+const firstHold = protocol.MaxHold / 4
+
+// ErrOvertaken is the cause of a delete whose tickets no longer stand.
+var ErrOvertaken = errors.New("what it would change may have changed since it was prepared")
+
+// Ticket lets a delete remove the points in some spans of one range, as long as none has been written since.
+type Ticket struct {
+	ID    protocol.Ticket
+	Spans []keys.Span
+}
+
+// steps says which of a delete's two calls to each range an Erase makes.
+type steps uint8
+
+const (
+	bothSteps steps = iota
+	onlyGetTickets
+	onlyUseTickets
+)
+
 // Erase brings a delete, a change of retention or a restore's mark to every range that holds some of its keys.
 // It goes on with the others while one range fails, and gives up when none has made progress for a while.
 type Erase struct {
@@ -25,6 +46,8 @@ type Erase struct {
 	// progressAt is the reading of env.waited when a range last took its part.
 	progressAt time.Duration
 	parts      []*erasePart
+	steps      steps
+	tickets    []Ticket
 	// touched means that some range has taken its part, or may have.
 	touched, done bool
 	err           error
@@ -36,8 +59,10 @@ type erasePart struct {
 	piece
 	spans []keys.Span
 	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
-	sinceIn  cluster.RangeID
-	attempts []eraseAttempt
+	sinceIn   cluster.RangeID
+	ticket    protocol.Ticket
+	overtaken int
+	attempts  []eraseAttempt
 }
 
 type eraseAttempt struct {
@@ -52,6 +77,25 @@ func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time
 	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience}
 	if spans := disjoint(request.Spans); len(spans) > 0 {
 		e.parts = []*erasePart{{spans: spans}}
+	}
+	return e
+}
+
+// GetTickets prepares an Erase that removes nothing, and ends with the Tickets for a delete.
+func (r *Router) GetTickets(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := r.Erase(net, request, patience)
+	e.steps = onlyGetTickets
+	return e
+}
+
+// Tickets returns those got so far.
+func (e *Erase) Tickets() []Ticket { return e.tickets }
+
+// UseTickets prepares the delete that they were got for. It gets no others, and so may fail with ErrOvertaken.
+func (r *Router) UseTickets(net Network, request protocol.EraseRequest, tickets []Ticket, patience time.Duration) *Erase {
+	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience, steps: onlyUseTickets}
+	for _, t := range tickets {
+		e.parts = append(e.parts, &erasePart{spans: slices.Clone(t.Spans), ticket: t.ID})
 	}
 	return e
 }
@@ -107,6 +151,9 @@ func (e *Erase) advance(p *erasePart) error {
 	p.first = p.spans[0].Start
 	at := e.router.lookup(p.first)
 	e.cut(p, at.span.End)
+	if e.steps == onlyUseTickets && p.ticket == 0 {
+		return ErrOvertaken
+	}
 	if at.route == nil {
 		p.route = nil
 		p.locate(&e.env)
@@ -127,10 +174,13 @@ func (e *Erase) advance(p *erasePart) error {
 	if p.sinceIn != at.route.ID {
 		// Success shuts out only the copies with no later Since, so an earlier attempt's would no longer do.
 		e.hangUp(p)
-		p.sinceIn, p.since = at.route.ID, max(at.index, at.route.Changed.Index)
+		p.sinceIn, p.since = at.route.ID, at.committed()
 	}
 	request := e.request
-	request.Range, request.Since = p.sinceIn, p.since
+	request.Range, request.Since, request.Ticket = p.sinceIn, p.since, p.ticket
+	if request.Method() == protocol.MethodTicket {
+		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 2)
+	}
 	request.Spans = p.spans[:min(len(p.spans), protocol.MaxEraseSpans)]
 	call := e.send(&Call{Addr: to.addr, Method: request.Method(), Class: flow.Write}, &request)
 	p.attempts = append(p.attempts, eraseAttempt{call, at.route, len(request.Spans)})
@@ -150,7 +200,7 @@ func (e *Erase) cut(p *erasePart, end keys.Key) {
 	}
 	// Replies to the open attempts would be about other keys than the part now has.
 	e.hangUp(p)
-	p.spans, e.parts = left, append(e.parts, &erasePart{spans: right})
+	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right})
 }
 
 func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
@@ -158,7 +208,9 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	call, fault := a.call, &result.Fault
 	answered := call.decode(&result)
 	e.end(call)
-	e.touched = e.touched || answered && !savedNothing(fault.Code) || !answered && call.failure == Broken
+	if call.Method != protocol.MethodTicket {
+		e.touched = e.touched || answered && !savedNothing(fault.Code) || !answered && call.failure == Broken
+	}
 	if !answered {
 		if p.complaints.failed(call); call.failure == Busy {
 			p.pause(&e.env, flow.MaxPause)
@@ -172,7 +224,18 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	case protocol.OK:
 		e.router.heardFromLeader(a.route, call.Addr, result.Index)
 		e.hangUp(p)
+		if call.Method == protocol.MethodTicket && e.steps == bothSteps {
+			p.ticket, p.tried = result.Ticket, nil
+			return nil
+		}
+		if e.steps == onlyGetTickets {
+			e.tickets = append(e.tickets, Ticket{result.Ticket, p.spans[:a.spans]})
+		}
 		*p, e.progressAt = erasePart{spans: p.spans[a.spans:]}, e.waited
+	case protocol.Overtaken:
+		e.hangUp(p)
+		p.complaints.note(call.Addr, FaultText(*fault))
+		p.ticket, p.overtaken = 0, p.overtaken+1
 	case protocol.Invalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(*fault))
 	case protocol.Outdated, protocol.Overloaded:
@@ -189,7 +252,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 
 func (e *Erase) hangUp(p *erasePart) {
 	for _, call := range p.open {
-		e.touched = e.touched || !call.stream.Withdraw()
+		e.touched = !call.stream.Withdraw() && call.Method != protocol.MethodTicket || e.touched
 		e.end(call)
 	}
 	p.search.close()
@@ -202,7 +265,7 @@ func (e *Erase) Done() bool { return e.done }
 // Err is nil if every range has taken its part. Otherwise it is an *EraseError.
 func (e *Erase) Err() error { return e.err }
 
-// Close ends it. What has been sent may still take effect, until the range takes another delete.
+// Close ends it. What has been sent may still take effect, but a delete removes no point that is written from now on.
 func (e *Erase) Close(cause error) {
 	if e.done {
 		return
@@ -214,7 +277,7 @@ func (e *Erase) Close(cause error) {
 		cause = errors.New("abandoned")
 	}
 	first := e.parts[0]
-	if !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) {
+	if !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) && !errors.Is(cause, ErrOvertaken) {
 		cause = fmt.Errorf("%w: %s", cause, first.describe())
 	}
 	failure := &EraseError{Cause: cause}

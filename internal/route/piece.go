@@ -23,7 +23,10 @@ type piece struct {
 	// sized means that this piece, or one it was cut from, has left what did not fit to the next round.
 	sized bool
 	// since is below the log index of every attempt that may have been saved.
-	since uint64
+	since whereabouts.Stamp
+	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back.
+	overtakenAt whereabouts.Stamp
+	overtakenIn cluster.RangeID
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
 	// evicted means that a leader has refused it because it no longer knows the writer.
@@ -177,11 +180,17 @@ func (p *piece) locate(e *env) {
 func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protocol.WritePiece {
 	// Whatever this range saves from now on has a greater index than known. The
 	// index of another range says nothing here, as two halves count on separately.
-	known := max(at.index, at.route.Changed.Index)
+	known := at.committed()
 	if repeatable || !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
-	return protocol.WritePiece{Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Registered: p.registered, Kind: kind, Batch: p.batch}
+	next := protocol.WritePiece{
+		Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
+	}
+	if p.overtakenIn == at.route.ID {
+		next.Seen, next.SeenInCall = p.overtakenAt, true
+	}
+	return next
 }
 
 func (p *piece) sent(e *env, call *Call) {

@@ -264,7 +264,7 @@ func (r *rounds) receive(a *attempt) {
 // savedNothing reports whether a code shows that the attempt it answers had no effect.
 func savedNothing(code protocol.Code) bool {
 	switch code {
-	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated:
+	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
 		return true
 	default:
 		return false
@@ -299,12 +299,16 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 			p.since = max(p.since, result.Index)
 		}
 		p.nextAt, p.relayed = 0, false
+	case protocol.Overtaken:
+		r.env.router.heardFromLeader(route, leader, result.Index)
+		p.complaints.note(addr, FaultText(fault))
+		p.overtakenIn, p.overtakenAt, p.nextAt, p.relayed = route.ID, result.Index, 0, false
 	case protocol.Unregistered:
-		r.env.router.heardFromLeader(route, leader, 0)
-		if whereabouts.Stamp(result.Index) <= p.registered || len(result.Unregistered) == 0 {
+		r.env.router.heardFromLeader(route, leader, result.Index)
+		if result.Index <= p.registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.unregistered == nil {
-			p.unregistered, p.askedAt, p.notify = result.Unregistered, whereabouts.Stamp(result.Index), result.Notify
+			p.unregistered, p.askedAt, p.notify = result.Unregistered, result.Index, result.Notify
 		}
 	case protocol.Forgotten:
 		r.env.router.heardFromLeader(route, leader, result.Index)
@@ -321,6 +325,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		p.complaints.note(addr, FaultText(fault))
 		p.pause(r.env, flow.MaxPause)
 	case protocol.NotLeader:
+		r.env.router.heardFromLeader(route, "", result.Index)
 		p.failed(addr, FaultText(fault))
 		p.referred(r.env, fault.Routes)
 	default:
@@ -328,7 +333,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	}
 }
 
-func (r *Router) heardFromLeader(route *cluster.Route, addr string, index uint64) {
+func (r *Router) heardFromLeader(route *cluster.Route, addr string, index whereabouts.Stamp) {
 	r.update(route, func(e *entry) {
 		e.index = max(e.index, index)
 		if seat, ok := seatAt(e.route, addr); ok && e.route.Leader != seat.ID {

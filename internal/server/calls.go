@@ -81,7 +81,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			n.Seats.Resent(now, resent.Losses)
 			deliver(new(protocol.Fault))
 		}
-	case protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:
 		erase := new(protocol.EraseRequest)
 		request, run = erase, func(now time.Duration, deliver func(msgp.Marshaler)) {
 			n.Erase(now, method, erase, func(result protocol.WriteResult) { deliver(&result) })

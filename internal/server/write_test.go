@@ -10,6 +10,7 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
+	"meterline/internal/whereabouts"
 )
 
 func TestASeatRelaysAWriteOnlyIfAsked(t *testing.T) {
@@ -30,10 +31,13 @@ func TestASeatRelaysAWriteOnlyIfAsked(t *testing.T) {
 
 	pool := transport.NewPool(transport.Security{})
 	defer pool.Close()
+	var seen whereabouts.Stamp
 	write := func(addr string, writer uint64, relay bool) protocol.WriteResult {
 		piece := protocol.WritePiece{Range: cluster.RootRange + 1, End: keys.Everything.End, Registered: 1, Batch: onePoint()}
+		piece.Seen = seen
 		var reply protocol.WriteReply
 		must(pool.Ask(ctx, addr, protocol.MethodWrite, &protocol.WriteRequest{Writer: writer, Sequence: 1, Relay: relay, Pieces: []protocol.WritePiece{piece}}, &reply))
+		seen = max(seen, reply.Results[0].Index)
 		return reply.Results[0]
 	}
 	// The lead may move meanwhile, so this goes on until four seats in a row have relayed.

@@ -35,6 +35,12 @@ type Stamp uint64
 // StampAt returns the stamp of an index in the given epoch of a range.
 func StampAt(epoch, index uint64) Stamp { return Stamp(epoch<<48 | index) }
 
+// Epoch returns how many losses the range had accepted.
+func (s Stamp) Epoch() uint64 { return uint64(s) >> 48 }
+
+// Index returns the place in that epoch's log.
+func (s Stamp) Index() uint64 { return uint64(s) & (1<<48 - 1) }
+
 // Record lists the meters of one range that have been on several feeders. It
 // never changes: each method that would, returns another. A range with a nil record keeps none, and never will.
 type Record struct {

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/flow"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 	"meterline/internal/route"
 )
 
@@ -48,6 +49,8 @@ type client struct {
 	// detains, if set, says which calls are to be held up on their way. timeout takes the place of writeTimeout.
 	detains func(*route.Call) bool
 	timeout time.Duration
+	// straggles has half of its write calls arrive late, on a connection that has closed.
+	straggles bool
 }
 
 func (w *world) newClient() *client {
@@ -92,6 +95,7 @@ func (c *client) restartIfStranded() (restarted bool) {
 func (c *client) Open(call *route.Call) route.Stream {
 	w, op := c.w, c.op
 	x := &exchange{w: w, method: call.Method, request: call.Request, class: call.Class, deadline: c.deadline}
+	x.straggles = c.straggles && call.Method == protocol.MethodWrite
 	x.busy = func(retryAfter time.Duration) {
 		if !call.Busy(w.now, retryAfter) {
 			call.Ended(w.now)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/batch"
 	"meterline/internal/protocol"
 )
 
@@ -28,7 +29,12 @@ func TestWritesThatArriveTogetherKeepTheirOwnDeadlinesAndOutcomes(t *testing.T) 
 			for i, left := range []time.Duration{time.Hour, 0, time.Hour, time.Second} {
 				request := saved
 				request.Sequence += uint64(1 + i)
-				if request.Pieces = []protocol.WritePiece{saved.Pieces[0]}; i == 2 {
+				// Each has a key of its own, or the later ones would be turned back.
+				var own batch.Builder
+				first, _ := batch.Batch(saved.Pieces[0].Batch).Bounds()
+				own.Add([]byte(first.Series), first.Time+int64(1+i), 0)
+				request.Pieces = []protocol.WritePiece{saved.Pieces[0]}
+				if request.Pieces[0].Batch, _ = own.Encode(nil, 0, 1, protocol.MaxPieceBytes); i == 2 {
 					request.Pieces[0].Batch = []byte("no batch")
 				}
 				leader.node.PrepareWrite(&request, leader.clock()+left).Submit(leader.clock(), func(reply *protocol.WriteReply) {

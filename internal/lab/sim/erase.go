@@ -27,7 +27,7 @@ const (
 	purgeLimit = 5 * time.Minute
 )
 
-// admin deletes points and changes the retention, one act after another, and repeats each until it succeeds.
+// admin corrects and deletes points and changes the retention, one act after another, and repeats each until it succeeds.
 type admin struct {
 	*client
 	idle bool
@@ -112,7 +112,8 @@ func (m *machine) takeErase(x *exchange) {
 
 // straggle may have a second copy of an admin's call arrive seconds later.
 func (w *world) straggle(addr string, x *exchange) {
-	if w.admin != nil && !x.closed && (x.method == protocol.MethodDelete || x.method == protocol.MethodRetain) && w.chance(0.3) {
+	erases := x.method == protocol.MethodTicket || x.method == protocol.MethodDelete || x.method == protocol.MethodRetain
+	if w.admin != nil && !x.closed && erases && w.chance(0.3) {
 		w.after(w.upTo(5*time.Second), func() { w.resend(addr, x) })
 	}
 }
@@ -128,11 +129,13 @@ func (a *admin) work() {
 		return
 	}
 	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
-	switch w.rand.IntN(8) {
+	switch w.rand.IntN(10) {
 	case 0:
 		a.retain(pick(w, 0, 0, time.Hour, 3*time.Hour), next)
 	case 1, 2, 3:
 		a.confide(next)
+	case 4, 5:
+		a.correct(next)
 	default:
 		a.delete(a.drawDelete(), next)
 	}
@@ -168,23 +171,39 @@ func (a *admin) confide(then func(error)) {
 	a.run(write, writeTimeout, func() {}, func() { then(write.Err()) })
 }
 
+// correct writes two values to a key, from two processes. It gives the first up early, and that one's calls arrive again later.
+func (a *admin) correct(then func(error)) {
+	w := a.w
+	owner := pick(w, w.clients...)
+	meter, feeder := owner.meter(w.rand.IntN(metersEach))
+	points := []point{{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "corrected"}, owner.latest * int64(10*time.Minute)}}
+	hasty := w.newClient()
+	hasty.timeout, hasty.straggles = pick(w, 3*time.Millisecond, 30*time.Millisecond, time.Second), true
+	hasty.write(points, func(error) { w.after(0, func() { a.write(points, then) }) })
+}
+
 func (a *admin) delete(request route.Request, then func(error)) {
 	w := a.w
-	x := w.ledger.beginErasure(request)
+	var tries []*erasure
 	var try func()
 	try = func() {
+		x := w.ledger.beginErasure(request)
+		tries = append(tries, x)
 		began := w.ledger.tick()
 		again := func() {
 			w.counts["deletes failed"]++
+			x.givenUp = w.ledger.tick()
 			a.restartIfStranded()
-			w.after(100*time.Millisecond, try)
+			w.after(pick(w, 100*time.Millisecond, 100*time.Millisecond, 3*time.Second), try)
 		}
 		a.findSpans(&request, again, func(spans []keys.Span) {
 			a.erase(protocol.EraseRequest{Spans: spans, From: request.From, To: request.To, Channels: request.Channels}, again, func() {
 				w.counts["deletes"]++
 				w.logf("deleted %v %v %v from %d to %d", request.Meters, spans, request.Channels, request.From, request.To)
 				w.ledger.condemn(x, began)
-				w.ledger.endErasure(x)
+				for _, x := range tries {
+					w.ledger.endErasure(x)
+				}
 				for i := range a.secrets {
 					a.secrets[i].deleted = a.secrets[i].deleted || x.selects(&a.secrets[i].entry)
 				}

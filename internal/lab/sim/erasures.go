@@ -20,7 +20,8 @@ func (l *ledger) tick() moment {
 // ended, the points that it selects may go at any moment, so none of them is owed.
 type erasure struct {
 	route.Request
-	ended moment
+	// givenUp is when its caller stopped waiting. It spares every write that begins after that.
+	ended, givenUp moment
 }
 
 func (x *erasure) selects(e *entry) bool {
@@ -53,14 +54,17 @@ func (l *ledger) condemn(x *erasure, before moment) {
 	}
 }
 
-// disturbed reports whether a key may have been erased since a moment.
-func (l *ledger) disturbed(e *entry, since moment) bool {
-	return slices.ContainsFunc(l.erasures, func(x *erasure) bool { return x.ended > since && x.selects(e) })
+// disturbed reports whether a value may have been erased since a moment.
+func (l *ledger) disturbed(value float64, since moment) bool {
+	f := &l.values[int(value)]
+	return slices.ContainsFunc(l.erasures, func(x *erasure) bool {
+		return x.ended > since && (x.givenUp == 0 || x.givenUp > f.began) && x.selects(f.entry)
+	})
 }
 
 // undisturbed leaves out what a query no longer owes, for an erasure that ran beside it.
 func (l *ledger) undisturbed(owed []reading, began moment) []reading {
-	return slices.DeleteFunc(owed, func(r reading) bool { return l.disturbed(l.entries[r.point], began) })
+	return slices.DeleteFunc(owed, func(r reading) bool { return l.disturbed(r.value, began) })
 }
 
 // expire checks the points that a saved write was refused for their age. None may be as

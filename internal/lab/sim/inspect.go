@@ -26,17 +26,17 @@ func (w *world) lostDisks() int {
 // checkCopies counts, at the moment of an acknowledgement, the logs that would have its entries after the worst power cut.
 func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, reply *protocol.WriteReply) {
 	for i, result := range reply.Results {
-		id := request.Pieces[i].Range
+		id, index := request.Pieces[i].Range, result.Index.Index()
 		route, _ := leader.node.Seats.Route(id)
 		// An acknowledgement of a repeat can name an entry from before the range split off.
-		if result.Fault.Code != protocol.OK || result.Index <= route.Changed.Index {
+		if result.Fault.Code != protocol.OK || index <= route.Changed.Index {
 			continue
 		}
-		term, ok := leader.node.Log.Group(id).Term(result.Index)
+		term, ok := leader.node.Log.Group(id).Term(index)
 		if !ok {
 			continue
 		}
-		at := cluster.Position{Term: term, Index: result.Index}
+		at := cluster.Position{Term: term, Index: index}
 		count := func(has func(*machine, cluster.RangeID, cluster.Position) bool) (copies int) {
 			for _, m := range w.machines {
 				if copies < cluster.Quorum && (m.lost && m.mayHaveHeld(&route) || has(m, id, at)) {
@@ -52,7 +52,7 @@ func (w *world) checkCopies(leader *machine, request *protocol.WriteRequest, rep
 			copies = count((*machine).holdsDurably)
 		}
 		if w.counts["copies counted"]++; copies < cluster.Quorum {
-			w.failf("a write was acknowledged with %d durable copies: range %s, entry %d", copies, id, result.Index)
+			w.failf("a write was acknowledged with %d durable copies: range %s, entry %d", copies, id, index)
 		}
 	}
 }

@@ -43,8 +43,8 @@ type entry struct {
 type fate struct {
 	entry         *entry
 	refused, seen bool
-	// ended is when its write did. No query that begins after gone may see it.
-	ended, gone moment
+	// began and ended are when its write did. No query that begins after gone may see it.
+	began, ended, gone moment
 }
 
 type attempt struct {
@@ -64,14 +64,14 @@ func (l *ledger) begin(points []point) attempt {
 			l.entries[p], l.ordered = e, append(l.ordered, e)
 		}
 		a.values = append(a.values, float64(len(l.values)))
-		l.values = append(l.values, fate{entry: e})
+		l.values = append(l.values, fate{entry: e, began: a.began})
 	}
 	return a
 }
 
 func (l *ledger) acknowledge(a attempt) {
 	for i, p := range a.points {
-		if e := l.entries[p]; !l.disturbed(e, a.began) {
+		if e := l.entries[p]; !l.disturbed(a.values[i], a.began) {
 			e.settled = max(e.settled, a.values[i])
 		}
 	}
@@ -135,7 +135,7 @@ func (l *ledger) see(request *route.Request, began moment, answer []reading) err
 		case i > 0 && compareRows(request, answer[i-1].point, r.point) >= 0:
 			return fmt.Errorf("out of order or repeated: %v then %v", answer[i-1], r)
 		}
-		if f.seen = true; !l.disturbed(f.entry, began) {
+		if f.seen = true; !l.disturbed(r.value, began) {
 			f.entry.settled = max(f.entry.settled, r.value)
 		}
 	}

@@ -90,11 +90,11 @@ type exchange struct {
 	// A call of the class Small asks for one frame.
 	class flow.Class
 	// deadline is when the caller gives up, on the world's clock.
-	deadline time.Duration
-	deliver  func(frame []byte, report flow.Report)
-	busy     func(retryAfter time.Duration)
-	fail     func(route.Failure)
-	closed   bool
+	deadline          time.Duration
+	deliver           func(frame []byte, report flow.Report)
+	busy              func(retryAfter time.Duration)
+	fail              func(route.Failure)
+	closed, straggles bool
 	// arrives keeps the frames in order.
 	arrives time.Duration
 	// The node took the call at arrived, and says congested with its answer.
@@ -133,7 +133,10 @@ func (x *exchange) answer(reply msgp.Marshaler) {
 
 func (w *world) call(addr string, x *exchange) {
 	to := w.byAddr[addr]
-	w.straggle(addr, x)
+	if w.straggle(addr, x); x.straggles && w.chance(0.5) {
+		w.after(w.upTo(2*time.Second), func() { w.resend(addr, x) })
+		return
+	}
 	w.after(w.latency(), func() {
 		if to.process == nil {
 			x.broken(route.NotSent)
@@ -207,7 +210,7 @@ func (m *machine) serve(x *exchange) {
 		frames := n.NewFrames()
 		frames.OpenCopy(&request)
 		m.stream(x, frames, w.shape.slowFlush/4)
-	case protocol.MethodDelete, protocol.MethodRetain:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain:
 		m.takeErase(x)
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/node"
+	"meterline/internal/replica"
 )
 
 var strainSeeds = flag.Uint64("strain-seeds", 2, "seeds for each story of overload")
@@ -30,6 +31,7 @@ func (w *world) foundStrained(machines int) *flood {
 	s.policy.RepairAfter, s.policy.MinSplitBytes = time.Hour, 64<<10
 	s.tuning.CheckpointBytes, s.tuning.CheckpointAge, s.tuning.MaxLogBytes = 256<<10, time.Hour, 1<<30
 	s.tuning.MaxHeadBytes, s.tuning.MaxUnsyncedBytes, s.tuning.MessageBytes, s.tuning.RetryWriters = 1<<30, 1<<20, 1024, 8192
+	s.tuning.RecentSeries = replica.DefaultTuning().RecentSeries
 	s.log.SegmentBytes, s.log.CacheBytes, s.store.BlockPoints, s.store.PieceBytes, s.store.FillBytes = 64<<10, 16<<10, 4096, 4096, 1<<20
 	w.found()
 	f := &flood{w: w}

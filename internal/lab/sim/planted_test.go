@@ -32,8 +32,28 @@ var plantedBugs = []plantedBug{
 		new: "!BUG && 0 < through && through < erased.Deleted", story: "TestAnOldDiskBringsBackNoDeletedPoint",
 	},
 	{
-		name: "apply a delete twice", file: "replica/rangestate/erase.go", old: "s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index",
-		new: "s.Checkpoint = s.Applied.Index\nif !BUG {\ns.Erased.Deleted = s.Applied.Index\n}", story: "TestADelayedDeleteSparesLaterWrites",
+		name: "apply a delete twice", file: "replica/delete.go", old: "case d.tickets[at].state == used:",
+		new: "case d.tickets[at].state == used && BUG:\nd.tickets[at].state = returned\ncase d.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites",
+	},
+	{
+		name: "let a write void no ticket", file: "replica/write.go", old: "s.dropTickets(w.voids)",
+		new: "if !BUG {\ns.dropTickets(w.voids)\n}", story: "TestAnAbandonedDeleteSparesLaterWrites",
+	},
+	{
+		name: "let a late write undo a later one", file: "replica/overtaken.go", old: "if !w.ordered() {",
+		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection",
+	},
+	{
+		name: "count an adopted value as written anew", file: "replica/overtaken.go", old: "w.Batch, w.own = all, own",
+		new: "if w.Batch, w.own = all, own; BUG {\nw.own = all\n}", story: "TestAWriteThatMeetsOthersIsNeverLostToAnEarlierOne",
+	},
+	{
+		name: "believe an index of another epoch", file: "replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
+		new: "if !BUG && stamp.Epoch() != s.state.Descriptor.Epoch {", story: "TestAnIndexFromBeforeALossLetsNoWriteCrossADelete",
+	},
+	{
+		name: "answer a repeat by today's horizon", file: "replica/write.go", old: "if verdict == rangestate.Repeated &&",
+		new: "if !BUG && verdict == rangestate.Repeated &&", story: "TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut",
 	},
 	{
 		name: "let a write cross a delete", file: "replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
@@ -61,7 +81,7 @@ var plantedBugs = []plantedBug{
 		if l := s.leader; BUG && l != nil && m.GetType() == pb.MsgAppResp && !m.GetReject() && s.durable == s.log.Last() && m.GetIndex() == s.durable.Index && len(l.proposed) == 1 {
 			for _, w := range l.proposed[0].writes {
 				result := s.result(&w, s.state.Judge(&w.Write))
-				result.Index = m.GetIndex()
+				result.Index = s.stampAt(m.GetIndex())
 				w.Done(result)
 			}
 			l.proposed = nil

@@ -75,7 +75,9 @@ func (m *machine) checkWhereabouts() {
 func (m *machine) doubtRecords() {
 	request := protocol.WriteRequest{Writer: 1, Sequence: uint64(m.w.now)}
 	for _, id := range m.node.Seats.Ranges() {
-		request.Pieces = append(request.Pieces, protocol.WritePiece{Range: id, End: keys.Everything.End, Since: math.MaxUint64, Kind: whereabouts.Doubt})
+		route, _ := m.node.Seats.Route(id)
+		latest := whereabouts.StampAt(route.Epoch, math.MaxUint32)
+		request.Pieces = append(request.Pieces, protocol.WritePiece{Range: id, End: keys.Everything.End, Since: latest, Kind: whereabouts.Doubt})
 	}
 	m.node.PrepareWrite(&request, m.clock()+time.Second).Submit(m.clock(), func(*protocol.WriteReply) {})
 }

@@ -6,7 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Retries Writer
+//msgp:tuple Retries
+//msgp:vartuple Writer
 //msgp:limit arrays:1048576
 
 // Verdict is what became of one Write.
@@ -50,6 +51,17 @@ type Writer struct {
 	ID, Sequence uint64
 	// Index is the entry that saved Sequence.
 	Index uint64
+	// Expiring says that it left out the points from before Horizon. Both are absent before format 3.
+	Expiring bool
+	Horizon  int64
+}
+
+// HorizonOf returns the time before which a writer's last piece had its points left out, if it had.
+func (r *Retries) HorizonOf(writer uint64) *int64 {
+	if at, known := r.find(writer); known && r.Writers[at].Expiring {
+		return new(r.Writers[at].Horizon)
+	}
+	return nil
 }
 
 // Judge returns the verdict that w would get now, bounds aside.
@@ -77,8 +89,11 @@ func (r *Retries) find(id uint64) (at int, known bool) {
 	return at, at < len(r.Writers) && r.Writers[at].ID == id
 }
 
-func (r *Retries) record(w *Write, index uint64) {
+func (r *Retries) record(w *Write, index uint64, retention Retention) {
 	row := Writer{ID: w.Writer, Sequence: w.Sequence, Index: index}
+	if retention.Period != 0 {
+		row.Expiring, row.Horizon = true, retention.Horizon
+	}
 	if at, known := r.find(w.Writer); known {
 		r.Writers[at] = row
 	} else {

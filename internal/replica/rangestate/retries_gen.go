@@ -19,11 +19,11 @@ func (z *Retries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
 	for za0001 := range z.Writers {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Writers[za0001].ID)
-		o = msgp.AppendUint64(o, z.Writers[za0001].Sequence)
-		o = msgp.AppendUint64(o, z.Writers[za0001].Index)
+		o, err = z.Writers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.EvictedThrough)
 	return
@@ -62,29 +62,9 @@ func (z *Retries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Writers = make([]Writer, zb0002)
 	}
 	for za0001 := range z.Writers {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Writers[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Writers", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Writers[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0001, "ID")
-			return
-		}
-		z.Writers[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0001, "Sequence")
-			return
-		}
-		z.Writers[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writers", za0001, "Index")
 			return
 		}
 	}
@@ -99,7 +79,11 @@ func (z *Retries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Retries) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Writers) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Writers {
+		s += z.Writers[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -132,13 +116,15 @@ func (z Verdict) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Writer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Writer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendBool(o, z.Expiring)
+	o = msgp.AppendInt64(o, z.Horizon)
 	return
 }
 
@@ -150,31 +136,61 @@ func (z *Writer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expiring, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiring")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Horizon")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Writer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Writer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }

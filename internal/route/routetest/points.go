@@ -111,17 +111,17 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 		return protocol.WriteResult{Fault: s.fault(protocol.Unavailable)}
 	// Repeats are looked for before bounds, which is the harder order for a client.
 	case remembered && request.Sequence <= sequence:
-		return protocol.WriteResult{Index: s.index}
+		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)}
 	case !s.route.Span.Contains(first) || !s.route.Span.Contains(last):
 		return protocol.WriteResult{Fault: s.fault(protocol.Moved)}
-	case !remembered && piece.Since < s.evicted:
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: s.index}
+	case !remembered && piece.Since.Index() < s.evicted:
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index)}
 	}
 	if piece.Kind != whereabouts.Points {
-		return protocol.WriteResult{Index: s.index} // the model's ranges never vouch
+		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)} // the model's ranges never vouch
 	}
 	if missing := c.unregistered(points); len(missing) > 0 && piece.Registered == 0 {
-		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: s.index + 1, Unregistered: missing}
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: whereabouts.Stamp(s.index), Unregistered: missing}
 	} else if len(missing) > 0 {
 		c.faults = append(c.faults, fmt.Sprintf("a piece from %s vouched for entries that are not in the directory", first))
 	}
@@ -134,7 +134,7 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 			c.saves[math.Float64bits(value)]++
 		}
 	}
-	return protocol.WriteResult{Index: s.index}
+	return protocol.WriteResult{Index: whereabouts.Stamp(s.index)}
 }
 
 func (c *Cluster) unregistered(points batch.Batch) (positions []uint32) {

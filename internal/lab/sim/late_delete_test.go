@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+var deleteOfAll = protocol.EraseRequest{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}
+
+func (w *world) finish(c *client, erase *route.Erase) error {
+	return w.await(func(then func(error)) { c.run(erase, math.MaxInt64/2, func() {}, func() { then(erase.Err()) }) })
+}
+
+// abandonDelete has a delete fail, with its calls held up. The function that it returns delivers them.
+func (w *world) abandonDelete(c *client) (deliver func()) {
+	deliver = w.holdBack(protocol.MethodDelete, true)
+	if w.finish(c, c.router.Erase(c, deleteOfAll, queryPatience)) == nil {
+		w.failf("the story is stuck before a delete fails")
+	}
+	w.ledger.writeOff()
+	return deliver
+}
+
+func TestAnAbandonedDeleteSparesLaterWrites(t *testing.T) {
+	script(t, func(w *world) {
+		deliver := w.abandonDelete(w.newClient())
+		w.complain(w.write(w.clients[0], w.spread()))
+		deliver()
+		w.readOften()
+	})
+}
+
+func TestADeleteRunsOnceThoughItsSenderKnewAWrittenOffLog(t *testing.T) {
+	script(t, func(w *world) {
+		c := w.clients[0]
+		w.rewindUnder(c)
+		deliver := w.holdBack(protocol.MethodDelete, false)
+		w.complain(w.finish(c, c.router.Erase(c, deleteOfAll, queryPatience)))
+		w.complain(w.write(w.newClient(), w.spread()))
+		w.runFor(time.Second)
+		deliver()
+		w.readOften()
+	})
+}
+
+func TestTicketsStandUntilTheirSelectionIsWritten(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.settled(pointsRange)
+		c, points := w.newClient(), w.spread()
+		request := deleteOfAll
+		request.From, request.To = points[0].time, points[0].time+1
+		tickets := func() []route.Ticket {
+			erase := c.router.GetTickets(c, request, queryPatience)
+			w.complain(w.finish(c, erase))
+			return erase.Tickets()
+		}
+		first := tickets()
+		w.complain(w.write(w.clients[0], w.spread()))
+		if tickets()[0].ID != first[0].ID {
+			w.failf("a write of other times voided a ticket")
+		}
+		w.complain(w.write(w.clients[0], points))
+		err := w.finish(c, c.router.UseTickets(c, request, first, queryPatience))
+		if failure, ok := errors.AsType[*route.EraseError](err); !ok || failure.Touched || !errors.Is(err, route.ErrOvertaken) {
+			w.failf("a void ticket gave: %v", err)
+		}
+		w.readOften()
+	})
+}
+
+// Twenty admins delete beside a writer who never rests, and whose points they all select.
+func TestDeletesStarveNeitherEachOtherNorWrites(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		left, began := 20*3, w.now
+		var write func(error)
+		write = func(err error) {
+			if w.complain(err); left > 0 {
+				w.after(0, func() { w.clients[0].write(w.spread(), write) })
+			}
+		}
+		write(nil)
+		var remove func(c *client, request protocol.EraseRequest, times int)
+		remove = func(c *client, request protocol.EraseRequest, times int) {
+			erase := c.router.Erase(c, request, queryPatience)
+			c.run(erase, math.MaxInt64/2, func() {}, func() {
+				if w.complain(erase.Err()); times > 1 {
+					w.after(0, func() { remove(c, request, times-1) })
+				}
+				left--
+			})
+		}
+		for i := range 20 {
+			request := deleteOfAll
+			request.Channels = []string{"kw", strconv.Itoa(i)}
+			remove(w.newClient(), request, 3)
+		}
+		if w.until("all have deleted", func() bool { return left == 0 }); w.now > began+5*time.Second {
+			w.failf("the deletes took %v", w.now-began)
+		}
+	})
+}
