@@ -70,7 +70,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 			return fmt.Errorf("%w: no range of points named %q is marked; see `meterline loss list`", ErrInvalid, id)
 		}
 	}
-	if err := c.lift(ctx, chosen); err != nil || !slices.ContainsFunc(marked, inDirectory) {
+	if err := c.lift(ctx, chosen, false); err != nil || !slices.ContainsFunc(marked, inDirectory) {
 		return err
 	}
 	return persist(ctx, func() error { return c.mendDirectory(ctx) })
@@ -90,18 +90,18 @@ func persist(ctx context.Context, attempt func() error) error {
 }
 
 // lift ends the given marks, also in ranges that have since split off, and no later ones.
-func (c *Client) lift(ctx context.Context, losses []protocol.Loss) error {
+func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings bool) error {
 	return persist(ctx, func() error {
 		nodes, err := c.roster(ctx, protocol.RosterRequest{})
 		requests := map[string]*protocol.ResentRequest{}
 		for addr, reply := range nodes {
 			left := slices.DeleteFunc(reply.Losses, func(held protocol.Loss) bool {
-				return !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {
+				return onlySettings && !held.Span.Overlaps(settingsSpace) || !slices.ContainsFunc(losses, func(loss protocol.Loss) bool {
 					return loss.Epoch == held.Epoch && loss.Accepted == held.Accepted && loss.Span.Covers(held.Span)
 				})
 			})
 			if len(left) > 0 {
-				requests[addr] = &protocol.ResentRequest{Losses: left}
+				requests[addr] = &protocol.ResentRequest{Losses: left, OnlySettings: onlySettings}
 				err = unavailable(fmt.Sprintf("range %s is still marked on node %s; see `meterline status`", left[0].Range, reply.Node.Name))
 			}
 		}
@@ -109,12 +109,12 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss) error {
 	})
 }
 
-// mendDirectory lists every meter in the directory again. A leader asks for an entry only if it has
+// mendDirectory mends the settings, and lists every meter in the directory again. A leader asks for an entry only if it has
 // no points of the meter, so a lost entry would hide even the meter's later readings from queries by number.
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
 func (c *Client) mendDirectory(ctx context.Context) error {
 	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
-	if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+	if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
 	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})
@@ -122,6 +122,9 @@ func (c *Client) mendDirectory(ctx context.Context) error {
 		return err
 	}
 	marks := slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
+	if err := c.mendSettings(ctx, marks); err != nil {
+		return err
+	}
 	if len(marks) > 0 {
 		if err := c.doubtRegistrations(ctx); err != nil {
 			return err
@@ -130,7 +133,7 @@ func (c *Client) mendDirectory(ctx context.Context) error {
 	if lossy, err := c.listMetersInDirectory(ctx); err != nil || lossy || len(marks) == 0 {
 		return err
 	}
-	return c.lift(ctx, marks)
+	return c.lift(ctx, marks, false)
 }
 
 // doubtRegistrations must come before the listing, or a write whose entry was lost could land behind it.

@@ -146,7 +146,9 @@ func (c *Client) restoreSettings(ctx context.Context, settings map[string]string
 	if value, ok := settings[bucketsSetting]; ok {
 		err = c.set(ctx, bucketsSetting, value)
 	}
-	if value, ok := settings[retentionSetting]; ok && err == nil {
+	if value, ok := settings[retentionSetting]; value == lostRetention && err == nil {
+		err = c.set(ctx, retentionSetting, value)
+	} else if ok && err == nil {
 		period, parseErr := time.ParseDuration(value)
 		if parseErr != nil {
 			return parseErr

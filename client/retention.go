@@ -14,12 +14,17 @@ import (
 
 const retentionSetting = "retention"
 
+// lostRetention is the setting's value when nothing can say what it was.
+const lostRetention = "lost"
+
 // Retention is the age beyond which points are removed.
 type Retention struct {
 	// Period is zero if points are kept for good, which is the default.
 	Period time.Duration
 	// Version rises with each change.
 	Version int64
+	// Lost means that the setting may have gone in an accepted loss. No point is removed until it is set again.
+	Lost bool
 }
 
 // Retention returns the cluster's setting.
@@ -28,8 +33,9 @@ func (c *Client) Retention(ctx context.Context) (r Retention, err error) {
 	defer cancel()
 	state, err := setting.Get(ctx, settingLog{c, retentionSetting})
 	if err == nil && state.IsSet {
-		r.Version = state.Version
-		r.Period, err = time.ParseDuration(state.Value)
+		if r.Version, r.Lost = state.Version, state.Value == lostRetention; !r.Lost {
+			r.Period, err = time.ParseDuration(state.Value)
+		}
 	}
 	return r, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/setting"
 )
@@ -14,14 +15,42 @@ type settingLog struct {
 	name   string
 }
 
-func (l settingLog) Read(ctx context.Context) (entries []setting.Entry, err error) {
-	rows := l.client.readWhatIsLeft(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime})
+func (l settingLog) Read(ctx context.Context) ([]setting.Entry, error) {
+	entries, lossy, err := l.readWhatIsLeft(ctx)
+	if lossy {
+		return nil, errSettingsMarked
+	}
+	if err == nil {
+		state := setting.StateOf(entries)
+		last := protocol.Setting{Name: l.name, Value: state.Value}
+		if state.IsSet {
+			last.Version = state.Version
+		}
+		l.client.settingsRead.Store(l.name, last)
+	}
+	return entries, err
+}
+
+// markedLog reads past the mark of a loss, in order to mend it.
+type markedLog struct{ settingLog }
+
+func (c *Client) markedSetting(name string) markedLog { return markedLog{settingLog{c, name}} }
+
+func (l markedLog) Read(ctx context.Context) ([]setting.Entry, error) {
+	entries, _, err := l.readWhatIsLeft(ctx)
+	return entries, err
+}
+
+func (l settingLog) readWhatIsLeft(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
+	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime, Partial: true})
+	defer rows.Close()
 	for rows.Next() {
 		for _, version := range rows.Columns().Times {
 			entries = append(entries, setting.Entry{Version: version, Value: rows.Columns().Channel})
 		}
 	}
-	return entries, rows.end()
+	lossy, err = lossOnly(rows.Err())
+	return entries, lossy, err
 }
 
 func (l settingLog) Add(ctx context.Context, e setting.Entry) error {

@@ -86,7 +86,9 @@ It first says how many points will go now, and asks if there are any.`,
 			}
 		}
 		retention, err := c.Retention(cmd.Context())
-		if err == nil {
+		if retention.Lost {
+			sayf(cmd.OutOrStdout(), "retention: unknown, since it may have gone in an accepted loss; nothing is removed until you set it again")
+		} else if err == nil {
 			sayf(cmd.OutOrStdout(), "retention: %s", params.RetentionText(retention.Period))
 		}
 		return err

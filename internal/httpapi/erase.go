@@ -60,6 +60,8 @@ func finishErase(w http.ResponseWriter, err error) {
 func (a *API) getRetention(w http.ResponseWriter, r *http.Request) {
 	if retention, err := a.config.Client.Retention(r.Context()); err != nil {
 		failRead(w, err)
+	} else if retention.Lost {
+		sendJSON(w, http.StatusOK, map[string]string{"period": "unknown"})
 	} else {
 		sendJSON(w, http.StatusOK, map[string]string{"period": params.RetentionText(retention.Period)})
 	}

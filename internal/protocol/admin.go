@@ -85,8 +85,8 @@ type RosterRequest struct {
 	// Names, and with Silent all nodes that do not answer this one, are those whose seats to list.
 	Names  []string
 	Silent bool
-	// Extents asks for those.
-	Extents bool
+	// Extents and Settings ask for those.
+	Extents, Settings bool
 }
 
 // RosterReply is one node's part.
@@ -97,7 +97,16 @@ type RosterReply struct {
 	Seats         []NamedSeat
 	Losses        []Loss
 	Extents       []Extent
-	Condition     Condition
+	// Settings are as the node last read them, and Retention is the latest that its ranges hold.
+	Settings  []Setting
+	Retention Retention
+	Condition Condition
+}
+
+// Setting is one of the cluster's. Version is zero if it has no value.
+type Setting struct {
+	Name, Value string
+	Version     int64
 }
 
 // Condition is a node's account of itself.
@@ -128,4 +137,6 @@ type Loss struct {
 // ResentRequest says that what was lost has been sent again.
 type ResentRequest struct {
 	Losses []Loss
+	// OnlySettings lifts the marks from the settings alone, which have been mended.
+	OnlySettings bool
 }

@@ -834,9 +834,9 @@ func (z *NamedSeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Losses"
-	o = append(o, 0x81, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = append(o, 0x82, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
 	for za0001 := range z.Losses {
 		o, err = z.Losses[za0001].MarshalMsg(o)
@@ -845,6 +845,9 @@ func (z *ResentRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "OnlySettings"
+	o = append(o, 0xac, 0x4f, 0x6e, 0x6c, 0x79, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.OnlySettings)
 	return
 }
 
@@ -889,6 +892,12 @@ func (z *ResentRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OnlySettings":
+			z.OnlySettings, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OnlySettings")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -907,15 +916,16 @@ func (z *ResentRequest) Msgsize() (s int) {
 	for za0001 := range z.Losses {
 		s += z.Losses[za0001].Msgsize()
 	}
+	s += 13 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "Node"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -987,6 +997,28 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Extents", za0005)
 			return
 		}
+	}
+	// string "Settings"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
+	for za0006 := range z.Settings {
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Settings[za0006].Name)
+		// string "Value"
+		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+		o = msgp.AppendString(o, z.Settings[za0006].Value)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendInt64(o, z.Settings[za0006].Version)
+	}
+	// string "Retention"
+	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Retention.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Retention")
+		return
 	}
 	// string "Condition"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -1172,6 +1204,70 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Settings":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+			if zb0008 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settings) >= int(zb0008) {
+				z.Settings = (z.Settings)[:zb0008]
+			} else {
+				z.Settings = make([]Setting, zb0008)
+			}
+			for za0006 := range z.Settings {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings", za0006)
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settings", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Settings[za0006].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0006, "Name")
+							return
+						}
+					case "Value":
+						z.Settings[za0006].Value, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0006, "Value")
+							return
+						}
+					case "Version":
+						z.Settings[za0006].Version, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0006, "Version")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Settings", za0006)
+							return
+						}
+					}
+				}
+			}
+		case "Retention":
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
 		case "Condition":
 			bts, err = z.Condition.UnmarshalMsg(bts)
 			if err != nil {
@@ -1212,16 +1308,20 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0005 := range z.Extents {
 		s += z.Extents[za0005].Msgsize()
 	}
-	s += 10 + z.Condition.Msgsize()
+	s += 9 + msgp.ArrayHeaderSize
+	for za0006 := range z.Settings {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0006].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0006].Value) + 8 + msgp.Int64Size
+	}
+	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Names"
-	o = append(o, 0x83, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = append(o, 0x84, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o = msgp.AppendString(o, z.Names[za0001])
@@ -1232,6 +1332,9 @@ func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Extents"
 	o = append(o, 0xa7, 0x45, 0x78, 0x74, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendBool(o, z.Extents)
+	// string "Settings"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.Settings)
 	return
 }
 
@@ -1288,6 +1391,12 @@ func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Extents")
 				return
 			}
+		case "Settings":
+			z.Settings, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1306,7 +1415,77 @@ func (z *RosterRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Setting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Value"
+	o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+	o = msgp.AppendString(o, z.Value)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Setting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Value":
+			z.Value, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Setting) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.StringPrefixSize + len(z.Value) + 8 + msgp.Int64Size
 	return
 }
 

@@ -217,6 +217,12 @@ func (h *Host) Repairs() []Repair {
 func (s *seat) repair(hole store.Hole) Repair {
 	h, d := s.host, s.known()
 	nodes := slices.Clone(d.Former)
+	for i, node := range nodes {
+		// No entry records a former keeper's new address.
+		if heard, ok := h.Peers.Heard(node.Name); ok {
+			nodes[i] = heard
+		}
+	}
 	seats := slices.Clone(d.Seats)
 	h.Rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	// A copy goes series by series, so the keeper by time is the slowest source, and is tried after the others.

@@ -225,12 +225,26 @@ func (h *Host) Losses() (losses []protocol.Loss) {
 }
 
 // Resent has the ranges that this machine leads lift their marks. The caller repeats it until they are gone.
-func (h *Host) Resent(now time.Duration, losses []protocol.Loss) {
+func (h *Host) Resent(now time.Duration, request *protocol.ResentRequest) {
 	h.now = now
-	for _, loss := range losses {
+	var only keys.Span
+	if request.OnlySettings {
+		only = keys.Span{Start: keys.Space(keys.SpaceSettings).Start, End: firstPoint}
+	}
+	for _, loss := range request.Losses {
 		// A split since the operator looked has only narrowed the range, so the word still covers it.
 		if s := h.seats[loss.Range]; s != nil && s.leader != nil && s.state.Descriptor.Epoch == loss.Epoch {
-			s.proposeChange(&rangestate.Change{Action: rangestate.Resent, Number: loss.Accepted})
+			s.proposeChange(&rangestate.Change{Action: rangestate.Resent, Number: loss.Accepted, Span: only})
 		}
 	}
+}
+
+// LatestRetention returns the latest version of the setting that this machine's seats have applied.
+func (h *Host) LatestRetention() (latest protocol.Retention) {
+	for _, s := range h.ordered {
+		if s.state != nil && s.state.Erased.Retention.Version > latest.Version {
+			latest = protocol.Retention{Version: s.state.Erased.Retention.Version, Period: time.Duration(s.state.Erased.Retention.Period)}
+		}
+	}
+	return latest
 }

@@ -57,6 +57,7 @@ func (h *Host) checkOrphans(route *cluster.Route) {
 	if len(h.orphans) == 0 {
 		return
 	}
+	h.tellNewAddress(route)
 	for _, st := range h.Stores.Stores() {
 		if audit := h.orphans[st.ID()]; audit != nil && route.Span.Contains(audit.cleared) && h.supersedes(route, st) {
 			audit.cleared, audit.findAt = route.Span.End, 0
@@ -64,6 +65,18 @@ func (h *Host) checkOrphans(route *cluster.Route) {
 				delete(h.orphans, st.ID())
 				h.Stores.Drop(st.ID())
 			}
+		}
+	}
+}
+
+// tellNewAddress lets a range's keepers hear from this node, if they would look for its files elsewhere.
+func (h *Host) tellNewAddress(route *cluster.Route) {
+	if !slices.ContainsFunc(route.Former, func(n cluster.Node) bool { return n.Name == h.Self.Name && n.Addr != h.Self.Addr }) {
+		return
+	}
+	for _, other := range route.Seats {
+		if other.Keeper && other.Node.Name != h.Self.Name {
+			h.send(other.Node, Message{Kind: KindNews, Range: route.ID, To: other.ID})
 		}
 	}
 }

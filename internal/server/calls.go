@@ -72,13 +72,15 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		roster := new(protocol.RosterRequest)
 		request, run = roster, func(_ time.Duration, deliver func(msgp.Marshaler)) {
 			reply := n.Roster(roster)
-			reply.Condition.Version = r.Version
+			if reply.Condition.Version = r.Version; roster.Settings {
+				reply.Settings, reply.Retention = r.gateway.SettingsRead(), n.Seats.LatestRetention()
+			}
 			deliver(&reply)
 		}
 	case protocol.MethodResent:
 		resent := new(protocol.ResentRequest)
 		request, run = resent, func(now time.Duration, deliver func(msgp.Marshaler)) {
-			n.Seats.Resent(now, resent.Losses)
+			n.Seats.Resent(now, resent)
 			deliver(new(protocol.Fault))
 		}
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:

@@ -6,6 +6,7 @@ package setting
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -45,6 +46,11 @@ func (s State) Open() bool { return !s.IsSet && len(s.Proposals) < 2 }
 // Get returns a setting's state.
 func Get(ctx context.Context, log Log) (State, error) {
 	entries, err := log.Read(ctx)
+	return StateOf(entries), err
+}
+
+// StateOf sorts entries, and returns what they amount to.
+func StateOf(entries []Entry) State {
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Value, b.Value)) })
 	state := State{Version: adopted}
 	for _, e := range entries {
@@ -54,7 +60,7 @@ func Get(ctx context.Context, log Log) (State, error) {
 			state.Value, state.IsSet, state.Version = e.Value, true, e.Version
 		}
 	}
-	return state, err
+	return state
 }
 
 // Set replaces the value.
@@ -83,4 +89,10 @@ func Propose(ctx context.Context, log Log, value string) error {
 	}
 	// It may be that of a proposer who has since died.
 	return log.Add(ctx, Entry{adopted, state.Proposals[0]})
+}
+
+// Shut keeps a setting that has no value from taking a proposal. It is for one whose value may have been lost.
+func Shut(ctx context.Context, log Log) error {
+	// Two proposals that cross both lose.
+	return errors.Join(log.Add(ctx, Entry{proposed, "lost"}), log.Add(ctx, Entry{proposed, "shut"}))
 }

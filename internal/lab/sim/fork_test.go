@@ -333,3 +333,28 @@ func TestARegistrationFromBeforeALossDoesNotCount(t *testing.T) {
 		w.complain(w.await(func(then func(error)) { w.newClient().query(byMeter(series.Meter), then) }))
 	})
 }
+
+func TestAFormerKeeperIsCopiedFromAtANewAddress(t *testing.T) {
+	script(t, func(w *world) {
+		w.writeTimes(1)
+		w.runFor(3 * time.Second)
+		r := w.settled(pointsRange)
+		w.weather.intercept = blockCopies
+		former, lost := r.keepers[0], []*machine{r.leader, r.keepers[1]}
+		former.stop(true)
+		w.runFor(2 * time.Second)
+		heir := w.spare()
+		for _, route := range w.newestRoutes() {
+			w.replace(route.ID, former, heir, true)
+		}
+		w.runFor(time.Second)
+		w.destroyAll(lost...)
+		w.forgetAll(false, lost...)
+		w.runFor(5 * time.Second)
+		w.byAddr[former.self.Addr] = &machine{w: w, self: former.self}
+		former.self.Addr = "moved:1"
+		w.byAddr[former.self.Addr] = former
+		w.heal()
+		w.requireService("after two losses")
+	})
+}

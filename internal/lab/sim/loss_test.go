@@ -43,7 +43,7 @@ func (w *world) liftMarks() {
 	w.until("the marks are lifted", func() bool {
 		losses := w.losses()
 		for _, m := range w.running() {
-			m.now(func() { m.node.Seats.Resent(m.clock(), losses) })
+			m.now(func() { m.node.Seats.Resent(m.clock(), &protocol.ResentRequest{Losses: losses}) })
 		}
 		return len(losses) == 0
 	})
@@ -137,7 +137,7 @@ func TestALateWordOnOneLossLiftsNoLaterMark(t *testing.T) {
 		w.emptyMajority()
 		w.heal()
 		for _, m := range w.running() {
-			m.now(func() { m.node.Seats.Resent(m.clock(), first) })
+			m.now(func() { m.node.Seats.Resent(m.clock(), &protocol.ResentRequest{Losses: first}) })
 		}
 		w.runFor(time.Second)
 		w.requireRefusal("meterline loss resent")

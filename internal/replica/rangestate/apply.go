@@ -135,8 +135,10 @@ func (s *State) change(c *Change) {
 	case Prove:
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
-		if c.Number == s.LastMarked() {
+		if c.Number == s.LastMarked() && c.Span.Empty() {
 			s.Lost, s.Unrestored = keys.Span{}, nil
+		} else if c.Number == s.LastMarked() {
+			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
 		}
 	}
 }

@@ -60,7 +60,7 @@ const (
 	Reseat
 	// Rewind accepts the same of seats that have come back empty, and keeps the seats.
 	Rewind
-	// Resent lifts all marks, if the last was made at index Number.
+	// Resent lifts all marks, if the last was made at index Number. With a Span, which must end the range, it lifts a loss's from that alone.
 	Resent
 	// Branch starts the branch with id Number, after a recovery with no leader. So do Reseat and Rewind.
 	Branch

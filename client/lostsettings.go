@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/setting"
+)
+
+// Settings that an accepted loss has marked cannot be read until they are mended,
+// since an entry that is missing would pass for one that was never made.
+
+var settingsSpace = keys.Space(keys.SpaceSettings)
+
+var errSettingsMarked = unavailable("the settings may have been lost with their range; run `meterline node forget --accept-loss` again, which mends them")
+
+// mendSettings writes back what nodes and ranges still know of the settings, says so where that may not be all, and lifts their marks.
+func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss) error {
+	marks = slices.DeleteFunc(slices.Clone(marks), func(loss protocol.Loss) bool { return !loss.Span.Overlaps(settingsSpace) })
+	if len(marks) == 0 {
+		return nil
+	}
+	retentionIsHeld, err := c.someRangeIsWhole(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Settings: true})
+	if err != nil {
+		return err
+	}
+	known := nodes.settings()
+	for name, entries := range known {
+		for _, e := range entries {
+			if err := c.markedSetting(name).Add(ctx, e); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range []string{bucketsSetting, firstOrgSetting} {
+		if _, remembered := known[name]; !remembered {
+			if err := setting.Shut(ctx, c.markedSetting(name)); err != nil {
+				return err
+			}
+		}
+	}
+	if !retentionIsHeld {
+		if err := setting.Set(ctx, c.markedSetting(retentionSetting), lostRetention); err != nil {
+			return err
+		}
+	}
+	return c.lift(ctx, marks, true)
+}
+
+// someRangeIsWhole reports whether a range of points has lost nothing. It then holds the last retention that was acknowledged.
+func (c *Client) someRangeIsWhole(ctx context.Context) (bool, error) {
+	rest := keys.Spans{keys.Space(keys.SpacePoints)}
+	rows := c.read(ctx, route.Request{Spans: rest, From: 1, To: 2, Partial: true})
+	query := rows.query
+	err := rows.Drain()
+	for _, gap := range query.Gaps() {
+		rest = rest.Without(gap.Span)
+	}
+	if err == nil || len(query.Gaps()) > 0 && len(rest) > 0 {
+		return true, nil
+	}
+	_, err = lossOnly(err)
+	return false, err
+}
+
+// settings returns the entries that any node remembers or any range holds, by the setting's name.
+func (r roster) settings() map[string][]setting.Entry {
+	known := map[string][]setting.Entry{}
+	add := func(name string, e setting.Entry) {
+		if !slices.Contains(known[name], e) {
+			known[name] = append(known[name], e)
+		}
+	}
+	for _, reply := range r {
+		for _, read := range reply.Settings {
+			known[read.Name] = slices.Clip(known[read.Name]) // one that was read as empty is known too
+			if read.Version != 0 {
+				add(read.Name, setting.Entry{Version: read.Version, Value: read.Value})
+			}
+		}
+		// Of two values with one version the greater counts, so this does not turn lostRetention into "0s".
+		if held := reply.Retention; held.Version != 0 {
+			add(retentionSetting, setting.Entry{Version: held.Version, Value: held.Period.String()})
+		}
+	}
+	return known
+}
+
+// SettingsRead is for nodes, and no part of the public interface. It returns each setting as this client last read it.
+func (c *Client) SettingsRead() (read []protocol.Setting) {
+	c.settingsRead.Range(func(_, last any) bool {
+		read = append(read, last.(protocol.Setting))
+		return true
+	})
+	return read
+}

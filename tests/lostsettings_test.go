@@ -1,0 +1,42 @@
+package tests
+
+import (
+	"net/http"
+	"testing"
+)
+
+// loseSettings has the settings made while two seats of their range are down, and then loses the other three.
+func (c *cluster) loseSettings(restartAll bool) {
+	t := c.t
+	c.settle()
+	survivors := without(c.directory()[0].seats, c.directory()[0].keepers...)
+	lost := without(c.directory()[0].seats, survivors...)
+	kill(survivors...)
+	eventually(t, "the retention", func() error { return c.command("retention", "36500d", "--yes").is(0) })
+	check(t, c.command("buckets", "set", "raw").is(0))
+	if !restartAll {
+		bystander := c.add()
+		eventually(t, "a write", func() error { return bystander.postTo("raw", copyLines("1", "9@0=1")).is(http.StatusNoContent) })
+	}
+	destroy(lost...)
+	start(append(lost, survivors...)...)
+	c.awaitProblem("--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name).is(0))
+	check(t, c.command("loss", "resent", "--all").is(0))
+}
+
+func TestLostSettingsNeverPassForUnset(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.loseSettings(true)
+	check(t, c.command("retention").is(0, "unknown"))
+	check(t, c.nodes[0].get("/v1/retention").is(http.StatusOK, "unknown"))
+	check(t, c.nodes[0].postTo("staging", copyLines("1", "9@0=2")).is(http.StatusServiceUnavailable, "buckets set"))
+	check(t, c.command("retention", "off").is(0, "retention: off"))
+}
+
+func TestNodesBringBackTheBucketsThatALossTook(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.loseSettings(false)
+	check(t, c.nodes[0].postTo("staging", copyLines("1", "9@0=2")).is(http.StatusServiceUnavailable, "raw"))
+	eventually(t, "a write", func() error { return c.nodes[0].postTo("raw", copyLines("1", "9@0=2")).is(http.StatusNoContent) })
+}
