@@ -16,7 +16,7 @@ type settingLog struct {
 }
 
 func (l settingLog) Read(ctx context.Context) ([]setting.Entry, error) {
-	entries, lossy, err := l.readWhatIsLeft(ctx)
+	entries, lossy, err := l.readPastMark(ctx)
 	if lossy {
 		return nil, errSettingsMarked
 	}
@@ -37,11 +37,11 @@ type markedLog struct{ settingLog }
 func (c *Client) markedSetting(name string) markedLog { return markedLog{settingLog{c, name}} }
 
 func (l markedLog) Read(ctx context.Context) ([]setting.Entry, error) {
-	entries, _, err := l.readWhatIsLeft(ctx)
+	entries, _, err := l.readPastMark(ctx)
 	return entries, err
 }
 
-func (l settingLog) readWhatIsLeft(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
+func (l settingLog) readPastMark(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
 	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime, Partial: true})
 	defer rows.Close()
 	for rows.Next() {

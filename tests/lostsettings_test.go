@@ -2,6 +2,7 @@ package tests
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 )
 
@@ -39,4 +40,21 @@ func TestNodesBringBackTheBucketsThatALossTook(t *testing.T) {
 	c.loseSettings(false)
 	check(t, c.nodes[0].postTo("staging", copyLines("1", "9@0=2")).is(http.StatusServiceUnavailable, "raw"))
 	eventually(t, "a write", func() error { return c.nodes[0].postTo("raw", copyLines("1", "9@0=2")).is(http.StatusNoContent) })
+}
+
+func TestARangeThatLostNothingBringsBackTheRetention(t *testing.T) {
+	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
+	c.fill(2)
+	points := c.settle()
+	root := c.directory()[0]
+	survivors := without(root.seats, root.keepers...)
+	lost := without(root.seats, survivors...)
+	check(t, expect(slices.ContainsFunc(points, func(r span) bool { return len(without(r.seats, lost...)) > 2 }), "every range would lose its majority"))
+	kill(survivors...)
+	eventually(t, "the retention", func() error { return c.command("retention", "36500d", "--yes").is(0) })
+	destroy(lost...)
+	start(append(lost, survivors...)...)
+	c.awaitProblem("--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
+	check(t, c.command("retention").is(0, "36500d"))
 }

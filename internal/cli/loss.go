@@ -41,6 +41,7 @@ func printLosses(out io.Writer, losses []client.Loss) {
 		return
 	}
 	sayf(out, "These keys may lack points of any time. Finish any restore, or send that data again and then run `meterline loss resent`.")
+	sayf(out, "An accepted loss may also have undone deletes in them. Run those again first.")
 	sayf(out, "RANGE\tFROM\tUP TO")
 	for _, loss := range losses {
 		sayf(out, "%s\t%s\t%s", loss.Range, loss.From, loss.To)
@@ -52,7 +53,7 @@ func resentCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resent {RANGE... | --all}",
 		Short: "Say that the lost data has been sent again, so that answers count as whole",
-		Long:  "Say that the lost data has been sent again, or is given up, so that answers count as whole.\nThis cannot be undone. 'meterline loss list' names the ranges.",
+		Long:  "Say that the lost data has been sent again, or is given up, so that answers count as whole.\nRun recent deletes again first, as the loss may have undone them.\nThis cannot be undone. 'meterline loss list' names the ranges.",
 		Args: func(_ *cobra.Command, ranges []string) error {
 			if all == (len(ranges) > 0) {
 				return errors.New("either name ranges, or give --all")

@@ -358,3 +358,20 @@ func TestAFormerKeeperIsCopiedFromAtANewAddress(t *testing.T) {
 		w.requireService("after two losses")
 	})
 }
+
+func TestADeleteThatALossUndoesIsNeverUnmarked(t *testing.T) {
+	script(t, func(w *world) {
+		w.writeTimes(1)
+		w.hireAdmin()
+		keepers := w.outrunWitnesses(w.deleteAll)
+		w.startEmptied(keepers...)
+		w.runFor(5 * time.Second)
+		w.requireRefusal("--accept-loss")
+		w.consent()
+		w.heal()
+		w.requireRefusal("meterline loss resent")
+		w.deleteAll()
+		w.sayResent()
+		w.readOften()
+	})
+}
