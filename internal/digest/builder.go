@@ -16,6 +16,8 @@ const (
 	bytesPerName  = 512
 	// A share counts for a fifth of its bytes, since it is sent only if the frame cuts its series.
 	bytesPerShare = 8
+	// So does a register's block, for one in storedBytesPerByte.
+	storedBytesPerByte = 8
 )
 
 // Builder is the keeper's side: it turns a scan's runs into the bodies of its frames.
@@ -147,7 +149,8 @@ func (b *Builder) sendRows() {
 
 // Size is the frame's bytes so far, or their like in work if that is more.
 func (b *Builder) Size() int {
-	return max(b.work, len(b.body)+len(b.rows)*rowBytes, len(b.totaler.series.list)*bytesPerShare)
+	series := &b.totaler.series
+	return max(b.work, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
 }
 
 // End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.

@@ -8,74 +8,167 @@ import (
 )
 
 // A register only counts up, so a step down, or a wild one up, is something other than
-// energy. The steps nearby show which: their fastest pace says what could have been used.
+// energy. The steps nearby show which: their pace says what could have been used.
 const (
-	// A rollover's step may be this many times the pace, and a fresh meter's first reading this many.
-	rolloverSlack, resetSlack = 10, 2
-	// A step up is a replaced meter if it is over jumpSlack times the pace, and over a jumpShare-th of the register.
-	jumpSlack, jumpShare = 100, 10
+	// A step may be this many times the pace and surely be use, may be use, and is a jump.
+	surePace, likelyPace, jumpPace = 2, 10, 100
+	// A jump is a replaced meter once it is a jumpShare-th of the register, or less in proportion as it is steeper.
+	jumpShare = 10
+	// A step of up to a smallShare-th of the register is never taken for a wild one.
+	smallShare = 100
+	// maxFalls ends a search through a series that is no register, where it would be repeated at every reading.
+	maxFalls = 32
 )
 
-// addGrowth adds the steps that follow the readings from <= i < limit.
-func (s *shares) addGrowth(p run.Points, from, limit int) {
-	times, values, w := p.Times, p.Values, &s.spec.Window
-	limit = min(limit, len(times)-1)
-	// Where nothing falls, small steps within a bucket add up to one subtraction.
-	rising := slices.IsSorted(values)
-	for i := from; i < limit && len(s.list) <= MaxRows; {
-		end := i
-		if rising && w.From <= times[i] && times[i] < w.To {
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && (values[end+1]-values[end])*jumpShare <= values[end]; {
-				end++
-			}
-		}
-		if end > i {
-			s.spread(times[i], times[end], values[end]-values[i])
-		} else {
-			s.spread(times[i], times[i+1], growth(p, i))
-			end++
-		}
-		i = end
-	}
+// step lies between the last reading of before and the first of after.
+type step struct{ before, after run.Points }
+
+func stepAfter(p run.Points, i int) step { return step{cut(p, 0, i+1), cut(p, i+1, len(p.Times))} }
+
+func cut(p run.Points, from, to int) run.Points {
+	return run.Points{Times: p.Times[from:to], Values: p.Values[from:to]}
 }
 
-// growth returns what was used between reading i of a register and the next.
-func growth(p run.Points, i int) float64 {
-	before, now := p.Values[i], p.Values[i+1]
-	expected, known := expectedGrowth(p, i, p.Times[i+1])
-	if now >= before {
-		// What it only makes up after a false low reading was counted before.
-		for _, earlier := range p.Values[max(i-reach, 0):i] {
-			if before < earlier && earlier <= now {
-				before = earlier
-			}
-		}
-		if step := now - before; expected == 0 || step <= jumpSlack*expected || step*jumpShare <= before {
-			return step
-		}
-		return 0
-	}
-	within := func(step, slack float64) bool { return now >= 0 && (!known || step <= slack*expected) }
-	top := capacity(before)
-	switch over := top - before + now; {
-	case before >= 0.9*top && now < top/2 && within(over, rolloverSlack):
-		return over
-	case slices.Max(p.Values[i+1:min(i+1+lead, len(p.Values))]) >= before:
-		return 0
-	case now < before/2 && within(now, resetSlack):
-		return now
-	}
-	return 0
+type reading struct {
+	time  int64
+	value float64
 }
 
-// expectedGrowth returns the growth from reading i until a time at the fastest pace of the other steps nearby, if there are any.
-func expectedGrowth(p run.Points, i int, until int64) (expected float64, known bool) {
-	for k := max(i-reach, 0); k < min(i+lead, len(p.Times)-1); k++ {
-		if step := p.Values[k+1] - p.Values[k]; k != i && step >= 0 {
-			expected, known = max(expected, step/float64(uint64(p.Times[k+1]-p.Times[k]))), true
+func readingAt(p run.Points, i int) reading { return reading{p.Times[i], p.Values[i]} }
+
+func (s step) from() reading { return readingAt(s.before, len(s.before.Times)-1) }
+func (s step) to() reading   { return readingAt(s.after, 0) }
+
+func between(earlier, later int64) float64 { return float64(uint64(later - earlier)) }
+
+// plainRise reports whether the step from reading i to a later one is so like the step before that it needs no judging.
+func plainRise(times []int64, values []float64, i, later int) bool {
+	rise := values[later] - values[i]
+	return rise == 0 || rise > 0 && i > 0 && rise*smallShare <= values[i] &&
+		rise*between(times[i-1], times[i]) <= jumpPace*(values[i]-values[i-1])*between(times[i], times[later])
+}
+
+// pace is how fast a register runs near a step.
+type pace struct {
+	// rate is the fastest growth in a nanosecond, and usual the median rise. They are zero if the register stands still.
+	rate, usual float64
+	// alone says that the series has no other step.
+	alone bool
+}
+
+type rise struct{ size, rate, base float64 }
+
+// appendRises appends the nearest rises, from one end of p. A coarse register earns each over the time for which it stood.
+// A rise from zero shows nothing, since zero is what a faulty meter reads.
+func appendRises(rises []rise, p run.Points, first, direction int) []rise {
+	for i, want, falls := first, len(rises)+reach, 0; 0 <= i && i+1 < len(p.Times) && len(rises) < want && falls < maxFalls; i += direction {
+		switch base, size := p.Values[i], p.Values[i+1]-p.Values[i]; {
+		case size < 0:
+			falls++
+		case size > 0 && base != 0:
+			stood := i
+			for stood > 0 && p.Values[stood-1] == base {
+				stood--
+			}
+			rises = append(rises, rise{size, size / between(p.Times[stood], p.Times[i+1]), math.Abs(base)})
 		}
 	}
-	return expected * float64(uint64(until-p.Times[i])), known
+	return rises
+}
+
+func (s step) pace() pace {
+	var room [2 * reach]rise
+	rises := appendRises(appendRises(room[:0], s.before, len(s.before.Times)-2, -1), s.after, 0, 1)
+	p := pace{alone: len(s.before.Times) == 1 && len(s.after.Times) == 1}
+	if len(rises) == 0 {
+		return p
+	}
+	var sizes, rates [len(room)]float64
+	for i, r := range rises {
+		sizes[i], rates[i] = r.size, r.rate
+	}
+	slices.Sort(sizes[:len(rises)])
+	slices.Sort(rates[:len(rises)])
+	middle := (len(rises) - 1) / 2
+	p.usual = sizes[middle]
+	for _, r := range rises {
+		// One jump must not make the next look slow.
+		if r.rate <= jumpPace*rates[middle] || r.size*smallShare <= r.base {
+			p.rate = max(p.rate, r.rate)
+		}
+	}
+	return p
+}
+
+// expected returns the most that the register would usually grow between two readings.
+func (p pace) expected(from, to reading) float64 {
+	return max(p.rate*between(from.time, to.time), p.usual)
+}
+
+// keptUp reports whether a later reading is just where the register would be. Over hours, a looser test would admit any other meter.
+func (p pace) keptUp(from, to reading) bool {
+	return from.value <= to.value && to.value-from.value <= surePace*p.expected(from, to)
+}
+
+type stepKind uint8
+
+const (
+	used stepKind = iota
+	rolledOver
+	newMeter
+	// usedMeter is any step whose growth cannot be known.
+	usedMeter
+)
+
+// verdict is what a step counts as. A doubtful one could also mean another growth.
+type verdict struct {
+	kind     stepKind
+	growth   float64
+	doubtful bool
+}
+
+var unknownGrowth = verdict{kind: usedMeter, doubtful: true}
+
+func (v verdict) surely(kind stepKind) bool { return v.kind == kind && !v.doubtful }
+
+// judge is the one rule for what was used between two readings of a register.
+func (p pace) judge(from, to reading) verdict {
+	if to.value < from.value {
+		return p.judgeFall(from, to)
+	}
+	rise, size, expected := to.value-from.value, math.Abs(from.value), p.expected(from, to)
+	switch {
+	case !finite(rise):
+		return unknownGrowth
+	case p.alone:
+		return verdict{used, rise, size == 0 && rise > 0}
+	case expected == 0 && rise > size, size == 0 && rise > likelyPace*expected:
+		return unknownGrowth
+	case expected == 0:
+		return verdict{used, rise, rise*jumpShare > size}
+	case rise <= jumpPace*expected:
+		return verdict{used, rise, false}
+	case rise/(jumpPace*expected)*rise*jumpShare > size:
+		return unknownGrowth
+	}
+	return verdict{used, rise, true}
+}
+
+func (p pace) judgeFall(from, to reading) verdict {
+	top, expected := capacity(from.value), p.expected(from, to)
+	if expected == 0 {
+		expected = from.value / smallShare / likelyPace
+	}
+	over := top - from.value + to.value
+	fresh := to.value < from.value/2 && to.value <= surePace*expected
+	switch {
+	case to.value < 0:
+	case from.value >= 0.9*top && to.value < top/2 && over <= likelyPace*expected:
+		return verdict{rolledOver, over, fresh && over > surePace*expected}
+	case fresh:
+		return verdict{newMeter, to.value, over <= surePace*expected}
+	}
+	return unknownGrowth
 }
 
 // capacity returns the least size above a reading at which registers roll over.

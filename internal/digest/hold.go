@@ -20,6 +20,8 @@ const (
 	context = reach + lead
 
 	longestInterval = uint64(24 * time.Hour)
+	// registerMargin is how far outside the window a register's readings are sought.
+	registerMargin = reach * longestInterval
 	// loneHold is for a series of one reading, which has no interval.
 	loneHold = uint64(time.Minute)
 )
@@ -67,7 +69,7 @@ func (s *Spec) Margins() (from, to int64) {
 	later := min(max(uint64(w.To-w.From), uint64(time.Hour)), longestInterval)
 	earlier := reach * later
 	if s.Increase {
-		earlier, later = reach*longestInterval, reach*longestInterval
+		earlier, later = registerMargin, registerMargin
 	}
 	if from = w.From - int64(earlier); from > w.From {
 		from = keys.MinTime

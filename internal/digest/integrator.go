@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -17,6 +18,8 @@ type Part struct {
 	Shares []Share
 	// Tail is its last readings, unless Head has them all.
 	Tail run.Points
+	// blocks takes the place of those in an increase, where readings any distance away may show a step to be false.
+	blocks []clippedBlock
 }
 
 // Integrator works out what a series gives to a total. Values that are not finite count as missed readings.
@@ -34,6 +37,10 @@ type Integrator struct {
 	// earlier is blocks before the window, of which only the last few readings will be needed.
 	earlier []block.Block
 	decoded run.Points
+
+	// register takes the place of all those in an increase.
+	register storedRegister
+	err      error
 }
 
 // NewIntegrator returns an Integrator for one series after another.
@@ -45,8 +52,9 @@ func (g *Integrator) Reset() { g.begin(false) }
 func (g *Integrator) begin(cut bool) {
 	g.recent.Reset()
 	g.head.Reset()
+	g.register.reset()
 	clear(g.earlier)
-	g.list, g.earlier, g.done, g.beyond = g.list[:0], g.earlier[:0], 0, 0
+	g.list, g.earlier, g.done, g.beyond, g.err = g.list[:0], g.earlier[:0], 0, 0, nil
 	if g.cut = cut; cut {
 		g.done = reach
 	}
@@ -59,6 +67,14 @@ func (g *Integrator) addRun(r *run.Run, from, to int64) error {
 	}
 	if err := r.Load(); err != nil {
 		return err
+	}
+	if g.spec.Increase {
+		b := r.Block
+		if b == nil {
+			b = block.Append(nil, r.Times, r.Values)
+		}
+		g.register.addBlock(clippedBlock{b, from, to})
+		return nil
 	}
 	if r.Block != nil && r.Last < g.spec.Window.From {
 		g.earlier = append(g.earlier, r.Block)
@@ -115,7 +131,7 @@ func lastFinite(values []float64, n int) (at int) {
 	return at
 }
 
-// Add takes the series' next points.
+// Add takes the next points of a load.
 func (g *Integrator) Add(times []int64, values []float64) {
 	first, _ := slices.BinarySearch(times, g.spec.Window.From)
 	end, _ := slices.BinarySearch(times, g.spec.Window.To)
@@ -139,27 +155,20 @@ func (g *Integrator) Add(times []int64, values []float64) {
 		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
 	}
 	if n := len(r.Times); n-lead > g.done {
-		g.integrate(n - lead)
+		g.addHolds(n - lead)
 		spent := max(n-context, 0)
 		r.Discard(spent)
 		g.done -= spent
 	}
 }
 
-// integrate adds the recent readings before limit to the shares.
-func (g *Integrator) integrate(limit int) {
-	if g.spec.Increase {
-		g.addGrowth(g.recent, g.done, limit)
-	} else {
-		g.addHolds(limit)
-	}
-	g.done = limit
-}
-
+// addHolds adds the recent readings before limit to the shares.
 func (g *Integrator) addHolds(limit int) {
+	first := g.done
+	g.done = limit
 	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
 	followed := min(limit, len(times)-1)
-	for i := g.done; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
+	for i := first; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
 		if reach <= i && i < followed && times[i] >= w.From {
 			if i += g.addSteady(times[i:followed+1], values[i:followed], steadyBand(times[i-reach:i+1])); i == limit {
 				return
@@ -200,14 +209,27 @@ func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n i
 
 // part returns the series so far, for another Integrator to go on with. It is valid until the next call.
 func (g *Integrator) part() Part {
+	if g.spec.Increase {
+		return Part{blocks: g.register.blocks}
+	}
 	if g.cut && len(g.head.Times) < context {
 		return Part{Head: g.head}
 	}
-	return Part{g.head, g.list, g.recent}
+	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
 }
 
 // AddPart takes the next stretch of the series.
 func (g *Integrator) AddPart(p *Part) {
+	if r := &g.register; g.spec.Increase {
+		for _, b := range p.blocks {
+			b.Block = slices.Clone(b.Block) // its frame is given back
+			r.addBlock(b)
+		}
+		if r.bytes > maxStoredBytes {
+			g.err = cmp.Or(g.err, r.decode(&g.shares, r.blocks))
+		}
+		return
+	}
 	g.Add(p.Head.Times, p.Head.Values)
 	if g.join(p.Shares); len(p.Tail.Times) > 0 {
 		r := &g.recent
@@ -221,6 +243,13 @@ func (g *Integrator) Overflowed() bool { return len(g.list) > MaxRows }
 
 // Finish ends the series. Its shares are valid until Reset, and are not all there if they are more than MaxRows.
 func (g *Integrator) Finish() []Share {
-	g.integrate(len(g.recent.Times))
+	if g.spec.Increase {
+		g.err = cmp.Or(g.err, g.register.finish(&g.shares))
+	} else {
+		g.addHolds(len(g.recent.Times))
+	}
 	return g.list
 }
+
+// Err says why some of the series' readings could not be decoded.
+func (g *Integrator) Err() error { return g.err }

@@ -3,136 +3,175 @@ package digest
 import (
 	"math"
 	"slices"
-
-	"meterline/internal/keys"
-	"meterline/internal/run"
 )
 
-// Lanes is an Integrator for one channel of an id that is on several feeders. The id may be a meter
-// that moved, one that is filed twice, or two meters. So each feeder's readings count, except that
-//
-//   - a reading that several feeders have counts once, and holds only until the id's next one;
-//   - a reading with no feeder gives way to any at the same time that has one;
-//   - a reading whose feeder falls silent holds only until the id reports on another.
+// laneSight is how many of an id's readings are sure to be at hand beyond one that is being counted.
+const laneSight = 1 << 16
+
+// Lanes adds to a Total one channel of an id that is on several feeders, which are its lanes. The id may be
+// a meter that moved, one that is filed twice, or several meters. Each reading is given to one meter, and
+// each meter is then a series like any other. A reading that several feeders have counts once.
 type Lanes struct {
-	spec *Spec
+	// shares is lent to one meter after another, so memory does not grow with their number.
+	shares
+	total   *Total
+	channel []byte
 	// oneValue gives all readings at one time the value of the first, as a summary by meter does.
 	oneValue bool
-	lanes    []*lane
-	// waiting is the lanes whose last reading is the id's latest.
-	waiting []*lane
+
+	lanes  map[string]*lane
+	meters []*meter
+	// readings is in time order, and has no copies. Those before done have been given to meters.
+	readings []laneReading
+	done     int
+	// added counts the readings since some were last given out, with copies.
+	added int
+	stays []Stay
+}
+
+// Stay says that a meter's last reading is on Feeder, in the buckets from Start on.
+type Stay struct {
+	Start  int64
+	Feeder string
 }
 
 type lane struct {
-	shares
 	feeder string
-	// recent and readings are the latest ones, of which those before done are in shares.
-	recent   run.Points
-	readings []laneReading
-	done     int
-	count    int
+	// times is the lane's latest readings, with copies. Before them came spent others.
+	times []int64
+	spent int
+	// meter has its latest reading.
+	meter *meter
+	// partner is the last lane with which it had a reading in common, and copies counts such readings.
+	partner *lane
+	copies  int
 }
 
+func (l *lane) count() int { return l.spent + len(l.times) }
+
 type laneReading struct {
-	// next and nextValue are of the id's next reading, on any feeder.
-	next      int64
-	nextValue float64
-	// shared says that other feeders have it too, and copied that it counts in one of theirs.
-	shared, copied bool
+	reading
+	lane *lane
+	// place counts the lane's earlier readings.
+	place int
+	// shared says that other feeders have it too.
+	shared bool
+}
+
+type meter struct {
+	// open has the share of its latest bucket, if it has begun one.
+	open []Share
+	register
+	hold
 }
 
 // NewLanes returns Lanes for one series after another.
-func NewLanes(spec *Spec, byMeter bool) *Lanes { return &Lanes{spec: spec, oneValue: byMeter} }
+func NewLanes(spec *Spec, total *Total, byMeter bool) *Lanes {
+	return &Lanes{shares: shares{spec: spec}, total: total, oneValue: byMeter, lanes: map[string]*lane{}}
+}
 
-// Add takes the id's next points, which come in time order. Of points at one time, one with no feeder comes last.
-func (l *Lanes) Add(feeder string, times []int64, values []float64) {
-	i := slices.IndexFunc(l.lanes, func(other *lane) bool { return other.feeder == feeder })
-	if i < 0 {
-		i, l.lanes = len(l.lanes), append(l.lanes, &lane{shares: shares{spec: l.spec}, feeder: feeder})
+// Add takes the id's next points, which come in time order.
+func (l *Lanes) Add(feeder, channel string, times []int64, values []float64) {
+	own := l.lanes[feeder]
+	if own == nil {
+		own = &lane{feeder: feeder}
+		l.lanes[feeder], l.channel = own, []byte(channel)
 	}
-	own := l.lanes[i]
 	for i, t := range times {
 		if finite(values[i]) {
-			l.add(own, t, values[i])
+			l.add(own, reading{t, values[i]})
 		}
 	}
-	if spent := len(own.recent.Times) - context; spent > 0 {
-		own.integrate(len(own.recent.Times) - lead)
-		own.recent.Discard(spent)
-		own.readings, own.done = slices.Delete(own.readings, 0, spent), reach
+	if l.added > 2*laneSight {
+		l.giveOut(len(l.readings) - len(l.readings)/2)
+		l.forget()
 	}
 }
 
-func (l *Lanes) add(own *lane, t int64, value float64) {
-	reading := laneReading{next: keys.MaxTime}
-	for _, other := range l.waiting {
-		last := len(other.recent.Times) - 1
-		switch rival := &other.readings[last]; {
-		case other.recent.Times[last] < t:
-			rival.next, rival.nextValue, l.waiting = t, value, l.waiting[:0]
-		case own.feeder == "":
-			reading.copied = true
-		case !rival.copied && (l.oneValue || math.Float64bits(other.recent.Values[last]) == math.Float64bits(value)):
-			value = other.recent.Values[last]
-			// The feeder with more readings knows the usual interval better.
-			rival.copied = own.count >= other.count
-			reading.copied, reading.shared, rival.shared = !rival.copied, true, true
-		}
-	}
-	own.recent.Times, own.recent.Values = append(own.recent.Times, t), append(own.recent.Values, value)
-	own.readings, own.count = append(own.readings, reading), own.count+1
-	l.waiting = append(l.waiting, own)
-}
-
-func (l *lane) integrate(limit int) {
-	for ; l.done < limit; l.done++ {
-		i, r := l.done, &l.readings[l.done]
-		time, value := l.recent.Times[i], l.recent.Values[i]
-		end, followed := holdEnd(l.recent.Times, i)
-		switch handsOver := r.shared || !followed; {
-		case r.copied:
-		case !l.spec.Increase && handsOver:
-			l.add(time, min(end, r.next), value)
-		case !l.spec.Increase:
-			l.add(time, end, value)
-		case handsOver && l.goesOn(i):
-			l.spread(time, r.next, r.nextValue-value)
-		default:
-			l.addGrowth(l.recent, i, i+1)
-		}
-	}
-}
-
-// goesOn reports whether the id's reading after this lane's reading i is on another feeder, and could be of the same register.
-func (l *lane) goesOn(i int) bool {
-	r := &l.readings[i]
-	if r.next == keys.MaxTime || i+1 < len(l.readings) && r.next == l.recent.Times[i+1] {
-		return false
-	}
-	step := r.nextValue - l.recent.Values[i]
-	expected, _ := expectedGrowth(l.recent, i, r.next)
-	return step >= 0 && (step <= jumpSlack*expected || step*jumpShare <= l.recent.Values[i])
-}
-
-// Finish ends the series, and returns each feeder's shares. A meter that moved within a bucket has reported in it only once.
-func (l *Lanes) Finish() (all [][]Share) {
-	covered, reported := map[int64]float64{}, map[int64]float64{}
-	for _, own := range l.lanes {
-		own.integrate(len(own.recent.Times))
-		for _, share := range own.list {
-			covered[share.Start] += share.Covered
-		}
-		all = append(all, own.list)
-	}
-	const rounding = 1e-9
-	for _, list := range all {
-		for i := range list {
-			if share := &list[i]; share.Reported {
-				share.Reported = reported[share.Start]*share.Length*(1+rounding) < covered[share.Start]
-				reported[share.Start]++
+func (l *Lanes) add(own *lane, r reading) {
+	fresh := laneReading{reading: r, lane: own, place: own.count()}
+	own.times, l.added = append(own.times, r.time), l.added+1
+	for i := len(l.readings) - 1; i >= l.done && l.readings[i].time == r.time; i-- {
+		if rival := &l.readings[i]; l.oneValue || math.Float64bits(rival.value) == math.Float64bits(r.value) {
+			if other := rival.lane; r.value != 0 {
+				own.partner, other.partner, own.copies, other.copies = other, own, own.copies+1, other.copies+1
 			}
+			// The feeder with more readings knows the usual interval better.
+			if rival.shared = true; !l.spec.Increase && fresh.place > rival.place {
+				rival.lane, rival.place = own, fresh.place
+			}
+			return
 		}
 	}
-	l.lanes, l.waiting = nil, nil
-	return all
+	l.readings = append(l.readings, fresh)
+}
+
+// giveOut gives the readings before limit to their meters.
+func (l *Lanes) giveOut(limit int) {
+	if l.spec.Increase {
+		l.identify(limit)
+	}
+	for ; l.done < limit && l.total.Len() <= MaxRows; l.done++ {
+		if l.spec.Increase {
+			l.giveStep(&l.readings[l.done])
+		} else {
+			l.giveHold(l.done)
+		}
+	}
+}
+
+// forget drops what no later reading depends on.
+func (l *Lanes) forget() {
+	spent := max(l.done-rhythmReach, 0)
+	l.readings, l.done = slices.Delete(l.readings, 0, spent), l.done-spent
+	l.added = min(len(l.readings), laneSight)
+	for _, own := range l.lanes {
+		n, _ := slices.BinarySearch(own.times, l.readings[0].time)
+		n = max(n-reach, 0)
+		own.times, own.spent = slices.Clone(own.times[n:]), own.spent+n
+	}
+}
+
+func (l *Lanes) newMeter() *meter {
+	l.meters = append(l.meters, new(meter))
+	return l.meters[len(l.meters)-1]
+}
+
+// lend has add extend a meter's shares, and passes on those that no later reading can change.
+func (l *Lanes) lend(m *meter, add func(*shares)) {
+	l.list = append(l.list[:0], m.open...)
+	add(&l.shares)
+	closed := max(len(l.list)-1, 0)
+	if closed > 0 {
+		l.total.AddShares(l.spec, l.channel, l.list[:closed])
+	}
+	m.open = append(m.open[:0], l.list[closed:]...)
+}
+
+// noteStay keeps the feeder of each bucket's last reading.
+func (l *Lanes) noteStay(r *laneReading) {
+	n, w := len(l.stays), &l.spec.Window
+	if r.time >= w.To || n > 0 && l.stays[n-1].Feeder == r.lane.feeder || n > MaxRows {
+		return
+	}
+	stay := Stay{l.bucketOf(max(r.time, w.From)).start, r.lane.feeder}
+	if n > 0 && l.stays[n-1].Start == stay.Start {
+		n--
+	}
+	l.stays = append(l.stays[:n], stay)
+}
+
+// Finish ends the series. For an increase, it returns the feeders on which the id stayed.
+func (l *Lanes) Finish() (stays []Stay) {
+	l.giveOut(len(l.readings))
+	for _, m := range l.meters {
+		if l.total.Len() <= MaxRows {
+			l.lend(m, func(s *shares) { m.book(s, 0) })
+			l.total.AddShares(l.spec, l.channel, m.open)
+		}
+	}
+	clear(l.lanes)
+	stays = l.stays
+	l.meters, l.readings, l.stays, l.done, l.added = nil, l.readings[:0], nil, 0, 0
+	return stays
 }

@@ -17,6 +17,8 @@ type Share struct {
 	Length float64
 	// Reported says that the series has a reading in the bucket, or one that holds to its end.
 	Reported bool
+	// Doubtful says that a step of the register in the bucket could mean another growth.
+	Doubtful bool
 }
 
 // bucket begins at start and stops before end. Only its times from <= t < to count.
@@ -87,14 +89,14 @@ func (s *shares) add(time, end int64, value float64) {
 }
 
 // spread takes a register's growth between two readings, which is taken to be even.
-func (s *shares) spread(time, next int64, growth float64) {
+func (s *shares) spread(time, next int64, v verdict) {
 	w := &s.spec.Window
 	for t, end := max(time, w.From), min(next, w.To); t < end && len(s.list) <= MaxRows; {
 		b := s.bucketOf(t)
 		share := s.of(b)
 		inside := float64(min(end, b.end) - t)
-		share.Area, share.Covered = share.Area+growth*(inside/float64(uint64(next-time))), share.Covered+inside
-		share.Reported = share.Reported || t == time || next <= b.to
+		share.Area, share.Covered = share.Area+v.growth*(inside/float64(uint64(next-time))), share.Covered+inside
+		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.doubtful
 		t = b.end
 	}
 }

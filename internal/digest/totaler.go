@@ -50,7 +50,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		body = appendPayloadRecord(body, series, t.payload)
 	}
 	t.overflowed = t.overflowed || max(len(g.list), t.total.Len()) > MaxRows
-	return body, nil
+	return body, g.Err()
 }
 
 func (t *totaler) sendLoads(body []byte) []byte {

@@ -6,13 +6,14 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/block"
 	"meterline/internal/keys"
 	"meterline/internal/run"
 )
 
 // A record of a total has no rows. Its payload is loads or a Part, as 64-bit words.
 const (
-	loadWords, shareWords, pointWords = 6, 5, 2
+	loadWords, shareWords, pointWords, clipWords = 6, 5, 2, 2
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
 )
@@ -54,6 +55,10 @@ func appendPart(dst []byte, p *Part) []byte {
 	for _, points := range []run.Points{p.Head, p.Tail} {
 		dst = appendWords(binary.AppendUvarint(dst, uint64(len(points.Times))), points.Times, points.Values...)
 	}
+	dst = binary.AppendUvarint(dst, uint64(len(p.blocks)))
+	for _, b := range p.blocks {
+		dst = append(appendWords(dst, []int64{b.from, b.to}), b.Block...)
+	}
 	for _, s := range p.Shares {
 		var reported int64
 		if s.Reported {
@@ -78,11 +83,28 @@ func (r *Reader) ReadPart(p *Part) bool {
 			return false
 		}
 	}
+	rest, ok := p.readBlocks(rest)
 	p.Shares = p.Shares[:0]
 	for w := words(rest); len(w) >= 8*shareWords; w = w[8*shareWords:] {
-		p.Shares = append(p.Shares, Share{w.integer(0), w.float(2), w.float(3), w.float(4), w.integer(1) != 0})
+		p.Shares = append(p.Shares, Share{Start: w.integer(0), Reported: w.integer(1) != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
 	}
-	return len(rest)%(8*shareWords) == 0 && ascends(p.Shares, func(s Share) int64 { return s.Start })
+	return ok && len(rest)%(8*shareWords) == 0 && ascends(p.Shares, func(s Share) int64 { return s.Start })
+}
+
+func (p *Part) readBlocks(b []byte) (rest []byte, ok bool) {
+	n, width := binary.Uvarint(b)
+	if p.blocks = p.blocks[:0]; width <= 0 {
+		return nil, false
+	}
+	for rest = b[width:]; n > 0 && len(rest) >= 8*clipWords; n-- {
+		stored, later, err := block.Cut(rest[8*clipWords:])
+		from, to := words(rest).integer(0), words(rest).integer(1)
+		if err != nil || stored.Verify() != nil || from > to {
+			return nil, false
+		}
+		p.blocks, rest = append(p.blocks, clippedBlock{stored, from, to}), later
+	}
+	return rest, n == 0
 }
 
 func ascends[T any](list []T, time func(T) int64) bool {

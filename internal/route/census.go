@@ -1,6 +1,8 @@
 package route
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"meterline/internal/digest"
@@ -11,9 +13,18 @@ import (
 // directory is the lesser cost: there a meter's feeders lie side by side.
 var maxCensus = 1_000_000
 
+// maxCut bounds the spans that a census cuts out, each of which takes a scan.
+var maxCut = 50_000
+
+// maxReads bounds how often a total is read by spans while meters keep moving.
+const maxReads = 3
+
 // census lists the meters of a total over several feeders. Keepers would count a
 // meter once for each feeder that it was on, so such meters are cut out of the
 // spans and read as a query by meter would read them.
+//
+// A meter may move after that. So the census is taken again at the end, and the total is read again
+// if it finds more to cut out. Past maxCut or maxReads, a roll takes over.
 type census struct {
 	cursor
 	query *Query
@@ -27,30 +38,107 @@ type census struct {
 
 	moved []string
 	cut   []keys.Span
+	// reads counts how often the total has been read, and wasCut is what the last of them cut out.
+	reads  int
+	wasCut []keys.Span
+	// ended says that the total is being read by what the census found.
+	ended bool
 }
 
 func newCensus(q *Query) *census {
-	scan := newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, q.spans...)
-	return &census{cursor: cursor{scan: scan}, query: q, first: map[uint64]int32{}}
+	c := &census{query: q}
+	c.begin()
+	return c
 }
+
+func (c *census) begin() {
+	q := c.query
+	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut}
+	if c.inDirectory {
+		c.scan = newEntryScan(q)
+		return
+	}
+	// What a partial answer has given up is not waited for again.
+	var gaps []keys.Span
+	for _, gap := range q.gaps {
+		if !gap.Lost && q.admits(gap.Span) {
+			gaps = append(gaps, gap.Span)
+		}
+	}
+	c.scan, c.first = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))...), map[uint64]int32{}
+}
+
+// newEntryScan lists the directory. An entry's key has the meter first, so its two names come swapped.
+func newEntryScan(q *Query) *scan {
+	return newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, directory)
+}
+
+func (c *census) counting() bool { return c != nil && !c.ended }
 
 func (c *census) step() {
 	c.scan.step()
 	var p part
 	q, state := c.query, c.nextPart(&p)
-	for ; state == ready && q.err == nil; state = c.nextPart(&p) {
+	for ; state == ready && q.err == nil && len(c.cut) <= maxCut; state = c.nextPart(&p) {
 		if c.inDirectory {
-			c.countEntry(p.Meter, p.Feeder) // an entry's key has the meter first
+			c.countEntry(p.Meter, p.Feeder)
 		} else if c.count(p.Feeder, p.Meter); len(c.first) > maxCensus {
 			c.scan.close()
-			*c = census{cursor: cursor{scan: newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, directory)}, query: q, inDirectory: true}
+			c.inDirectory = true
+			c.begin()
 			c.scan.step()
 		}
 	}
-	if state == finished {
+	if state == finished || len(c.cut) > maxCut {
+		c.end()
+	}
+}
+
+func (c *census) end() {
+	q, cut := c.query, union(c.cut)
+	c.scan.close()
+	isNew := func(span keys.Span) bool {
+		i, found := slices.BinarySearchFunc(c.wasCut, span.Start, func(s keys.Span, start keys.Key) int { return s.Start.Compare(start) })
+		return !found && (i == 0 || !c.wasCut[i-1].Covers(span)) || found && !c.wasCut[i].Covers(span)
+	}
+	tooMany := len(c.cut) > maxCut
+	if c.reads > 0 && !tooMany && !slices.ContainsFunc(cut, isNew) {
 		q.census = nil
-		q.readSpans(without(q.spans, union(c.cut)))
-		q.readMeters(c.moved)
+		return
+	}
+	q.reduction.totals = newTotals(q)
+	if q.all != nil {
+		q.all.close()
+	}
+	if tooMany || c.reads == maxReads {
+		q.census, q.all, q.roll = nil, nil, &roll{cursor: cursor{scan: newEntryScan(q)}}
+		return
+	}
+	q.readSpans(without(q.spans, cut))
+	q.readMeters(c.moved)
+	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, ended: true}
+}
+
+// roll has a total read every meter as a query by meter would, in the directory's order.
+// That is slow, but it remembers nothing, and no move can make it count a meter twice.
+type roll struct {
+	cursor
+	last string
+}
+
+func (r *roll) step(q *Query) {
+	r.scan.step()
+	for p := new(part); len(q.meters) < scansAhead; {
+		switch r.nextPart(p) {
+		case waiting:
+			return
+		case finished:
+			q.roll = nil
+			return
+		}
+		if meter, feeder := p.Feeder, p.Meter; meter != r.last && q.admits(keys.Meter(feeder, meter)) {
+			r.last, q.meters = meter, append(q.meters, meter)
+		}
 	}
 }
 

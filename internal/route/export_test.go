@@ -8,3 +8,10 @@ func SetMaxCensus(t *testing.T, meters int) {
 	maxCensus = meters
 	t.Cleanup(func() { maxCensus = usual })
 }
+
+// SetMaxCut is too.
+func SetMaxCut(t *testing.T, spans int) {
+	usual := maxCut
+	maxCut = spans
+	t.Cleanup(func() { maxCut = usual })
+}

@@ -38,11 +38,12 @@ func TestIncreaseOfARegister(t *testing.T) {
 		"a rollover and no more":  {[]float64{99998, 4}, "[6 by 1]"},
 		"a new meter":             {[]float64{5000, 5006, 2, 8, 14}, "[20 by 1]"},
 		"a new one near the top":  {[]float64{95000, 95006, 2, 8, 14}, "[20 by 1]"},
-		"a used meter, lower":     {[]float64{5000, 5006, 700, 706, 712}, "[18 by 1]"},
-		"a used meter, higher":    {[]float64{100, 106, 5000, 5006, 5012}, "[18 by 1]"},
+		"a used meter, lower":     {[]float64{5000, 5006, 700, 706, 712}, "[18 by 0]"},
+		"a used meter, higher":    {[]float64{100, 106, 5000, 5006, 5012}, "[18 by 0]"},
 		"false zeros":             {[]float64{100, 106, 0, 0, 124}, "[24 by 1]"},
-		"a burst of real use":     {[]float64{5000, 5000.125, 5040, 5040.125, 5040.25}, "[40.25 by 1]"},
-		"first use after nothing": {[]float64{0, 0, 50, 50, 50}, "[50 by 1]"},
+		"a burst of real use":     {[]float64{5000, 5000.125, 5040, 5040.125, 5040.25}, "[40.25 by 0]"},
+		"first use after nothing": {[]float64{0, 0, 50, 100, 150}, "[150 by 1]"},
+		"zeros, and then a value": {[]float64{0, 0, 50, 50, 50}, "[0 by 0]"},
 		"one reading":             {[]float64{100}, "[]"},
 	} {
 		w := newWorld(t, 1, 5)

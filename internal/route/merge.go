@@ -15,12 +15,14 @@ const (
 	distinctValues copyRule = iota
 	firstFeeder
 	everyFeeder
+	// everyName is for a listing, which merges nothing.
+	everyName
 )
 
-// compareFeeders puts the empty feeder last where only one value may count. A reading with no
-// feeder corrects a stored one, so any that is left beside another is the older.
+// compareFeeders puts the empty feeder last, since its reading gives way to any other at that time.
+// A point with no feeder corrects a stored reading, so one that is left beside another is the older.
 func (rule copyRule) compareFeeders(a, b string) int {
-	if rule != distinctValues && (a == "" || b == "") {
+	if rule != everyName && (a == "" || b == "") {
 		return keys.CompareIDs(b, a)
 	}
 	return keys.CompareIDs(a, b)
@@ -69,7 +71,7 @@ func comesNext(cursors []*cursor, lead, n int) bool {
 func (rule copyRule) dropCopies(others []*cursor, run *cursor, n int) {
 	for _, other := range others {
 		if other.Channel == run.Channel && other.Times[0] == run.Times[n] &&
-			(rule == firstFeeder || rule == distinctValues && math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n])) {
+			(other.Feeder == "" || rule == firstFeeder || rule == distinctValues && math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n])) {
 			other.drop(1)
 		}
 	}

@@ -33,6 +33,8 @@ type Request struct {
 	Partial bool
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
+	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
+	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
 	ManyFeeders bool
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
@@ -53,8 +55,9 @@ type Query struct {
 	reduction *reduction
 	last      *lastOfSeries
 	copies    copyRule
-	// census, if set, must end before anything else is read.
+	// census, if set, is taken before and after all else is read. In its place, roll may be supplying meters.
 	census *census
+	roll   *roll
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
 
@@ -82,7 +85,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		followed:  newFollowed(r, net, &request),
 	}
 	if q.digest != nil {
-		q.reduce(len(request.Meters) > 0)
+		q.reduce(len(request.Meters) > 0, request.EveryValue)
 	}
 	switch {
 	case len(request.Meters) > 0:
@@ -141,8 +144,11 @@ func (q *Query) Step(now time.Duration) {
 	if inLine && q.followed.rejoin(q) {
 		return
 	}
-	if q.census != nil {
+	if q.census.counting() {
 		q.census.step()
+	}
+	if q.roll != nil {
+		q.roll.step(q)
 	}
 	if q.all != nil {
 		q.all.scan.step()
@@ -206,7 +212,7 @@ func (q *Query) readPoints() progress {
 
 // nextPart is read for a digest, before its parts are put together.
 func (q *Query) nextPart(out *part) progress {
-	if q.census != nil {
+	if q.census.counting() {
 		return waiting
 	}
 	if q.all != nil {
@@ -214,7 +220,13 @@ func (q *Query) nextPart(out *part) progress {
 			return state
 		}
 	}
-	return q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
+	state := q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
+	if state == finished && q.census != nil {
+		q.census.begin()
+		q.stepAgain()
+		return waiting
+	}
+	return state
 }
 
 func (q *Query) eachMeter(next func(*meterRead) progress) progress {
@@ -225,7 +237,7 @@ func (q *Query) eachMeter(next func(*meterRead) progress) progress {
 		q.reads[0], q.reads = nil, q.reads[1:]
 		q.stepAgain()
 	}
-	if len(q.meters) > 0 {
+	if len(q.meters) > 0 || q.roll != nil {
 		return waiting
 	}
 	return finished
@@ -269,6 +281,9 @@ func (q *Query) Close(cause error) {
 	q.done, q.err, q.columns = true, cause, Columns{}
 	if q.leave(); q.census != nil {
 		q.census.scan.close()
+	}
+	if q.roll != nil {
+		q.roll.close()
 	}
 	if q.all != nil {
 		q.all.close()

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"sort"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
@@ -22,11 +23,15 @@ type totals struct {
 	total              digest.Total
 	group, summedGroup keys.Series
 	summed             []digest.ChannelLoads
+	// stays has each channel's feeders, for a meter that was asked for and is on several.
+	stays, summedStays map[string][]digest.Stay
 	ended              bool
 }
 
 func newTotals(q *Query) *totals {
-	return &totals{query: q, integrator: digest.NewIntegrator(q.digest), lanes: digest.NewLanes(q.digest, q.reduction.byMeter)}
+	t := &totals{query: q, integrator: digest.NewIntegrator(q.digest)}
+	t.lanes = digest.NewLanes(q.digest, &t.total, q.reduction.byMeter)
+	return t
 }
 
 func (t *totals) next(out *Digested) progress {
@@ -48,12 +53,29 @@ func (t *totals) next(out *Digested) progress {
 	if len(t.summed) == 0 {
 		return finished
 	}
-	*out = Digested{Series: t.summedGroup, Loads: t.summed[0].Loads}
-	out.Channel, t.summed = t.summed[0].Channel, t.summed[1:]
+	t.giveOut(out)
 	return ready
 }
 
-// enter ends the group if the next part is of another. A meter that was asked for is one group, under the feeder that came last.
+// giveOut takes the next channel's loads, as far as they are under one feeder.
+func (t *totals) giveOut(out *Digested) {
+	next := &t.summed[0]
+	*out = Digested{Series: t.summedGroup, Loads: next.Loads}
+	out.Channel = next.Channel
+	if stays := t.summedStays[next.Channel]; len(stays) > 0 {
+		for len(stays) > 1 && stays[1].Start <= next.Loads[0].Start {
+			stays = stays[1:]
+		}
+		if out.Feeder, t.summedStays[next.Channel] = stays[0].Feeder, stays; len(stays) > 1 {
+			out.Loads = next.Loads[:sort.Search(len(next.Loads), func(i int) bool { return next.Loads[i].Start >= stays[1].Start })]
+		}
+	}
+	if next.Loads = next.Loads[len(out.Loads):]; len(next.Loads) == 0 {
+		t.summed = t.summed[1:]
+	}
+}
+
+// enter ends the group if the next part is of another. A meter that was asked for is one group on all its feeders.
 func (t *totals) enter(group keys.Series) {
 	if group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter {
 		t.endGroup()
@@ -63,7 +85,7 @@ func (t *totals) enter(group keys.Series) {
 
 func (t *totals) endGroup() {
 	t.endSeries()
-	t.summed, t.summedGroup = t.total.Take(), t.group
+	t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
 }
 
 func (t *totals) add(p *part) {
@@ -83,19 +105,23 @@ func (t *totals) add(p *part) {
 	if p.form == keptForm {
 		t.integrator.AddPart(&p.stretch)
 	} else {
-		t.lanes.Add(p.Feeder, p.points.Times, p.points.Values)
+		t.lanes.Add(p.Feeder, p.Channel, p.points.Times, p.points.Values)
 	}
 	t.checkSize()
 }
 
 func (t *totals) endSeries() {
-	for _, shares := range append(t.lanes.Finish(), t.integrator.Finish()) {
-		if t.query.err != nil {
-			break
+	if stays := t.lanes.Finish(); len(stays) > 0 && t.query.digest.Group == digest.EachMeter {
+		if t.stays == nil {
+			t.stays = map[string][]digest.Stay{}
 		}
-		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
-		t.checkSize()
+		t.stays[t.series.Channel] = stays
 	}
+	t.total.AddShares(t.query.digest, []byte(t.series.Channel), t.integrator.Finish())
+	if err := t.integrator.Err(); err != nil {
+		t.query.fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
+	}
+	t.checkSize()
 	t.integrator.Reset()
 }
 

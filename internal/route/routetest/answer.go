@@ -27,6 +27,7 @@ func Answer(rows []Row, request route.Request) []Row {
 	if len(request.Meters) == 0 {
 		return answer
 	}
+	answer = withoutCorrected(answer)
 	slices.SortStableFunc(answer, func(a, b Row) int {
 		return cmp.Or(keys.CompareIDs(a.Meter, b.Meter), strings.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
 	})
@@ -42,6 +43,21 @@ func Answer(rows []Row, request route.Request) []Row {
 		seen[r] = true
 		return repeat
 	})
+}
+
+// withoutCorrected drops each reading with no feeder that a feeder has too.
+func withoutCorrected(rows []Row) []Row {
+	type reading struct {
+		meter, channel string
+		time           int64
+	}
+	named := map[reading]bool{}
+	for _, row := range rows {
+		if row.Feeder != "" {
+			named[reading{row.Meter, row.Channel, row.Time}] = true
+		}
+	}
+	return slices.DeleteFunc(rows, func(row Row) bool { return row.Feeder == "" && named[reading{row.Meter, row.Channel, row.Time}] })
 }
 
 func listed(list []string, name string) bool { return len(list) == 0 || slices.Contains(list, name) }

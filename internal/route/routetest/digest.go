@@ -74,14 +74,11 @@ func Summarize(answer []Row, byMeter bool, bucket Bucket) (all []Summary) {
 	return all
 }
 
-// oneValueEach keeps, of a meter's readings at one time, the first that has a feeder.
+// oneValueEach keeps, of a meter's readings at one time, the first.
 func oneValueEach(answer []Row) (kept []Row) {
 	for _, row := range answer {
-		switch n := len(kept) - 1; {
-		case n < 0 || kept[n].Time != row.Time || kept[n].Channel != row.Channel || kept[n].Meter != row.Meter:
+		if n := len(kept) - 1; n < 0 || kept[n].Time != row.Time || kept[n].Channel != row.Channel || kept[n].Meter != row.Meter {
 			kept = append(kept, row)
-		case kept[n].Feeder == "":
-			kept[n] = row
 		}
 	}
 	return kept

@@ -28,13 +28,13 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 	}
 	totals := map[place]*Summary{}
 	for _, readings := range readingsByID(rows, request) {
-		lanes := map[string]map[int64]*share{}
+		meters := map[int]map[int64]*share{}
 		for _, h := range holds(readings, len(request.Meters) > 0) {
 			if h.Time < window.Now {
 				h.end = min(h.end, window.Now)
 			}
-			if lanes[h.Feeder] == nil {
-				lanes[h.Feeder] = map[int64]*share{}
+			if meters[h.meter] == nil {
+				meters[h.meter] = map[int64]*share{}
 			}
 			for start, end := bucket(max(h.Time, window.From)); start < min(h.end, window.To); start, end = bucket(end) {
 				from, to := max(start, window.From), min(end, window.To)
@@ -42,27 +42,23 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 					to = min(to, window.Now)
 				}
 				if held := float64(min(to, h.end) - max(from, h.Time)); held > 0 {
-					s := cmp.Or(lanes[h.Feeder][start], &share{length: float64(to - from)})
+					s := cmp.Or(meters[h.meter][start], &share{length: float64(to - from)})
 					s.area, s.size, s.covered = s.area+h.Value*held, max(s.size, math.Abs(h.Value)), s.covered+held
 					s.reported = s.reported || h.Time >= from || h.end >= to
-					lanes[h.Feeder][start] = s
+					meters[h.meter][start] = s
 				}
 			}
 		}
-		reported, held := map[int64]int64{}, map[int64]float64{}
-		for _, lane := range lanes {
-			for start, s := range lane {
+		for _, meter := range meters {
+			for start, s := range meter {
 				at := place{readings[0].Channel, start}
 				total := cmp.Or(totals[at], &Summary{Series: keys.Series{Channel: at.channel}, Time: start, Min: math.Inf(1), Max: math.Inf(-1)})
 				total.Sum, total.Size, total.Held = total.Sum+s.area/s.length, total.Size+s.size, total.Held+s.covered/s.length
 				total.Min, total.Max = min(total.Min, s.area/s.covered), max(total.Max, s.area/s.covered)
-				if totals[at], held[start] = total, held[start]+s.covered/s.length; s.reported {
-					reported[start]++
+				if totals[at] = total; s.reported {
+					total.Count++
 				}
 			}
-		}
-		for start, n := range reported {
-			totals[place{readings[0].Channel, start}].Count += min(n, max(1, int64(math.Ceil(held[start]-1e-9))))
 		}
 	}
 	var all []Summary
@@ -79,7 +75,7 @@ func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
 	request.From, request.To = request.Digest.Margins()
 	request.Meters = nil
 	ids := map[keys.Series][]Row{}
-	for _, row := range Answer(rows, request) {
+	for _, row := range withoutCorrected(Answer(rows, request)) {
 		if id := (keys.Series{Meter: row.Meter, Channel: row.Channel}); listed(meters, row.Meter) && !math.IsNaN(row.Value) && !math.IsInf(row.Value, 0) {
 			ids[id] = append(ids[id], row)
 		}
@@ -93,9 +89,12 @@ func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
 type hold struct {
 	Row
 	end int64
+	// shared says that another feeder has the reading too, and followed that it holds until its own feeder's next.
+	shared, followed bool
+	meter            int
 }
 
-// holds returns those of one id's readings that count, each with the time at which it stops.
+// holds returns those of one id's readings that count, each with the time at which it stops and with its meter.
 func holds(readings []Row, byMeter bool) (all []hold) {
 	times := map[string][]int64{}
 	for _, r := range readings {
@@ -105,37 +104,103 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		i, _ := slices.BinarySearch(times[r.Feeder], r.Time)
 		return i
 	}
-	for len(readings) > 0 {
-		n := 1
-		for n < len(readings) && readings[n].Time == readings[0].Time {
-			n++
+	first := 0
+	for _, r := range readings {
+		if len(all) > 0 && all[first].Time != r.Time {
+			first = len(all)
 		}
-		together := readings[:n]
-		readings = readings[n:]
-		if n > 1 && together[0].Feeder == "" {
-			together = together[1:]
-		}
-		for i := 0; byMeter && i < len(together); i++ {
-			together[i].Value = together[0].Value
-		}
-		for _, r := range together {
-			copies := slices.DeleteFunc(slices.Clone(together), func(other Row) bool { return math.Float64bits(other.Value) != math.Float64bits(r.Value) })
-			if slices.MaxFunc(copies, func(a, b Row) int { return place(a) - place(b) }).Feeder != r.Feeder {
-				continue
-			}
-			own, i := times[r.Feeder], place(r)
-			end := r.Time + longestHold(own, i)
-			followed := i+1 < len(own) && own[i+1] <= end
-			if followed {
-				end = own[i+1]
-			}
-			if (!followed || len(copies) > 1) && len(readings) > 0 {
-				end = min(end, readings[0].Time)
-			}
-			all = append(all, hold{r, end})
+		if i := slices.IndexFunc(all[first:], func(h hold) bool { return byMeter || math.Float64bits(h.Value) == math.Float64bits(r.Value) }); i < 0 {
+			all = append(all, hold{Row: r})
+		} else if all[first+i].shared = true; place(r) > place(all[first+i].Row) {
+			all[first+i].Feeder = r.Feeder
 		}
 	}
+	for i := range all {
+		h := &all[i]
+		own, at, near := times[h.Feeder], place(h.Row), around(all, i, 1, 1)
+		h.end = h.Time + longestHold(own, at)
+		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
+			h.end = own[at+1]
+		}
+		if h.Feeder == "" || len(own) == 1 && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i)) {
+			var merged []int64
+			for _, other := range around(all, i, 4, 5) {
+				merged = append(merged, other.Time)
+			}
+			merged = slices.Compact(merged)
+			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
+		}
+		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
+			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i)) {
+				h.end, h.followed = next.Time, false
+			}
+		}
+	}
+	giveToMeters(all)
 	return all
+}
+
+func around(all []hold, i, before, after int) []hold {
+	return all[max(i-before, 0):min(i+after+1, len(all))]
+}
+
+// oneRhythm reports whether the readings around one look like those of one meter.
+func oneRhythm(all []hold, i int) bool {
+	near := around(all, i, 4, 5)
+	gap := func(k int) int64 { return near[k+1].Time - near[k].Time }
+	least := int64(math.MaxInt64)
+	for k := range near[1:] {
+		least = min(least, gap(k))
+	}
+	even, stays := 0, false
+	for k := range near[1:] {
+		if 2*gap(k) <= 3*least {
+			even, stays = even+1, stays || near[k].Feeder == near[k+1].Feeder
+		}
+	}
+	if gaps := len(near) - 1; least == 0 || even < min(gaps/2+2, gaps) {
+		return false
+	}
+	var across, along float64
+	wide := around(all, i, 32, 32)
+	for k, h := range wide {
+		if own := slices.IndexFunc(wide[k+1:], func(later hold) bool { return later.Feeder == h.Feeder }); own > 0 {
+			across, along = across+math.Abs(wide[k+1].Value-h.Value), along+math.Abs(wide[k+1+own].Value-h.Value)
+		}
+	}
+	return stays || across <= 1.5*along
+}
+
+// giveToMeters numbers the meters, so that no two readings of one hold at once.
+func giveToMeters(all []hold) {
+	var latest []hold
+	onFeeder := map[string]int{}
+	for i := range all {
+		h := &all[i]
+		last, seen := onFeeder[h.Feeder]
+		best, bestRank := len(latest), int64(math.MinInt64)
+		for meter, before := range latest {
+			rank, own := before.end, seen && meter == last
+			switch ends := before.end == h.Time; {
+			case ends && own:
+				rank = math.MaxInt64
+			case ends && (!before.followed || h.shared):
+				rank = math.MaxInt64 - 1
+			case before.end >= h.Time:
+				continue
+			case own:
+				rank = math.MaxInt64 - 2
+			}
+			if rank > bestRank {
+				best, bestRank = meter, rank
+			}
+		}
+		if best == len(latest) {
+			latest = append(latest, hold{})
+		}
+		h.meter, onFeeder[h.Feeder] = best, best
+		latest[best] = *h
+	}
 }
 
 func longestHold(times []int64, i int) int64 {

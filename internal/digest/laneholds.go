@@ -1,0 +1,123 @@
+package digest
+
+import (
+	"math"
+	"slices"
+)
+
+// A load's values say little about whose they are, so its lanes are told apart by their timing.
+// A meter has one reading at a time: readings that hold at once are of different meters.
+
+// rhythmReach is how many readings on each side show whether lanes that take turns are one meter.
+const rhythmReach = 32
+
+// hold is how far a meter's latest reading holds.
+type hold struct {
+	end int64
+	// followed says that the next reading of its own lane comes then.
+	followed bool
+}
+
+func (l *Lanes) giveHold(i int) {
+	r := &l.readings[i]
+	m := l.freeMeter(r)
+	r.lane.meter, m.hold = m, l.holdOf(i)
+	l.lend(m, func(s *shares) { s.add(r.time, m.end, r.value) })
+}
+
+// holdOf ends a reading's hold at the id's next reading, if that is of the same meter.
+func (l *Lanes) holdOf(i int) hold {
+	r := &l.readings[i]
+	end, followed := holdEnd(r.lane.times, r.place-r.lane.spent)
+	later := l.readings[i+1:]
+	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
+	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
+	if r.lane.feeder == "" || r.lane.count() == 1 && l.fillsGap(i) {
+		end, followed = l.sharedHoldEnd(i), false
+	}
+	if n == len(later) || later[n].time >= end {
+		return hold{end, followed}
+	}
+	if next := &later[n]; !followed || r.shared || next.lane.feeder == "" || l.inRhythm(i) {
+		return hold{end: next.time}
+	}
+	return hold{end, followed}
+}
+
+func (l *Lanes) fillsGap(i int) bool {
+	near := l.around(i, 1, 1)
+	return slices.ContainsFunc(near, func(r laneReading) bool { return r.lane.feeder == "" }) || len(near) == 3 && l.inRhythm(i)
+}
+
+func compareTime(r laneReading, time int64) int {
+	if r.time < time {
+		return -1
+	}
+	return 1
+}
+
+func (l *Lanes) around(i, before, after int) []laneReading {
+	return l.readings[max(i-before, 0):min(i+after+1, len(l.readings))]
+}
+
+// sharedHoldEnd takes the usual interval from the id's readings on all feeders.
+func (l *Lanes) sharedHoldEnd(i int) int64 {
+	times := make([]int64, 0, context+1)
+	for _, r := range l.around(i, reach, lead) {
+		times = append(times, r.time)
+	}
+	times = slices.Compact(times)
+	end, _ := holdEnd(times, slices.Index(times, l.readings[i].time))
+	return end
+}
+
+// inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.
+// Two meters that take turns exactly are so too, but each keeps nearer to its own values than to the other's.
+func (l *Lanes) inRhythm(i int) bool {
+	near := l.around(i, reach, lead)
+	gaps, stay := make([]float64, 0, context), math.Inf(1)
+	for k := 1; k < len(near); k++ {
+		gap := between(near[k-1].time, near[k].time)
+		if gaps = append(gaps, gap); near[k-1].lane == near[k].lane {
+			stay = min(stay, gap)
+		}
+	}
+	slices.Sort(gaps)
+	even := 1.5 * gaps[0]
+	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
+		return false
+	}
+	if stay <= even {
+		return true
+	}
+	var across, along float64
+	wide := l.around(i, rhythmReach, rhythmReach)
+	for k := range wide {
+		if own := slices.IndexFunc(wide[k+1:], func(r laneReading) bool { return r.lane == wide[k].lane }); own > 0 {
+			across += math.Abs(wide[k+1].value - wide[k].value)
+			along += math.Abs(wide[k+1+own].value - wide[k].value)
+		}
+	}
+	return across <= 1.5*along
+}
+
+// freeMeter returns the meter whose hold ends at the reading, or else one that has none then.
+func (l *Lanes) freeMeter(r *laneReading) *meter {
+	own := r.lane.meter
+	if own != nil && own.end == r.time {
+		return own
+	}
+	var latest *meter
+	for _, m := range l.meters {
+		if m.end == r.time && (!m.followed || r.shared) {
+			return m
+		}
+		if m.end < r.time && (latest == nil || m == own || latest != own && m.end > latest.end) {
+			latest = m
+		}
+	}
+	if latest == nil {
+		return l.newMeter()
+	}
+	return latest
+}

@@ -1,0 +1,157 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meterline/internal/run"
+)
+
+// A register's lanes are told apart by their values. Those of one meter make one rising series
+// together. Those of two meters that report side by side keep stepping from one register to the other.
+
+const (
+	// Lanes are two meters if more than a clashShare-th of the steps between them clash. One clash is a replaced meter.
+	clashShare = 3
+	// enoughClashes spares comparing the rest of two lanes.
+	enoughClashes = 32
+)
+
+// identify finds the meter of each feeder whose first reading comes before limit. Zeros show nothing.
+func (l *Lanes) identify(limit int) {
+	var fresh []*lane
+	lanes, meters := map[*lane][]reading{}, map[*meter][]reading{}
+	for i := l.done; i < len(l.readings); i++ {
+		r := &l.readings[i]
+		_, seen := lanes[r.lane]
+		switch {
+		case r.lane.feeder == "":
+		case r.lane.meter != nil:
+			meters[r.lane.meter] = append(meters[r.lane.meter], r.reading)
+		case !seen && i < limit:
+			fresh = append(fresh, r.lane)
+			fallthrough
+		default:
+			lanes[r.lane] = append(lanes[r.lane], r.reading)
+		}
+	}
+	known := map[*meter]run.Points{}
+	for _, m := range l.meters {
+		known[m] = together(cut(m.readings, max(len(m.readings.Times)-context, 0), len(m.readings.Times)), meters[m])
+	}
+	for _, own := range fresh {
+		points, best := together(run.Points{}, lanes[own]), meeting{}
+		for _, m := range l.meters {
+			fit := meet(points, known[m])
+			if own.partner != nil && own.partner.meter == m {
+				fit.steps += own.copies
+			}
+			if fit.oneMeter() && (own.meter == nil || fit.compare(best) < 0) {
+				own.meter, best = m, fit
+			}
+		}
+		if own.meter == nil {
+			own.meter = l.newMeter()
+		}
+		known[own.meter] = together(known[own.meter], lanes[own])
+	}
+}
+
+// together returns the readings of both that are not zero, in time order and one at a time.
+func together(p run.Points, more []reading) run.Points {
+	var r register
+	for i := 0; i < len(p.Times) || len(more) > 0; {
+		var next reading
+		if len(more) == 0 || i < len(p.Times) && p.Times[i] <= more[0].time {
+			next, i = readingAt(p, i), i+1
+		} else {
+			next, more = more[0], more[1:]
+		}
+		if next.value != 0 {
+			r.add(next.time, next.value)
+		}
+	}
+	return r.readings
+}
+
+// meeting describes the steps from one series to another, when they are put together.
+type meeting struct {
+	steps, clashes int
+	// atOnce says that they have different readings at one time, and nearest is their least difference.
+	atOnce  bool
+	nearest float64
+}
+
+func (m meeting) oneMeter() bool {
+	return m.clashes*clashShare <= m.steps || m.clashes == 1 && !m.atOnce
+}
+
+func (m meeting) compare(other meeting) int {
+	return cmp.Or(cmp.Compare(m.clashes*other.steps, other.clashes*m.steps), cmp.Compare(m.nearest, other.nearest))
+}
+
+func meet(own, other run.Points) meeting {
+	m := meeting{nearest: math.Inf(1)}
+	for i := 0; i < len(own.Times) && len(other.Times) > 0 && (m.clashes < enoughClashes || m.oneMeter()); i++ {
+		r := readingAt(own, i)
+		k, atOnce := slices.BinarySearch(other.Times, r.time)
+		if atOnce {
+			m.steps, m.clashes, m.atOnce = m.steps+1, m.clashes+1, true
+			continue
+		}
+		if k > 0 && (i == 0 || own.Times[i-1] < other.Times[k-1]) {
+			m.add(other, k-1, own, i)
+		}
+		if k < len(other.Times) && (i+1 == len(own.Times) || other.Times[k] < own.Times[i+1]) {
+			m.add(own, i, other, k)
+		}
+	}
+	return m
+}
+
+// add takes the step from reading i of one series to reading k of the other. A clash shows two
+// registers only if each reading fits its own series, as a false one or a replaced meter's does not.
+func (m *meeting) add(from run.Points, i int, to run.Points, k int) {
+	s := step{cut(from, 0, i+1), cut(to, k, len(to.Times))}
+	if !s.goesOn() {
+		if !fitsIn(from, i) || !fitsIn(to, k) {
+			return
+		}
+		m.clashes++
+	}
+	m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(s.to().value-s.from().value))
+}
+
+func (s step) goesOn() bool {
+	v := s.pace().judge(s.from(), s.to())
+	return v.surely(used) || v.kind == rolledOver
+}
+
+func fitsIn(p run.Points, i int) bool {
+	return (i == 0 || stepAfter(p, i-1).goesOn()) && (i+1 == len(p.Times) || stepAfter(p, i).goesOn())
+}
+
+func (l *Lanes) giveStep(r *laneReading) {
+	m := r.lane.meter
+	if r.lane.feeder == "" {
+		m = l.nearestMeter(r.value)
+	}
+	l.noteStay(r)
+	m.add(r.time, r.value)
+	l.lend(m, func(s *shares) { m.bookSome(s, max(registerSight/len(l.meters), 8*context)) })
+}
+
+// nearestMeter takes a reading with no feeder, which is never of a meter of its own.
+func (l *Lanes) nearestMeter(value float64) *meter {
+	if len(l.meters) == 0 {
+		return l.newMeter()
+	}
+	distance := func(m *meter) float64 {
+		if n := len(m.readings.Values); n > 0 {
+			return math.Abs(value - m.readings.Values[n-1])
+		}
+		return math.Inf(1)
+	}
+	return slices.MinFunc(l.meters, func(a, b *meter) int { return cmp.Compare(distance(a), distance(b)) })
+}

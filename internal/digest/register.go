@@ -1,0 +1,171 @@
+package digest
+
+import (
+	"math"
+
+	"meterline/internal/block"
+	"meterline/internal/run"
+)
+
+// registerSight is how many readings on each side of a step are sure to be at hand when it is judged.
+const registerSight = 1 << 15
+
+// register turns one meter's readings into growth.
+type register struct {
+	readings run.Points
+	// booked is the first reading whose step is not yet in any shares.
+	booked int
+}
+
+// add takes the next reading, unless it is not finite or is no later than the last.
+func (r *register) add(time int64, value float64) {
+	p := &r.readings
+	if n := len(p.Times); finite(value) && (n == 0 || p.Times[n-1] < time) {
+		p.Times, p.Values = append(p.Times, time), append(p.Values, value)
+	}
+}
+
+// bookSome bounds the register's memory, by booking the steps that have sight readings after them.
+func (r *register) bookSome(s *shares, sight int) {
+	if len(r.readings.Times) > 4*sight {
+		r.book(s, sight)
+		spent := max(r.booked-sight, 0)
+		r.readings.Discard(spent)
+		r.booked -= spent
+	}
+}
+
+// book adds all but the last few steps to s.
+func (r *register) book(s *shares, but int) {
+	dropFalse(&r.readings, r.booked)
+	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
+	for limit := len(times) - 1 - but; r.booked < limit; {
+		i, end := r.booked, r.booked
+		if w.From <= times[i] && times[i] < w.To {
+			// Plain steps within a bucket add up to one subtraction.
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1); {
+				end++
+			}
+		}
+		switch r.booked = max(end, i+1); {
+		case end > i:
+			s.spread(times[i], times[end], verdict{growth: values[end] - values[i]})
+		case times[i+1] <= w.From || times[i] >= w.To:
+		case plainRise(times, values, i, i+1):
+			s.spread(times[i], times[i+1], verdict{growth: values[i+1] - values[i]})
+		default:
+			step := stepAfter(r.readings, i)
+			v := step.pace().judge(step.from(), step.to())
+			// A fall to zero that nothing has followed yet may still turn out to be false.
+			v.doubtful = v.doubtful || v.kind == newMeter && values[i+1] == 0 && values[len(values)-1] == 0
+			s.spread(times[i], times[i+1], v)
+		}
+	}
+}
+
+// maxStoredBytes bounds the blocks of a series that wait to be decoded.
+const maxStoredBytes = 1 << 20
+
+// clippedBlock is the points of a block with from <= time < to.
+type clippedBlock struct {
+	block.Block
+	from, to int64
+}
+
+// storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
+type storedRegister struct {
+	register
+	blocks  []clippedBlock
+	bytes   int
+	decoded run.Points
+}
+
+func (r *storedRegister) reset() {
+	r.dropBlocks()
+	r.readings.Reset()
+	r.booked = 0
+}
+
+func (r *storedRegister) dropBlocks() {
+	clear(r.blocks)
+	r.blocks, r.bytes = r.blocks[:0], 0
+}
+
+func (r *storedRegister) addBlock(b clippedBlock) {
+	r.blocks, r.bytes = append(r.blocks, b), r.bytes+len(b.Block)+8*clipWords
+}
+
+// decode gives the blocks' readings to the register.
+func (r *storedRegister) decode(s *shares, blocks []clippedBlock) error {
+	defer r.dropBlocks()
+	for _, b := range blocks {
+		p, err := r.points(b)
+		if err != nil || len(s.list) > MaxRows {
+			return err
+		}
+		for i, t := range p.Times {
+			r.add(t, p.Values[i])
+		}
+		r.bookSome(s, registerSight)
+	}
+	return nil
+}
+
+func (r *storedRegister) points(b clippedBlock) (run.Points, error) {
+	r.decoded.Reset()
+	err := r.decoded.Append(&run.Run{Block: b.Block})
+	return r.decoded.Between(b.from, b.to), err
+}
+
+func (r *storedRegister) finish(s *shares) error {
+	blocks := r.blocks
+	if len(r.readings.Times) == 0 {
+		blocks = r.needed(&s.spec.Window)
+	}
+	err := r.decode(s, blocks)
+	r.book(s, 0)
+	return err
+}
+
+// needed leaves out the margins' blocks if they cannot change a verdict in the window. That is so if the pace is
+// known without them, and every earlier reading is below all the rest, and every later one above.
+func (r *storedRegister) needed(w *Window) []clippedBlock {
+	first, end := 0, len(r.blocks)
+	for i, b := range r.blocks {
+		if begins, ends := b.Times(); ends < w.From {
+			first = i
+		} else if begins >= w.To {
+			end = i + 1
+			break
+		}
+	}
+	for ; first > 0 && !r.showsPace(r.blocks[first]); first-- {
+	}
+	for ; end < len(r.blocks) && !r.showsPace(r.blocks[end-1]); end++ {
+	}
+	if first == 0 && end == len(r.blocks) {
+		return r.blocks
+	}
+	_, below := extremes(r.blocks[:first])
+	low, high := extremes(r.blocks[first:end])
+	if above, _ := extremes(r.blocks[end:]); below <= low && high <= above {
+		return r.blocks[first:end]
+	}
+	return r.blocks
+}
+
+func (r *storedRegister) showsPace(b clippedBlock) bool {
+	p, err := r.points(b)
+	var room [reach]rise
+	return err == nil && len(appendRises(room[:0], p, 0, 1)) == reach
+}
+
+// extremes are NaN if any value is.
+func extremes(blocks []clippedBlock) (low, high float64) {
+	low, high = math.Inf(1), math.Inf(-1)
+	for _, b := range blocks {
+		summary := b.Summary()
+		low, high = min(low, summary.Min), max(high, summary.Max)
+	}
+	return low, high
+}

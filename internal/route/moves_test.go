@@ -1,0 +1,159 @@
+package route_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+func (w *world) loadHours(feeder, meter string, from, to int64, value func(hour int64) float64) {
+	for h := from; h < to; h++ {
+		w.cluster.Load(keys.Series{Feeder: feeder, Meter: meter, Channel: "kwh"}, []int64{h * hour * second}, []float64{value(h)})
+	}
+}
+
+func steadily(h int64) float64 { return 5000 + float64(h) }
+
+// The readings are an hour apart, and each day uses 24.
+func TestRegisterThatMisreads(t *testing.T) {
+	for name, c := range map[string]struct {
+		start   float64
+		misread []float64
+		want    string
+	}{
+		"a zero near the top":         {91_000, []float64{0}, "[24 by 1 24 by 1]"},
+		"zeros for hours":             {13_000, make([]float64, 9), "[24 by 1 24 by 1]"},
+		"zeros across midnight":       {13_000, make([]float64, 20), "[24 by 1 24 by 1]"},
+		"zeros across a rollover":     {99_980, make([]float64, 20), "[24 by 1 24 by 1]"},
+		"the largest number":          {52_000, []float64{1<<32 - 1}, "[24 by 1 24 by 1]"},
+		"a little too high":           {5000, []float64{5090}, "[24 by 1 24 by 1]"},
+		"steps between false ones":    {5000, []float64{0, 3000}, "[24 by 1 24 by 1]"},
+		"another meter's, for a time": {5000, []float64{12, 13, 14, 15, 16, 17, 18, 19}, "[24 by 1 24 by 1]"},
+		"zeros to the end":            {13_000, make([]float64, 37), "[11 by 0 0 by 1]"},
+	} {
+		w := newWorld(t, 1, 5)
+		w.loadHours("1", "1", 0, 49, func(h int64) float64 {
+			if i := int(h - 12); 0 <= i && i < len(c.misread) {
+				return c.misread[i]
+			}
+			return float64((int64(c.start) + h) % 100_000)
+		})
+		var days []string
+		for d := range int64(2) {
+			for _, row := range w.increase(digest.EachMeter, 24*hour, d*24*hour, (d+1)*24*hour) {
+				days = append(days, fmt.Sprintf("%.9g by %d", row.Sum, row.Count))
+			}
+		}
+		if fmt.Sprint(days) != c.want {
+			t.Errorf("%s: got %v, want %s", name, days, c.want)
+		}
+	}
+}
+
+// The series is longer than a register or the lanes keep at hand.
+func TestLongRegisterIsJudgedAsAShortOne(t *testing.T) {
+	const readings, day = 300_000, 24 * hour
+	for _, lanes := range []int64{1, 2} {
+		w := newWorld(t, 1, 5)
+		w.cluster.BlockPoints, w.cluster.FrameBytes = 1000, 1<<16
+		for k := int64(0); k < readings; k += 1000 {
+			var times []int64
+			var values []float64
+			for i := k; i < k+1000; i++ {
+				times, values = append(times, 10*i*second), append(values, 5000+float64(i)/8)
+				if i%7000 > 4000 && i < readings-7000 {
+					values[i-k] = 0
+				}
+			}
+			w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k / 1000 % lanes), Meter: "1", Channel: "kwh"}, times, values)
+		}
+		rows := w.increase(digest.AllTogether, day, 0, 34*day)
+		if len(rows) != 34 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return fmt.Sprintf("%.6f by %d", r.Sum, r.Count) != "1080.000000 by 1" }) {
+			t.Errorf("on %d feeders: %+v", lanes, rows)
+		}
+	}
+}
+
+func TestIncreaseByMeterNamesEachRowsFeeder(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", 0, 30, steadily)
+	w.loadHours("15", "1", 30, 80, steadily)
+	w.loadHours("9", "1", 80, 200, steadily)
+	var got []string
+	for _, row := range w.increase(digest.EachMeter, 24*hour, 0, 72*hour, "1") {
+		got = append(got, fmt.Sprint(row.Feeder, ": ", row.Min, row.Max, row.Sum))
+	}
+	if want := []string{"14: 24 24 24", "15: 24 24 24", "15: 24 24 24"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// Just before the keepers are asked for the total, one more meter is filed under a second feeder.
+func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
+	const meters = 6
+	for _, moves := range []int{1, meters} {
+		w := newWorld(t, 1, 5)
+		for meter := range meters {
+			w.loadHours("1", fmt.Sprint(meter), 0, 25, steadily)
+		}
+		moved, listed := 0, false
+		w.serve = func(call *route.Call) reply {
+			var scan protocol.ScanRequest
+			if _, err := scan.UnmarshalMsg(call.Request); err == nil && call.Method == protocol.MethodScan && scan.Digest != nil {
+				if scan.Digest.Kind == digest.Totals && listed && moved < moves {
+					w.loadHours("2", fmt.Sprint(moved), 0, 25, steadily)
+					moved++
+				}
+				listed = scan.Digest.Kind == digest.Meters
+			}
+			return w.honest(call)
+		}
+		if rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour); moved == 0 || len(rows) != 1 || rows[0].Sum != 24*meters || rows[0].Count != meters {
+			t.Errorf("after %d moves: %+v", moved, rows)
+		}
+	}
+}
+
+func TestTotalOfMoreSharedIDsThanACensusKeeps(t *testing.T) {
+	route.SetMaxCut(t, 10)
+	w := newWorld(t, 1, 5)
+	for meter := range 100 {
+		for feeder := range 1 + meter%3 {
+			w.loadHours(fmt.Sprint(feeder), fmt.Sprint(meter), 0, 3, func(int64) float64 { return float64(1 + feeder) })
+		}
+	}
+	request := totalOfAll(hour, 0, 2*hour)
+	request.Spans = []keys.Span{keys.Feeders("1", "2")}
+	var rows []routetest.Summary
+	k := w.startDigest(request, &rows)
+	w.run()
+	if err := routetest.Differ(rows, modelDigest(w.cluster.Rows(), request), true); err != nil || k.op.Err() != nil {
+		t.Fatal(err, k.op.Err())
+	}
+	// Only a total that has given up remembering meters lists the whole directory.
+	if !slices.ContainsFunc(w.calls, func(call *route.Call) bool {
+		var scan protocol.ScanRequest
+		_, err := scan.UnmarshalMsg(call.Request)
+		return err == nil && scan.Digest != nil && scan.Digest.Kind == digest.Meters && keys.Space(keys.SpaceDirectory).Contains(scan.Selection.Span.Start)
+	}) {
+		t.Error("the census kept every shared id")
+	}
+}
+
+func TestTotalOfOneIDOnManyFeedersIsBounded(t *testing.T) {
+	const feeders = 100
+	w := newWorld(t, 1, 5)
+	for feeder := range feeders {
+		w.loadHours(fmt.Sprint(feeder), "main", 0, 25, func(int64) float64 { return float64(feeder) })
+	}
+	mib, rows, err := w.allocated(totalOfAll(1, 0, 24*hour))
+	if err != nil || len(rows) != 24*hour || rows[0].Sum != feeders*(feeders-1)/2 || rows[0].Count != feeders || mib > 500 {
+		t.Fatalf("%d rows and %v, after %d MiB", len(rows), err, mib)
+	}
+}
