@@ -14,7 +14,12 @@ import (
 
 // Count returns how many points a query would give. The keepers do the counting.
 func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
-	years := c.Summarize(ctx, SummaryQuery{Query: q, Months: 12})
+	request, err := (&SummaryQuery{Query: q, Months: 12}).digestRequest()
+	if err != nil {
+		return 0, invalid(err)
+	}
+	request.EveryValue = true
+	years := &Summaries{rows: c.read(ctx, request)}
 	defer years.Close()
 	for years.Next() {
 		for _, year := range years.Run().Summaries {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,9 +27,7 @@ type AmbiguousError struct {
 }
 
 func (e *AmbiguousError) Error() string {
-	r := slices.MinFunc(slices.Collect(maps.Keys(e.Feeders)), func(a, b Reading) int {
-		return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time))
-	})
+	r := slices.MinFunc(slices.Collect(maps.Keys(e.Feeders)), compareReadings)
 	return fmt.Sprintf("meter %q has no feeder, and the feeders %q each hold its reading of %q at %s; name the feeder to correct",
 		r.Meter, e.Feeders[r], r.Channel, keys.TimeText(r.Time))
 }
@@ -47,18 +44,15 @@ func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
 			readings = append(readings, r)
 		}
 	}
-	holders, err := c.FeedersOf(ctx, readings)
+	holders, err := c.holdersIn(ctx, b, readings)
 	for errors.Is(err, ErrUnavailable) && pause(ctx, err) == nil {
-		holders, err = c.FeedersOf(ctx, readings)
+		holders, err = c.holdersIn(ctx, b, readings)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = route.ErrTimeout
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
-	}
-	if len(readings) < b.Len() {
-		b.addOwnFeeders(holders, readings)
 	}
 	if len(holders) == 0 {
 		return &b.points, nil
@@ -105,14 +99,32 @@ func (b *Batch) readings(yield func(string, Reading) bool) {
 	}
 }
 
-// addOwnFeeders adds the feeders that the batch itself gives for the readings.
-func (b *Batch) addOwnFeeders(holders map[Reading][]string, readings []Reading) {
-	wanted := setOf(readings)
+// holdersIn returns the feeders that hold the readings, in the cluster or in the batch.
+func (c *Client) holdersIn(ctx context.Context, b *Batch, readings []Reading) (map[Reading][]string, error) {
+	holders, err := c.FeedersOf(ctx, readings)
+	if err != nil || len(readings) == b.Len() {
+		return holders, err
+	}
+	own := b.ownFeeders(readings)
+	// Where the batch gives a reading its first feeder, a copy that is stored without one is corrected too.
+	first := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(r Reading) bool { return holders[r] != nil })
+	unnamed, err := c.EveryFeederOf(ctx, first)
+	maps.Copy(holders, unnamed)
+	for r, feeders := range own {
+		holders[r] = append(holders[r], slices.DeleteFunc(feeders, func(f string) bool { return slices.Contains(holders[r], f) })...)
+	}
+	return holders, err
+}
+
+// ownFeeders returns the feeders that the batch itself gives for the readings.
+func (b *Batch) ownFeeders(readings []Reading) map[Reading][]string {
+	wanted, own := setOf(readings), map[Reading][]string{}
 	for feeder, r := range b.readings {
-		if feeder != "" && wanted[r] && !slices.Contains(holders[r], feeder) {
-			holders[r] = append(holders[r], feeder)
+		if feeder != "" && wanted[r] && !slices.Contains(own[r], feeder) {
+			own[r] = append(own[r], feeder)
 		}
 	}
+	return own
 }
 
 func setOf(readings []Reading) map[Reading]bool {

@@ -17,6 +17,8 @@ type Reading struct {
 // may not read can send a correction to the right one.
 type HoldersRequest struct {
 	Readings []Reading
+	// EveryCopy asks also for the readings that only the empty feeder holds.
+	EveryCopy bool
 }
 
 // HoldersReply lists the readings that were found.

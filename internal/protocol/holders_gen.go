@@ -195,9 +195,9 @@ func (z *HoldersReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldersRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Readings"
-	o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
 	for za0001 := range z.Readings {
 		// array header, size 3
@@ -206,6 +206,9 @@ func (z *HoldersRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Readings[za0001].Channel)
 		o = msgp.AppendInt64(o, z.Readings[za0001].Time)
 	}
+	// string "EveryCopy"
+	o = append(o, 0xa9, 0x45, 0x76, 0x65, 0x72, 0x79, 0x43, 0x6f, 0x70, 0x79)
+	o = msgp.AppendBool(o, z.EveryCopy)
 	return
 }
 
@@ -270,6 +273,12 @@ func (z *HoldersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "EveryCopy":
+			z.EveryCopy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EveryCopy")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -288,6 +297,7 @@ func (z *HoldersRequest) Msgsize() (s int) {
 	for za0001 := range z.Readings {
 		s += 1 + msgp.StringPrefixSize + len(z.Readings[za0001].Meter) + msgp.StringPrefixSize + len(z.Readings[za0001].Channel) + msgp.Int64Size
 	}
+	s += 10 + msgp.BoolSize
 	return
 }
 

@@ -20,7 +20,11 @@ func (s *server) holders(ctx context.Context, data []byte, reply *transport.Repl
 		readings[i] = client.Reading(r)
 	}
 	var answer protocol.HoldersReply
-	found, err := s.gateway.FeedersOf(ctx, readings)
+	lookUp := s.gateway.FeedersOf
+	if request.EveryCopy {
+		lookUp = s.gateway.EveryFeederOf
+	}
+	found, err := lookUp(ctx, readings)
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		answer.Fault = protocol.Fault{Code: protocol.Invalid, Message: err.Error()}
