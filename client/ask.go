@@ -72,13 +72,17 @@ func faultError(addr string, fault protocol.Fault) error {
 // A question that is overtaken runs to its end, so that a silent node is found
 // out and is asked last from then on.
 func askAny[T any](ctx context.Context, c *Client, question func(ctx context.Context, addr string) (T, error)) (answer T, from string, err error) {
+	return askInTurns(ctx, c, nextContactAfter, question)
+}
+
+// askInTurns is askAny, with the longest that one node is waited for alone.
+func askInTurns[T any](ctx context.Context, c *Client, turn time.Duration, question func(ctx context.Context, addr string) (T, error)) (answer T, from string, err error) {
 	type outcome struct {
 		answer T
 		addr   string
 		err    error
 	}
 	contacts := c.router.Contacts(maxContacts)
-	turn := nextContactAfter
 	if deadline, ok := ctx.Deadline(); ok {
 		turn = min(turn, time.Until(deadline)/time.Duration(len(contacts)+1))
 	}

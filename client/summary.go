@@ -37,7 +37,7 @@ type SummaryQuery struct {
 	ByFeeder bool
 	// Increase treats each series as a register, and gives its growth in each bucket as Sum.
 	// A total adds up the meters' growth. Count is as in a total, but a bucket that lies
-	// wholly between two readings has its share of the step, and does not count the meter.
+	// wholly between two readings, or has a step that is in doubt, does not count the meter.
 	Increase bool
 }
 

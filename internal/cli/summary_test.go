@@ -75,7 +75,7 @@ func TestSummaries(t *testing.T) {
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2\n")
 	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s. A lone reading holds for a minute.
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), summaryHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,\n,,p.w,1970-01-01T00:00:00Z,2,0.5,5.5,3.35,2.576923076923077,,\n")
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
 {"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null}
 ],"partial":false}

@@ -141,7 +141,8 @@ func (l *leg) step() (rest keys.Span, err error) {
 	} else {
 		l.call(at)
 	}
-	if l.retryAt > 0 && len(l.calls) == 0 {
+	// A silent keeper never ends its round, and must not hide that the others turn the credentials down.
+	if l.gap != nil || l.retryAt > 0 && len(l.calls) == 0 {
 		err = l.complaints.denial()
 	}
 	return rest, err

@@ -1,0 +1,11 @@
+# A total over feeders that reuse meter numbers exhausted memory
+
+**Found by** a model testing limits.
+
+**How it showed.** 1,000 feeders that each number 2,000 meters from 0 took a node past 1 GiB.
+
+**Cause.** Every pair of a feeder and a shared id was remembered, and given a scan.
+
+**Fix.** Past 25,000 such pairs the total reads each meter by itself as the directory names it. That is bounded and slow: on a busy machine the case above took over a minute.
+
+**Test.** `TestTotalOfMoreSharedIDsThanACensusKeeps`.
