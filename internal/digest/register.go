@@ -139,9 +139,11 @@ func (r *storedRegister) needed(w *Window) []clippedBlock {
 			break
 		}
 	}
-	for ; first > 0 && !r.showsPace(r.blocks[first]); first-- {
+	for first > 0 && !r.showsPace(r.blocks[first]) {
+		first--
 	}
-	for ; end < len(r.blocks) && !r.showsPace(r.blocks[end-1]); end++ {
+	for end < len(r.blocks) && !r.showsPace(r.blocks[end-1]) {
+		end++
 	}
 	if first == 0 && end == len(r.blocks) {
 		return r.blocks
