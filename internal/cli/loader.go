@@ -55,7 +55,7 @@ func (l *loader) wait() (err error) {
 			expired.Points = expired.Points[:1]
 		}
 		if err == nil {
-			l.saved += l.inFlight
+			l.saved += l.other.Len() // without the points that later ones replaced
 		}
 		l.inFlight = 0
 	}

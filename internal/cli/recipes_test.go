@@ -25,7 +25,7 @@ func TestRecipesRunAsWritten(t *testing.T) {
 	c, err := client.New(client.Config{Addrs: []string{u.addr}})
 	if err == nil {
 		defer c.Close()
-		_, err = demo.Load(t.Context(), c)
+		_, err = demo.Load(t.Context(), c, t.TempDir())
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -23,7 +23,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	c, err := client.New(client.Config{Addrs: []string{u.addr}})
 	if err == nil {
 		defer c.Close()
-		_, err = demo.Load(b.Context(), c)
+		_, err = demo.Load(b.Context(), c, b.TempDir())
 	}
 	if err != nil {
 		b.Fatal(err)

@@ -86,7 +86,7 @@ func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Confi
 		}
 		context.AfterFunc(ctx, c.Close)
 		sayf(stdout, "loading sample meters")
-		district, err := demo.Load(ctx, c)
+		district, err := demo.Load(ctx, c, config.Dir)
 		if err != nil {
 			return err
 		}

@@ -22,10 +22,12 @@ const (
 	pieceBytes, readAhead = 64 << 10, 256
 	// maxUnparsed bounds the wait for a line to end.
 	maxUnparsed = 4 << 20
+	// quotePatience bounds the wait for a string to close, while whole lines stand behind it.
+	quotePatience = time.Second
 )
 
 func writeCommand() *cobra.Command {
-	var parser lineproto.Parser
+	parser := lineproto.Parser{Stream: new(lineproto.Stream)}
 	cmd := &cobra.Command{
 		Use:     "write [FILE]",
 		Short:   "Save InfluxDB line protocol from a file or standard input",
@@ -75,19 +77,29 @@ func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 	pieces := make(chan piece, readAhead)
 	go readPieces(ctx, in, pieces)
 	var unparsed []byte
+	// heldSince is when unparsed began to hold a line end.
+	var heldSince time.Time
 	for {
-		var next piece
-		select {
-		case next = <-pieces:
-		case <-time.After(20 * time.Millisecond):
-			if err := l.flush(); err != nil {
-				return err
-			}
-			next = <-pieces
+		next, err := nextPiece(l, pieces, heldSince)
+		if err != nil {
+			return err
+		}
+		// A clock that is set back must not date a line before, or on, an earlier one unnoticed.
+		if next.at.UnixNano() > parser.Now.UnixNano() || parser.Now.IsZero() {
+			parser.Now = next.at
 		}
 		final := errors.Is(next.err, io.EOF)
-		parser.Now = time.Now()
+		linesRead := parser.LinesRead()
 		unparsed = parser.Parse(append(unparsed, next.text...), final, l.batch, math.MaxInt)
+		switch lines := bytes.LastIndexByte(unparsed, '\n') + 1; {
+		case lines == 0:
+			heldSince = time.Time{}
+		case heldSince.IsZero() || parser.LinesRead() > linesRead:
+			heldSince = next.at
+		case next.at.Sub(heldSince) >= quotePatience:
+			parser.Parse(unparsed[:lines], true, l.batch, math.MaxInt)
+			unparsed, heldSince = unparsed[lines:], time.Time{}
+		}
 		switch {
 		case final:
 			return l.flush()
@@ -105,9 +117,33 @@ func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 	}
 }
 
+// nextPiece saves what there is if input pauses. It gives an empty piece once lines have been held for too long.
+func nextPiece(l *loader, pieces <-chan piece, heldSince time.Time) (piece, error) {
+	select {
+	case next := <-pieces:
+		return next, nil
+	case <-time.After(20 * time.Millisecond):
+	}
+	if err := l.flush(); err != nil {
+		return piece{}, err
+	}
+	var overdue <-chan time.Time
+	if !heldSince.IsZero() && len(pieces) == 0 {
+		overdue = time.After(time.Until(heldSince.Add(quotePatience)))
+	}
+	select {
+	case next := <-pieces:
+		return next, nil
+	case at := <-overdue:
+		return piece{at: at}, nil
+	}
+}
+
 type piece struct {
 	text []byte
-	err  error
+	// at is when it arrived, which may be long before it is parsed.
+	at  time.Time
+	err error
 }
 
 func readPieces(ctx context.Context, in io.Reader, pieces chan<- piece) {
@@ -115,7 +151,7 @@ func readPieces(ctx context.Context, in io.Reader, pieces chan<- piece) {
 	for {
 		n, err := in.Read(buffer)
 		select {
-		case pieces <- piece{bytes.Clone(buffer[:n]), err}:
+		case pieces <- piece{bytes.Clone(buffer[:n]), time.Now(), err}:
 		case <-ctx.Done():
 			return
 		}

@@ -2,7 +2,11 @@
 package demo
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -20,18 +24,19 @@ const (
 	longHistory  = 90 * meters.SlotsPerDay
 	// step is how much time goes into one write, and longStep that while only two meters report.
 	step, longStep = 3 * meters.SlotsPerHour, 10 * meters.SlotsPerDay
-	// marker shows how far an earlier run got. People try their own writes on its neighbour.
-	marker = 8813
+	// progressFile has the first slot not yet written. The points cannot tell, since people correct and delete them.
+	progressFile = "demo-progress"
 )
 
 // Description says what the demo holds.
 const Description = "meters 8760 to 8859 on feeders 12 to 16 report power.kw, voltage.v and energy.kwh every 10 s;\n" +
 	"all have the last day, and meters 8812 and 8813 have 90 days of power.kw"
 
-// District writes the readings. They are the same on every run, so writing any twice is harmless.
+// District writes the readings, each of them once.
 type District struct {
-	client *client.Client
-	fleet  *meters.Fleet
+	client       *client.Client
+	fleet        *meters.Fleet
+	progressPath string
 	// next is the first slot not yet written.
 	next   meters.Slot
 	batch  client.Batch
@@ -39,30 +44,48 @@ type District struct {
 	values []float64
 }
 
-// Load writes whatever history the cluster lacks.
-func Load(ctx context.Context, c *client.Client) (*District, error) {
+// Load writes the history since the last run, of which it keeps a note in dir.
+func Load(ctx context.Context, c *client.Client, dir string) (*District, error) {
 	fleet, err := meters.New(meters.Config{Seed: 1, Meters: meterCount, Clock: meters.GridClock, HeadEnd: meters.ExactHeadEnd})
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
-	d := &District{client: c, fleet: fleet, next: meters.SlotOf(now.UnixNano()) - longHistory}
-	rows := c.Query(ctx, client.Query{Meters: []string{strconv.Itoa(marker)}, From: time.Unix(0, d.next.Start()), To: now})
-	defer rows.Close()
-	var last meters.Slot
-	for rows.Next() {
-		times := rows.Columns().Times
-		last = max(last, meters.SlotOf(times[len(times)-1]))
+	d := &District{client: c, fleet: fleet, progressPath: filepath.Join(dir, progressFile)}
+	if d.next, err = d.progress(ctx); err != nil {
+		return nil, err
 	}
-	if rows.Err() != nil {
-		return nil, rows.Err()
-	}
-	// The earlier run's last write may have been saved only in part.
-	d.next = max(d.next, last-longStep)
-	if last > meters.SlotOf(now.UnixNano())-shortHistory+step {
-		d.next = last - step
+	d.next = max(d.next, meters.SlotOf(time.Now().UnixNano())-longHistory)
+	if err := d.noteProgress(); err != nil {
+		return nil, err
 	}
 	return d, d.catchUp(ctx)
+}
+
+// progress goes by the newest reading in a folder that has no note.
+func (d *District) progress(ctx context.Context) (next meters.Slot, err error) {
+	text, _ := os.ReadFile(d.progressPath)
+	if _, err := fmt.Sscanln(string(text), &next); err == nil {
+		return next, nil
+	}
+	feeders := client.FeederSpan{First: strconv.Itoa(firstFeeder), Last: strconv.Itoa(firstFeeder + (meterCount-1)/feederMeters)}
+	rows := d.client.Query(ctx, client.Query{Feeders: []client.FeederSpan{feeders}, Latest: true})
+	defer rows.Close()
+	for rows.Next() {
+		next = max(next, meters.SlotOf(rows.Columns().Times[0])+1)
+	}
+	return next, rows.Err()
+}
+
+func (d *District) noteProgress() error {
+	file, err := os.Create(d.progressPath + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%d\n", d.next)
+	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), d.progressPath)
 }
 
 // Report writes new readings until ctx ends. After a failure it catches up later.
@@ -93,7 +116,7 @@ func (d *District) catchUp(ctx context.Context) error {
 		for i := range meterCount {
 			for channel := range meters.Channel(meters.Channels) {
 				from := d.next
-				if number := firstMeter + i; channel != meters.Power || number != 8812 && number != marker {
+				if number := firstMeter + i; channel != meters.Power || number != 8812 && number != 8813 {
 					from = max(from, now-shortHistory)
 				}
 				if err := d.add(i, channel, from, end); err != nil {
@@ -105,6 +128,9 @@ func (d *District) catchUp(ctx context.Context) error {
 			return err
 		}
 		d.next = end
+		if err := d.noteProgress(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"io"
 	"sync"
 )
@@ -36,6 +37,18 @@ func (b *buffer) full() bool { return len(b.data) >= bufferBytes }
 func (b *buffer) flush() error {
 	b.send(b.data)
 	b.data = b.data[:0]
+	return b.err
+}
+
+// flushRows keeps back the end of the last row, so that what a killed process has left does not read as whole.
+func (b *buffer) flushRows() error {
+	rowStart := bytes.LastIndexByte(b.data[:len(b.data)-1], '\n') + 1
+	cut := len(b.data) - 1
+	if comma := bytes.LastIndexByte(b.data[rowStart:], ','); comma > 0 {
+		cut = rowStart + comma
+	}
+	b.send(b.data[:cut])
+	b.data = b.data[:copy(b.data, b.data[cut:])]
 	return b.err
 }
 

@@ -135,7 +135,7 @@ func (s *sheet) endRow(row []byte) error {
 	}
 	s.out.data = row
 	if s.rows++; s.out.full() {
-		return s.out.flush()
+		return s.out.flushRows()
 	}
 	return nil
 }

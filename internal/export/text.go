@@ -62,7 +62,7 @@ func (w *textWriter) Write(series keys.Series, times []int64, values []float64) 
 		}
 		times, values = times[n:], values[n:]
 		if w.out.full() {
-			if err := w.out.flush(); err != nil {
+			if err := w.out.flushRows(); err != nil {
 				return err
 			}
 		}

@@ -97,7 +97,7 @@ func (a *API) readAll(source io.Reader, likely, expected int, lease *lease) ([]b
 		if len(body) == cap(body) {
 			// One byte more than expected leaves room to find the end.
 			size := min(max(4*len(body), likely+1, 4<<10), expected+1)
-			if max(len(body), likely) > maxSpareBody {
+			if size > maxSpareBody+1 {
 				lease.class = flow.Bulk
 			}
 			if size < maxSpareBody {

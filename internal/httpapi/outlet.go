@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -68,7 +69,13 @@ func (o *outlet) send(p []byte, timeout time.Duration) error {
 	}
 }
 
-func (o *outlet) writeAndFlush(p []byte) error {
+func (o *outlet) writeAndFlush(p []byte) (err error) {
+	// net/http would have kept a panic on the handler's goroutine to this connection.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("writing panicked: %v", cause)
+		}
+	}()
 	if _, err := o.w.Write(p); err != nil {
 		return err
 	}

@@ -36,11 +36,11 @@ func TestUsersProgramsReadEveryForm(t *testing.T) {
 		runs, points = append(runs, run), points+len(run.Times)
 	}
 	g := newGateway(t, defaultLimits, func(a *API) {
-		a.query = func(_ context.Context, q client.Query) export.Rows {
+		a.query = func(ctx context.Context, q client.Query) export.Rows {
 			if q.Partial {
-				return &heldRows{runs: runs, err: &client.PartialError{Missing: []client.Gap{{From: "a", To: "b", Reason: "no majority"}}}}
+				return &heldRows{ctx: ctx, runs: runs, err: &client.PartialError{Missing: []client.Gap{{From: "a", To: "b", Reason: "no majority"}}}}
 			}
-			return &heldRows{runs: runs}
+			return &heldRows{ctx: ctx, runs: runs}
 		}
 	})
 	far := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -111,6 +111,8 @@ func TestCorpus(t *testing.T) {
 			outcome = "refused, as expected"
 		case strings.Contains(refused, "falls in 1970"):
 			outcome = "a time in 1970 that looks like another unit"
+		case slices.ContainsFunc(c.Output.Result, func(p corpusPoint) bool { year := time.Unix(0, p.Time).UTC().Year(); return year < 1678 || year > 2261 }):
+			outcome = "a time outside the years that are documented"
 		case strings.Contains(refused, "channel is"):
 			outcome = "a channel over the length limit"
 		case strings.Contains(string(c.Input.Text), "=x\x01y"):

@@ -147,7 +147,7 @@ func (l *line) decode(d *lineprotocol.Decoder) error {
 		}
 	}
 	if l.unstorable != nil && len(l.fields) > 0 {
-		l.unstorable = fmt.Errorf("%w (the line's other fields are saved)", l.unstorable)
+		l.unstorable = fmt.Errorf("%w%s", l.unstorable, othersAreSaved)
 	}
 	stamp, err := d.TimeBytes()
 	if err != nil || stamp == nil {

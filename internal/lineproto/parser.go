@@ -6,6 +6,7 @@ package lineproto
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type Parser struct {
 	Precision           Precision
 	// Now is the time of lines that have none. If it is zero, they are refused.
 	Now time.Time
+	// Stream, if set, refuses what would let a command report points that are not stored as they were meant.
+	Stream *Stream
 	// Yield, if set, is called after every few kilobytes of text.
 	Yield func()
 
@@ -78,7 +81,8 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 			p.Yield()
 			yieldAt = len(text) - yieldBytes
 		}
-		size, lines, added := p.shapes.read(text), 1, 0
+		size, lines := p.shapes.read(text), 1
+		var added int
 		var err error
 		if size > 0 {
 			added, err = p.emitShaped(sink)
@@ -88,13 +92,7 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 			if size = lineSize(text, final); size == 0 {
 				break
 			}
-			lines = max(1, bytes.Count(text[:size], []byte{'\n'}))
-			if err = p.line.readAny(text[:size]); err == nil && len(p.line.fields) > 0 {
-				added, err = p.emit(sink, nil)
-			}
-			if err == nil {
-				err = p.line.unstorable
-			}
+			size, lines, added, err = p.parseAny(text[:size], sink)
 		}
 		maxBytes -= added
 		if err != nil {
@@ -105,6 +103,27 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 		text = text[size:]
 	}
 	return text
+}
+
+// parseAny takes a line of any kind, which spans several if a string in it does.
+func (p *Parser) parseAny(text []byte, sink Sink) (size, lines, addedBytes int, err error) {
+	err = p.line.readAny(text)
+	if first := physicalSize(text, 0, true); err != nil && first < len(text) {
+		// What closed the string was likely the opening quote of a later line.
+		text = text[:first]
+		err = cmp.Or(p.line.readAny(text), err)
+	}
+	lines = 1 + bytes.Count(text[:len(text)-1], []byte{'\n'})
+	if err == nil && len(p.line.fields) > 0 && text[len(text)-1] != '\n' {
+		err = p.Stream.checkLast(&p.line)
+	}
+	if err == nil && len(p.line.fields) > 0 {
+		addedBytes, err = p.emit(sink, nil)
+	}
+	if err = cmp.Or(err, p.line.unstorable); err != nil && lines > 1 {
+		err = fmt.Errorf("a string runs on to line %d; %w", p.linesRead+lines, err)
+	}
+	return len(text), lines, addedBytes, err
 }
 
 // Mark returns a function that puts the counts back as they are now, for text that is to be parsed again.
@@ -125,6 +144,7 @@ func (p *Parser) RetryAdvice() string {
 }
 
 func (p *Parser) timeOf(timestamp int64, given bool) (int64, error) {
+	p.Stream.noteLine(timestamp, given)
 	switch {
 	case given:
 		return p.Precision.nanoseconds(timestamp)
@@ -143,14 +163,35 @@ func (p *Parser) emitShaped(sink Sink) (addedBytes int, err error) {
 		return 0, err
 	}
 	feeder, meter := s.ids[holeFeeder], s.ids[holeMeter]
+	var refused fieldErrors
 	for i, channel := range s.last.channels {
-		if err := sink.AddBytes(feeder, meter, channel, at, s.values[i]); err != nil {
-			return addedBytes, err
-		}
-		addedBytes += len(feeder) + len(meter) + len(channel) + pointOverhead
-		p.Points++
+		addedBytes += p.add(sink, point{feeder, meter, channel, at, s.values[i], !s.hasTime}, &refused)
 	}
-	return addedBytes, nil
+	return addedBytes, refused.err(addedBytes > 0)
+}
+
+type point struct {
+	feeder, meter, channel []byte
+	time                   int64
+	value                  float64
+	stamped                bool
+}
+
+// add notes why a point was refused, so that its line can go on.
+func (p *Parser) add(sink Sink, pt point, refused *fieldErrors) (addedBytes int) {
+	var err error
+	if pt.stamped {
+		err = p.Stream.claim(&pt, p.linesRead+1)
+	}
+	if err == nil {
+		err = sink.AddBytes(pt.feeder, pt.meter, pt.channel, pt.time, pt.value)
+	}
+	if err != nil {
+		refused.add(err)
+		return 0
+	}
+	p.Points++
+	return len(pt.feeder) + len(pt.meter) + len(pt.channel) + pointOverhead
 }
 
 // emit checks the whole line before it adds any of its points. It is given the text of a plain line.
@@ -164,20 +205,19 @@ func (p *Parser) emit(sink Sink, plainText []byte) (addedBytes int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	// The sink checks the first field's names itself, before anything is added.
-	for _, f := range l.fields[1:] {
+	for _, f := range l.fields {
 		p.channel = l.appendChannel(p.channel[:0], f.key)
 		if err := keys.CheckName("channel", p.channel, keys.MaxChannelLength); err != nil {
 			return 0, err
 		}
 	}
+	var refused fieldErrors
 	for _, f := range l.fields {
 		p.channel = l.appendChannel(p.channel[:0], f.key)
-		if err := sink.AddBytes(feeder, meter, p.channel, at, f.value); err != nil {
-			return addedBytes, err
-		}
-		addedBytes += len(feeder) + len(meter) + len(p.channel) + pointOverhead
-		p.Points++
+		addedBytes += p.add(sink, point{feeder, meter, p.channel, at, f.value, !l.hasTime}, &refused)
+	}
+	if err := refused.err(addedBytes > 0); err != nil {
+		return addedBytes, err
 	}
 	if plainText != nil && p.shapes.worthTrying() {
 		p.shapes.learn(plainText, l, feeder, meter)

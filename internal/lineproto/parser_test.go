@@ -72,7 +72,7 @@ func TestLines(t *testing.T) {
 		{"s", "p,meter=1 w=1 1767225600000", "", "set precision=ms"},
 		{"", "p,meter=1 w=1 9223372036854775807", "", "outside the years"},
 		{"s", "p,meter=1 w=1 -9223372036854775808", "", "outside the years"},
-		{"", "p,meter=1 s=\"a\np,meter=2 w=1 1\n\" 1\nbad\np,meter=3 w=1 1", "|3|p.w|1|1", `line 1: field "s": strings cannot be stored; send a number or a boolean; line 4:`},
+		{"", "p,meter=1 s=\"a\np,meter=2 w=1 1\n\" 1\nbad\np,meter=3 w=1 1", "|3|p.w|1|1", `line 1: a string runs on to line 3; field "s": strings cannot be stored; send a number or a boolean; line 4:`},
 		{"", "p,meter=1 s=\"open\np,meter=2 w=1 1\np,meter=3 s=\"x\"\n", "|2|p.w|1|1", "; line 3: field"},
 		{"", strings.Repeat("x", 70000) + "\np,meter=2 w=1 1", "|2|p.w|1|1", "line 1: the line is 70001 bytes long"},
 	} {

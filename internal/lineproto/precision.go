@@ -36,11 +36,15 @@ func ParsePrecision(name string) (Precision, error) {
 func (p Precision) String() string      { return precisions[p].name }
 func (p Precision) unit() time.Duration { return precisions[p].unit }
 
-// nanoseconds refuses a timestamp that overflows, or that falls in 1970 and
+// The whole years that Unix nanoseconds hold lie between these.
+const year1678, year2262 = -9214560000e9, 9214646400e9
+
+// nanoseconds refuses a timestamp outside those, or that falls in 1970 and
 // would be a likely date in another unit.
 func (p Precision) nanoseconds(timestamp int64) (int64, error) {
 	high, size := bits.Mul64(uint64(max(timestamp, -timestamp)), uint64(p.unit()))
-	at, fits := timestamp*int64(p.unit()), high == 0 && size < keys.MaxTime
+	at := timestamp * int64(p.unit())
+	fits := high == 0 && size < keys.MaxTime && year1678 <= at && at < year2262
 	if fits && !keys.In1970(at) {
 		return at, nil
 	}

@@ -1,6 +1,7 @@
 package lineproto
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -40,3 +41,25 @@ func (r *Refusals) Describe(limit int, separator string) string {
 	}
 	return strings.Join(parts, separator)
 }
+
+// fieldErrors are the different reasons for which the points of one line were refused.
+type fieldErrors struct{ reasons string }
+
+func (f *fieldErrors) add(err error) {
+	if len(f.reasons) < maxReasonLength && !strings.HasSuffix(f.reasons, err.Error()) {
+		f.reasons += "; " + err.Error()
+	}
+}
+
+func (f *fieldErrors) err(othersSaved bool) error {
+	switch reasons := strings.TrimPrefix(f.reasons, "; "); {
+	case reasons == "":
+		return nil
+	case othersSaved:
+		return errors.New(reasons + othersAreSaved)
+	default:
+		return errors.New(reasons)
+	}
+}
+
+const othersAreSaved = " (the line's other fields are saved)"
