@@ -60,7 +60,7 @@ type BackupOptions struct {
 	Progress func(BackupProgress)
 }
 
-// BackupProgress says how many parts are done, in a Step that is "copy", "check" or "load".
+// BackupProgress says how many parts are done, in a Step that is "copy", "check", "load" or "count".
 type BackupProgress struct {
 	Step        string
 	Done, Parts int
@@ -84,6 +84,8 @@ type Backup struct {
 // BackupReport says what a backup, a restore or a verification did. Its Points and Missing are of the feeders asked for.
 type BackupReport struct {
 	Backup
+	// Expired counts the points that a restore has left out, or removed again, as past the retention. They are not among Points.
+	Expired int64 `json:"expired_points,omitzero"`
 	// Moved is the bytes that were stored, or fetched.
 	Moved int64 `json:"moved_bytes"`
 	// Relayed means that some of them passed through this client, since nodes do not see the folder.
@@ -253,9 +255,12 @@ type chosen struct {
 	manifest *backup.Manifest
 	task     backup.Task
 	parts    []backup.Part
+	// found covers the points that the last run has read.
+	found []backup.Extent
 }
 
-func (o VerifyOptions) choose(ctx context.Context, source Storage) (b chosen, err error) {
+// open checks the options, and leaves the backup to be chosen.
+func (o VerifyOptions) open(source Storage) (b chosen, err error) {
 	if o.Number < 0 || o.Rate < 0 {
 		return b, invalid(errors.New("the number and the rate cannot be negative"))
 	}
@@ -265,27 +270,42 @@ func (o VerifyOptions) choose(ctx context.Context, source Storage) (b chosen, er
 	if b.archive, err = source.open(); err != nil {
 		return b, err
 	}
-	if b.manifest, err = b.archive.Choose(ctx, o.Number); err != nil {
-		return b, err
-	}
-	b.task = backup.Task{Place: b.archive.Place, Backup: b.manifest.ID, Rate: o.Rate}
+	b.task = backup.Task{Place: b.archive.Place, Rate: o.Rate}
 	for _, span := range o.Feeders {
 		b.task.Only = append(b.task.Only, backup.Span(keys.Feeders(span.First, span.Last)))
 	}
-	b.parts = slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p backup.Part) bool { return !backup.Wanted(b.task.Only, keys.Span(p.Span)) })
 	return b, nil
 }
 
-func (b chosen) run(ctx context.Context, crew *backup.Crew, action backup.Action) (BackupReport, error) {
+func (o VerifyOptions) choose(ctx context.Context, source Storage) (chosen, error) {
+	b, err := o.open(source)
+	if err == nil {
+		err = b.choose(ctx, o.Number)
+	}
+	return b, err
+}
+
+func (b *chosen) choose(ctx context.Context, number int) (err error) {
+	if b.manifest, err = b.archive.Choose(ctx, number); err != nil {
+		return err
+	}
+	b.task.Backup = b.manifest.ID
+	b.parts = slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p backup.Part) bool { return !backup.Wanted(b.task.Only, keys.Span(p.Span)) })
+	return nil
+}
+
+func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Action) (BackupReport, error) {
 	b.task.Action = action
 	results, err := crew.Run(ctx, b.task, b.parts)
 	if err != nil {
 		return BackupReport{}, err
 	}
+	b.found = nil
 	report := BackupReport{Backup: describeBackup(b.manifest, true, b.task.Only)}
 	report.Points = 0
 	for _, result := range results {
 		report.Points, report.Moved = report.Points+result.Points, report.Moved+result.Moved
+		b.found = append(b.found, result.Extents...)
 	}
 	return report, nil
 }

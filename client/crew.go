@@ -178,14 +178,15 @@ func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit 
 }
 
 // Write leaves out the points that are past the cluster's retention. A point with no feeder stays as it was stored.
-func (p backupPoints) Write(ctx context.Context, fill func(*batch.Builder)) error {
+func (p backupPoints) Write(ctx context.Context, run uint64, fill func(*batch.Builder)) error {
 	b := batches.Get().(*Batch)
 	defer batches.Put(b)
 	b.Reset()
+	b.restore = run
 	fill(&b.points)
 	err := p.client.WriteBatch(ctx, b)
 	if _, expired := errors.AsType[*ExpiredError](err); expired {
 		return nil
 	}
-	return err
+	return explainFence(err)
 }

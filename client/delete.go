@@ -105,13 +105,17 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 }
 
 func (c *Client) erase(ctx context.Context, request protocol.EraseRequest) error {
+	return c.tellRanges(ctx, request).Err()
+}
+
+func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *route.Erase {
 	d := c.newDriver(ctx)
 	defer d.end()
 	erase := c.router.Erase(d, request, c.timeout)
 	for !erase.Done() {
 		d.advance(erase)
 	}
-	return erase.Err()
+	return erase
 }
 
 func describeLeft(left []keys.Span) string {

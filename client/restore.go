@@ -3,14 +3,18 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"meterline/internal/backup"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/restoring"
 	"meterline/internal/route"
 	"meterline/internal/setting"
 )
@@ -19,109 +23,272 @@ import (
 type RestoreOptions struct {
 	VerifyOptions
 	// Overwrite restores into feeders that have points. The backup's values then replace those of the same keys.
-	// The cluster keeps its settings, and its answers are not marked meanwhile.
+	// The cluster keeps its settings.
 	Overwrite bool
 	// Partial accepts a backup with keys that were marked as possibly lost. The restore ends with a *PartialError.
 	Partial bool
 }
 
-// restoringSetting names the restore that has begun and not finished, which may be repeated.
-const restoringSetting, noRestore = "restoring", "none"
+// flags tells one restore of a backup from another.
+func (o RestoreOptions) flags() (text string) {
+	const longest = 200
+	var feeders []string
+	for _, span := range o.Feeders {
+		feeders = append(feeders, strings.Join(slices.Compact([]string{span.First, span.Last}), ".."))
+	}
+	if slices.Sort(feeders); len(feeders) > 0 {
+		text = " --feeder " + strings.Join(feeders, ",")
+	}
+	if len(text) > longest {
+		text = fmt.Sprintf("%.*s... (%.8x)", longest, text, sha256.Sum256([]byte(text)))
+	}
+	if o.Overwrite {
+		text += " --overwrite"
+	}
+	return text
+}
 
-// Restore verifies a backup, and then writes its points to the cluster. Until then their keys are marked, as after
-// a loss. An empty cluster also gets the backup's settings, unless only some feeders are restored.
-// It needs the admin right. After a failure, call it again.
+// Restore verifies a backup, and then writes its points to the cluster. Meanwhile the feeders and times that the
+// backup holds are marked, as after a loss, and other writes and deletes there fail with ErrUnavailable.
+// An empty cluster also gets the backup's settings, unless only some feeders are restored.
+//
+// It needs the admin right. After a failure, call it again. With no Number, it then goes on with the same backup.
 func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOptions) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
-	b, err := options.choose(ctx, source)
+	r := &restore{client: c, options: options, order: restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1}, horizon: keys.MinTime}
+	if r.chosen, err = options.open(source); err != nil {
+		return report, err
+	}
+	if r.crew, err = c.newCrew(ctx, protocol.MethodRestore, r.archive, options.Progress); err != nil {
+		return report, err
+	}
+	if err := r.plan(ctx); err != nil {
+		return report, err
+	}
+	report, loaded, err := r.prepare(ctx)
 	if err != nil {
-		return report, err
+		return BackupReport{}, r.withdraw(ctx, err)
 	}
-	if missing := describeBackup(b.manifest, true, b.task.Only).Missing; len(missing) > 0 && !options.Partial {
-		return report, invalid(fmt.Errorf("the backup is partial, so choose another or ask for a partial restore; it may lack %s", missing[0]))
-	}
-	crew, err := c.newCrew(ctx, protocol.MethodRestore, b.archive, options.Progress)
-	if err != nil {
-		return report, err
-	}
-	name := fmt.Sprintf("backup %s %.8x", b.manifest.ID, sha256.Sum256(fmt.Appendf(nil, "%q %t", options.Feeders, options.Overwrite)))
-	if err := c.checkRestore(ctx, b, name, options.Overwrite); err != nil {
-		return report, err
-	}
-	if report, err = b.run(ctx, &crew.Crew, backup.Check); err != nil {
-		return report, err
-	}
-	if report.Points == 0 && len(options.Feeders) > 0 {
-		return BackupReport{}, invalid(fmt.Errorf("backup %d has no point on those feeders", report.Number))
-	}
-	whole, lacking := b.coverage()
-	marked := lacking
-	if !options.Overwrite {
-		marked = slices.Concat(whole, lacking)
-	}
-	if err = c.set(ctx, restoringSetting, name); err == nil {
-		err = c.erase(ctx, protocol.EraseRequest{Note: "restoring " + name, Spans: marked, Mark: &protocol.RestoreMark{}})
+	if !loaded {
+		report, err = r.load(ctx)
 	}
 	if err == nil {
-		report, err = b.run(ctx, &crew.Crew, backup.Load)
-	}
-	// The backup's retention could remove points that the cluster had before.
-	if err == nil && len(options.Feeders) == 0 && !options.Overwrite {
-		err = c.restoreSettings(ctx, b.manifest.Settings)
-	}
-	if err == nil {
-		err = c.erase(ctx, protocol.EraseRequest{Note: "restored " + name, Spans: whole, Mark: &protocol.RestoreMark{Restored: true}})
-	}
-	if err == nil {
-		err = c.set(ctx, restoringSetting, noRestore)
+		err = r.finish(ctx, &report)
 	}
 	if err != nil {
 		return BackupReport{}, fmt.Errorf("the restore is unfinished, so repeat it: %w", err)
 	}
-	report.Relayed = crew.relayed.Load()
+	report.Relayed = r.crew.relayed.Load()
 	return report, report.partial()
 }
 
-// coverage parts the keys that a restore writes into those that the backup has whole, and those that it may lack.
-// The directory is rebuilt from the points, so it is no more whole than they are.
-func (b chosen) coverage() (whole, lacking keys.Spans) {
-	for _, span := range b.task.Only {
-		whole = append(whole, keys.Span(span))
-	}
-	if len(whole) == 0 {
-		whole = keys.Spans{directory, keys.Space(keys.SpacePoints)}
-	}
-	for _, part := range b.parts {
-		for _, lost := range part.Lost {
-			lacking = append(lacking, whole.Within(keys.Span(lost))...)
-		}
-	}
-	if len(lacking) > 0 {
-		lacking = append(lacking, directory)
-	}
-	return whole.Without(lacking...), lacking
+// restore is one run of a restore. Package restoring has the ranges' side.
+type restore struct {
+	chosen
+	client  *Client
+	crew    *crew
+	options RestoreOptions
+	// order is what each step tells the ranges.
+	order          restoring.Order
+	skipsDirectory bool
+	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
+	expiring []restoring.Hold
+	// horizon is the latest time before which a range has said that it keeps nothing.
+	horizon int64
 }
 
-func (c *Client) checkRestore(ctx context.Context, b chosen, name string, overwrite bool) error {
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	info, err := c.foundedInfo(ctx)
+// plan chooses the backup, and refuses what it can before anything is marked.
+func (r *restore) plan(ctx context.Context) error {
+	marks, err := r.step(ctx, restoring.Look)
 	if err != nil {
 		return err
 	}
-	if m := b.manifest; len(b.task.Only) == 0 && (m.FeederTag != info.FeederTag || m.MeterTag != info.MeterTag) {
-		return invalid(fmt.Errorf("the backup is of a cluster with other tags; found one with `meterline init --feeder-tag %s --meter-tag %s`", m.FeederTag, m.MeterTag))
-	}
-	if begun, err := setting.Get(ctx, settingLog{c, restoringSetting}); err != nil || overwrite || begun.Value == name {
+	begun := slices.DeleteFunc(slices.Clone(marks), func(m restoring.Mark) bool { return m.Name.Flags != r.order.Name.Flags || leftOver(m) })
+	if err := r.chooseAmong(ctx, begun); err != nil {
 		return err
 	}
-	request := route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: keys.MaxTime}
-	if len(b.task.Only) > 0 {
-		request.Spans = nil
+	if missing := describeBackup(r.manifest, true, r.task.Only).Missing; len(missing) > 0 && !r.options.Partial {
+		return invalid(fmt.Errorf("the backup is partial, so choose another or ask for a partial restore; it may lack %s", missing[0]))
 	}
-	for _, span := range b.task.Only {
-		request.Spans = append(request.Spans, keys.Span(span))
+	if err := r.meetCluster(ctx); err != nil {
+		return err
 	}
+	extents, _ := r.manifest.Extents()
+	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
+	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
+		return invalid(err)
+	}
+	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
+		return nil
+	}
+	return r.client.requireEmpty(ctx, route.Request{Spans: r.scope(), From: keys.MinTime, To: keys.MaxTime})
+}
+
+// leftOver reports whether a mark says nothing of its restore: the directory's may outlast one that was given up.
+func leftOver(m restoring.Mark) bool {
+	return m.Phase != restoring.Claimed && !slices.ContainsFunc(m.Holds, restoring.Hold.OfPoints)
+}
+
+// chooseAmong prefers, to the newest backup, one whose restore has begun.
+func (r *restore) chooseAmong(ctx context.Context, begun restoring.Marks) error {
+	entries, err := r.archive.List(ctx)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(entries, func(e backup.Entry) bool {
+		return slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name.Backup == string(e.ID) })
+	})
+	if r.options.Number == 0 && at >= 0 {
+		return r.choose(ctx, entries[at].ID.Number())
+	}
+	return r.choose(ctx, r.options.Number)
+}
+
+// takesSettings is false where the backup's retention could remove points that the cluster had before.
+func (r *restore) takesSettings() bool { return len(r.task.Only) == 0 && !r.options.Overwrite }
+
+func (r *restore) meetCluster(ctx context.Context) error {
+	ctx, cancel := r.client.bounded(ctx)
+	defer cancel()
+	hello, _, err := askAny(ctx, r.client, r.client.hello)
+	if err != nil {
+		return err
+	}
+	if hello.Settings.ID == "" {
+		return unavailable("node " + hello.Node.Name + " belongs to no cluster yet")
+	}
+	m := r.manifest
+	if r.skipsDirectory = hello.Settings.SkipsDirectory; len(r.task.Only) == 0 && (m.FeederTag != hello.Settings.FeederTag || m.MeterTag != hello.Settings.MeterTag) {
+		return invalid(fmt.Errorf("the backup is of a cluster with other tags; found one with `meterline init --feeder-tag %s --meter-tag %s`", m.FeederTag, m.MeterTag))
+	}
+	period, _ := time.ParseDuration(m.Settings[retentionSetting]) // zero if it has none
+	if !r.takesSettings() || period == 0 {
+		return nil
+	}
+	own, err := r.client.settings(ctx)
+	if own[retentionSetting] == "" {
+		r.expiring = []restoring.Hold{{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: time.Now().Add(-period).UnixNano(), Guard: true}}
+	}
+	return err
+}
+
+// prepare does all that comes before the first write. It reports whether an earlier run has written everything.
+func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
+	marks, err := r.step(ctx, restoring.Claim)
+	if err != nil {
+		return report, false, err
+	}
+	if report, err = r.run(ctx, &r.crew.Crew, backup.Check); err != nil {
+		return report, false, err
+	}
+	if report.Points == 0 && len(r.task.Only) > 0 {
+		return report, false, invalid(fmt.Errorf("backup %d has no point on those feeders", report.Number))
+	}
+	if _, recorded := r.manifest.Extents(); !recorded {
+		r.order.Holds = r.holds(r.found)
+	}
+	var untouched keys.Spans
+	for _, m := range marks {
+		switch {
+		case m.Run != r.order.Run || leftOver(m):
+		case m.Phase == restoring.Sealed:
+			return report, true, nil
+		case m.Phase == restoring.Claimed:
+			untouched = append(untouched, restoring.Marks{m}.Spans()...)
+		}
+	}
+	// Nobody else can write there now, so what is empty stays so.
+	for _, hold := range r.order.Holds {
+		spans := r.inScope(untouched.Within(hold.Span)...)
+		if len(spans) > 0 && !r.options.Overwrite && err == nil {
+			err = r.client.requireEmpty(ctx, route.Request{Spans: spans, From: hold.From, To: hold.To})
+		}
+	}
+	return report, false, err
+}
+
+// withdraw lifts the marks of a restore that has failed before writing. One that was only interrupted
+// keeps them, or the readings that have come since would have its next run refused.
+func (r *restore) withdraw(ctx context.Context, failure error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("the restore is unfinished, so repeat it: %w", failure)
+	}
+	if _, err := r.step(ctx, restoring.Withdraw); err != nil {
+		return fmt.Errorf("%w; its keys may still be marked, so repeat the restore, or give it up with `meterline loss resent --all`", failure)
+	}
+	return failure
+}
+
+func (r *restore) load(ctx context.Context) (BackupReport, error) {
+	if _, err := r.step(ctx, restoring.Open); err != nil {
+		return BackupReport{}, err
+	}
+	r.task.Run = r.order.Run
+	return r.run(ctx, &r.crew.Crew, backup.Load)
+}
+
+// finish is for when every point has been written. It takes from the report those that are not stored.
+func (r *restore) finish(ctx context.Context, report *BackupReport) error {
+	if _, err := r.step(ctx, restoring.Seal); err != nil {
+		return err
+	}
+	if r.takesSettings() {
+		if err := r.client.restoreSettings(ctx, r.manifest.Settings); err != nil {
+			return err
+		}
+	}
+	if _, err := r.step(ctx, restoring.Look); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(r.order.Holds, func(h restoring.Hold) bool { return !h.Guard && h.From < r.horizon }) {
+		r.task.Oldest = r.horizon
+		kept, err := r.run(ctx, &r.crew.Crew, backup.Count)
+		if err != nil {
+			return err
+		}
+		report.Points, report.Expired = kept.Points, report.Points-kept.Points
+	}
+	_, err := r.step(ctx, restoring.Lift)
+	return err
+}
+
+// step tells every range that the restore may concern, and returns their marks.
+// The directory goes first, so that keys which are marked by feeder are marked by meter too.
+func (r *restore) step(ctx context.Context, step restoring.Step) (restoring.Marks, error) {
+	r.order.Step = step
+	first, err := r.tell(ctx, directory)
+	// A range must not vouch for a meter whose other feeder is yet to come, and cannot again while the directory is marked.
+	if err == nil && r.skipsDirectory && (step == restoring.Claim || step == restoring.Open && len(r.order.Lacking) > 0) {
+		err = r.client.doubtRegistrations(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	rest, err := r.tell(ctx, append(r.scope(), noFeeder)...)
+	return append(first, rest...), err
+}
+
+func (r *restore) tell(ctx context.Context, spans ...keys.Span) (restoring.Marks, error) {
+	order := r.order
+	told := r.client.tellRanges(ctx, protocol.EraseRequest{Note: fmt.Sprintf("%s: %s", order.Step, order.Name), Spans: spans, Mark: &order})
+	answers := told.Restores()
+	if answers.Horizon != nil {
+		r.horizon = max(r.horizon, *answers.Horizon)
+	}
+	return answers.Marks, explainFence(told.Err())
+}
+
+// explainFence keeps a restore that the ranges have refused from trying again.
+func explainFence(err error) error {
+	if refusal, ok := errors.AsType[*route.RestoreError](err); ok && refusal.Fenced {
+		return fmt.Errorf("%w: %s", backup.ErrInvalid, refusal.Error())
+	}
+	return err
+}
+
+func (c *Client) requireEmpty(ctx context.Context, request route.Request) error {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
 	rows := c.readWhatIsLeft(ctx, request)
 	defer rows.Close()
 	if rows.Next() {

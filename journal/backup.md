@@ -65,11 +65,21 @@ Two fifths of an unchanged backup's CPU is the fingerprint. A restore costs what
 Four bugs were planted. Keeping a band that has lost points, and pruning too much, failed the tests at once. Comparing counts alone, and reusing objects from before the base, passed; each now has a test.
 The first test of sizes used values with a period of 251, which compression across blocks all but removed, so it measured only the indexes.
 
+## A restore has its keys to itself
+
+A restore could fill only the keys that have no point. But a range's log does not know its points, witnesses have none, and a delete would need a tombstone.
+So it claims keys and times in each range's log, and the range refuses everyone else there. That also makes a second run harmless, and lets it check once that they are empty.
+
+The steps reach the ranges one by one, and a command may die between any two. A range with no mark could be one not yet claimed, one given up, or one finished and since corrected.
+So every mark is sealed before any is lifted. A run that finds a sealed mark writes nothing, and one that finds none treats each unmarked range as new.
+Each run has a random number, which its writes carry; a later run, a seal or `loss resent` shuts them out, with no clock.
+
+The manifest records each feeder's times and meters, so that the claim can come before the verification. Registering all meters first would spare
+the queries of meters that only lie between those of the backup, at the price of another pass.
+
 ## Not done
 
 - Skipping the read. Keepers could keep a fingerprint for each file. It matters once a fleet holds several years.
 - A restore begins in one range, and spreads only as that splits. Splitting at the backup's bounds first would help a large fleet.
-- A restore's marks are a list of spans beside a range's mark of loss, so that ending a restore cannot lift a real loss. `--overwrite` marks nothing while it runs, and `--feeder`
-  leaves the directory unmarked, since either would stop the queries of a cluster that is in use. With `--skip-directory`, a range may vouch for a meter whose other feeder a partial backup lacks.
 - At first every whole restore set the backup's retention. Review found that `--overwrite` into a live cluster, whose retention had since been turned off, so removed 768,000 of 1,536,001 points unasked.
   Now only a cluster that was empty takes settings, and only those that it lacks.

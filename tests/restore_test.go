@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"meterline/client"
 )
 
 func TestRestoreRemovesNothingByAnOldRetention(t *testing.T) {
@@ -42,12 +44,16 @@ func (c *cluster) marked(queries ...[]string) {
 
 func TestUnfinishedRestoreGivesNoWholeAnswer(t *testing.T) {
 	c, dest := startCluster(t, setup{splitBytes: smallRanges}), t.TempDir()
-	c.fill(1)
+	c.fill(4)
 	c.backUp(dest)
 	other := newCluster(t, setup{splitBytes: smallRanges, initFlags: []string{"--skip-directory"}}).found()
 	interrupt := func(flags ...string) {
 		cmd, _ := other.begin(append([]string{"restore", dest, "--rate", "200KB"}, flags...)...)
 		eventually(t, "marks", func() error { return other.command("query", "--feeder", "5", "--latest").is(1, "may lack") })
+		eventually(t, "some points", func() error {
+			n, _ := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
+			return expect(n > 0, "none")
+		})
 		abort(t, cmd)
 	}
 
@@ -62,7 +68,7 @@ func TestUnfinishedRestoreGivesNoWholeAnswer(t *testing.T) {
 	kill(other.nodes...)
 	start(other.nodes...)
 	eventually(t, "marks to outlast a blackout", func() error { return other.command("query", "--all", "--latest").is(1, "may lack") })
-	eventually(t, "the directory's mark", func() error { return other.command("query", "--meter", "absent").is(1, "may lack") })
+	eventually(t, "the directory's mark", func() error { return other.command("query", "--meter", "63").is(1, "may lack") })
 	other.marked([]string{"--feeder", "7", "--every", "1d", "--total"}, []string{"--meter", "9", "--latest"})
 	check(t, other.command("backup", t.TempDir()).is(1, "may lack"))
 	check(t, other.command("restore", dest).is(0))

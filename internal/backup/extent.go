@@ -26,12 +26,15 @@ func (e Extent) hull(other Extent) Extent {
 	}
 }
 
-// Extents returns bounds of the part's points. The first backups recorded none, so theirs may be anywhere in the part.
-func (p Part) Extents() (extents []Extent, recorded bool) {
-	if p.Points == 0 || len(p.Holds) > 0 {
-		return p.Holds, true
+// Extents returns bounds of a backup's points. Early backups recorded none, so theirs may be anywhere.
+func (m *Manifest) Extents() (extents []Extent, recorded bool) {
+	for _, p := range m.Parts {
+		if p.Points > 0 && len(p.Holds) == 0 {
+			return []Extent{{Points: Span(allPoints), Meters: Span(keys.Space(keys.SpaceDirectory)), From: keys.MinTime, To: keys.MaxTime}}, false
+		}
+		extents = append(extents, p.Holds...)
 	}
-	return []Extent{{Points: p.Span, Meters: Span(keys.Space(keys.SpaceDirectory)), From: keys.MinTime, To: keys.MaxTime}}, false
+	return extents, true
 }
 
 // Join returns extents in key order that cover the given ones. It joins neighbours as far as MaxExtents requires.

@@ -34,6 +34,13 @@ func (j *job) read() error {
 			if !Wanted(j.Only, keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
 				continue
 			}
+			if j.Action == Count && x.end(i) <= j.Oldest {
+				continue
+			}
+			if j.Action == Count && j.Oldest <= b.From && len(j.Only) == 0 {
+				all.points += p.Points
+				continue
+			}
 			found, err := j.readPiece(p, b.From, x.end(i))
 			if err != nil {
 				return err
@@ -42,7 +49,7 @@ func (j *job) read() error {
 			j.result.Moved += p.Bytes
 		}
 	}
-	if len(j.Only) == 0 && all.points != j.Part.Points {
+	if j.Action != Count && len(j.Only) == 0 && all.points != j.Part.Points {
 		return damaged(j.folder+"/"+j.Part.Index, errors.New("its count of points is not the manifest's"))
 	}
 	j.result.Points, j.result.Extents = all.points, Join(all.extents)
@@ -66,7 +73,14 @@ func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 		if more = r.next(); !more || len(j.Only) > 0 && !Wanted(j.Only, keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
 			return false
 		}
-		found.add(r.series, r.Times)
+		times := r.Times
+		if j.Action == Count {
+			expired, _ := slices.BinarySearch(times, j.Oldest)
+			times = times[expired:]
+		}
+		if len(times) > 0 {
+			found.add(r.series, times)
+		}
 		return true
 	}
 	for more && err == nil {
@@ -74,7 +88,7 @@ func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 			advance()
 			continue
 		}
-		err = j.Points.Write(j.ctx, func(points *batch.Builder) {
+		err = j.Points.Write(j.ctx, j.Run, func(points *batch.Builder) {
 			for more && points.Len() < writePoints {
 				if j.turn.Yield(); advance() {
 					for i, t := range r.Times {

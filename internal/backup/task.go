@@ -18,8 +18,8 @@ import (
 type Points interface {
 	// Scan visits a selection's points in key order, as a query would, and returns the keys that are marked as possibly lost.
 	Scan(ctx context.Context, selection keys.Selection, visit func(Run) error) (lost []keys.Span, err error)
-	// Write saves the points that fill adds.
-	Write(ctx context.Context, fill func(*batch.Builder)) error
+	// Write saves the points that fill adds, for a run of a restore.
+	Write(ctx context.Context, run uint64, fill func(*batch.Builder)) error
 }
 
 // Run is consecutive points of one series, valid during its visit.
@@ -40,6 +40,7 @@ const (
 	Copy     Action = "copy"
 	Check    Action = "check"
 	Load     Action = "load"
+	Count    Action = "count"
 )
 
 // Task is one node's work on one part. It is safe to repeat, also while an earlier try is running.
@@ -52,8 +53,12 @@ type Task struct {
 	Base ID
 	// Partial lets Copy go on past keys that are marked as possibly lost.
 	Partial bool
-	// Only, unless it is empty, narrows Check and Load to some whole feeders.
+	// Only, unless it is empty, narrows Check, Load and Count to some whole feeders.
 	Only []Span
+	// Run is the restore's, for Load. The ranges refuse its writes once that run is over.
+	Run uint64
+	// Oldest is the earliest time that Count counts.
+	Oldest int64
 	// Rate bounds the bytes that are read each second, unless it is zero.
 	Rate int64
 }
@@ -118,7 +123,7 @@ func (j *job) do() (err error) {
 	switch j.Action {
 	case Copy:
 		err = j.copy()
-	case Check, Load:
+	case Check, Load, Count:
 		err = j.read()
 	default:
 		err = invalidf("unknown action %q; upgrade this node", j.Action)

@@ -148,6 +148,9 @@ func restoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.Partial, "partial", false, "accept a partial backup, and exit with 3")
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
 		sayf(out, "backup %d of %s is restored: %s", r.Number, r.Began.Format(time.RFC3339), count(int(r.Points), "point"))
+		if r.Expired > 0 {
+			sayf(out, "left out, as past the retention: %s", count(int(r.Expired), "point"))
+		}
 	})
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {
 		options.Progress = tellParts(cmd)

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/restoring"
 )
 
 // Erase checks a call of MethodTicket, MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.
@@ -27,6 +28,8 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
+	case request.Mark != nil && (request.Mark.Run == 0 || request.Mark.Step > restoring.Lift):
+		return errors.New("it is no step of a restore")
 	case len(request.Channels) > protocol.MaxEraseChannels:
 		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
 
@@ -40,7 +41,7 @@ type EraseRequest struct {
 	// Retention is set for MethodRetain.
 	Retention *Retention
 	// Mark is set for MethodMark, which removes nothing.
-	Mark *RestoreMark
+	Mark *restoring.Order
 }
 
 // Ticket names a leader's watch for writes to a selection.
@@ -68,11 +69,6 @@ func (r *EraseRequest) Method() Method {
 		return MethodTicket
 	}
 	return MethodDelete
-}
-
-// RestoreMark has the answers for some keys marked as partial, or no longer if they are Restored.
-type RestoreMark struct {
-	Restored bool
 }
 
 // Retention is one version of the cluster's setting. A zero Period keeps everything.

@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 
 	"github.com/tinylib/msgp/msgp"
@@ -135,10 +136,11 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Mark == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// map header, size 1
-		// string "Restored"
-		o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
-		o = msgp.AppendBool(o, z.Mark.Restored)
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
 	}
 	return
 }
@@ -312,35 +314,12 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Mark = nil
 			} else {
 				if z.Mark == nil {
-					z.Mark = new(RestoreMark)
+					z.Mark = new(restoring.Order)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Mark.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mark")
 					return
-				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Mark")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Restored":
-						z.Mark.Restored, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Mark", "Restored")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Mark")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -375,7 +354,7 @@ func (z *EraseRequest) Msgsize() (s int) {
 	if z.Mark == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 9 + msgp.BoolSize
+		s += z.Mark.Msgsize()
 	}
 	return
 }
@@ -489,58 +468,6 @@ func (z *PurgeReply) Msgsize() (s int) {
 	for za0002 := range z.Remnants {
 		s += msgp.StringPrefixSize + len(z.Remnants[za0002])
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z RestoreMark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Restored"
-	o = append(o, 0x81, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Restored)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RestoreMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Restored":
-			z.Restored, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Restored")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RestoreMark) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize
 	return
 }
 

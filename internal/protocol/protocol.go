@@ -67,6 +67,10 @@ const (
 	Outdated
 	// Overtaken: it might undo a later write. A sender that is still there sends it again. See WritePiece.Seen and EraseRequest.Ticket.
 	Overtaken
+	// Restoring: a restore holds some of the points, until it has finished or is given up.
+	Restoring
+	// Fenced: the restore that sent it may not go on.
+	Fenced
 )
 
 // Fault is the outcome of a request. The zero value is success.

@@ -71,6 +71,8 @@ type ScanFrame struct {
 	Route *cluster.Route
 	// Lost is set if Covered has keys that may lack acknowledged points, after an accepted loss.
 	Lost *keys.Span
+	// Unfilled is set if Covered has keys that a restore has yet to write, between its two times.
+	Unfilled *keys.Selection
 	// At is how current the frames of a scan are.
 	At Bookmark
 	// Epoch tells that loss from the range's others.

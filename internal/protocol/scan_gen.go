@@ -92,8 +92,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -123,6 +123,15 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Unfilled == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Unfilled.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfilled")
+			return
+		}
+	}
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "At")
@@ -145,8 +154,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -193,6 +202,22 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Lost.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lost")
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Unfilled = nil
+	} else {
+		if z.Unfilled == nil {
+			z.Unfilled = new(keys.Selection)
+		}
+		bts, err = z.Unfilled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfilled")
 			return
 		}
 	}
@@ -249,6 +274,11 @@ func (z *ScanFrame) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lost.Msgsize()
+	}
+	if z.Unfilled == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unfilled.Msgsize()
 	}
 	s += z.At.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Others {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
 
@@ -61,6 +62,8 @@ type WritePiece struct {
 	Registered whereabouts.Stamp
 	Kind       whereabouts.Kind
 	Batch      []byte
+	// Restore, unless zero, is the run of a restore that sends it.
+	Restore uint64
 }
 
 // WriteReply has one result for each piece, in order.
@@ -87,4 +90,6 @@ type WriteResult struct {
 	Horizon *int64
 	// Ticket answers MethodTicket.
 	Ticket Ticket
+	// Restores are the range's marks after a step of MethodMark.
+	Restores restoring.Marks
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -35,6 +35,7 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Registered))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
+	o = msgp.AppendUint64(o, z.Restore)
 	return
 }
 
@@ -46,8 +47,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -127,13 +128,18 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	copy(z.Batch, bts[:zb0006])
 	bts = bts[zb0006:]
+	z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Restore")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch)
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
 	return
 }
 
@@ -290,8 +296,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -315,6 +321,11 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, *z.Horizon)
 	}
 	o = msgp.AppendUint64(o, uint64(z.Ticket))
+	o, err = z.Restores.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Restores")
+		return
+	}
 	return
 }
 
@@ -326,8 +337,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -428,6 +439,11 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Ticket = Ticket(zb0005)
 	}
+	bts, err = z.Restores.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Restores")
+		return
+	}
 	o = bts
 	return
 }
@@ -440,6 +456,6 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Restores.Msgsize()
 	return
 }

@@ -54,8 +54,9 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 	case request.Retention != nil:
 		return protocol.WriteResult{Index: s.state.Stamp()}, erased.Retention.Version >= request.Retention.Version
 	case request.Mark != nil:
-		last := s.state.RestoreMarked
-		return protocol.WriteResult{Fault: s.fault(protocol.Outdated, "it was sent before a restore's last mark"), Index: s.stampAt(last)}, s.indexOf(request.Since) < last
+		return s.judgeStep(request)
+	case s.state.Restores.HoldsAnyOf(selectionsOf(request)):
+		return s.result(nil, rangestate.Held), true
 	default:
 		return protocol.WriteResult{}, false
 	}
@@ -66,15 +67,9 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	if e.done != nil || s.host.now < e.nextAt {
 		return false
 	}
-	change := &rangestate.Change{Action: rangestate.BeginRestore, Number: s.indexOf(request.Since)}
-	for _, span := range request.Spans {
-		change.Selections = append(change.Selections, request.Selection(span))
-	}
-	switch {
-	case request.Retention != nil:
+	change := &rangestate.Change{Action: rangestate.StepRestore, Number: s.indexOf(request.Since), Selections: selectionsOf(request), Order: request.Mark}
+	if request.Retention != nil {
 		change = s.retentionChange(*request.Retention)
-	case request.Mark.Restored:
-		change.Action = rangestate.EndRestore
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
 	if change == nil || !s.proposeCommand(&command) {
@@ -84,16 +79,24 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	return true
 }
 
+func selectionsOf(request *protocol.EraseRequest) (selections []keys.Selection) {
+	for _, span := range request.Spans {
+		selections = append(selections, request.Selection(span))
+	}
+	return selections
+}
+
 func (s *seat) eraseApplied(proposal uint64, changed bool) {
 	e := s.leader.erasing
 	if e.done == nil || e.proposal != proposal {
 		return
 	}
-	s.leader.erasing = erasing{nextAt: s.host.now + deletePause, expireAt: e.expireAt}
-	if changed && e.request.Retention == nil {
-		e.done(protocol.WriteResult{Index: s.state.Stamp()})
+	if e.request.Mark != nil {
+		s.leader.erasing = erasing{nextAt: e.nextAt, expireAt: e.expireAt}
+		e.done(s.stepResult(e.request, changed))
 		return
 	}
+	s.leader.erasing = erasing{nextAt: s.host.now + deletePause, expireAt: e.expireAt}
 	result, _ := s.judgeErase(e.request)
 	e.done(result)
 }

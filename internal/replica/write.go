@@ -10,6 +10,7 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
 
@@ -103,7 +104,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
 	}
 	// What is applied is committed, so any seat can give these verdicts.
-	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && (s.leader != nil || verdict.Final()) {
+	// A new leader may not have applied a restore's last step, so only the log fences one.
+	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -164,6 +166,10 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
 	case rangestate.Outdated:
 		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.stampAt(s.state.Erased.Deleted)
+	case rangestate.Held:
+		result.Fault = s.heldFault()
+	case rangestate.Fenced:
+		result.Fault = s.fault(protocol.Fenced, restoring.ErrOver.Error())
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
 	default:

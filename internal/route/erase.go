@@ -51,6 +51,7 @@ type Erase struct {
 	// touched means that some range has taken its part, or may have.
 	touched, done bool
 	err           error
+	found         Restores
 }
 
 // erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
@@ -223,6 +224,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	switch fault.Code {
 	case protocol.OK:
 		e.router.heardFromLeader(a.route, call.Addr, result.Index)
+		e.found.add(&result)
 		e.hangUp(p)
 		if call.Method == protocol.MethodTicket && e.steps == bothSteps {
 			p.ticket, p.tried = result.Ticket, nil
@@ -238,6 +240,8 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 		p.ticket, p.overtaken = 0, p.overtaken+1
 	case protocol.Invalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(*fault))
+	case protocol.Restoring, protocol.Fenced:
+		return refusalByRestore(*fault)
 	case protocol.Outdated, protocol.Overloaded:
 		e.router.heardFromLeader(a.route, call.Addr, result.Index)
 		if p.complaints.note(call.Addr, FaultText(*fault)); fault.Code == protocol.Outdated {
@@ -277,7 +281,7 @@ func (e *Erase) Close(cause error) {
 		cause = errors.New("abandoned")
 	}
 	first := e.parts[0]
-	if !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) && !errors.Is(cause, ErrOvertaken) {
+	if _, refused := errors.AsType[*RestoreError](cause); !refused && !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) && !errors.Is(cause, ErrOvertaken) {
 		cause = fmt.Errorf("%w: %s", cause, first.describe())
 	}
 	failure := &EraseError{Cause: cause}

@@ -99,7 +99,7 @@ func readEntries(span keys.Span, raw []byte) (entries []string, fault protocol.F
 		head.Fault.Routes = append(head.Fault.Routes, *head.Route)
 	}
 	f := frame{body: body, selection: keys.All(span)}
-	if err != nil || head.Covered != span || head.Lost != nil || f.check(nil) != nil {
+	if err != nil || head.Covered != span || head.Lost != nil || head.Unfilled != nil || f.check(nil) != nil {
 		return nil, head.Fault
 	}
 	for b := f.blocks(); b.next(); {

@@ -89,7 +89,10 @@ type Gap struct {
 	Reason string
 	// Lost means that the keys were read, but may lack points since a loss was accepted.
 	Lost bool
-	loss lossID
+	// Unfilled is set if a restore has yet to write some of them, between its two times. timed means that nothing else is amiss.
+	Unfilled *keys.Selection
+	timed    bool
+	loss     lossID
 }
 
 func (l *leg) fetched() bool { return l.gap != nil || l.selection.Span.Empty() }

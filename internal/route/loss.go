@@ -11,16 +11,40 @@ import (
 	"meterline/internal/protocol"
 )
 
-// noteLoss marks the frame if any key that it answers for is among the lost.
+// noteLoss marks the frame if any key that it answers for is among the lost, or has yet to be restored.
 func (f *frame) noteLoss(head *protocol.ScanFrame, route *cluster.Route) {
-	if head.Lost == nil {
+	if head.Lost == nil && head.Unfilled == nil {
 		return
 	}
-	part := f.selection
-	if part.Span = part.Span.Intersect(*head.Lost); !part.Empty() {
-		f.lost = &Gap{Span: part.Span, Lost: true, loss: lossID{route.ID, head.Epoch}, Reason: "range " + route.ID.String() + " may lack acknowledged points, since a loss was accepted or a restore is incomplete; " +
-			"ask for a partial answer, finish the restore, or send the data again and run `meterline loss resent`"}
+	gap := Gap{Lost: true, loss: lossID{route.ID, head.Epoch}}
+	if head.Unfilled != nil {
+		if gap.Span = f.selected(head.Unfilled.Span); !gap.Span.Empty() {
+			gap.Unfilled, gap.timed = head.Unfilled, true
+		}
 	}
+	if head.Lost != nil && !f.selected(*head.Lost).Empty() {
+		gap.Span, gap.timed = gap.Span.Hull(f.selected(*head.Lost)), false
+	}
+	if !gap.Span.Empty() {
+		gap.Reason = "range " + route.ID.String() + " may lack acknowledged points, since a loss was accepted or a restore is incomplete; " +
+			"ask for a partial answer, finish the restore, or send the data again and run `meterline loss resent`"
+		f.lost = new(gap)
+	}
+}
+
+// selected returns the frame's part of a span, unless that can hold no selected point.
+func (f *frame) selected(span keys.Span) keys.Span {
+	part := f.selection
+	if part.Span = part.Span.Intersect(span); part.Span.Empty() || part.Empty() {
+		return keys.Span{}
+	}
+	return part.Span
+}
+
+// spares reports whether a gap is only for other times than a query's. A keeper cannot tell that for
+// the directory, which is read whole. The reads that a write makes have no times, and need all entries.
+func (g *Gap) spares(times keys.Selection) bool {
+	return g.timed && times.From < times.To && (times.To <= g.Unfilled.From || g.Unfilled.To <= times.From)
 }
 
 // extend joins the next frame's part of the same loss to a gap.
@@ -28,7 +52,11 @@ func (g *Gap) extend(next Gap) bool {
 	if !g.Lost || g.loss != next.loss || g.Span.End != next.Span.Start {
 		return false
 	}
-	g.Span.End = next.Span.End
+	if g.Span.End = next.Span.End; g.Unfilled == nil {
+		g.Unfilled = next.Unfilled
+	} else if next.Unfilled != nil {
+		g.Unfilled = &keys.Selection{Span: g.Span, From: min(g.Unfilled.From, next.Unfilled.From), To: max(g.Unfilled.To, next.Unfilled.To)}
+	}
 	return true
 }
 

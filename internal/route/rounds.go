@@ -40,6 +40,8 @@ type rounds struct {
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
 	kind       whereabouts.Kind
+	// restore is the run of the restore whose points these are, or zero.
+	restore uint64
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -141,6 +143,7 @@ func (r *rounds) send() {
 		}
 		a.redirects = a.redirects || redirected
 		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable, r.kind))
+		a.request.Pieces[len(a.pieces)].Restore = r.restore
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
 	}
 	r.width = max(r.width, len(r.attempts)+len(due))
@@ -266,6 +269,8 @@ func savedNothing(code protocol.Code) bool {
 	switch code {
 	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
 		return true
+	case protocol.Restoring, protocol.Fenced:
+		return true
 	default:
 		return false
 	}
@@ -321,6 +326,8 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		}
 	case protocol.Invalid:
 		r.fail(fmt.Errorf("%w: %s", ErrInvalid, FaultText(fault)))
+	case protocol.Restoring, protocol.Fenced:
+		r.fail(refusalByRestore(fault))
 	case protocol.Overloaded:
 		p.complaints.note(addr, FaultText(fault))
 		p.pause(r.env, flow.MaxPause)

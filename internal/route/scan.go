@@ -134,6 +134,9 @@ func (s *scan) close() {
 
 // skip reports whether the query may go on past a gap. If not, it fails.
 func (q *Query) skip(gap Gap) bool {
+	if gap.spares(q.selection) {
+		return true
+	}
 	if !q.partial {
 		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
 		return false

@@ -26,7 +26,7 @@ func (s *server) doBackupTask(ctx context.Context, method protocol.Method, reque
 	if _, err := task.UnmarshalMsg(request); err != nil {
 		return err
 	}
-	if task.Action == backup.Load && method != protocol.MethodRestore {
+	if task.Action == backup.Load && (method != protocol.MethodRestore || task.Run == 0) {
 		return errors.New("only a restore may load points")
 	}
 	config := s.reach

@@ -40,6 +40,9 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 		if c.Action == BeginRestore || c.Action == EndRestore {
 			return Effect{Changed: s.markRestore(c)}
 		}
+		if c.Action == StepRestore {
+			return Effect{Changed: s.stepRestore(c)}
+		}
 		s.change(c)
 		return Effect{Changed: true}
 	}
@@ -62,6 +65,9 @@ func (s *State) Judge(w *Write) Verdict {
 		return Outside
 	}
 	verdict := s.Retries.Judge(w)
+	if verdict == Saved {
+		verdict = s.judgeByRestores(w)
+	}
 	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
 		return Outdated
 	}
@@ -136,7 +142,7 @@ func (s *State) change(c *Change) {
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
 		if c.Number == s.LastMarked() && c.Span.Empty() {
-			s.Lost, s.Unrestored = keys.Span{}, nil
+			s.Lost, s.Unrestored, s.Restores = keys.Span{}, nil, nil
 		} else if c.Number == s.LastMarked() {
 			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
 		}
@@ -189,6 +195,7 @@ func (s *State) split(c *Change) *State {
 	for _, turned := range c.Seats {
 		right.editSeat(turned.ID, func(seat *cluster.Seat) { seat.Order = turned.Order })
 	}
+	s.Restores, right.Restores = s.Restores.Within(s.Descriptor.Span), s.Restores.Within(right.Descriptor.Span)
 	right.Retries.Writers = slices.Clone(s.Retries.Writers)
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
 	return &right

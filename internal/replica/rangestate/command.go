@@ -3,6 +3,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
 
@@ -29,6 +30,8 @@ type Write struct {
 	Kind whereabouts.Kind
 	// Checked, unless zero, is when the points' meters were found to be stored, or their registration was asked for.
 	Checked whereabouts.Stamp
+	// Restore, unless zero, is the run of a restore that sends it. It is absent before format 3.
+	Restore uint64
 }
 
 // Action is the kind of a Change. The numbers are stored.
@@ -71,9 +74,11 @@ const (
 	// Retain adopts a later Retention, and removes the points before its horizon.
 	Retain
 	// BeginRestore marks the spans of Selections as incomplete, and EndRestore lifts such marks.
-	// Neither does anything if there has been another since index Number.
+	// Neither does anything if there has been another since index Number. Only logs of format 2 have them.
 	BeginRestore
 	EndRestore
+	// StepRestore carries out Order, unless there has been another since index Number.
+	StepRestore
 )
 
 // Change is any entry other than point writes.
@@ -94,6 +99,8 @@ type Change struct {
 	// Epoch is the one that a Reseat or a Rewind begins, and is also on a Split that comes with one. It is absent before format 3.
 	// With it, a Reseat or a Rewind narrows the range to Span.
 	Epoch uint64
+	// Order is absent before format 3.
+	Order *restoring.Order
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

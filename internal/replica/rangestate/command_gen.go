@@ -5,6 +5,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 
 	"github.com/tinylib/msgp/msgp"
@@ -46,8 +47,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Number)
@@ -93,6 +94,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Epoch)
+	if z.Order == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+	}
 	return
 }
 
@@ -242,6 +252,25 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Order = nil
+		} else {
+			if z.Order == nil {
+				z.Order = new(restoring.Order)
+			}
+			bts, err = z.Order.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -270,6 +299,11 @@ func (z *Change) Msgsize() (s int) {
 		s += z.Retention.Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.Order == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Order.Msgsize()
+	}
 	return
 }
 
@@ -375,14 +409,15 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendBytes(o, z.Batch)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Checked))
+	o = msgp.AppendUint64(o, z.Restore)
 	return
 }
 
@@ -462,6 +497,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -476,6 +519,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

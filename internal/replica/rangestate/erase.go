@@ -34,7 +34,7 @@ func (r Retention) Oldest() int64 {
 
 // delete takes effect only if the sender knew of the last one, and so at most once.
 func (s *State) delete(c *Change) bool {
-	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) {
+	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) || s.Restores.HoldsAnyOf(c.Selections) {
 		return false
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index

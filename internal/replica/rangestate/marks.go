@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"meterline/internal/keys"
+	"meterline/internal/restoring"
+	"meterline/internal/whereabouts"
 )
 
-// Incomplete returns the keys whose answers are marked as partial.
+// Incomplete returns the keys whose answers are marked as partial at all times, until an operator says otherwise.
 func (s *State) Incomplete() keys.Spans {
 	if s.Lost.Empty() {
 		return s.Unrestored
@@ -14,16 +16,43 @@ func (s *State) Incomplete() keys.Spans {
 	return append(keys.Spans{s.Lost}, s.Unrestored...)
 }
 
-// Loss covers the range's own part of those keys, which both halves of a split inherit whole.
+// Loss covers the range's own part of those keys, which both halves of a split inherit whole, and what restores hold.
 func (s *State) Loss() (span keys.Span, marked bool) {
-	span = s.Incomplete().Within(s.Descriptor.Span).Hull()
+	span = slices.Concat(s.Incomplete(), s.Restores.Spans()).Within(s.Descriptor.Span).Hull()
 	return span, !span.Empty()
 }
 
 // LastMarked is the latest entry that may have marked keys. A Resent that names another does nothing.
 func (s *State) LastMarked() uint64 { return max(s.LossAccepted, s.RestoreMarked) }
 
-// markRestore takes effect only if the sender knew of the last one, so that no late copy undoes a later step.
+// stepRestore takes effect only if the sender knew of the last step, so that no late copy undoes a later one.
+func (s *State) stepRestore(c *Change) bool {
+	if c.Order == nil || c.Number < s.RestoreMarked || !s.covers(c.Selections) {
+		return false
+	}
+	marks, err := s.Restores.After(c.Order, s.Descriptor.Span)
+	if err != nil || c.Order.Step == restoring.Look {
+		return err == nil
+	}
+	if c.Order.Step == restoring.Open {
+		lacking := keys.Spans(c.Order.Lacking).Within(s.Descriptor.Span)
+		s.Unrestored = slices.Concat(keys.Spans(s.Unrestored).Without(lacking...), lacking)
+	}
+	s.Restores, s.RestoreMarked = marks, s.Applied.Index
+	return true
+}
+
+func (s *State) judgeByRestores(w *Write) Verdict {
+	switch {
+	case w.Restore != 0 && !s.Restores.Admits(w.Restore):
+		return Fenced
+	case w.Restore == 0 && w.Kind == whereabouts.Points && s.Restores.HoldsAny(w.Batch):
+		return Held
+	}
+	return Saved
+}
+
+// markRestore replays the entries of format 2.
 func (s *State) markRestore(c *Change) bool {
 	if c.Number < s.RestoreMarked || !s.covers(c.Selections) {
 		return false

@@ -29,10 +29,16 @@ const (
 	Stale
 	// Outdated: it was sent before the sender knew of the range's last delete, and has not been saved.
 	Outdated
+	// Held: a restore holds some of its points.
+	Held
+	// Fenced: it is a restore's, and that run may no longer write.
+	Fenced
 )
 
 // Final reports whether the piece is not to be sent to the same range again. If it is, only the leader says how.
-func (v Verdict) Final() bool { return v != Forgotten && v != Stale && v != Outdated }
+func (v Verdict) Final() bool {
+	return v != Forgotten && v != Stale && v != Outdated && v != Held && v != Fenced
+}
 
 // Retries makes each write take effect at most once, so that a delayed copy
 // cannot undo a later correction. A writer has one write outstanding, so its

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/format"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
+	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
 
@@ -53,13 +54,15 @@ type State struct {
 	// Whereabouts lists the other feeders of the meters that have moved. It is nil unless the cluster skips the directory.
 	Whereabouts *whereabouts.Record
 	Erased      Erased
-	// Unrestored are the keys that a restore has yet to fill, or could not. RestoreMarked is the latest entry that said so.
+	// Unrestored are the keys that a restore could not fill. RestoreMarked is the latest entry that was a restore's step.
 	Unrestored    []keys.Span
 	RestoreMarked uint64
 	// Forks are the accepted losses that took the log back. The right half of a split inherits them.
 	Forks cluster.Forks
 	// Doubted is the latest entry that said that the directory has lost entries. No earlier registration of a meter counts.
 	Doubted whereabouts.Stamp
+	// Restores are those that are under way.
+	Restores restoring.Marks
 }
 
 // Genesis returns the first state of a founding range.

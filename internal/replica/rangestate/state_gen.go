@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -97,6 +97,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Doubted))
+	o, err = z.Restores.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Restores")
+		return
+	}
 	return
 }
 
@@ -310,6 +315,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Restores.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restores")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -337,6 +350,6 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Unrestored {
 		s += z.Unrestored[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size
+	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size + z.Restores.Msgsize()
 	return
 }

@@ -1,0 +1,199 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+// kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
+func kw(feeder, meter string, second int64, value int) string {
+	if feeder != "" {
+		feeder = "feeder=" + feeder + ","
+	}
+	return fmt.Sprintf("power,%smeter=%s kw=%d %d\n", feeder, meter, value, epoch+second)
+}
+
+// smallBackup has meters 10, 20 and 30 on feeders 1, 2 and 3, with the value 1 at seconds 0 and 100.
+func smallBackup(t *testing.T) (c *cluster, dest string) {
+	c, dest = startCluster(t, setup{}), t.TempDir()
+	for _, feeder := range []string{"1", "2", "3"} {
+		check(t, c.nodes[0].post(kw(feeder, feeder+"0", 0, 1)+kw(feeder, feeder+"0", 100, 1)).is(204))
+	}
+	c.backUp(dest)
+	return c, dest
+}
+
+// restoreWith calls meanwhile once, when the first part of a step is done. The restore waits for it, and it may interrupt the restore.
+func (c *cluster) restoreWith(dest string, options client.RestoreOptions, step string, meanwhile func(interrupt func())) error {
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	reached, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	options.Progress = func(p client.BackupProgress) {
+		if p.Step == step && p.Done == 1 {
+			close(reached)
+			select {
+			case <-resume:
+			case <-ctx.Done():
+			}
+		}
+	}
+	go func() {
+		_, err := c.db.Restore(ctx, client.Storage{Path: dest}, options)
+		ended <- err
+	}()
+	select {
+	case <-reached:
+	case err := <-ended:
+		c.t.Fatalf("the restore ended before the step %s: %v", step, err)
+	}
+	meanwhile(interrupt)
+	close(resume)
+	return <-ended
+}
+
+func (c *cluster) interruptRestore(dest string, options client.RestoreOptions, step string) {
+	c.t.Helper()
+	check(c.t, expect(c.restoreWith(dest, options, step, func(interrupt func()) { interrupt() }) != nil, "the restore was not interrupted"))
+}
+
+func onFeeder(feeder string) client.VerifyOptions {
+	return client.VerifyOptions{Feeders: []client.FeederSpan{{First: feeder, Last: feeder}}}
+}
+
+func atSecond(second int64) string { return time.Unix(epoch+second, 0).UTC().Format(time.RFC3339) }
+
+func TestARestoreRefusesWhatItWouldUndoAndLetsTheRestGoOn(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(503, "restore"))
+		check(t, expect(c.db.Delete(t.Context(), feederSpan(2, 2).query) != nil, "a delete was acknowledged"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := c.db.Write(ctx, []client.Point{{Meter: "20", Channel: "power.kw", Time: (epoch + 100) * 1e9, Value: 7}})
+		check(t, expect(err != nil, "a correction with no feeder was acknowledged"))
+		c.marked([]string{"--feeder", "2"}, []string{"--meter", "20"})
+
+		check(t, c.nodes[0].post(kw("2", "20", 101, 8)+kw("4", "40", 100, 8)+kw("", "20", 102, 8)).is(204))
+		for _, query := range [][]string{{"--feeder", "2", "--from", atSecond(101)}, {"--meter", "20", "--from", atSecond(101)}, {"--feeder", "4"}, {"--meter", "40"}} {
+			check(t, expect(strings.Contains(c.export(query...), ",8\n"), "%s lacks the live reading", query))
+		}
+	}))
+	all := c.export("--all")
+	check(t, expect(strings.Count(all, ",1\n") == 6 && strings.Count(all, ",8\n") == 3 && !strings.Contains(all, ",7\n"), "the cluster has\n%s", all))
+	check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(204))
+}
+
+func TestEveryRestoreMarksByFeederAndByMeter(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{initFlags: []string{"--skip-directory"}}).found()
+	// Its range can vouch that meter 20 is nowhere else, and the client learns to ask there.
+	check(t, c.nodes[0].post(kw("9", "20", 50, 5)).is(204))
+	byMeter := client.Query{Meters: []string{"20"}}
+	for _, options := range []client.RestoreOptions{{VerifyOptions: onFeeder("2")}, {Overwrite: true}} {
+		for range 3 {
+			_, err := c.db.Count(t.Context(), byMeter)
+			check(t, err)
+		}
+		check(t, c.restoreWith(dest, options, "check", func(func()) {
+			_, err := c.db.Count(t.Context(), byMeter)
+			check(t, expect(errors.Is(err, client.ErrUnavailable), "a count by meter ended with %v", err))
+			c.marked([]string{"--feeder", "2"}, []string{"--meter", "20"})
+			c.export("--feeder", "9")
+		}))
+	}
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+}
+
+func TestARestoreThatIsGivenUpWritesNoMoreAndCountsAsNew(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	err := c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+		check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(204))
+	})
+	check(t, expect(err != nil && strings.Count(c.export("--all"), "power.kw") == 1, "it went on, and ended with %v", err))
+
+	check(t, c.command("delete", "--feeder", "2", "--yes").is(0))
+	c.interruptRestore(dest, client.RestoreOptions{}, "load")
+	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+	check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(204))
+	check(t, c.command("restore", dest).is(1, "already has points"))
+	check(t, expect(strings.Contains(c.export("--meter", "20"), ",7\n"), "the correction is undone"))
+}
+
+func TestAnInterruptedRestoreGoesOnWithItsOwnBackup(t *testing.T) {
+	old, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(dest, client.RestoreOptions{}, "check")
+	check(t, c.nodes[0].post(kw("2", "20", 500, 8)).is(204))
+	c.interruptRestore(dest, client.RestoreOptions{}, "load")
+	check(t, old.nodes[0].post(kw("2", "20", 100, 2)).is(204))
+	old.backUp(dest)
+	check(t, c.command("restore", dest, "--overwrite").is(1, "backup 00000001", "is unfinished"))
+	check(t, c.command("restore", dest).is(0, "backup 1 ", "6 points"))
+
+	// Two may be unfinished at once, and each lifts only its own marks.
+	check(t, c.command("delete", "--feeder", "1,3", "--yes").is(0))
+	c.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("1")}, "load")
+	c.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("3")}, "load")
+	check(t, c.command("restore", dest, "--feeder", "1").is(0))
+	c.marked([]string{"--feeder", "3"}, []string{"--meter", "30"})
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+}
+
+func TestARestoreThatFailsBeforeWritingLiftsItsMarks(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	check(t, os.Remove(backupFiles(t, dest, pieces)[0]))
+	check(t, c.command("restore", dest).is(1, "damaged"))
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+}
+
+func TestAnOlderBackupLiftsNoMarkOfAPartialOne(t *testing.T) {
+	old, dest := smallBackup(t)
+	old.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("2"), Overwrite: true}, "load")
+	check(t, old.command("backup", dest, "--partial").is(3))
+	c := newCluster(t, setup{}).found()
+	check(t, c.command("restore", dest, "--partial").is(3))
+	check(t, c.command("restore", dest, "--number", "1", "--overwrite").is(0))
+	c.marked([]string{"--feeder", "2"}, []string{"--meter", "20"})
+	check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(204))
+}
+
+func TestARestoreCountsWhatIsStored(t *testing.T) {
+	old, dest := startCluster(t, setup{}), t.TempDir()
+	daysAgo := func(days int64) int64 { return time.Now().Unix() - epoch - days*86400 }
+	check(t, old.command("retention", "30d", "--yes").is(0))
+	check(t, old.nodes[0].post(kw("1", "10", daysAgo(20), 1)+kw("1", "10", daysAgo(15), 1)+kw("1", "10", daysAgo(1), 1)).is(204))
+	old.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		// The backup's retention would remove it.
+		check(t, c.nodes[0].post(kw("5", "50", daysAgo(90), 1)).is(503, "restore"))
+	}))
+	check(t, c.command("retention", "10d", "--yes").is(0))
+	check(t, c.command("restore", dest, "--overwrite").is(0, "is restored: 1 point\n", "past the retention: 2 points"))
+}
+
+// The first backups do not say which feeders and times they hold.
+func TestAnEarlyBackupIsMarkedNarrowlyOnceItIsVerified(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.command("retention", "off", "--yes").is(0))
+	const early = "../internal/backup/testdata/format1"
+	c.interruptRestore(early, client.RestoreOptions{}, "check")
+	c.marked([]string{"--feeder", "77"})
+	c.interruptRestore(early, client.RestoreOptions{}, "load")
+	c.marked([]string{"--feeder", "0"}, []string{"--meter", "1"})
+	check(t, c.nodes[0].post(kw("77", "770", 0, 8)).is(204))
+	check(t, c.command("restore", early).is(0, "4,602 points"))
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+}
