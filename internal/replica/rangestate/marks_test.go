@@ -12,6 +12,9 @@ func TestARestoreLiftsOnlyItsOwnMarks(t *testing.T) {
 	apply := func(action Action, number uint64, first, last string) {
 		span := keys.Feeders(first, last)
 		change := &Change{Action: action, Number: number, Span: span, Selections: []keys.Selection{{Span: span}}}
+		if action == Resent {
+			change.Span = keys.Span{} // all marks
+		}
 		s.Apply(cluster.Position{Term: 1, Index: s.Applied.Index + 1}, &Command{Change: change})
 	}
 	want := func(feeders string) {
