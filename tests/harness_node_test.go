@@ -34,27 +34,29 @@ type node struct {
 
 // Ports lie below those of outgoing connections and of other local clusters,
 // either of which could take the port of a node that is down.
-const firstPort, portCount = 3100, 4800
+const firstPort, portCount = 3100, 2400
 
 var portOffset, portsUsed = rand.IntN(portCount), atomic.Int32{}
 
+// freeAddr returns a port that is free for TCP and UDP. The UDP port that is
+// portCount higher is held, to keep other runs of these tests away also while the node is down.
 func freeAddr(t *testing.T) string {
 	for range portCount {
-		addr := "127.0.0.1:" + strconv.Itoa(firstPort+(portOffset+int(portsUsed.Add(1)))%portCount)
-		// The UDP port of that number keeps other runs of these tests away, also while the node is down.
-		claim, err := net.ListenPacket("udp", addr)
+		port := firstPort + (portOffset+int(portsUsed.Add(1)))%portCount
+		claim, err := net.ListenPacket("udp", "127.0.0.1:"+strconv.Itoa(port+portCount))
 		if err != nil {
 			continue
 		}
 		t.Cleanup(func() { claim.Close() })
-		if listener, err := net.Listen("tcp", addr); err == nil {
-			listener.Close()
+		if addr := "127.0.0.1:" + strconv.Itoa(port); closed(net.Listen("tcp", addr)) && closed(net.ListenPacket("udp", addr)) {
 			return addr
 		}
 	}
 	t.Fatal("no free port")
 	return ""
 }
+
+func closed(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }
 
 func (n *node) String() string { return n.name }
 

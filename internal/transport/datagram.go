@@ -26,7 +26,9 @@ const (
 	maxDatagramMessage = 1200
 
 	// The receiver writes these bytes back on the connection.
-	ticketTaken, probeHeard = 'T', 'P'
+	ticketTaken, probeHeard, lossSeen = 'T', 'P', 'L'
+	// A lost message is sent again only by a timer, so one loss turns datagrams off, for longer each time.
+	minBackOff, maxBackOff = 10 * time.Second, 5 * time.Minute
 	// probeEvery spaces out probes, which go unanswered for good behind some firewalls.
 	probeEvery = time.Second
 	// A node whose datagrams pass while its connections do not would seem well, and could send no entry. So
@@ -57,10 +59,25 @@ type shortcut struct {
 	parts    [1][]byte
 	proven   bool
 	probedAt time.Time
+	backOff  backOff
 	// The connection was last used at streamAt, and so many datagrams ago. It is checked once after that.
 	streamAt time.Time
 	since    int
 	checked  bool
+}
+
+// backOff is how long a link that has lost a datagram keeps to its connection.
+type backOff struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (b *backOff) noteLoss(now time.Time) {
+	if now.Sub(b.until) > maxBackOff {
+		b.length = 0
+	}
+	b.length = min(max(2*b.length, minBackOff), maxBackOff)
+	b.until = now.Add(b.length)
 }
 
 func newShortcut(stream *socket) (*shortcut, error) {
@@ -113,7 +130,7 @@ func (s *shortcut) send(message []byte) {
 // probeIfDue comes before a message goes by the connection, which must have taken all those before.
 func (s *shortcut) probeIfDue() {
 	s.mu.Lock()
-	due := !s.proven && time.Since(s.probedAt) >= probeEvery && !s.stream.awaitsAck()
+	due := !s.proven && time.Since(s.probedAt) >= probeEvery && time.Now().After(s.backOff.until) && !s.stream.awaitsAck()
 	if due {
 		s.probedAt = time.Now()
 	}
@@ -131,7 +148,12 @@ func (s *shortcut) heard(what byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.proven = true
+	// Reports that were under way when the back-off began neither end it nor lengthen it.
+	if now := time.Now(); now.After(s.backOff.until) {
+		if s.proven = what == probeHeard; !s.proven {
+			s.backOff.noteLoss(now)
+		}
+	}
 }
 
 // tickets is the receiving side of all connections' datagrams.
@@ -141,25 +163,28 @@ type tickets struct {
 
 type ticket struct {
 	sealer cipher.AEAD
-	// probed asks the connection's writer to answer a probe.
-	probed chan struct{}
+	// probed asks the connection's writer to answer a probe, and lost to report a gap in the counters.
+	probed, lost chan struct{}
 	// seen has a bit for each of the counters up to highest. Only the socket's reader uses them.
 	highest, seen uint64
 }
 
 // take honours a ticket until done is closed.
 func (t *tickets) take(data []byte, conn *wire, done <-chan struct{}) {
-	id, taken := binary.BigEndian.Uint64(data), &ticket{sealer: sealerOf(data), probed: make(chan struct{}, 1)}
+	id, taken := binary.BigEndian.Uint64(data), &ticket{sealer: sealerOf(data), probed: make(chan struct{}, 1), lost: make(chan struct{}, 1)}
 	if _, clash := t.byID.LoadOrStore(id, taken); clash {
 		return
 	}
 	defer t.byID.Delete(id)
-	for answer := []byte{ticketTaken}; ; answer[0] = probeHeard {
+	for answer := []byte{ticketTaken}; ; {
 		if _, err := conn.Write(answer); err != nil {
 			return
 		}
 		select {
 		case <-taken.probed:
+			answer[0] = probeHeard
+		case <-taken.lost:
+			answer[0] = lossSeen
 		case <-done:
 			return
 		}
@@ -177,16 +202,24 @@ func (t *tickets) open(datagram []byte) []byte {
 	}
 	from := found.(*ticket)
 	message, err := from.sealer.Open(nil, nonceOf(datagram), datagram[datagramHeaderBytes:], nil)
-	if err != nil || !from.isNew(binary.BigEndian.Uint64(datagram[idBytes:])) {
+	counter, next := binary.BigEndian.Uint64(datagram[idBytes:]), from.highest+1
+	if err != nil || !from.isNew(counter) {
 		return nil
 	}
+	// What is missing before a probe is of a time that the sender has already given up.
 	if len(message) == 0 {
-		select {
-		case from.probed <- struct{}{}:
-		default:
-		}
+		nudge(from.probed)
+	} else if counter > next {
+		nudge(from.lost)
 	}
 	return message
+}
+
+func nudge(waiter chan<- struct{}) {
+	select {
+	case waiter <- struct{}{}:
+	default:
+	}
 }
 
 func (t *ticket) isNew(counter uint64) bool {

@@ -17,6 +17,8 @@ type datagramPath struct {
 	seen    chan []byte
 	inner   net.Conn
 	blocked atomic.Bool
+	// lossy drops every other datagram.
+	lossy atomic.Bool
 }
 
 func newDatagramPath(t *testing.T, security Security) *datagramPath {
@@ -33,7 +35,7 @@ func newDatagramPath(t *testing.T, security Security) *datagramPath {
 	must(t, err)
 	t.Cleanup(func() { _, _ = outer.Close(), p.inner.Close() })
 	go func() {
-		for room := make([]byte, 2000); ; {
+		for room, odd := make([]byte, 2000), false; ; odd = !odd {
 			n, err := outer.Read(room)
 			if err != nil {
 				return
@@ -41,7 +43,7 @@ func newDatagramPath(t *testing.T, security Security) *datagramPath {
 			if n > datagramHeaderBytes+16 {
 				p.seen <- bytes.Clone(room[:n])
 			}
-			if !p.blocked.Load() {
+			if !p.blocked.Load() && (odd || !p.lossy.Load()) {
 				_, _ = p.inner.Write(room[:n])
 			}
 		}
@@ -120,4 +122,37 @@ func FuzzCountersAreTakenOnce(f *testing.F) {
 			taken[counter] = true
 		}
 	})
+}
+
+func TestALinkThatLosesSomeDatagramsKeepsToItsConnection(t *testing.T) {
+	p, mesh := newDatagramPath(t, Security{}), newMesh(t, Security{}, nil)
+	p.prove(t, mesh)
+	p.lossy.Store(true)
+	lost := 0
+	for began := time.Now(); time.Since(began) < 3*probeEvery && lost < 20; time.Sleep(5 * time.Millisecond) {
+		mesh.Send(p.addr, LaneDatagram, []byte("a vote"))
+		select {
+		case <-p.messages:
+		case <-time.After(200 * time.Millisecond):
+			lost++
+		}
+	}
+	if datagrams := len(p.seen); datagrams > 6 {
+		t.Errorf("%d messages went as datagrams, and %d were lost or late", datagrams, lost)
+	}
+}
+
+func TestEachLossSoonAfterAnotherKeepsDatagramsOffForLonger(t *testing.T) {
+	var off backOff
+	now := time.Now()
+	for _, want := range []time.Duration{10 * time.Second, 20 * time.Second, 40 * time.Second, 80 * time.Second, 160 * time.Second, maxBackOff, maxBackOff} {
+		if off.noteLoss(now); off.until.Sub(now) != want {
+			t.Fatalf("off for %v, not %v", off.until.Sub(now), want)
+		}
+		now = off.until.Add(time.Second)
+	}
+	now = now.Add(maxBackOff)
+	if off.noteLoss(now); off.until.Sub(now) != minBackOff {
+		t.Errorf("after a long time with no loss, off for %v", off.until.Sub(now))
+	}
 }
