@@ -64,7 +64,10 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 		return forgotten, err
 	}
 	err = persist(ctx, func() error {
-		err := c.mendDirectory(ctx)
+		err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten))
+		if err == nil {
+			err = c.mendDirectory(ctx)
+		}
 		if err != nil {
 			c.repeatOrder(ctx, order)
 		}
@@ -87,12 +90,10 @@ type forgetOrder struct {
 
 // requests returns each node's part of the order.
 func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
-	var extents []protocol.Extent
 	for _, reply := range nodes {
 		o.running[reply.Node.Name] = true
-		extents = append(extents, reply.Extents...)
 	}
-	living := protocol.Nested(extents)
+	living := protocol.Nested(nodes.extents())
 	requests := map[string]*protocol.ForgetRequest{}
 	for addr, reply := range nodes {
 		for _, seat := range reply.Seats {

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/tree"
@@ -41,6 +42,8 @@ func (x *index) Spares() []cluster.Node {
 	}
 	return nodes
 }
+
+func (x *index) Lineage() lineage.Line { return x.node.Lineage() }
 
 func (x *index) publish() {
 	for _, id := range x.changed {

@@ -63,6 +63,16 @@ type ForgetRequest struct {
 	AcceptLoss bool
 	// Living are the ranges that some seat of another has yet to see split off, in key order. See Nested.
 	Living []Extent
+	// Refound accepts the loss of a range that has no log left.
+	Refound *Refounding
+}
+
+// Refounding has the Sponsor make an empty range, unless its own descriptor has changed.
+type Refounding struct {
+	Sponsor Extent
+	Span    keys.Span
+	Level   uint8
+	Epoch   uint64
 }
 
 // Extent is a range's keys, by the descriptor that one of its voters has applied.

@@ -218,9 +218,9 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Seats"
-	o = append(o, 0x83, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = append(o, 0x84, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		// map header, size 2
@@ -249,6 +249,17 @@ func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Living[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Living", za0002)
+			return
+		}
+	}
+	// string "Refound"
+	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x6f, 0x75, 0x6e, 0x64)
+	if z.Refound == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refound.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refound")
 			return
 		}
 	}
@@ -354,6 +365,23 @@ func (z *ForgetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Refound":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Refound = nil
+			} else {
+				if z.Refound == nil {
+					z.Refound = new(Refounding)
+				}
+				bts, err = z.Refound.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refound")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -375,6 +403,12 @@ func (z *ForgetRequest) Msgsize() (s int) {
 	s += 11 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0002 := range z.Living {
 		s += z.Living[za0002].Msgsize()
+	}
+	s += 8
+	if z.Refound == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refound.Msgsize()
 	}
 	return
 }
@@ -828,6 +862,93 @@ func (z *NamedSeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NamedSeat) Msgsize() (s int) {
 	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Seat.Msgsize() + 5 + z.Node.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Refounding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Sponsor"
+	o = append(o, 0x84, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+	o, err = z.Sponsor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sponsor")
+		return
+	}
+	// string "Span"
+	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	// string "Level"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x76, 0x65, 0x6c)
+	o = msgp.AppendUint8(o, z.Level)
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.Epoch)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refounding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sponsor":
+			bts, err = z.Sponsor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sponsor")
+				return
+			}
+		case "Span":
+			bts, err = z.Span.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Span")
+				return
+			}
+		case "Level":
+			z.Level, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Level")
+				return
+			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Refounding) Msgsize() (s int) {
+	s = 1 + 8 + z.Sponsor.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint8Size + 6 + msgp.Uint64Size
 	return
 }
 

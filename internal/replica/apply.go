@@ -120,11 +120,15 @@ func (s *seat) applySplit(right *rangestate.State) {
 
 	id := right.Descriptor.ID
 	_, seated := right.Descriptor.Seat(s.id)
-	if _, buried := h.tombstones[id]; !seated || buried || h.seats[id] != nil {
+	// The root range keeps its id when it is founded again.
+	if old := h.seats[id]; seated && old != nil && old.known().Epoch < route.Epoch {
+		old.remove(0)
+	}
+	if tombstone, buried := h.tombstones[id]; !seated || buried && tombstone.Known.Epoch >= route.Epoch || h.seats[id] != nil {
 		return
 	}
 	// An earlier start may have applied this split, and voted in the right half.
-	fresh := s.recovery == nil && right.Applied.Index > s.splitsSeenTo
+	fresh := s.recovery == nil && s.state.Applied.Index > s.splitsSeenTo
 	half := h.addSeat(seatMeta{
 		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Fenced: slices.Clone(s.meta.Fenced),
 		Intact: h.intactSpan(s.id, &right.Descriptor),

@@ -49,7 +49,7 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 			note.narrowed = new(s.state.Descriptor.Span)
 		}
 	}
-	if effect.Right != nil {
+	if effect.Right != nil && command.Change.Action == rangestate.Split {
 		right := effect.Right.Descriptor
 		note.right = &right
 	}
@@ -141,7 +141,8 @@ func (s *seat) openStore() {
 	s.fed = s.store.Status().Through
 	switch base := s.log.Base(); {
 	case s.fed >= base.Index:
-	case base == Genesis:
+	case base.Index == Genesis.Index:
+		s.store.SetEpoch(s.state.Forks.EpochAt(base.Index))
 		s.store.Checkpoint(base.Index)
 	default:
 		s.skipTo(base.Index, s.baseSpan)

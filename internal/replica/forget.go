@@ -13,6 +13,9 @@ import (
 // turn out to be running, it is ignored until it has been through recovery.
 func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	h.now = now
+	if request.Refound != nil {
+		h.refound(request.Refound)
+	}
 	var consent time.Duration
 	if request.AcceptLoss {
 		consent = consentLasts

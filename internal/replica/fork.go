@@ -120,7 +120,7 @@ func (s *seat) forkEntries(change *rangestate.Change, term uint64) (entries []wa
 	changes := []*rangestate.Change{change}
 	if s.spared != nil {
 		change.Span.End = s.spared.Start
-		rest := &rangestate.Change{Action: rangestate.Split, At: s.spared.End, Number: h.Rand.Uint64() | 2, Epoch: change.Epoch}
+		rest := &rangestate.Change{Action: rangestate.Split, At: s.spared.End, Number: h.newRangeID(), Epoch: change.Epoch}
 		changes = []*rangestate.Change{rest, change}
 	}
 	for i, c := range changes {
@@ -130,3 +130,24 @@ func (s *seat) forkEntries(change *rangestate.Change, term uint64) (entries []wa
 	entries[len(entries)-1].Term = max(term+1, cluster.FirstTerm(change.Epoch))
 	return entries
 }
+
+// refound has a range that is led here replace one that has no log left. Its log lets only one such order take effect.
+func (h *Host) refound(order *protocol.Refounding) {
+	s := h.seats[order.Sponsor.Range]
+	if s == nil || s.leader == nil || s.state.Descriptor.Epoch != order.Sponsor.Epoch || s.state.Descriptor.Changed.Index != order.Sponsor.Changed {
+		return
+	}
+	change := &rangestate.Change{Action: rangestate.Refound, Number: h.newRangeID(), Span: order.Span, Level: order.Level, Epoch: order.Epoch}
+	if order.Span.Start == keys.Everything.Start {
+		// Its lineage is the whole cluster's, which must go on from the one that the nodes know.
+		change.Number = uint64(cluster.RootRange)
+		change.Branches = lineage.Extend(h.Index.Lineage().Branches, lineage.Branch{ID: h.Rand.Uint64() | 1, From: Genesis.Index, Rewound: true})
+	}
+	change.Branches = lineage.Extend(change.Branches, lineage.Branch{ID: h.Rand.Uint64() | 1, From: Genesis.Index})
+	if s.proposeChange(change) {
+		s.logger.Warn("replacing a range that has no log left", "keys", order.Span.String())
+	}
+}
+
+// newRangeID is never a founding range's small id.
+func (h *Host) newRangeID() uint64 { return uint64(h.NewSeatID()) | 1<<62 }

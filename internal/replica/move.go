@@ -131,7 +131,7 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}
-	right := uint64(s.host.NewSeatID()) | 1<<62 // never a founding range's small id
+	right := s.host.newRangeID()
 	change := rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level}
 	if r.Stats.Bytes < cheapToReorder {
 		change.Seats = s.state.Descriptor.Turned(right)

@@ -19,7 +19,7 @@ const (
 )
 
 // Found is the result of a Find: the route that a seat of Key's range gave as its own.
-// A route that shows one of this machine's ranges to be written off is found unasked.
+// A route of a later epoch than one of this machine's seats has for its keys is found unasked.
 type Found struct {
 	Key   keys.Key
 	Route cluster.Route

@@ -240,7 +240,7 @@ func (t *Tree) learn(r *cluster.Route, from source) {
 		t.wake(s)
 	}
 	for _, s := range t.seats[t.seatIndex(r.Span.Start):t.seatIndex(r.Span.End)] {
-		if r.Overrules(&s.route.Descriptor) {
+		if r.Epoch > s.route.Epoch {
 			t.found = append(t.found, Found{Key: s.route.Span.Start, Route: *r})
 		}
 	}

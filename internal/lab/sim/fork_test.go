@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -374,4 +375,68 @@ func TestADeleteThatALossUndoesIsNeverUnmarked(t *testing.T) {
 		w.sayResent()
 		w.readOften()
 	})
+}
+
+// refoundOnce does the command's part for the range at the start of each gap.
+func (w *world) refoundOnce(lost *cluster.Descriptor) (order protocol.ForgetRequest) {
+	var extents []protocol.Extent
+	for _, m := range w.running() {
+		extents = append(extents, m.node.Seats.Extents()...)
+	}
+	for _, gap := range protocol.Gaps(extents) {
+		order.Refound = new(gap.Refounding(lost))
+		w.giveOrder(&order)
+	}
+	return order
+}
+
+func (w *world) giveOrder(order *protocol.ForgetRequest) {
+	for _, m := range w.running() {
+		m.now(func() { m.node.Seats.Forget(m.clock(), order) })
+	}
+}
+
+func TestARangeWithNoLogLeftIsFoundedAgainOnce(t *testing.T) {
+	script(t, func(w *world) { w.loseEverySeat(w.splitAt(pointsRange, keys.Feeders("3", "3").Start), everything) })
+}
+
+func TestTheRootRangeIsFoundedAgain(t *testing.T) {
+	script(t, func(w *world) { w.loseEverySeat(cluster.RootRange, byMeter("0")) })
+}
+
+// loseEverySeat gives a range five machines of its own, accepts their loss, and has them return with their data.
+func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
+	for _, m := range w.machines {
+		m.unlucky = true
+	}
+	var five []*machine
+	for _, from := range slices.Clone(w.machines) {
+		to := w.spare()
+		to.unlucky, five = true, append(five, to)
+		seat, _ := w.settled(id).SeatOn(from.self.Name)
+		from.stop(true) // a leader does not replace itself
+		w.replace(id, from, to, seat.Keeper)
+		w.heal()
+	}
+	w.writeTimes(20)
+	lost := w.settled(id).Descriptor
+	w.lossAccepted = true
+	for _, m := range five {
+		m.stop(true)
+		m.lost = true
+	}
+	var first protocol.ForgetRequest
+	w.until("the keys have a range", func() bool {
+		order := w.refoundOnce(&lost)
+		first.Refound = cmp.Or(first.Refound, order.Refound)
+		return w.trouble() == ""
+	})
+	if err := w.await(func(then func(error)) { w.newClient().query(marked, then) }); !says(err, "meterline loss resent") {
+		w.failf("the new range's keys are not marked: %v", err)
+	}
+	w.ledger.writeOff()
+	w.sayResent()
+	w.writeTimes(3)
+	w.giveOrder(&first)
+	w.requireOneCluster()
 }

@@ -75,9 +75,7 @@ func (w *world) emptyMajorityOf(r *target, beforeLoss func()) {
 
 func (w *world) consent() {
 	order := protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: cluster.RootRange}, {Range: pointsRange}}}
-	for _, m := range w.running() {
-		m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
-	}
+	w.giveOrder(&order)
 }
 
 func TestNoAnswerLooksWholeWhileALossIsBeingAccepted(t *testing.T) {

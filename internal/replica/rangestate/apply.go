@@ -16,7 +16,7 @@ type Effect struct {
 	Verdicts []Verdict
 	// Changed says that the command's Change took effect.
 	Changed bool
-	// Right is the first state of the range that a split made.
+	// Right is the first state of the range that a Split or a Refound made.
 	Right *State
 }
 
@@ -29,6 +29,10 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 		}
 		if c.Action == Split {
 			right := s.split(c)
+			return Effect{Changed: right != nil, Right: right}
+		}
+		if c.Action == Refound {
+			right := s.refound(c)
 			return Effect{Changed: right != nil, Right: right}
 		}
 		if c.Action == Delete {

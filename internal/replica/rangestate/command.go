@@ -3,6 +3,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 )
@@ -79,6 +80,8 @@ const (
 	EndRestore
 	// StepRestore carries out Order, unless there has been another since index Number.
 	StepRestore
+	// Refound accepts the loss of all seats of another range: a new one, with id Number, Level, Epoch and Branches, takes its Span.
+	Refound
 )
 
 // Change is any entry other than point writes.
@@ -101,6 +104,8 @@ type Change struct {
 	Epoch uint64
 	// Order is absent before format 3.
 	Order *restoring.Order
+	// Branches is absent before format 3.
+	Branches []lineage.Branch
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

@@ -5,6 +5,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
 
@@ -47,8 +48,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Number)
@@ -100,6 +101,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Order.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Order")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Branches)))
+	for za0003 := range z.Branches {
+		o, err = z.Branches[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches", za0003)
 			return
 		}
 	}
@@ -271,6 +280,31 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Branches")
+			return
+		}
+		if zb0005 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Branches) >= int(zb0005) {
+			z.Branches = (z.Branches)[:zb0005]
+		} else {
+			z.Branches = make([]lineage.Branch, zb0005)
+		}
+		for za0003 := range z.Branches {
+			bts, err = z.Branches[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Branches", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -303,6 +337,10 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Order.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Branches {
+		s += z.Branches[za0003].Msgsize()
 	}
 	return
 }
