@@ -238,6 +238,31 @@ func ListBackups(ctx context.Context, source Storage) ([]Backup, error) {
 	return backups, err
 }
 
+// PruneBackups removes all but the last keep finished backups, once it has verified the last of them, which it reports.
+// It is for a place that is too full to take another, and needs no cluster.
+func PruneBackups(ctx context.Context, source Storage, keep int, progress func(BackupProgress)) (report BackupReport, err error) {
+	defer func() { err = explainBackup(err) }()
+	if keep < 1 {
+		return report, invalid(errors.New("the number to keep must be 1 or more"))
+	}
+	archive, err := source.open()
+	if err != nil {
+		return report, err
+	}
+	entries, err := archive.List(ctx)
+	if err != nil {
+		return report, err
+	}
+	last := backup.LastFinished(entries)
+	report, err = VerifyBackup(ctx, source, VerifyOptions{Number: last.Number(), Progress: progress})
+	if _, partial := errors.AsType[*PartialError](err); partial {
+		return BackupReport{}, invalid(fmt.Errorf("backup %d is partial, so no older one is removed", report.Number))
+	} else if err != nil {
+		return report, err
+	}
+	return report, archive.PruneWithoutAdding(ctx, last, keep)
+}
+
 // VerifyOptions may be left zero.
 type VerifyOptions struct {
 	// Number chooses a backup. The default is the newest, which must be finished.

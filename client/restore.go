@@ -116,6 +116,9 @@ func (r *restore) plan(ctx context.Context) error {
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
+		if r.options.Number == 0 && begun.Yield(r.order.Name, r.order.Holds) != nil {
+			err = fmt.Errorf("%w; %s does not have that backup, and what it has written stays, so a new cluster is the safest", err, r.archive.Place.Path)
+		}
 		return invalid(err)
 	}
 	if r.options.Overwrite || slices.ContainsFunc(begun, func(m restoring.Mark) bool { return m.Name == r.order.Name }) {
@@ -197,10 +200,9 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 			untouched = append(untouched, restoring.Marks{m}.Spans()...)
 		}
 	}
-	// Nobody else can write there now, so what is empty stays so.
+	// Nobody else can write there now, so what is empty stays so. A reading with no feeder would give way to the backup's.
 	for _, hold := range r.order.Holds {
-		spans := r.inScope(untouched.Within(hold.Span)...)
-		if len(spans) > 0 && !r.options.Overwrite && err == nil {
+		if spans := untouched.Within(hold.Span); len(spans) > 0 && hold.OfPoints() && !r.options.Overwrite && err == nil {
 			err = r.client.requireEmpty(ctx, route.Request{Spans: spans, From: hold.From, To: hold.To})
 		}
 	}
@@ -292,7 +294,8 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 	rows := c.readWhatIsLeft(ctx, request)
 	defer rows.Close()
 	if rows.Next() {
-		return invalid(fmt.Errorf("the cluster already has points on feeder %q; restore into a new cluster, or ask to overwrite them", rows.Columns().Feeder))
+		at := rows.Columns()
+		return invalid(fmt.Errorf("the cluster already has points on feeder %q, as of meter %q; restore into a new cluster, or ask to overwrite them", at.Feeder, at.Meter))
 	}
 	return rows.end()
 }

@@ -260,6 +260,22 @@ func TestBackupOfKeysThatMayBeLostNeverPassesForWhole(t *testing.T) {
 	check(t, other.command("query", "--meter", "1", "--latest").is(0))
 }
 
+// A full place has an unfinished backup, and no room to finish one.
+func TestOlderBackupsCanBeRemovedWithoutMakingAnother(t *testing.T) {
+	c, dest := smallBackup(t)
+	check(t, c.nodes[0].post(kw("1", "10", 0, 2)).is(204))
+	c.backUp(dest)
+	check(t, os.WriteFile(filepath.Join(dest, "backups", "00000003-00000000.begun"), nil, 0o600))
+	newest := slices.Max(backupFiles(t, dest, pieces))
+	check(t, os.Rename(newest, newest+".away"))
+	check(t, meterline(t, "backup", "prune", dest, "--keep", "1").is(1, "damaged"))
+	check(t, meterline(t, "backup", "verify", dest, "--number", "1").is(0))
+	check(t, os.Rename(newest+".away", newest))
+	check(t, meterline(t, "backup", "prune", dest, "--keep", "1").is(0, "backup 2 is sound"))
+	check(t, expect(slices.Equal(backupFiles(t, dest, pieces), []string{newest}), "older points remain"))
+	check(t, meterline(t, "backup", "verify", dest, "--number", "2").is(0))
+}
+
 func TestCopyOfAClusterIsRefusedItsOriginalsPlace(t *testing.T) {
 	live, copied := backUp(t)
 	dest := t.TempDir()

@@ -150,6 +150,23 @@ func TestAnInterruptedRestoreGoesOnWithItsOwnBackup(t *testing.T) {
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 }
 
+func TestARestoreOfAFeederReplacesNoReadingThatHasNone(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	check(t, c.nodes[0].post(kw("", "20", 100, 7)).is(204))
+	check(t, c.command("restore", dest, "--feeder", "2").is(1, "already has points", `meter "20"`))
+	check(t, expect(strings.Contains(c.export("--meter", "20"), ",7\n"), "the reading is replaced"))
+	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+}
+
+func TestARestoreWhoseBackupWasPrunedIsMixedWithNoOther(t *testing.T) {
+	old, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(dest, client.RestoreOptions{}, "load")
+	old.backUp(dest, "--keep", "1")
+	check(t, c.command("restore", dest).is(1, "backup 00000001", "does not have that backup"))
+}
+
 func TestARestoreThatFailsBeforeWritingLiftsItsMarks(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{}).found()

@@ -93,13 +93,14 @@ func (a *Archive) Choose(ctx context.Context, number int) (*Manifest, error) {
 		return a.Manifest(ctx, entries[at])
 	}
 	advice := "none here is finished"
-	if base := lastFinished(entries); base != "" {
+	if base := LastFinished(entries); base != "" {
 		advice = fmt.Sprintf("ask for number %d, the last that is finished", base.Number())
 	}
 	return nil, fmt.Errorf("%w: number %d in %s was interrupted or is still running; %s", ErrUnfinished, entries[at].ID.Number(), a.Place.Path, advice)
 }
 
-func lastFinished(entries []Entry) ID {
+// LastFinished returns the first of the entries that is finished, or the empty ID.
+func LastFinished(entries []Entry) ID {
 	if at := slices.IndexFunc(entries, func(e Entry) bool { return e.Finished }); at >= 0 {
 		return entries[at].ID
 	}
@@ -136,7 +137,7 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (ba
 		return "", err
 	}
 	entries, err = a.List(ctx)
-	return lastFinished(entries), err
+	return LastFinished(entries), err
 }
 
 func (a *Archive) lastReadable(ctx context.Context, entries []Entry) (m *Manifest, err error) {

@@ -16,6 +16,22 @@ func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
 	if err != nil {
 		return err
 	}
+	return a.prune(ctx, entries, newest, keep)
+}
+
+// PruneWithoutAdding is Prune for a place that is too full to finish another backup. It spares the attempts after newest, which build on no earlier one.
+func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) error {
+	entries, err := a.List(ctx)
+	if err != nil {
+		return err
+	}
+	if LastFinished(entries) != newest {
+		return invalidf("number %d is no longer the last finished backup in %s", newest.Number(), a.Place.Path)
+	}
+	return a.prune(ctx, entries, newest, keep)
+}
+
+func (a *Archive) prune(ctx context.Context, entries []Entry, newest ID, keep int) error {
 	indexes, manifests := map[string][]string{}, map[string]bool{}
 	for _, e := range entries {
 		if e.Finished && len(manifests) < keep {

@@ -72,7 +72,7 @@ func backupCommand() *cobra.Command {
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
 		sayf(out, "backup %d is finished: %s in %s, of which %s are new", r.Number, count(int(r.Points), "point"), size(r.Bytes), size(r.Moved))
 	})
-	cmd.AddCommand(backupListCommand(), verifyCommand())
+	cmd.AddCommand(backupListCommand(), verifyCommand(), backupPruneCommand())
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {
 		if options.Progress = tellParts(cmd); cmd.Flags().Changed("keep") && options.Keep < 1 {
 			return usagef("--keep must be 1 or more")
@@ -90,6 +90,22 @@ func backupListCommand() *cobra.Command {
 			return err
 		}
 		return show(cmd.OutOrStdout(), backups, *asJSON, printBackups)
+	}
+	return cmd
+}
+
+func backupPruneCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "prune SOURCE", Short: "Verify the last finished backup and remove older ones, to free a full place", Args: cobra.ExactArgs(1)}
+	keep := cmd.Flags().Int("keep", 0, "remove all but this `number` of finished backups")
+	strict(cmd.Flags())
+	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
+		sayf(out, "backup %d is sound, and all but the last %d are removed", r.Number, *keep)
+	})
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if *keep < 1 {
+			return usagef("--keep must be 1 or more")
+		}
+		return report(client.PruneBackups(cmd.Context(), storage(args[0]), *keep, tellParts(cmd)))
 	}
 	return cmd
 }
