@@ -39,7 +39,7 @@ type RangeStats struct {
 	ReadRate, WriteRate float64
 	// Load estimates the cores that the range keeps busy, over all its seats.
 	Load float64
-	// UnderReplicated means fewer than five live voters or three live, whole keepers.
+	// UnderReplicated means fewer than five live voters or three live, whole keepers whose files are verified.
 	UnderReplicated bool
 	// Unavailable means no majority, no leader for a while, or no whole keeper.
 	Unavailable bool

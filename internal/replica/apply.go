@@ -38,7 +38,7 @@ func (s *seat) install(state *rangestate.State) {
 		panic(err)
 	}
 	if had {
-		s.noteDropped(base.Index, state.LastSplit > base.Index)
+		s.noteDropped(base.Index, state.LastSplit >= base.Index)
 	}
 }
 

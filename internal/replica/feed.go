@@ -24,6 +24,8 @@ type keeper struct {
 	// baseSpan and baseErased are the range's at the log's base.
 	baseSpan   keys.Span
 	baseErased rangestate.Erased
+	// strayAt is the latest entry with a write for keys that a split had taken away. No delete of those would reach this log.
+	strayAt uint64
 	// notes holds, by ascending index, what the feed cannot read from an entry itself.
 	notes []feedNote
 }
@@ -42,6 +44,9 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 	note := feedNote{index: index, checkpoint: s.state.Checkpoint == index}
 	if slices.ContainsFunc(effect.Verdicts, func(v rangestate.Verdict) bool { return v != rangestate.Saved }) {
 		note.verdicts = effect.Verdicts
+	}
+	if slices.Contains(effect.Verdicts, rangestate.Outside) {
+		s.strayAt = index
 	}
 	if effect.Changed {
 		note.deletions = s.deletionsBy(command.Change)

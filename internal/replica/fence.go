@@ -11,7 +11,7 @@ import (
 // on what the asker has lost. So every seat that reports first fences it off: it
 // ignores that seat until shown that it has stopped since the report.
 type fences struct {
-	// gone are the fenced seats for which this process knows an operator's order to stand.
+	// gone are the fenced seats that an operator has told this process to forget.
 	gone []cluster.SeatID
 	// fence is drawn anew at each mark and each report, so that no older message can lift a mark.
 	fence   uint64

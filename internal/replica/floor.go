@@ -58,6 +58,10 @@ func (s *seat) noteSibling(route *cluster.Route) {
 
 func (s *seat) checkpointIfDue() {
 	tuning, u := &s.host.Tuning, &s.usage
+	if s.strayAt > s.state.Checkpoint {
+		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
+		return
+	}
 	long := s.log.Bytes() > tuning.MaxLogBytes/4 || s.outrunsLearner()
 	if u.sinceCheckpoint == 0 && !long && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
 		return
@@ -119,9 +123,9 @@ func (s *seat) trim() {
 	}
 	base, was := s.checkpoints[passed-1], s.log.Base()
 	s.log.Trim(base.at, base.snapshot)
-	splits := s.baseSpan != base.span
+	letsGo := s.baseSpan != base.span || s.strayAt > was.Index
 	s.baseSpan, s.baseErased = base.span, base.erased
-	s.noteDropped(was.Index, splits)
+	s.noteDropped(was.Index, letsGo)
 	s.checkpoints = slices.Delete(s.checkpoints, 0, passed)
 	kept, _ := s.noteAt(base.at.Index + 1)
 	s.notes = slices.Delete(s.notes, 0, kept)

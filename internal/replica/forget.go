@@ -28,8 +28,8 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	}
 }
 
-// forget lets this process do without a seat. Only the fence is stored: a backup
-// would bring an order back long after the seat had returned, and counted again.
+// forget lets this process do without a seat. Only the fence is stored, and no process takes an order from another:
+// a backup, or a node that was away, would bring it back long after the seat had returned, and counted again.
 func (s *seat) forget(id cluster.SeatID) {
 	if id == 0 || id == s.id || s.isGone(id) {
 		return
@@ -43,26 +43,6 @@ func (s *seat) forget(id cluster.SeatID) {
 }
 
 func (s *seat) isGone(id cluster.SeatID) bool { return slices.Contains(s.gone, id) }
-
-// recallOrders forgets the silent seats for which a survey shows that an order stands:
-// another process has it, or more disks hold its fence than can be old.
-func (s *seat) recallOrders() {
-	for _, silent := range s.unheard() {
-		fences, ordered := 0, false
-		if s.isFenced(silent.ID) {
-			fences++
-		}
-		for _, held := range s.recovery.survey.holdings {
-			if slices.Contains(held.Fenced, silent.ID) {
-				fences++
-			}
-			ordered = ordered || slices.Contains(held.Gone, silent.ID)
-		}
-		if (ordered || fences > maxLostDisks) && !s.host.Peers.Alive(silent.Node.Name) {
-			s.forget(silent.ID)
-		}
-	}
-}
 
 // Naming lists the seats of the chosen nodes in this machine's ranges, by every version of a range that a seat here goes by.
 // A former keeper comes with no seat.

@@ -82,7 +82,7 @@ func (s *seat) stats() cluster.RangeStats {
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
 	running, voterMissing := 0, false
-	var full, stalled, fencing []cluster.Seat
+	var full, stalled, fencing, unverified []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
 			stats.Bytes = max(stats.Bytes, report.Bytes)
@@ -90,6 +90,9 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			stats.Load += report.ReadLoad
 			if running++; report.Fencing {
 				fencing = append(fencing, other)
+			}
+			if report.Unverified {
+				unverified = append(unverified, other)
 			}
 		} else if other.Standing != cluster.Learner {
 			voterMissing = true // no new seat makes up for it before the move has ended
@@ -108,7 +111,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
-	stats.UnderReplicated = voterMissing || running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0
+	stats.UnderReplicated = voterMissing || running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
 	switch {
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
@@ -129,10 +132,12 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
 	case len(fencing) > 0:
 		return fmt.Sprintf("a forgotten node is back, but has yet to reach %s; if this lasts, mend the network between them", nodeNames(fencing))
+	case len(unverified) > 0:
+		return fmt.Sprintf("the files of %s are being checked for damage, and count as no copy until then; nothing need be done", nodeNames(unverified))
 	case stats.UnderReplicated:
 		return "a seat is catching up after a restart; nothing need be done"
 	}
-	return ""
+	return s.clockProblem()
 }
 
 // silenceProblem names `node forget` only where a spare node could take the seat, since otherwise it mends nothing.

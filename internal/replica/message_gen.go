@@ -17,10 +17,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint64(o, z.Flushed)
+	o = msgp.AppendBool(o, z.Unverified)
 	o = msgp.AppendBool(o, z.Replaying)
 	o = msgp.AppendBool(o, z.Pressed)
 	o = msgp.AppendBool(o, z.Draining)
@@ -39,8 +40,8 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
@@ -51,6 +52,11 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Flushed, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Flushed")
+		return
+	}
+	z.Unverified, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unverified")
 		return
 	}
 	z.Replaying, bts, err = msgp.ReadBoolBytes(bts)
@@ -94,7 +100,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -387,8 +393,8 @@ func (z *Farewell) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -419,22 +425,6 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Excused {
 		o = msgp.AppendUint64(o, z.Excused[za0002])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fenced)))
-	for za0003 := range z.Fenced {
-		o, err = z.Fenced[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0003)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
-	for za0004 := range z.Gone {
-		o, err = z.Gone[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Gone", za0004)
-			return
-		}
-	}
 	return
 }
 
@@ -446,8 +436,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -535,50 +525,6 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fenced")
-		return
-	}
-	if zb0004 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Fenced) >= int(zb0004) {
-		z.Fenced = (z.Fenced)[:zb0004]
-	} else {
-		z.Fenced = make([]cluster.SeatID, zb0004)
-	}
-	for za0003 := range z.Fenced {
-		bts, err = z.Fenced[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0003)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gone")
-		return
-	}
-	if zb0005 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Gone) >= int(zb0005) {
-		z.Gone = (z.Gone)[:zb0005]
-	} else {
-		z.Gone = make([]cluster.SeatID, zb0005)
-	}
-	for za0004 := range z.Gone {
-		bts, err = z.Gone[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Gone", za0004)
-			return
-		}
-	}
 	o = bts
 	return
 }
@@ -594,14 +540,7 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0003 := range z.Fenced {
-		s += z.Fenced[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Gone {
-		s += z.Gone[za0004].Msgsize()
-	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size))
 	return
 }
 
@@ -1043,10 +982,52 @@ func (z *Message) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Reckoning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.At)
+	o = msgp.AppendBool(o, z.Counted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reckoning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.At, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Reckoning) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1068,6 +1049,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Lacks.Since)
 	}
 	o = msgp.AppendInt64(o, z.Clock)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Reckoning.At)
+	o = msgp.AppendBool(o, z.Reckoning.Counted)
 	return
 }
 
@@ -1079,8 +1064,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -1139,6 +1124,26 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reckoning")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Reckoning.At, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reckoning", "At")
+		return
+	}
+	z.Reckoning.Counted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reckoning", "Counted")
+		return
+	}
 	o = bts
 	return
 }
@@ -1151,7 +1156,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

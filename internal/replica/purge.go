@@ -36,11 +36,11 @@ func (h *Host) expungeIfDue() {
 	}
 }
 
-// noteDropped follows the dropping of the log's entries above index.
-func (s *seat) noteDropped(index uint64, splits bool) {
+// noteDropped follows the dropping of the log's entries above index, which may have held keys that are no longer the range's.
+func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 	if s.baseErased.Deleted > index {
 		s.host.expungeWithin(expungeAfterDelete)
-	} else if splits {
+	} else if foreignKeys {
 		s.host.expungeWithin(expungeAfterMove)
 	}
 }
@@ -62,7 +62,9 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 		}
 	}
 	// The index of a later delete in the right half says nothing of the left half's log.
-	if slices.ContainsFunc(h.ordered, func(s *seat) bool { return s.state != nil && s.baseSpan != s.state.Descriptor.Span }) {
+	if slices.ContainsFunc(h.ordered, func(s *seat) bool {
+		return s.state != nil && (s.baseSpan != s.state.Descriptor.Span || s.strayAt > s.log.Base().Index)
+	}) {
 		reply.Remnants = append(reply.Remnants, "the log of a range that has just split")
 	}
 	for _, st := range h.Stores.Stores() {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -9,8 +8,8 @@ import (
 	"meterline/internal/replica/rangestate"
 )
 
-// A range removes what has expired by a log entry that moves its horizon. That is
-// the one use of the time of day, and it takes the word of three seats' clocks.
+// A range removes what has expired by a log entry that moves its horizon. The setting that it holds may have been
+// changed while it was away. So it takes the time first, then reads the setting, and steps only to that time.
 
 const leastRetentionStep = time.Second
 
@@ -19,57 +18,86 @@ func retentionStep(period time.Duration) time.Duration {
 	return min(max(period/100, leastRetentionStep), time.Hour)
 }
 
-// agreedClock returns a time that the clocks of three seats have reached.
-func (s *seat) agreedClock() (now int64, ok bool) {
-	var room [cluster.Voters + 1]int64
-	clocks := room[:0]
-	for _, other := range s.state.Descriptor.Seats {
-		if report := s.reportOf(other); report != nil {
-			clocks = append(clocks, report.Clock)
-		}
-	}
-	if len(clocks) < cluster.Quorum {
-		return 0, false
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)-cluster.Quorum], true
+func retain(setting protocol.Retention, now int64) *rangestate.Change {
+	period := int64(setting.Period)
+	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
 }
 
-// retentionChange returns nil until enough seats have reported.
+// retentionChange adopts a setting, and returns nil until enough seats have reported. It goes no further than the
+// version, which is the admin's time of day at the change: the setting may not have lasted, and the seats' clocks may be fast.
 func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
 	now, ok := s.agreedClock()
 	if !ok && setting.Period != 0 {
 		return nil
 	}
-	period := int64(setting.Period)
-	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
+	return retain(setting, min(now, setting.Version))
 }
 
-// NoteRetention takes the cluster's setting, just read, to the ranges led here that the admin's own
-// command did not reach. It is not kept, or a range that comes back could adopt one that has since been undone.
-func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention) {
+// DueSteps has the time to step to, for each range led here whose horizon is to move.
+type DueSteps map[cluster.RangeID]int64
+
+// DueSteps is to be followed by a read of the setting, and then by NoteRetention.
+func (h *Host) DueSteps(now time.Duration) DueSteps {
+	h.now = now
+	due := DueSteps{}
+	for _, s := range h.ordered {
+		if s.leader == nil || s.state.Erased.Retention.Period == 0 || now < s.leader.erasing.expireAt {
+			continue
+		}
+		// Each range steps at a time of its own, or all would flush together.
+		step := int64(retentionStep(time.Duration(s.state.Erased.Retention.Period)))
+		phase := int64(uint64(s.rangeID) % uint64(step))
+		if clock, ok := s.trustedClock(); ok && (clock+phase)/step > (s.believedTime()+phase)/step {
+			due[s.rangeID] = clock
+		}
+	}
+	return due
+}
+
+// NoteRetention takes the cluster's setting, from a read that began after the steps were found due. It also takes it to the ranges led
+// here that the admin's own command did not reach. It is not kept, or a range that comes back could go by one that has since been undone.
+func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention, due DueSteps) {
 	h.now = now
 	for _, s := range h.ordered {
-		if s.leader != nil && s.state.Erased.Retention.Version < setting.Version && s.state.Descriptor.Span.Overlaps(pointsOnward) {
+		if s.leader == nil || !s.state.Descriptor.Span.Overlaps(pointsOnward) {
+			continue
+		}
+		held := s.state.Erased.Retention
+		if held.Version < setting.Version {
 			if change := s.retentionChange(setting); change != nil {
 				s.propose(change)
 			}
+		} else if clock, isDue := due[s.rangeID]; isDue && held.Version == setting.Version {
+			// As the range's one change at a time, frequent steps would keep out its moves.
+			s.propose(retain(setting, clock))
+			s.leader.erasing.expireAt = now + leastRetentionStep
 		}
 	}
 }
 
-func (s *seat) expireIfDue() {
-	held, e := s.state.Erased.Retention, &s.leader.erasing
-	if held.Period == 0 || s.host.now < e.expireAt {
-		return
+// expiryPatience is how long reads wait for a step. It may never come, if the setting cannot be read or this clock is wrong.
+const expiryPatience = 5 * time.Second
+
+func (s *seat) stepIsOverdue() bool {
+	period := time.Duration(s.state.Erased.Retention.Period)
+	return period != 0 && time.Duration(s.host.WallClock()-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
+}
+
+// awaitsExpiry holds reads after an outage, until what expired meanwhile has gone. That only delays, so a wrong clock removes nothing.
+func (s *seat) awaitsExpiry() bool {
+	if !s.stepIsOverdue() {
+		return false
 	}
-	setting := protocol.Retention{Version: held.Version, Period: time.Duration(held.Period)}
-	// Each range steps at a time of its own, or all would flush together.
-	step := int64(retentionStep(setting.Period))
-	phase := int64(uint64(s.rangeID) % uint64(step))
-	if change := s.retentionChange(setting); change != nil && (change.Retention.Horizon+phase)/step > (held.Horizon+phase)/step {
-		// As the range's one change at a time, frequent steps would keep out its moves.
-		s.propose(change)
-		e.expireAt = s.host.now + leastRetentionStep
+	if s.reads.heldUntil == 0 {
+		s.reads.heldUntil = s.host.now + expiryPatience
+	}
+	return s.host.now < s.reads.heldUntil
+}
+
+func (s *seat) tickExpiryWait() {
+	if r := &s.reads; r.heldUntil != 0 && (s.recovery != nil || !s.hasLiveMajority() || !s.stepIsOverdue()) {
+		r.heldUntil = 0
+	} else if r.heldUntil != 0 && len(r.decided) > 0 {
+		s.touch()
 	}
 }

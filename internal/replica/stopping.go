@@ -108,6 +108,6 @@ func (h *Host) Part(now time.Duration) (durable bool) {
 func (h *Host) Cleared() bool {
 	return h.stop == nil && !slices.ContainsFunc(h.ordered, func(s *seat) bool {
 		own, _ := s.known().Seat(s.id)
-		return s.recovery != nil && own.Standing != cluster.Learner
+		return (s.recovery != nil || !h.Durable(s.clearedTicket)) && own.Standing != cluster.Learner
 	})
 }

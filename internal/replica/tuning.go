@@ -2,7 +2,7 @@ package replica
 
 import "time"
 
-// Tuning holds the sizes and intervals that the simulator shrinks. None bears on safety.
+// Tuning holds the sizes and intervals that the simulator shrinks. None bears on the six promises.
 type Tuning struct {
 	// CheckpointBytes of log, or CheckpointAge with any write, make the keepers flush.
 	CheckpointBytes int64
@@ -15,6 +15,7 @@ type Tuning struct {
 	MaxUnsyncedBytes int64
 	// MessageBytes is the size at which entries and messages stop being merged. A turn of the loop takes about as much.
 	MessageBytes int
+	Clocks       ClockLimits
 	// RetryWriters bounds a founding range's retry table.
 	RetryWriters int
 	// RecentSeries is how many of the series last written a machine's leaders remember, at least.
@@ -29,6 +30,7 @@ func DefaultTuning() Tuning {
 		MaxLogBytes:      512 << 20,
 		MaxHeadBytes:     2 << 30,
 		MaxUnsyncedBytes: 64 << 20,
+		Clocks:           ClockLimits{Slack: time.Minute, Outage: time.Hour, Late: 5 * time.Second},
 		MessageBytes:     512 << 10,
 		RetryWriters:     8192,
 		RecentSeries:     200_000,

@@ -5,19 +5,30 @@ import (
 	"time"
 
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 )
 
-// retentionEvery is how often a node reads the setting. The command that changes it tells the ranges at once.
-const retentionEvery = 30 * time.Second
+const (
+	// retentionEvery is how often a node reads the setting if no range is due a step. The command that changes it tells the ranges at once.
+	retentionEvery = 30 * time.Second
+	stepsEvery     = 500 * time.Millisecond
+	// settingPatience bounds a read, since its steps are to the time at which it began.
+	settingPatience = 3 * time.Second
+)
 
 func (r *runner) followRetention(ctx context.Context) error {
-	return r.every(ctx, retentionEvery, func() error {
-		if !r.ready.Load() {
+	readAt := r.clock() + retentionEvery
+	return r.every(ctx, stepsEvery, func() error {
+		due, err := await(ctx, r, func(now time.Duration, deliver func(replica.DueSteps)) { deliver(r.node.Seats.DueSteps(now)) })
+		if err != nil || !r.ready.Load() || len(due) == 0 && r.clock() < readAt {
 			return nil
 		}
+		readAt = r.clock() + retentionEvery
+		ctx, cancel := context.WithTimeout(ctx, settingPatience)
+		defer cancel()
 		if setting, err := r.gateway.Retention(ctx); err == nil {
 			r.post(func(now time.Duration) {
-				r.node.Seats.NoteRetention(now, protocol.Retention{Version: setting.Version, Period: setting.Period})
+				r.node.Seats.NoteRetention(now, protocol.Retention{Version: setting.Version, Period: setting.Period}, due)
 			})
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 	"meterline/internal/route"
 	"meterline/internal/vfs"
 )
@@ -26,6 +27,11 @@ const (
 	clockLag   = 12 * time.Second
 	purgeLimit = 5 * time.Minute
 )
+
+// unlimitedClocks is for a time of day that runs far faster than the machines can count.
+var unlimitedClocks = replica.ClockLimits{Slack: forever, Outage: forever, Late: forever}
+
+const forever = 250 * 365 * 24 * time.Hour
 
 // admin corrects and deletes points and changes the retention, one act after another, and repeats each until it succeeds.
 type admin struct {
@@ -99,6 +105,15 @@ func (m *machine) wallClock() int64 {
 	return now
 }
 
+// followRetention does as package server does. The admin's memory stands in for the stored setting.
+func (m *machine) followRetention() {
+	w := m.w
+	if due := m.node.Seats.DueSteps(m.clock()); len(due) > 0 {
+		setting := w.admin.retention
+		m.after(w.latency(), func() { m.node.Seats.NoteRetention(m.clock(), setting, due) })
+	}
+}
+
 func (m *machine) takeErase(x *exchange) {
 	w, request := m.w, new(protocol.EraseRequest)
 	m.decode(x, request)
@@ -162,11 +177,19 @@ func (a *admin) drawDelete() route.Request {
 func (a *admin) confide(then func(error)) {
 	w := a.w
 	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
-	p := point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: secretChannel + strconv.Itoa(len(a.secrets))}, secretTime}
-	s := secret{entry: entry{point: p, key: p.key()}, value: math.Float64frombits(w.rand.Uint64()>>2 | 1<<61)}
-	a.secrets = append(a.secrets, s)
+	a.confideOf([]keys.Series{{Feeder: strconv.Itoa(feeder), Meter: meter}}, then)
+}
+
+// confideOf writes a secret for each of some meters, in one call.
+func (a *admin) confideOf(meters []keys.Series, then func(error)) {
 	var builder batch.Builder
-	builder.Add([]byte(p.Key()), p.time, s.value)
+	for _, series := range meters {
+		series.Channel = secretChannel + strconv.Itoa(len(a.secrets))
+		p := point{series, secretTime}
+		s := secret{entry: entry{point: p, key: p.key()}, value: math.Float64frombits(a.w.rand.Uint64()>>2 | 1<<61)}
+		a.secrets = append(a.secrets, s)
+		builder.Add([]byte(p.Key()), p.time, s.value)
+	}
 	write := a.router.Write(a.client, &builder, writeTimeout)
 	a.run(write, writeTimeout, func() {}, func() { then(write.Err()) })
 }
@@ -249,7 +272,7 @@ var allPoints = route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, 
 
 func (a *admin) retain(period time.Duration, then func(error)) {
 	w := a.w
-	a.retention, a.horizons.lowest = protocol.Retention{Version: a.retention.Version + 1, Period: period}, keys.MinTime
+	a.retention, a.horizons.lowest = protocol.Retention{Version: max(a.retention.Version+1, w.timeOfDay(w.now)), Period: period}, keys.MinTime
 	setting, began, beganAt := a.retention, w.ledger.tick(), w.now
 	if period != 0 && a.expiry == nil {
 		a.expiry, a.shortest = w.ledger.beginErasure(allPoints), period
@@ -264,7 +287,7 @@ func (a *admin) retain(period time.Duration, then func(error)) {
 	try = func() {
 		if running := w.running(); len(running) > 0 {
 			m := pick(w, running...)
-			m.inProcess(func() { m.post(node.Control, 0, func() { m.node.Seats.NoteRetention(m.clock(), setting) }) })
+			m.inProcess(func() { m.post(node.Control, 0, func() { m.node.Seats.NoteRetention(m.clock(), setting, nil) }) })
 		}
 		a.erase(protocol.EraseRequest{Spans: allPoints.Spans, Retention: &setting}, func() {
 			a.restartIfStranded()

@@ -365,8 +365,8 @@ func TestARangeIsNotWholeWhileAnySeatHoldsAnotherForgotten(t *testing.T) {
 	})
 }
 
-// The marks are on more disks than can be old.
-func TestAnOrderToForgetOutlastsABlackout(t *testing.T) {
+// No number of fences shows that the order still stands. See TestAnOldOrderToForgetLosesNoWrite.
+func TestAnOrderToForgetIsAskedForAgainAfterABlackout(t *testing.T) {
 	script(t, func(w *world) {
 		gone := w.settled(pointsRange).witnesses[0]
 		gone.stop(true)
@@ -378,12 +378,15 @@ func TestAnOrderToForgetOutlastsABlackout(t *testing.T) {
 			m.start()
 		}
 		w.runFor(5 * time.Second)
-		w.requireService("after a blackout, with a node forgotten before it")
+		w.requireRefusal("meterline node forget " + gone.self.Name)
+		w.forgetOnce(gone, false)
+		w.runFor(5 * time.Second)
+		w.requireService("after a blackout, with a node forgotten before and after it")
 	})
 }
 
 // The seat has lost its mark with its disk, and with another down there is no leader to let it rejoin.
-func TestAWipedSeatLearnsFromRunningOnesWhoIsForgotten(t *testing.T) {
+func TestAWipedSeatTakesAnOrderToForgetOnlyFromTheOperator(t *testing.T) {
 	script(t, func(w *world) {
 		r := w.settled(pointsRange)
 		gone, wiped, restarted := r.witnesses[0], r.witnesses[1], r.keepers[0]
@@ -397,7 +400,10 @@ func TestAWipedSeatLearnsFromRunningOnesWhoIsForgotten(t *testing.T) {
 		wiped.start()
 		restarted.start()
 		w.runFor(5 * time.Second)
-		w.requireService("with two seats that never got the order")
+		w.requireRefusal("meterline node forget " + gone.self.Name)
+		w.forgetOnce(gone, false)
+		w.runFor(5 * time.Second)
+		w.requireService("with two seats that got the order late")
 	})
 }
 

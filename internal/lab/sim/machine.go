@@ -332,7 +332,8 @@ func (m *machine) keepHouse() {
 	}
 	m.startRepairs()
 	m.prove()
-	for more := true; more; {
+	m.followRetention()
+	for more := w.now >= w.verifyFrom; more; {
 		var err error
 		if _, more, err = n.Stores.Verify(); !m.diskStep(err, func() {}) {
 			return

@@ -68,7 +68,7 @@ var plantedBugs = []plantedBug{
 		new: "func (v *view) purging() (index uint64) {\nif BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\nreturn 0\n}", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
-		name: "expire by the fastest clock", file: "replica/retention.go", old: "slices.Sort(clocks)",
+		name: "expire by the fastest clock", file: "replica/clocks.go", old: "slices.Sort(clocks)",
 		new: "slices.Sort(clocks)\nif BUG {\nreturn clocks[len(clocks)-1], true\n}", story: "TestTwoFastClocksRemoveNothingEarly",
 	},
 	{
@@ -277,8 +277,8 @@ var plantedBugs = []plantedBug{
 		new: "fresh := !BUG && s.recovery == nil", sign: "no service in the storm",
 	},
 	{
-		name: "skip a seat on a backup's word", file: "replica/forget.go", old: "fences > maxLostDisks",
-		new: "fences > maxLostDisks || BUG && fences > 0", story: "TestABackupBringsBackNoOrderToForget",
+		name: "skip a seat on a backup's word", file: "replica/forget.go", old: "return slices.Contains(s.gone, id)",
+		new: "return slices.Contains(s.gone, id) || BUG && s.isFenced(id)", story: "TestABackupBringsBackNoOrderToForget",
 	},
 	{
 		name: "start emptied seats with no mark of the loss", file: "replica/survey.go", old: "case v.lossy:",

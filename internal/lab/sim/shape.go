@@ -39,6 +39,7 @@ func drawShape(w *world) shape {
 			MaxLogBytes:      pick[int64](w, 16<<10, 1<<20),
 			MaxHeadBytes:     pick[int64](w, 512<<10, 1<<30),
 			MaxUnsyncedBytes: pick[int64](w, 16<<10, 1<<20),
+			Clocks:           unlimitedClocks,
 			MessageBytes:     pick(w, 100, 4096),
 			RetryWriters:     pick(w, 2, 100),
 		},

@@ -47,13 +47,13 @@ type world struct {
 	skipping bool
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
-	// compactFrom puts off all compaction.
-	compactFrom time.Duration
-	rand        *rand.Rand
-	now         time.Duration
-	agenda      agenda
-	events      uint64
-	trace       io.Writer
+	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
+	compactFrom, verifyFrom time.Duration
+	rand                    *rand.Rand
+	now                     time.Duration
+	agenda                  agenda
+	events                  uint64
+	trace                   io.Writer
 
 	shape    shape
 	machines []*machine

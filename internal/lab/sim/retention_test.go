@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+)
+
+// inRealTime runs a story in which the time of day passes as the machines count it.
+func inRealTime(t *testing.T, limits replica.ClockLimits, story func(*world, *admin)) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.clockRates, w.shape.tuning.Clocks = []float64{1}, limits
+	}, func(w *world) {
+		w.shape.think = 5 * time.Minute
+		w.runFor(time.Minute)
+		story(w, w.hireAdmin())
+	})
+}
+
+// writeNow saves a reading of the present moment for each of the first client's meters.
+func (w *world) writeNow() (at int64) {
+	points := w.spread()
+	at = w.timeOfDay(w.now)
+	for i := range points {
+		points[i].time = at
+	}
+	w.complain(w.write(w.clients[0], points))
+	return at
+}
+
+// held counts the points at a time in a keeper's answer, and reports whether there was one.
+func (m *machine) held(r *target, at int64) (points int, answered bool) {
+	frames, fault := m.openScan(r)
+	if fault.Code != protocol.OK {
+		frames.Close()
+		return 0, false
+	}
+	for _, p := range m.w.drain(frames, r.Span) {
+		if strings.Contains(p, fmt.Sprintf(`" %d `, at)) {
+			points++
+		}
+	}
+	return points, true
+}
+
+func (w *world) requireHeld(at int64, want int) {
+	r := w.settled(pointsRange)
+	for range 20 {
+		if got, answered := r.leader.held(r, at); answered && got != want {
+			w.failf("%d points are left, and should be %d", got, want)
+		} else if answered {
+			return
+		}
+	}
+	w.failf("%s never answers", r.leader)
+}
+
+func (w *world) startAll() {
+	for _, m := range w.machines {
+		m.start()
+	}
+}
+
+var usualClocks = replica.DefaultTuning().Clocks
+
+func TestARangeThatMissedTheEndOfRetentionRemovesNothing(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(20*time.Second, then) }))
+		at := w.writeNow()
+		w.blackout()
+		a.retention = protocol.Retention{Version: w.timeOfDay(w.now)}
+		w.runFor(30 * time.Second)
+		w.startAll()
+		w.runFor(10 * time.Second)
+		w.requireHeld(at, metersEach)
+	})
+}
+
+func TestALateCallOfAnOldRetentionRemovesNothingNew(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		at := w.writeNow()
+		old := protocol.Retention{Version: at, Period: 20 * time.Second}
+		a.retention = protocol.Retention{Version: at + 1}
+		w.runFor(30 * time.Second)
+		w.complain(w.await(func(then func(error)) {
+			a.erase(protocol.EraseRequest{Spans: allPoints.Spans, Retention: &old}, func() { w.failf("the story is stuck") }, func() { then(nil) })
+		}))
+		w.runFor(5 * time.Second)
+		w.requireHeld(at, metersEach)
+	})
+}
+
+func TestNoAnswerAfterAnOutageHasWhatExpiredInIt(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(10*time.Second, then) }))
+		at, r := w.writeNow(), w.settled(pointsRange)
+		w.blackout()
+		w.runFor(40 * time.Second)
+		w.startAll()
+		for end := w.now + 4*time.Second; ; w.runFor(10 * time.Millisecond) {
+			if points, answered := r.leader.held(r, at); points > 0 || w.now > end {
+				w.failf("%d expired points are served at this time", points)
+			} else if answered {
+				return
+			}
+		}
+	})
+}
+
+func TestClocksThatJumpTogetherRemoveNothingEarly(t *testing.T) {
+	for name, c := range map[string]struct {
+		jump     time.Duration
+		blackout bool
+	}{"running": {20 * time.Minute, false}, "in a blackout": {2 * time.Hour, true}} {
+		t.Run(name, func(t *testing.T) {
+			inRealTime(t, usualClocks, func(w *world, a *admin) {
+				retain := func() { w.complain(w.await(func(then func(error)) { a.retain(time.Minute, then) })) }
+				retain()
+				at := w.writeNow()
+				w.runFor(5 * time.Second)
+				for _, m := range w.machines {
+					a.skews[m] = int64(c.jump)
+				}
+				if c.blackout {
+					w.blackout()
+					w.startAll()
+				}
+				w.runFor(15 * time.Second)
+				w.requireHeld(at, metersEach)
+				if !w.settled(pointsRange).order(func(r *replica.LedRange) bool { return strings.Contains(r.Stats.Problem, "put the clocks right") }) {
+					w.failf("the status does not name the clocks")
+				}
+				retain() // by an admin whose clock is right
+				w.runFor(5 * time.Second)
+				w.requireHeld(at, metersEach)
+				w.runFor(time.Minute)
+				w.requireHeld(at, 0)
+			})
+		})
+	}
+}
+
+func TestASeatThatMovesInAddsNoThirdFastClock(t *testing.T) {
+	inRealTime(t, unlimitedClocks, func(w *world, a *admin) {
+		w.holdDice(true)
+		spare := w.spare()
+		w.holdDice(true)
+		w.complain(w.await(func(then func(error)) { a.retain(100*time.Second, then) }))
+		at, r := w.writeNow(), w.settled(pointsRange)
+		for _, m := range append(r.witnesses, spare) {
+			a.skews[m] = int64(time.Hour)
+		}
+		w.runFor(3 * time.Second)
+		w.weather.intercept = blockCopies // so that the move lasts
+		w.insist(pointsRange, "a move begins", func(now *target) bool { return now.move(r.witnesses[0], spare, true) })
+		w.runFor(5 * time.Second)
+		w.weather.intercept = nil
+		w.requireHeld(at, metersEach)
+	})
+}
