@@ -103,7 +103,7 @@ thousand seeds never drew the order of events that this needs.
 | Have seats remember the orders that they lifted | A seat that never got the order has nothing to say. |
 | Let an order expire | A promise would depend on a clock. |
 | Keep the order only in memory | Safe against backups, but a cluster of five with one node forgotten would need its operator after every blackout. |
-| Memory, or the fence on three disks | Chosen. At most two disks are old, so one of three has held the fence all along, and `status` has never shown the range whole. |
+| Memory, or the fence on three disks | Chosen at first, and [withdrawn](bugs/old-order-to-forget.md) for the one above: disks whose seats have been replaced hold the fence too, and `status` does not count them. |
 
 None but the last was built. A survey passes on the fence and a report passes on the order, since only a report is known to be fresh. That also
 lets a wiped seat learn the order from running ones, which it could not before.

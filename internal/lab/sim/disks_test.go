@@ -17,30 +17,38 @@ func (w *world) callsHealthy(id cluster.RangeID) bool {
 	return t != nil && t.order(func(r *replica.LedRange) bool { return !r.Stats.UnderReplicated })
 }
 
-// A node is forgotten and returns while another is paused, whose seats are then replaced. The range is whole, so only
-// the two restored disks are old. The paused process still has the order, and the returned node alone has the last write.
+// A forgotten node returns, which two others miss. Their seats are replaced and the range is whole, so only the two
+// restored disks are old. Four disks then hold the fence, while the returned node alone has the last write.
 func TestAnOldOrderToForgetLosesNoWrite(t *testing.T) {
 	script(t, func(w *world) {
 		r := w.settled(pointsRange)
-		returned, away, restored := r.witnesses[0], r.witnesses[1], []*machine{r.leader, r.keepers[0]}
+		returned, restored, away := r.witnesses[0], []*machine{r.leader, r.keepers[0]}, []*machine{r.witnesses[1], r.keepers[1]}
 		returned.stop(true)
 		w.forgetOnce(returned, false)
 		w.runFor(2 * time.Second)
 		images := []*vfs.Memory{restored[0].disk.Clone(), restored[1].disk.Clone()}
-		away.paused = true
+		away[0].stop(true)
+		w.weather.cut.part([]*machine{returned}, away) // the other is needed for the rejoin, but must keep its fence
 		returned.start()
 		w.runFor(5 * time.Second)
+		away[1].stop(true)
+		clear(w.weather.cut)
+		w.runFor(5 * time.Second)
 		w.holdDice(true)
-		spare := w.spare()
-		for _, id := range []cluster.RangeID{cluster.RootRange, pointsRange} {
-			seat, _ := w.aimAt(id).SeatOn(away.self.Name)
-			w.replace(id, away, spare, seat.Keeper)
+		var spares []*machine
+		for i, m := range away {
+			spares = append(spares, w.spare())
+			for _, id := range []cluster.RangeID{cluster.RootRange, pointsRange} {
+				seat, _ := w.aimAt(id).SeatOn(m.self.Name)
+				w.replace(id, m, spares[i], seat.Keeper)
+			}
 		}
 		w.until("the range is whole", func() bool { return w.callsHealthy(pointsRange) })
 		w.runFor(11 * time.Second)
 
-		spare.stop(true)
-		r.keepers[1].stop(true)
+		for _, m := range spares {
+			m.stop(true)
+		}
 		w.runFor(failoverLimit)
 		w.complain(w.write(w.clients[0], w.spread()))
 		returned.paused = true
@@ -48,12 +56,11 @@ func TestAnOldOrderToForgetLosesNoWrite(t *testing.T) {
 			m.stop(true)
 			m.restore(images[i])
 		}
-		for _, m := range append(restored, r.keepers[1]) {
+		for _, m := range append(restored, away...) {
 			m.start()
 		}
-		away.resume()
 		w.runFor(10 * time.Second)
-		_ = w.read()
+		_ = w.read() // It may fail, but not lack the write.
 		w.heal()
 		w.requireService("after two old backups were restored")
 	})
