@@ -428,7 +428,7 @@ func TestRangesFollowARetentionThatNobodyToldThem(t *testing.T) {
 	pool := transport.NewPool(transport.Security{})
 	defer pool.Close()
 	var entry batch.Builder
-	entry.Add([]byte(keys.Setting("retention").Start.Series+"1h"), 2, 0)
+	entry.Add([]byte(keys.Setting("retention").Start.Series+"1h"), time.Now().UnixNano(), 0)
 	encoded, _ := entry.Encode(nil, 0, 1, protocol.MaxPieceBytes)
 	request := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: 1, End: keys.Everything.End, Batch: encoded}}}
 	eventually(t, "the points to expire", func() error {

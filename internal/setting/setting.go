@@ -69,7 +69,7 @@ func Set(ctx context.Context, log Log, value string) error {
 	if err != nil {
 		return err
 	}
-	// The clock only orders this after an earlier attempt that failed, and may yet arrive.
+	// The clock orders this after an earlier attempt that failed, and may yet arrive. Retention also counts the time from it.
 	return log.Add(ctx, Entry{max(state.Version+1, time.Now().UnixNano()), value})
 }
 
