@@ -35,23 +35,37 @@ func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
 // It gives up when the context ends, or no range has taken its part for Config.Timeout. The error is
 // then ErrRefused if nothing was deleted, and otherwise ErrUnknown. It is safe to call it again.
 func (c *Client) Delete(ctx context.Context, q Query) error {
+	request, err := c.deletion(ctx, q)
+	if err != nil {
+		return err
+	}
+	return deleteOutcome(c.erase(ctx, request))
+}
+
+// deletion finds the keys that a delete selects.
+func (c *Client) deletion(ctx context.Context, q Query) (protocol.EraseRequest, error) {
 	if err := q.ValidateDelete(); err != nil {
-		return unfinished{ErrRefused, "nothing was deleted", err}
+		return protocol.EraseRequest{}, nothingDeleted(err)
 	}
 	read := q.request()
 	spans, err := c.spansOf(ctx, &read)
 	if err != nil {
-		return unfinished{ErrRefused, "nothing was deleted", fmt.Errorf("looking for the meters' feeders: %w", err)}
+		return protocol.EraseRequest{}, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
 	}
-	err = c.erase(ctx, protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels})
+	return protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}, nil
+}
+
+func deleteOutcome(err error) error {
 	switch failure, failed := errors.AsType[*route.EraseError](err); {
 	case !failed:
 		return err
 	case failure.Touched:
 		return unfinished{ErrUnknown, fmt.Sprintf("the delete is unfinished, and safe to repeat; points may remain in %s", describeLeft(failure.Left)), err}
 	}
-	return unfinished{ErrRefused, "nothing was deleted", err}
+	return nothingDeleted(err)
 }
+
+func nothingDeleted(cause error) error { return unfinished{ErrRefused, "nothing was deleted", cause} }
 
 // ValidateDelete returns the ErrInvalid that deleting the query's points would, if any.
 func (q Query) ValidateDelete() error {
@@ -109,9 +123,13 @@ func (c *Client) erase(ctx context.Context, request protocol.EraseRequest) error
 }
 
 func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *route.Erase {
+	return c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.Erase(net, request, c.timeout) })
+}
+
+func (c *Client) runErase(ctx context.Context, begin func(route.Network) *route.Erase) *route.Erase {
 	d := c.newDriver(ctx)
 	defer d.end()
-	erase := c.router.Erase(d, request, c.timeout)
+	erase := begin(d)
 	for !erase.Done() {
 		d.advance(erase)
 	}

@@ -63,9 +63,13 @@ func (c *Client) SetRetention(ctx context.Context, period time.Duration) error {
 	if err := checkRetention(period); err != nil {
 		return err
 	}
+	return c.changeRetention(ctx, period, setting.Set)
+}
+
+func (c *Client) changeRetention(ctx context.Context, period time.Duration, change func(context.Context, setting.Log, string) error) error {
 	setCtx, cancel := c.bounded(ctx)
 	defer cancel()
-	if err := setting.Set(setCtx, settingLog{c, retentionSetting}, period.String()); errors.Is(err, ErrUnknown) {
+	if err := change(setCtx, settingLog{c, retentionSetting}, period.String()); errors.Is(err, ErrUnknown) {
 		return unfinished{ErrUnknown, "the retention may or may not be set; set it again", err}
 	} else if err != nil {
 		return unfinished{ErrRefused, "the retention is unchanged", err}

@@ -176,7 +176,7 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 		answer, _ := n.send(http.MethodDelete, "/v1/points?"+query, "")
 		return answer
 	}
-	for _, bad := range []string{"yes=true", "meter=&yes=true", "meter=u&form=2026-01-01&yes=true", "meter=u&from=never&yes=true", "all=true&yes=true", "meter=u&yes=sure"} {
+	for _, bad := range []string{"yes=true", "meter=&yes=true", "meter=u&form=2026-01-01&yes=true", "meter=u&from=never&yes=true", "all=true&yes=true", "meter=u&yes=sure", "meter=u&yes=true"} {
 		check(t, remove(bad).is(http.StatusBadRequest))
 	}
 	for _, bad := range [][]string{{}, {"--channel", "kw"}, {"--meter", ""}, {"--meter", "u", "--from", ""}, {"--meter", "u", "--from", at(9), "--to", at(1)}} {
@@ -188,7 +188,7 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 	check(t, remove("meter=u&from="+at(300)).is(http.StatusConflict, `"points":100`))
 	check(t, u.has(c.db, slotsBetween(0, customerSlots)...))
 
-	check(t, remove("meter=u&yes=true&from="+at(300)).is(http.StatusNoContent))
+	check(t, n.sendAgreed(http.MethodDelete, "/v1/points?meter=u&from="+at(300)).is(http.StatusNoContent))
 	check(t, c.command("delete", "--feeder", "10..11", "--channel", "kw", "--to", at(290), "--yes").is(0))
 	check(t, u.has(c.db, slotsBetween(290, 300)...))
 	check(t, c.db.Delete(t.Context(), client.Query{Meters: []string{"u", "nobody"}, Feeders: []client.FeederSpan{client.Feeder("11")}}))
@@ -304,7 +304,7 @@ func TestOnlyAnAdminErases(t *testing.T) {
 	check(t, u.has(c.db, 0, 1, 2, 3))
 	check(t, expect(c.logged("act=delete")+c.logged("act=retention") == 0, "a refused act is logged as done"))
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	check(t, c.command("retention", "730d").is(0, "This removes 0 points", "retention: 730d"))
+	check(t, c.command("retention", "730d", "--yes").is(0, "This removes 0 points", "retention: 730d"))
 	check(t, expect(c.logged("act=delete token=admin") > 0 && c.logged("act=retention token=admin") > 0, "the acts are not logged with their token"))
 }
 
@@ -405,8 +405,7 @@ func TestRetentionRemovesOldPointsAndRefusesThem(t *testing.T) {
 	check(t, expect(count() == 4, "%d points, not 4", count()))
 
 	// The horizon moves by itself, also after a blackout.
-	answer, _ = n.send(http.MethodPut, "/v1/retention?period=8s&yes=true", "")
-	check(t, answer.is(http.StatusNoContent))
+	check(t, n.sendAgreed(http.MethodPut, "/v1/retention?period=8s").is(http.StatusNoContent))
 	check(t, n.post(line("6", 0)+line("6", -time.Hour)).is(http.StatusNoContent))
 	kill(c.nodes...)
 	start(c.nodes...)

@@ -75,7 +75,7 @@ func retentionCommand() *cobra.Command {
 		Use:   "retention [730d | off]",
 		Short: "Show or set the age beyond which points are removed",
 		Long: `Show or set the age beyond which points are removed for good, and refused when written. The default is off.
-It first says how many points will go now, and asks if there are any.`,
+It first says how many points will go now, and asks unless the period grows and there are none.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
@@ -110,8 +110,13 @@ func setRetention(cmd *cobra.Command, c *client.Client, text string, yes bool) e
 		sayf(cmd.OutOrStdout(), "This removes %s from before %s for good, and others as they reach that age.",
 			count(int(points), "point"), time.Now().Add(-period).UTC().Format(time.RFC3339))
 	}
-	if points > 0 && !yes {
-		if err := confirm(cmd); err != nil {
+	if period != 0 && !yes {
+		// The count goes by this machine's clock, which may be slow.
+		old, err := c.Retention(cmd.Context())
+		if err == nil && (points > 0 || old.Period == 0 || period < old.Period) {
+			err = confirm(cmd)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -87,13 +87,13 @@ func newAPI(config Config, l limits) *API {
 	}
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 
-	a.route("/api/v2/write", "POST", auth.Write, a.write)
-	a.route("/write", "POST", auth.Write, a.write)
+	a.route("/api/v2/write", "POST", auth.Write, a.whileSenderWaits(a.write))
+	a.route("/write", "POST", auth.Write, a.whileSenderWaits(a.write))
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", auth.None, a.ping)
 	a.route("/health", "GET", auth.None, a.health)
 	a.route("/ready", "GET", auth.None, a.ready)
-	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.deletePoints)
+	a.route("DELETE /v1/points", "DELETE", auth.Admin, a.whileSenderWaits(a.deletePoints))
 	a.route("/v1/points", "GET, POST, DELETE", auth.Read, a.read(a.points))
 	a.route("/v1/summary", "GET, POST", auth.Read, a.read(a.summary))
 	for _, level := range []client.Level{client.Feeders, client.Meters, client.Channels} {
@@ -102,9 +102,9 @@ func newAPI(config Config, l limits) *API {
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
 	a.route("/v1/buckets", "GET, PUT", auth.Read, a.getBuckets)
-	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.putBuckets)
+	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.whileSenderWaits(a.putBuckets))
 	a.route("/v1/retention", "GET, PUT", auth.Read, a.getRetention)
-	a.route("PUT /v1/retention", "PUT", auth.Admin, a.putRetention)
+	a.route("PUT /v1/retention", "PUT", auth.Admin, a.whileSenderWaits(a.putRetention))
 	a.route("/v1/purge", "GET", auth.Admin, a.purge)
 	a.route("/v1/backup", "POST", auth.Admin, withStorage(a.backup))
 	a.route("/v1/backup/list", "POST", auth.Admin, withStorage(listBackups))

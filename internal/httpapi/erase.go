@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,47 +14,20 @@ import (
 
 func (a *API) deletePoints(w http.ResponseWriter, r *http.Request) {
 	f, err := parseForm(r.URL.RawQuery, listParameters, "from", "to", "tz", "yes")
-	var q client.Query
-	var yes bool
 	if err == nil && r.ContentLength != 0 {
 		err = errors.New("a delete takes no body; put what narrows it in the query string")
-	} else if err == nil {
-		q, err = f.selection().Deletion(time.Now())
-		yes, err = flagAfter(f, err)
 	}
-	switch {
-	case err != nil:
-		refuse(w, http.StatusBadRequest, err.Error())
-	case yes:
-		finishErase(w, a.config.Client.Delete(r.Context(), q))
-	default:
-		points, err := a.config.Client.Count(r.Context(), q)
-		askForConsent(w, points, err)
-	}
-}
-
-// flagAfter reads the caller's consent, unless there is an error already.
-func flagAfter(f form, earlier error) (bool, error) {
-	yes, err := f.flag("yes")
-	return yes, cmp.Or(earlier, err)
-}
-
-func askForConsent(w http.ResponseWriter, points int64, err error) {
 	if err != nil {
-		failRead(w, err)
+		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	reply := newErrorBody(http.StatusConflict, fmt.Sprintf("nothing has changed; this would remove %d points for good, so send it again with yes=true", points))
-	reply.Points = &points
-	sendJSON(w, http.StatusConflict, reply)
-}
-
-func finishErase(w http.ResponseWriter, err error) {
-	if err != nil {
-		failRead(w, err)
-	} else {
-		w.WriteHeader(http.StatusNoContent)
-	}
+	removeOnConsent(w, r, f.Get("yes"), func(now time.Time) (removal, error) {
+		q, err := f.selection().Deletion(now)
+		return removal{
+			count:   func(ctx context.Context) (int64, error) { return a.config.Client.Count(ctx, q) },
+			prepare: func(ctx context.Context) (client.Prepared, error) { return a.config.Client.PrepareDelete(ctx, q) },
+		}, err
+	})
 }
 
 func (a *API) getRetention(w http.ResponseWriter, r *http.Request) {
@@ -70,24 +43,23 @@ func (a *API) getRetention(w http.ResponseWriter, r *http.Request) {
 func (a *API) putRetention(w http.ResponseWriter, r *http.Request) {
 	f, err := parseForm(r.URL.RawQuery, nil, "period", "yes")
 	var period time.Duration
-	var yes bool
 	if err == nil {
 		if period, err = params.Retention(f.Get("period")); err != nil {
 			err = fmt.Errorf("period: %w", err)
 		}
-		yes, err = flagAfter(f, err)
 	}
 	if err != nil {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	if !yes {
-		if points, err := a.config.Client.Expiring(r.Context(), period); points > 0 || err != nil {
-			askForConsent(w, points, err)
-			return
-		}
-	}
-	finishErase(w, a.config.Client.SetRetention(r.Context(), period))
+	removeOnConsent(w, r, f.Get("yes"), func(now time.Time) (removal, error) {
+		return removal{
+			count: func(ctx context.Context) (int64, error) { return a.config.Client.Expiring(ctx, period) },
+			prepare: func(ctx context.Context) (client.Prepared, error) {
+				return a.config.Client.PrepareRetention(ctx, period, now)
+			},
+		}, nil
+	})
 }
 
 func (a *API) purge(w http.ResponseWriter, r *http.Request) {

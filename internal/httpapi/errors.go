@@ -20,6 +20,8 @@ type errorBody struct {
 	Lines        []lineproto.Refusal `json:"lines,omitempty"`
 	// Points is how many a request that lacks consent would remove.
 	Points *int64 `json:"points,omitempty"`
+	// Yes is the consent that it is to be sent again with.
+	Yes string `json:"yes,omitempty"`
 }
 
 var errorCodes = map[int]string{

@@ -100,7 +100,7 @@ func TestBadLinesEndWithTheirSender(t *testing.T) {
 		a.save = func(context.Context, *client.Batch) error { parts++; cancel(); return nil }
 	})
 	parser := new(lineproto.Parser)
-	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), 1<<20, time.Second); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
+	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), 1<<20, time.Now().Add(time.Second)); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
 		t.Errorf("%d lines were read in %d parts: %v", parser.LinesRead(), parts, err)
 	}
 }

@@ -79,7 +79,10 @@ func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 }
 
 func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease) error {
-	deadline := time.Now().Add(a.limits.patience)
+	deadline, err := a.deadlineOf(ctx)
+	if err != nil {
+		return err
+	}
 	info, err := a.clusterInfo(ctx, deadline)
 	if err != nil {
 		return err
@@ -94,13 +97,13 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	}
 	a.inTurn(ctx, lease.class, func(ctx context.Context, turn *admission.Turn) {
 		parser.Yield = turn.Yield
-		err = a.saveInParts(ctx, parser, text, batchBytes, time.Until(deadline))
+		err = a.saveInParts(ctx, parser, text, batchBytes, deadline)
 	})
 	return err
 }
 
-// saveInParts gives the cluster so much patience for the first part, and the usual for each of the others.
-func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, batchBytes int, patience time.Duration) error {
+// saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
+func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, batchBytes int, deadline time.Time) error {
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
@@ -111,14 +114,13 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, true, sink, batchBytes)
-		deadline := time.Now().Add(patience)
 		part, cancel := context.WithDeadline(ctx, deadline)
 		err := a.save(part, batch)
 		cancel()
 		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
 			// Nothing was saved, so the same text goes again, and this time those lines are named.
 			rewind()
-			sink, patience = unambiguous{sink, ambiguous}, time.Until(deadline)
+			sink = unambiguous{sink, ambiguous}
 			continue
 		}
 		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
@@ -129,7 +131,11 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		} else if err != nil {
 			return err
 		}
-		text, sink, patience = rest, batch, a.limits.patience
+		// After a pause of this node, the sender may have given up.
+		if now := time.Now(); now.Before(deadline) {
+			deadline = now.Add(a.savingTime())
+		}
+		text, sink = rest, batch
 	}
 	return nil
 }

@@ -67,8 +67,12 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 func (s *seat) orderByKeys(w *Write, entry []Write, seen uint64) order {
 	points, mayAdopt := batch.NewOverlay(w.Batch), w.SeenInCall && seen >= s.leader.recent.first
 	for _, later := range s.leader.recent.keptAfter(max(seen, s.state.Erased.Deleted)) {
-		if later.times.meets(w.times) {
+		switch {
+		case !later.times.meets(w.times):
+		case !later.restored:
 			points.Adopt(later.points)
+		case points.Differs(later.points):
+			return turnedBack // a restore undoes no write that is acknowledged after it began
 		}
 	}
 	differs := func(other Write) bool {
@@ -103,7 +107,7 @@ func (s *seat) keepSaved(w *Write) {
 		return
 	}
 	if stored := s.unexpired(s.state.Applied.Index, w.own); stored != nil {
-		s.host.recent.keep(&s.leader.recent, keptBatch{s.state.Applied.Index, s.host.now, w.times, slices.Clone(stored)})
+		s.host.recent.keep(&s.leader.recent, keptBatch{s.state.Applied.Index, s.host.now, w.times, slices.Clone(stored), w.Restore != 0})
 		s.host.dropKept()
 	}
 }

@@ -71,10 +71,11 @@ type recentWrites struct {
 }
 
 type keptBatch struct {
-	index  uint64
-	at     time.Duration
-	times  timeSpan
-	points batch.Batch
+	index    uint64
+	at       time.Duration
+	times    timeSpan
+	points   batch.Batch
+	restored bool
 }
 
 // begin takes the leader's first entry, and the last before it that may have written points.

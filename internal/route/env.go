@@ -14,6 +14,9 @@ import (
 // of this process and is not held against the cluster.
 const maxSleep = 250 * time.Millisecond
 
+// Forever stands for any longer wait, so that no sum of times overflows.
+const Forever = 50 * 365 * 24 * time.Hour
+
 // env is what all parts of one operation share.
 type env struct {
 	router *Router
@@ -26,6 +29,8 @@ type env struct {
 	waiting bool
 	// deadline is the last time for a write to send. A query has patience in its place.
 	deadline time.Duration
+	// wanted, if set, returns an error once the write is to send no more.
+	wanted   func() error
 	entrance entrance
 	// passed means that it is known to hold no place at the gate.
 	admitted, passed bool

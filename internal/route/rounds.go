@@ -146,6 +146,12 @@ func (r *rounds) send() {
 		a.request.Pieces[len(a.pieces)].Restore = r.restore
 		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
 	}
+	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
+	if wanted := r.env.wanted; wanted != nil && len(due) > 0 {
+		if r.fail(wanted()); r.failure != nil {
+			return
+		}
+	}
 	r.width = max(r.width, len(r.attempts)+len(due))
 	for _, a := range due {
 		nodes := r.width

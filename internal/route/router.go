@@ -77,7 +77,7 @@ func (p *published) set(t time.Duration) { p.value.Store(int64(t)) }
 func New(config Config) *Router {
 	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
-		patience:  cmp.Or(config.Patience, 3*time.Second),
+		patience:  min(cmp.Or(config.Patience, 3*time.Second), Forever),
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},

@@ -37,8 +37,11 @@ type Write struct {
 // done. It gives up about timeout after its first Step, which is also the
 // deadline that the driver should put on its calls.
 func (r *Router) Write(net Network, points *batch.Builder, timeout time.Duration) *Write {
-	return &Write{env: env{router: r, net: net}, points: points, timeout: timeout}
+	return &Write{env: env{router: r, net: net}, points: points, timeout: min(timeout, Forever)}
 }
+
+// OnlyWhile is for a write that is made for someone else. wanted returns an error once they have given it up.
+func (w *Write) OnlyWhile(wanted func() error) { w.wanted = wanted }
 
 // Step takes in replies and makes the calls that are due.
 func (w *Write) Step(now time.Duration) {
@@ -83,8 +86,8 @@ func (w *Write) Done() bool { return w.done }
 // or ever will be, ErrUnknown if some may be, and an *ExpiredError if all are but those too old.
 func (w *Write) Err() error { return w.err }
 
-// Close ends the write. What has been sent may still be saved, until a later
-// write of this router reaches the same range.
+// Close ends the write. What has been sent may still be saved, but undoes
+// no write that begins from now on.
 func (w *Write) Close(cause error) {
 	if w.done {
 		return

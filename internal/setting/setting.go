@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 )
 
 // Entry is one value that a setting was given. Entries are only ever added, and equal ones are one.
@@ -38,6 +37,8 @@ type State struct {
 	Proposals []string
 	// Version rises with each Set.
 	Version int64
+	// Claimed is at least that, and also rises with each change that is begun.
+	Claimed int64
 }
 
 // Open reports whether a proposal may still be adopted.
@@ -52,25 +53,15 @@ func Get(ctx context.Context, log Log) (State, error) {
 // StateOf sorts entries, and returns what they amount to.
 func StateOf(entries []Entry) State {
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Value, b.Value)) })
-	state := State{Version: adopted}
+	state := State{Version: adopted, Claimed: adopted}
 	for _, e := range entries {
-		if e.Version == proposed {
+		if state.Claimed = max(state.Claimed, e.rank()); e.Version == proposed {
 			state.Proposals = append(state.Proposals, e.Value)
-		} else {
+		} else if !e.isClaim() {
 			state.Value, state.IsSet, state.Version = e.Value, true, e.Version
 		}
 	}
 	return state
-}
-
-// Set replaces the value.
-func Set(ctx context.Context, log Log, value string) error {
-	state, err := Get(ctx, log)
-	if err != nil {
-		return err
-	}
-	// The clock orders this after an earlier attempt that failed, and may yet arrive. Retention also counts the time from it.
-	return log.Add(ctx, Entry{max(state.Version+1, time.Now().UnixNano()), value})
 }
 
 // Propose gives a setting its first value, unless it has one or another has been proposed.

@@ -14,3 +14,9 @@ func unacknowledged(fd int) int {
 	bytes, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
 	return bytes
 }
+
+func senderOn(fd int) Sender {
+	const established = 4 // TCPS_ESTABLISHED
+	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return Sender{Gone: err == nil && info.State != established}
+}

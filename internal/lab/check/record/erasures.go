@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -67,11 +68,17 @@ func (n native) delete(ctx context.Context, e *history.Erasure) error {
 }
 
 func (h *web) delete(ctx context.Context, e *history.Erasure) error {
-	_, _, err := h.do(ctx, http.MethodDelete, e.Gateway, "/v1/points?yes=true&"+parameters(e.Query).Encode(), nil)
-	if err == nil {
-		e.Outcome = history.Acknowledged
+	for query := parameters(e.Query); ; {
+		status, reply, err := h.do(ctx, http.MethodDelete, e.Gateway, "/v1/points?"+query.Encode(), nil)
+		if err == nil {
+			e.Outcome = history.Acknowledged
+		}
+		var question struct{ Yes string }
+		if status != http.StatusConflict || json.Unmarshal(reply, &question) != nil {
+			return err
+		}
+		query.Set("yes", question.Yes)
 	}
-	return err
 }
 
 func outcomeOf(err error) history.Outcome {

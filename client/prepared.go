@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/setting"
+)
+
+// ErrOvertaken is why a Prepared act fails if what it would change may have changed since.
+var ErrOvertaken = route.ErrOvertaken
+
+// Prepared is a delete or a change of retention that has yet to be done. It is for a gateway, which
+// cannot know how long a request was on its way: the request quotes a Fence that its sender was given earlier.
+type Prepared struct {
+	// Fence is the same for two preparations of one act only if, between them, no point that it
+	// would remove was written and the retention that it would replace was not changed.
+	Fence string
+
+	do func(context.Context) error
+}
+
+// Do is Delete or SetRetention, but fails with ErrOvertaken where those would begin again.
+func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
+
+// PrepareDelete removes nothing, and needs the admin right.
+func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
+	request, err := c.deletion(ctx, q)
+	if err != nil {
+		return Prepared{}, err
+	}
+	tickets, err := c.tickets(ctx, request)
+	if err != nil {
+		return Prepared{}, nothingDeleted(err)
+	}
+	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
+		return deleteOutcome(c.runErase(ctx, func(net route.Network) *route.Erase {
+			return c.router.UseTickets(net, request, tickets, c.timeout)
+		}).Err())
+	}}, nil
+}
+
+// PrepareRetention changes nothing, and needs the admin right. The points that it would remove are those older than period at a given time.
+func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at time.Time) (Prepared, error) {
+	if err := checkRetention(period); err != nil {
+		return Prepared{}, err
+	}
+	readCtx, cancel := c.bounded(ctx)
+	defer cancel()
+	state, err := setting.Get(readCtx, settingLog{c, retentionSetting})
+	var tickets []route.Ticket
+	if err == nil && period != 0 {
+		tickets, err = c.tickets(ctx, protocol.EraseRequest{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, From: keys.MinTime, To: nanoseconds(at.Add(-period), keys.MinTime)})
+	}
+	if err != nil {
+		return Prepared{}, unfinished{ErrRefused, "the retention is unchanged", err}
+	}
+	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed), tickets), do: func(ctx context.Context) error {
+		return c.changeRetention(ctx, period, func(ctx context.Context, log setting.Log, value string) error {
+			err := setting.Replace(ctx, log, state, value)
+			if errors.Is(err, setting.ErrOvertaken) {
+				return ErrOvertaken
+			}
+			return err
+		})
+	}}, nil
+}
+
+func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]route.Ticket, error) {
+	erase := c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.GetTickets(net, request, c.timeout) })
+	return erase.Tickets(), erase.Err()
+}
+
+func fenceOf(act string, tickets []route.Ticket) string {
+	ids := make([]protocol.Ticket, len(tickets))
+	for i, t := range tickets {
+		ids[i] = t.ID
+	}
+	slices.Sort(ids)
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, act, ids)))
+}

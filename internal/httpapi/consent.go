@@ -1,0 +1,93 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"meterline/client"
+)
+
+// removal is a delete or a change of retention, with its times fixed.
+type removal struct {
+	count   func(context.Context) (int64, error)
+	prepare func(context.Context) (client.Prepared, error)
+}
+
+// consent is the value of yes. It has the time of the question, since a bound such as now-1h must mean the same in the answer.
+type consent struct {
+	askedAt time.Time
+	fence   string
+}
+
+func (c consent) String() string { return strconv.FormatInt(c.askedAt.UnixNano(), 36) + "-" + c.fence }
+
+func parseConsent(text string) (consent, error) {
+	at, fence, _ := strings.Cut(text, "-")
+	nanoseconds, err := strconv.ParseInt(at, 36, 64)
+	if err != nil || fence == "" {
+		return consent{}, fmt.Errorf(`yes: %.32q is no consent, and nothing has changed; send the request without yes, and then again with yes=VALUE, where VALUE is the "yes" in its 409 answer`, text)
+	}
+	return consent{time.Unix(0, nanoseconds), fence}, nil
+}
+
+// removeOnConsent acts only on a consent that still holds, however long its request has been held up. Otherwise it asks for one.
+func removeOnConsent(w http.ResponseWriter, r *http.Request, yes string, removalAt func(now time.Time) (removal, error)) {
+	now := time.Now()
+	asked, err := removalAt(now)
+	var given consent
+	var agreed removal
+	if err == nil && yes != "" {
+		if given, err = parseConsent(yes); err == nil {
+			agreed, err = removalAt(given.askedAt)
+		}
+	}
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	if yes == "" {
+		asked.ask(r.Context(), w, now, "nothing has changed")
+		return
+	}
+	switch err := agreed.do(r.Context(), given.fence); {
+	case err == nil:
+		w.WriteHeader(http.StatusNoContent)
+	case errors.Is(err, client.ErrOvertaken) && !errors.Is(err, client.ErrUnknown):
+		asked.ask(r.Context(), w, now, "nothing has changed, as that yes has been used, or no longer holds")
+	default:
+		failRead(w, err)
+	}
+}
+
+func (r removal) do(ctx context.Context, fence string) error {
+	prepared, err := r.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	if prepared.Fence != fence {
+		return client.ErrOvertaken
+	}
+	return prepared.Do(ctx)
+}
+
+func (r removal) ask(ctx context.Context, w http.ResponseWriter, now time.Time, outcome string) {
+	points, err := r.count(ctx)
+	var prepared client.Prepared
+	if err == nil {
+		// This comes last, as the writes that would void it wait only briefly.
+		prepared, err = r.prepare(ctx)
+	}
+	if err != nil {
+		failRead(w, err)
+		return
+	}
+	yes := consent{now, prepared.Fence}.String()
+	reply := newErrorBody(http.StatusConflict, fmt.Sprintf("%s; this would remove %d points for good, so send it again with yes=%s", outcome, points, yes))
+	reply.Points, reply.Yes = &points, yes
+	sendJSON(w, http.StatusConflict, reply)
+}

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"context"
+	"time"
+)
+
+// Sender is what the kernel knows of the other end of an HTTP request's connection. net/http
+// learns that it has hung up only some time after the handler has the whole body.
+type Sender struct {
+	// Gone means that it has closed the connection, or at least its own half.
+	Gone bool
+	// Silence is the time since its last byte arrived. It is zero where the kernel does not say.
+	Silence time.Duration
+}
+
+// SenderOf takes a request's context. It returns the zero Sender unless the request came to a Server.
+func SenderOf(ctx context.Context) (sender Sender) {
+	if sock, ok := ctx.Value(socketKey{}).(*socket); ok {
+		sock.control(func(fd int) { sender = senderOn(fd) })
+	}
+	return sender
+}
