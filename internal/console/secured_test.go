@@ -39,6 +39,8 @@ type secured struct {
 	client *client.Client
 	// summary, if set, answers in place of /v1/summary.
 	summary atomic.Pointer[http.HandlerFunc]
+	// stands has handlers that answer in place of the node, by method and path.
+	stands sync.Map
 	// cutAfter, if set, is the bytes after which the connection of a real answer from /v1/points breaks.
 	cutAfter atomic.Int64
 }
@@ -127,6 +129,8 @@ func (s *secured) intercept(api http.Handler) http.Handler {
 		}
 		if summary := s.summary.Load(); summary != nil && r.URL.Path == "/v1/summary" {
 			(*summary)(w, r)
+		} else if stand, ok := s.stands.Load(r.Method + " " + r.URL.Path); ok {
+			stand.(http.HandlerFunc)(w, r)
 		} else {
 			api.ServeHTTP(w, r)
 		}

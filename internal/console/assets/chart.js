@@ -24,6 +24,7 @@ export class Chart {
   #select;
   #plot = null;
   #shown = null;
+  #underMouse = false;
   #tooltip = html("div", { class: "tooltip", role: "status", hidden: "" });
 
   // select is called with the ends of a dragged window.
@@ -31,6 +32,8 @@ export class Chart {
     this.#element = element;
     this.#select = select;
     new ResizeObserver(() => element.clientWidth > 0 && this.#plot?.setSize(this.#size())).observe(element);
+    element.addEventListener("pointermove", (event) => (this.#underMouse = event.pointerType === "mouse"));
+    element.addEventListener("pointerleave", () => (this.#underMouse = false));
     addEventListener("themechange", () => this.#shown && this.show(...this.#shown));
   }
 
@@ -42,6 +45,11 @@ export class Chart {
   get pointedTime() {
     const left = this.#plot?.cursor.left;
     return left >= 0 ? this.#plot.posToVal(left, "x") : undefined;
+  }
+
+  // inUse is false once the mouse and the keyboard have left, though a tap or a key leaves the cursor where it was.
+  get inUse() {
+    return this.pointedTime !== undefined && (this.#underMouse || this.#element.matches(":focus-visible"));
   }
 
   // step moves the cursor to the next row, or the one before.

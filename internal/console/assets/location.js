@@ -1,10 +1,25 @@
 // All that chooses a view is in the address's fragment, so a link shares it and Back undoes a zoom.
 
+import { Refusal } from "./api.js";
+
 export function current() {
   const [page, query] = location.hash.slice(1).split(/\?(.*)/s);
   const parts = new URLSearchParams(query), names = [...parts.keys()];
   const twice = names.find((name, i) => names.indexOf(name) < i);
   return { page: ["cluster", "outage"].includes(page) ? page : "readings", view: Object.fromEntries(parts), twice };
+}
+
+// checkAddress refuses what a query would, since a misspelt bound would silently show another window.
+export function checkAddress(parameters) {
+  const { view, twice } = current();
+  const unknown = Object.keys(view).find((name) => !parameters.includes(name));
+  if (unknown !== undefined) {
+    throw new Refusal(`unknown parameter ${JSON.stringify(unknown)}; the parameters are [${parameters.join(" ")}]`, { mend: ["Leave it out", { [unknown]: null }] });
+  }
+  // The empty feeder is a real one.
+  const empty = parameters.find((name) => view[name] === "" && name !== "feeder");
+  if (empty) throw new Refusal(`${empty} is empty; give a value, or leave it out`, { mend: ["Leave it out", { [empty]: null }] });
+  if (twice) throw new Refusal(`${twice} is given twice`, { mend: ["Keep the last", {}] });
 }
 
 export function link(page, view) {
@@ -47,7 +62,8 @@ export function subjectOf(view) {
 export function onSubject(form, chosen) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const id = form.elements.subject.value.trim();
+    // The id that is shown may really have spaces at its edges.
+    const typed = form.elements.subject.value, id = typed === subjectOf(current().view)?.id ? typed : typed.trim();
     if (id) chosen({ meter: null, feeder: null, [form.elements.kind.value]: id === '""' ? "" : id });
   });
 }

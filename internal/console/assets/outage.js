@@ -3,7 +3,8 @@
 import { address, get, Latest, literal, read, Refusal } from "./api.js";
 import { action, byId, figure, fill, html, notice, prose, table, update } from "./dom.js";
 import { counted, idText, LOCAL_ZONE, whole } from "./format.js";
-import { change, extend, link } from "./location.js";
+import { gapsView } from "./gaps.js";
+import { change, checkAddress, extend, link } from "./location.js";
 import { fetchWindow } from "./when.js";
 import { DAY, HOUR, MINUTE, SECOND } from "./window.js";
 
@@ -43,11 +44,10 @@ function showNothing(...why) {
 function load(view) {
   const again = () => (refresh = setTimeout(() => (document.hidden ? again() : load(view)), REFRESH_MS));
   loading.run(async (signal) => {
-    const unknown = Object.keys(view).find((name) => !FIELDS.includes(name));
-    if (unknown !== undefined) throw new Refusal(`unknown parameter ${JSON.stringify(unknown)}; the parameters are [${FIELDS.join(" ")}]`);
+    checkAddress(FIELDS);
     const found = await findSilent(view, signal);
     showSilent(view, found);
-    if (!view.to || found.partial) again();
+    if (!view.to || /^now/i.test(view.to) || found.missing.length > 0) again();
   }, (error) => {
     const refused = error instanceof Refusal;
     fill(byId("silent-title"), "No answer");
@@ -69,6 +69,7 @@ function lastHeard(points) {
 
 async function findSilent(view, signal) {
   const window = await fetchWindow({ last: USUAL_SILENCE, ...view }, signal);
+  if (window.to > window.now) throw new Refusal(`to: ${window.clock.text(window.to)} is in the future, when every meter is silent`);
   const question = { latest: true, to: window.exact.to };
   const here = await read("/v1/points", { ...question, feeder: view.feeder }, signal);
   const meters = lastHeard(here.points);
@@ -77,9 +78,14 @@ async function findSilent(view, signal) {
   const anywhere = quiet.length === 0 ? { points: [] } : await get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined,
     ["meter", ...quiet.map(({ meter }) => literal(meter))].join("\n"));
   const elsewhere = lastHeard(anywhere.points);
-  const silent = quiet.filter(({ meter, at }) => !(elsewhere.get(meter)?.at > at)).sort((a, b) => b.at - a.at);
+  // A later reading on the same feeder has come between the two requests, and is no move.
+  const stayed = quiet.flatMap((here) => {
+    const later = elsewhere.get(here.meter);
+    return !(later?.at > here.at) ? [here] : later.feeder === here.feeder ? [later] : [];
+  });
+  const silent = stayed.filter(({ at }) => at < window.from).sort((a, b) => b.at - a.at), moved = quiet.length - stayed.length;
   const { clock } = silent.length === 0 ? window : await fetchWindow({ from: new Date(silent.at(-1).at).toISOString(), to: window.exact.to, tz: view.tz }, signal);
-  return { window, clock, question, silent, reporting: meters.size - quiet.length, moved: quiet.length - silent.length, partial: here.partial || anywhere.partial };
+  return { window, clock, question, silent, reporting: meters.size - silent.length - moved, moved, missing: [...(here.missing ?? []), ...(anywhere.missing ?? [])] };
 }
 
 function lengthText(ms) {
@@ -87,14 +93,16 @@ function lengthText(ms) {
   return counted(Math.floor(ms / unit), name);
 }
 
-function showSilent(view, { window, clock, question, silent, reporting, moved, partial }) {
+function showSilent(view, { window, clock, question, silent, reporting, moved, missing }) {
+  const partial = missing.length > 0;
+  const marked = (label, count, tone) => (partial ? figure(`${label} (partial)`, whole(count), "warn") : figure(label, whole(count), tone));
   fill(byId("silent-title"), partial && "Partial answer: ",
     silent.length + reporting + moved === 0 ? "No meter was found on these feeders" : counted(silent.length, "silent meter"));
   fill(byId("silent-window"), `No reading from ${clock.text(window.from)} to ${clock.text(window.to)} · ${clock.zone}`);
   update(byId("silent-notice"), partial && notice("warn", "Partial answer: some readings could not be read",
-    html("p", {}, "Silent meters may be missing from the list, and a listed meter may have a later reading.")));
-  update(byId("silent-figures"), figure("Silent", whole(silent.length), silent.length > 0 ? "warn" : undefined), figure("Reporting", whole(reporting)),
-    moved > 0 && figure("Moved to other feeders", whole(moved)));
+    html("p", {}, "Silent meters may be missing from the list, and a listed meter may have a later reading."), gapsView(missing)));
+  update(byId("silent-figures"), marked("Silent", silent.length, silent.length > 0 ? "warn" : undefined), marked("Reporting", reporting),
+    moved > 0 && marked("Moved to other feeders", moved));
   fill(byId("silent-download"), !partial &&
     html("a", { class: "button", href: address("/v1/points", { ...question, feeder: view.feeder }), download: "latest.csv" }, "Latest readings CSV"));
   const row = ({ feeder, meter, at }) => [

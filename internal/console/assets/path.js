@@ -15,9 +15,12 @@ export async function fetchSearches({ feeder, meter }, signal) {
     ({ searches, remark, troubled: Boolean(remark) || searches.some(({ failure, found, hops }) => failure || found.silent || hops?.some((hop) => !hop.answered)) });
   if (feeder !== undefined) return judged([await search({ feeder, meter })]);
   const [directory, listing] = await Promise.all([search({ meter }), read("/v1/meters", { meter: literal(meter), limit: MAX_FEEDERS }, signal)]);
-  const points = await Promise.all(listing.meters.map(search));
-  const remark = listing.partial ? "The directory could not be read in full, so this meter's points may lie elsewhere too."
-    : points.length === 0 && "The directory has no such meter.";
+  // The directory has named the feeders whose ranges could not be read, and the gaps tell which they are.
+  const missing = listing.missing ?? [], unread = missing.flatMap(({ from }) => from.match(/^feeder ("(?:[^"\\]|\\["\\])*")/)?.[1] ?? []);
+  const feeders = [...new Set([...listing.meters.map((listed) => listed.feeder), ...unread.map((quoted) => JSON.parse(quoted))])].slice(0, MAX_FEEDERS);
+  const points = await Promise.all(feeders.map((listed) => search({ feeder: listed, meter })));
+  const remark = missing.some((gap) => gap.directory) ? "The directory could not be read in full, so this meter's points may lie elsewhere too."
+    : missing.length > 0 ? "Some of this meter's points could not be read." : points.length === 0 && "The directory has no such meter.";
   return judged([directory, ...points], remark);
 }
 

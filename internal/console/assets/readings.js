@@ -3,17 +3,17 @@
 import { address, Latest, Refusal } from "./api.js";
 import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
-import { boundText, counted, idText, LOCAL_ZONE, subjectText, whole } from "./format.js";
-import { change, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { counted, idText, LOCAL_ZONE, subjectText, whole } from "./format.js";
+import { change, checkAddress, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
+import { gapsView } from "./gaps.js";
 import { quantityOf } from "./quantity.js";
 import { fetchRelated, showRelated, showSuggestions } from "./related.js";
-import { fetchSeries, findEdge, findReadings, selection } from "./series.js";
+import { fetchLatest, fetchSeries, findEdge, findReadings, selection } from "./series.js";
 import { fetchWindow, isChosen, showAsked, showWindow, typedWindow } from "./when.js";
 import { ALL_TIME, bounds, fixed, lengthOf, moved, zoomed } from "./window.js";
 
 const PARAMETERS = ["meter", "feeder", "channel", "from", "to", "last", "tz", "measure"];
 const MEASURES = { total: "Total", spread: "Spread" };
-const MAX_GAPS_SHOWN = 5;
 // A window that reaches the present is kept up to date, if it is no longer than the longest day.
 const LONGEST_LIVE = lengthOf("25h");
 const LIVE_EVERY_MS = 10_000;
@@ -22,7 +22,7 @@ const RETRY_AFTER_MS = 3000;
 
 const loading = new Latest();
 const chart = new Chart(byId("chart"), (from, to) => goTo(fixed(from, to)));
-// related is kept while the subject stays the same, so that a zoom costs no listing.
+// related is the listing of the subject that is shown.
 let related = null;
 let showTable = () => {};
 
@@ -102,31 +102,18 @@ function setBusy(busy) {
   for (const id of ["chart", "figures", "downloads"]) byId(id).classList.toggle("busy", busy);
 }
 
-// checkAddress refuses what a query would, since a misspelt bound would silently show another window.
-function checkAddress() {
-  const { view, twice } = current();
-  const unknown = Object.keys(view).find((name) => !PARAMETERS.includes(name));
-  if (unknown !== undefined) {
-    throw new Refusal(`unknown parameter ${JSON.stringify(unknown)}; the parameters are [${PARAMETERS.join(" ")}]`, { mend: ["Leave it out", { [unknown]: null }] });
-  }
-  // The empty feeder is a real one.
-  const empty = PARAMETERS.find((name) => view[name] === "" && name !== "feeder");
-  if (empty) throw new Refusal(`${empty} is empty; give a value, or leave it out`, { mend: ["Leave it out", { [empty]: null }] });
-  if (twice) throw new Refusal(`${twice} is given twice`, { mend: ["Keep the last", {}] });
-}
-
 function load(view) {
   const subject = subjectOf(view);
   const of = location.hash;
   loading.run(async (signal) => {
-    checkAddress();
+    checkAddress(PARAMETERS);
     const window = await fetchWindow(view, signal);
     showWindow(window);
     update(byId("welcome-notice"));
     const outcome = subject ? await answer(view, subject, window, of, signal) : { troubled: await showSuggestions(view, signal) };
     if (!outcome) return;
     setBusy(false);
-    const inUse = () => chart.pointedTime !== undefined || byId("values").open;
+    const inUse = () => chart.inUse || byId("values").open;
     if (outcome.troubled) loadLater(view, RETRY_AFTER_MS);
     else if (subject && window.to >= window.now && window.to - window.from <= LONGEST_LIVE) loadLater(view, LIVE_EVERY_MS, inUse);
   }, (error) => {
@@ -147,9 +134,7 @@ function remedies({ bound, choices: times = [], mend }) {
 
 // answer shows a subject's readings and says whether an outage touched them. It returns nothing if it has gone to another view.
 async function answer(view, subject, window, of, signal) {
-  if (!related || related.missing.length > 0 || related.channels.length === 0 || (view.channel && !related.channels.includes(view.channel))) {
-    related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
-  }
+  related = { of: subjectText(subject), ...(await fetchRelated(subject, signal)) };
   const channel = chooseChannel(view, subject);
   if (channel === undefined) {
     showMissing(related.missing);
@@ -157,7 +142,11 @@ async function answer(view, subject, window, of, signal) {
     else showNothing(undefined, `The cluster has no ${subjectText(subject).replace(/^./, (first) => first.toLowerCase())}. Give one id; ids are text, so 007 is not 7.`);
     return { troubled: related.missing.length > 0 };
   }
-  const question = { subject, channel, window, measure: chooseMeasure(view, subject, channel), meters: related.metersOn(channel) };
+  const question = { subject, channel, window, measure: chooseMeasure(view, subject, channel) };
+  if (!related.channels.includes(channel)) {
+    const ever = await fetchLatest(question, bounds(ALL_TIME).to, signal);
+    if (ever.points.length === 0 && !ever.partial) throw noChannel(subject, channel);
+  }
   if (window.from === null) {
     const first = await findEdge(question, { ...ALL_TIME, to: window.to }, 0, signal);
     window.from = first?.from ?? window.to - lengthOf("24h");
@@ -167,7 +156,7 @@ async function answer(view, subject, window, of, signal) {
   if (of === location.hash) known = { of, window };
   const series = await fetchSeries(question, signal);
   // Imported files are often years old. Unless a window was chosen, go to them.
-  const found = series.rows.length + series.missing.length === 0 && !isChosen(view) && (await findReadings(question, signal));
+  const found = series.rows.length + series.missing.length === 0 && !series.onlyUndrawable && !isChosen(view) && (await findReadings(question, signal));
   if (found) return redirect(windowView(fixed(found.from, found.to)));
   fill(byId("window"), `${window.clock.text(window.from)} to ${window.clock.text(window.to)} · ${window.clock.zone}`);
   showSeries(question, series);
@@ -182,9 +171,11 @@ function chooseChannel(view, subject) {
   choices(byId("channels"), channels.map((name) => [name, name]), channel, (name) => change({ channel: name, measure: null }));
   if (channels.length === 0) return undefined;
   showRelated(subject, related, view);
-  if (!channels.includes(channel)) throw new Refusal(`channel: ${subject.kind} ${idText(subject.id)} has no channel ${JSON.stringify(channel)}; choose one of those above`);
+  if (!channels.includes(channel)) throw noChannel(subject, channel);
   return channel;
 }
+
+const noChannel = (subject, channel) => new Refusal(`channel: ${subject.kind} ${idText(subject.id)} has no channel ${JSON.stringify(channel)}; choose one of those above`);
 
 function chooseMeasure(view, subject, channel) {
   const { measures, whyNoTotal } = quantityOf(channel), measure = view.measure || measures[0];
@@ -212,13 +203,9 @@ function showNothing(tone, text, ...more) {
 }
 
 function showMissing(missing) {
-  const gapView = (gap) => html("details", {},
-    html("summary", {}, gap.directory ? "The list of this meter's feeders" : `From ${boundText(gap.from)} to ${boundText(gap.to)}`),
-    html("p", {}, prose(gap.reason)));
   update(byId("answer-notice"), missing.length > 0 && notice("warn", "Partial answer: some readings could not be read",
     html("p", {}, "The chart may lack readings, and totals may be too low. These keys are unavailable; open one to see why."),
-    html("div", {}, missing.slice(0, MAX_GAPS_SHOWN).map(gapView)),
-    missing.length > MAX_GAPS_SHOWN && html("p", {}, `and ${whole(missing.length - MAX_GAPS_SHOWN)} more`),
+    gapsView(missing),
     retry()));
 }
 
@@ -227,15 +214,18 @@ function showSeries(question, series) {
   showMissing(series.missing);
   if (series.rows.length === 0) {
     if (partial) showNothing("warn", "Partial answer");
+    else if (series.onlyUndrawable) showNothing(undefined, "The readings in this window are all NaN or infinite.");
     else showNothing(undefined, "No readings in this window.", action("Go to the latest readings", () => change({ last: null, from: null, to: null })));
     return;
   }
   stamp("warn", partial && "Partial answer");
   chart.show(series, question.window);
   fill(byId("figures"), series.figures.map(([label, value]) => (partial ? figure(`${label} (partial)`, value, "warn") : figure(label, value))));
-  const undrawn = series.rows.filter((row) => !drawable(row.value)).length;
+  const undrawn = series.rows.reduce((total, row) => total + (row.undrawn ?? 0), 0);
+  const unsifted = series.rows.filter((row) => row.undrawn === undefined && !drawable(row.value)).length;
   update(byId("resolution"), series.legend.map(([key, text]) => [html("i", { class: `key-${key}` }), text]),
-    undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`));
+    undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`),
+    unsifted > 0 && html("b", {}, ` · ${counted(unsifted, "bucket")} cannot be drawn, for a value that is not finite; zoom in`));
   fill(byId("downloads"), partial ? html("span", { class: "muted" }, "Downloads are off while the answer is partial.") : downloads(question, series));
 
   byId("caution").hidden = partial || !series.cautions?.length;

@@ -20,7 +20,6 @@ export async function fetchRelated(subject, signal) {
   const otherKind = subject.kind === "meter" ? "feeder" : "meter";
   return {
     channels: distinct("channel").sort(), otherKind, others: distinct(otherKind),
-    metersOn: (channel) => answer.channels.filter((series) => series.channel === channel).map((series) => series.meter),
     cut: answer.channels.length >= MAX_SERIES, missing: answer.missing ?? [],
   };
 }

@@ -4,6 +4,7 @@
 // words for the tooltip and the table, under the series' headings.
 
 import { get, literal, read } from "./api.js";
+import { drawable } from "./chart.js";
 import { idText, rounded, whole } from "./format.js";
 import { idsOf } from "./related.js";
 import { judgeSteps, widened } from "./steps.js";
@@ -11,6 +12,8 @@ import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, median } from "./win
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
+// Up to this many readings are fetched, to draw a bucket that has NaN among its values.
+const MAX_SIFTED = 200_000;
 const FULL_ENOUGH = 0.8;
 const PACE_SAMPLE = 3;
 
@@ -27,18 +30,47 @@ export async function fetchSeries(question, signal) {
 
   const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
   const count = sum(summaries, (s) => s.count);
-  if (count > MAX_POINTS || count === 0 || missing.length > 0) return { summary, missing, bucket: lengthOf(every), ...meterSeries(summaries, lengthText(every), count) };
+  // The figures are always the node's, so that no zoom changes what they mean.
+  const figures = meterFigures(summaries, count);
+  const few = count <= MAX_POINTS, spoilt = count <= MAX_SIFTED && summaries.some((s) => !drawable(s.mean));
+  const bucketed = (buckets) => ({ bucket: lengthOf(every), ...meterSeries(buckets, lengthText(every)) });
+  if (count === 0 || missing.length > 0 || !(few || spoilt)) return { summary, missing, figures, ...bucketed(summaries) };
   const raw = await read("/v1/points", chosen, signal);
-  return { summary, missing: raw.missing ?? [], ...pointSeries(raw.points) };
+  return { summary, missing: raw.missing ?? [], figures, ...(few ? pointSeries(raw.points) : bucketed(sifted(summaries, raw.points))) };
 }
 
+// sifted describes each bucket by those of its points that can be drawn, and counts the others.
+function sifted(summaries, points) {
+  let next = 0;
+  return summaries.map((s, i) => {
+    const end = i + 1 < summaries.length ? Date.parse(summaries[i + 1].time) : Infinity, first = next;
+    while (next < points.length && Date.parse(points[next].time) < end) next++;
+    if (drawable(s.mean)) return s;
+    const sound = points.slice(first, next).filter((p) => drawable(p.value)), value = (p) => p.value;
+    const undrawn = next - first - sound.length;
+    return sound.length === 0 ? { ...s, undrawn } : { ...s, undrawn, mean: sum(sound, value) / sound.length, min: least(sound, value), max: most(sound, value) };
+  });
+}
+
+// fetchLatest gives each of the subject's series' last reading before a time.
+export const fetchLatest = ({ subject, channel }, to, signal) => read("/v1/points", { ...selection(subject, channel, { exact: { to } }), latest: true }, signal);
+
 async function fetchFeederSeries(question, perMeter, signal) {
-  const { window, meters } = question, bucket = lengthOf(perMeter.every), summary = { ...perMeter, total: true };
-  const sample = meters.filter((_, i) => i % Math.ceil(meters.length / PACE_SAMPLE) === 0);
+  const { window } = question, bucket = lengthOf(perMeter.every), summary = { ...perMeter, total: true };
+  const latest = await fetchLatest(question, bounds(window).to, signal), meters = latest.points.map((p) => p.meter);
+  const lastTime = most(latest.points, (p) => Date.parse(p.time));
+  // A meter that is dark throughout the window tells nothing of the pace.
+  const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from).map((p) => p.meter), pool = heard.length > 0 ? heard : meters;
+  const sample = pool.filter((_, i) => i % Math.ceil(pool.length / PACE_SAMPLE) === 0);
   const pace = sample.length === 0 ? bucket : paceOf(await read("/v1/summary", { ...perMeter, meter: sample.map(literal).join(",") }, signal), bucket);
-  const { summaries, missing = [] } = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
+  const { summaries, missing } = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
   const runs = judgeSteps(summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
-  return { summary, missing, bucket, ...feederSeries(runs, question, lengthText(perMeter.every), bucket + pace) };
+  const earlier = runs[0]?.[0].time > window.from + bucket ? await fetchLatest(question, bounds(window).from, signal) : { points: [] };
+  const known = { meters, lastTime, beginsDark: earlier.points.length > 0 };
+  return {
+    summary, missing: missing ?? latest.missing ?? earlier.missing ?? [], bucket, onlyUndrawable: runs.length === 0 && heard.length > 0,
+    ...feederSeries(runs, { ...question, ...known }, lengthText(perMeter.every), bucket + pace),
+  };
 }
 
 // paceOf is the usual time from one of a meter's buckets to its next.
@@ -73,42 +105,45 @@ const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)
 // JSON has no infinities, so they come as text.
 const numberOf = (value) => ({ "+Inf": Infinity, Inf: Infinity, "-Inf": -Infinity })[value] ?? Number(value);
 
-const least = (rows, part) => Math.min(...rows.map((row) => numberOf(part(row))));
-const most = (rows, part) => Math.max(...rows.map((row) => numberOf(part(row))));
+const least = (rows, part) => rows.reduce((low, row) => Math.min(low, numberOf(part(row))), Infinity);
+const most = (rows, part) => rows.reduce((high, row) => Math.max(high, numberOf(part(row))), -Infinity);
 
-const meterFigures = (latest, min, mean, max, count) =>
-  [["Latest", String(latest)], ["Minimum", rounded(min)], ["Mean", rounded(mean)], ["Maximum", rounded(max)], ["Readings", whole(count)]];
+// valueText leaves out the bits of a NaN.
+const valueText = (value) => String(value).replace(/^NaN.*/, "NaN");
+
+const meterFigures = (summaries, count) => [
+  ["Latest", valueText(summaries.at(-1)?.last)], ["Minimum", rounded(least(summaries, (s) => s.min))], ["Mean", rounded(sum(summaries, (s) => s.sum) / count)],
+  ["Maximum", rounded(most(summaries, (s) => s.max))], ["Readings", whole(count)],
+];
 
 function pointSeries(points) {
-  const value = (p) => p.value;
+  const doubled = points.some((p, i) => p.time === points[i - 1]?.time);
   return {
+    cautions: doubled ? ["Some times have readings under several feeders. All are drawn, and the figures take the first feeder's."] : [],
     legend: [["point", "single readings"]],
     headings: ["Value", "Feeder"],
-    rows: points.map((p) => ({ time: Date.parse(p.time), value: p.value, cells: [String(p.value), idText(p.feeder)] })),
-    figures: meterFigures(points.at(-1)?.value, least(points, value), sum(points, value) / points.length, most(points, value), points.length),
+    rows: points.map((p) => ({ time: Date.parse(p.time), value: p.value, undrawn: Number(!drawable(p.value)), cells: [valueText(p.value), idText(p.feeder)] })),
   };
 }
 
-function meterSeries(summaries, each, count) {
+function meterSeries(summaries, each) {
   return {
     legend: [["line", `${each} mean`], ["band", "minimum to maximum"]],
     headings: ["Mean", "Minimum", "Maximum", "Readings"],
     rows: summaries.map((s) => ({
-      time: Date.parse(s.time), value: s.mean, min: s.min, max: s.max,
-      cells: [rounded(s.mean), String(s.min), String(s.max), whole(s.count)],
+      time: Date.parse(s.time), value: s.mean, min: s.min, max: s.max, undrawn: s.undrawn,
+      cells: [valueText(rounded(s.mean)), valueText(s.min), valueText(s.max), whole(s.count) + (s.undrawn ? `, of which ${whole(s.undrawn)} cannot be drawn` : "")],
     })),
-    figures: meterFigures(summaries.at(-1)?.last, least(summaries, (s) => s.min), sum(summaries, (s) => s.sum) / count, most(summaries, (s) => s.max), count),
   };
 }
 
 // A feeder is dark if it has had no step for longer than slack.
-function feederSeries(runs, { window, measure, meters }, each, slack) {
+function feederSeries(runs, { window, measure, meters, lastTime, beginsDark }, each, slack) {
   const spread = measure === "spread", steps = runs.flat();
   const value = (s) => (spread ? s.mean : s.sum);
   const noun = spread ? "average" : "total";
   const finished = steps.filter((s) => s.finished), rough = finished.length === 0, counted = rough ? steps : finished;
-  const fewest = runs.length > 1 ? 0 : least(counted, (s) => s.count), fullest = most(counted, (s) => s.count), expected = Math.max(fullest, meters.length);
-  const lastTime = steps.at(-1)?.time;
+  const fewest = runs.length > 1 || beginsDark ? 0 : least(counted, (s) => s.count), fullest = most(counted, (s) => s.count), expected = Math.max(fullest, meters.length);
   const figures = [
     [`Latest ${noun}`, rounded(counted.map(value).at(-1))],
     [`Lowest ${noun}`, rounded(least(counted, value))],

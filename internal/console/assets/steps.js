@@ -1,9 +1,10 @@
 // Finds the steps of a feeder's series that its meters cover only in part. Those would read as a fall in load.
 //
-// A step is {time, count}. The pace is how often the meters report, and is at least a bucket.
+// A step is {time, count, sum, mean}. The pace is how often the meters report, and is at least a bucket.
 
 // A window's now is rounded up, so the present step may not have begun yet.
 const NOW_SLACK_MS = 2000;
+const ROUNDING = 1e-9;
 
 // Meters take a pace to come in one by one, or to drop out, and that need not begin on a bucket's edge.
 const rampOf = (bucket, pace) => pace + 2 * bucket;
@@ -21,10 +22,14 @@ function runsOf(steps, pace) {
   return runs;
 }
 
-// rampIn returns the first steps of a run, up to the one in which the last meter came in.
+// rampIn returns the first steps of a run, up to the one in which the last meter came in. It spares
+// a step that all the meters cover, and one whose load is above that of the step after them, which is no false fall.
 function rampIn(run, ramp) {
   const near = run.filter((step) => Math.abs(step.time - run[0].time) < ramp), counts = near.map((step) => step.count);
-  return near.slice(0, counts.indexOf(Math.max(...counts)) + 1);
+  const fullest = Math.max(...counts), last = counts.indexOf(fullest);
+  const covered = (step) => step.sum / step.mean > fullest * (1 - ROUNDING);
+  const peak = (step) => Math.abs(step.sum) > Math.abs(run[last + 1]?.sum) * (1 + ROUNDING) && run[last + 1].count === fullest && covered(run[last + 1]);
+  return near.slice(0, last + 1).filter((step) => !covered(step) && !peak(step));
 }
 
 // judgeSteps returns the window's runs. Each step is marked finished or not, and drawn
