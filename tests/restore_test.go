@@ -13,11 +13,11 @@ func TestRestoreRemovesNothingByAnOldRetention(t *testing.T) {
 	now := time.Now().Unix()
 	check(t, c.nodes[0].post(fmt.Sprintf("power,feeder=1,meter=1 kw=1 %d", now)).is(204))
 	check(t, c.command("retention", "10d", "--yes").is(0))
-	check(t, c.command("buckets", "set", "old").is(0))
+	check(t, c.command("buckets", "set", "old", "").is(0))
 	c.backUp(dest)
 
 	check(t, c.command("retention", "730d", "--yes").is(0))
-	check(t, c.command("buckets", "set", "new").is(0))
+	check(t, c.command("buckets", "set", "new", "").is(0))
 	check(t, c.nodes[0].post(fmt.Sprintf("power,feeder=1,meter=1 kw=2 %d", now-100*86400)).is(204))
 	before := c.export("--all")
 	check(t, c.command("restore", dest, "--overwrite").is(0))
