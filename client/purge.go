@@ -103,5 +103,9 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 			left = append(left, Unpurged{node.Node, strings.Join(where, "; ")})
 		}
 	}
+	// Nodes are found by way of each other's seats, so those of such a range may not even have been asked.
+	if key, unheard := protocol.FirstUnheard(slices.Collect(maps.Values(replies))); unheard && len(left) == 0 {
+		return nil, false, fmt.Errorf("%w: no node with a seat in the range of %s has answered", ErrUnavailable, key)
+	}
 	return left, spreading, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -135,7 +136,7 @@ func TestCorruptBlockIsNeverServed(t *testing.T) {
 func TestScrubFindsACorruptBlockBeforeAQueryDoes(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(0)
-	f.interval = time.Millisecond // so that there are few files, since the scrub reads one a second
+	f.interval = time.Millisecond // so that there are few files
 	f.grow(2)
 	// A split leaves dead parts in shared files. In a fresh copy every byte is in use.
 	rotten := c.busiest(c.settle())
@@ -143,15 +144,24 @@ func TestScrubFindsACorruptBlockBeforeAQueryDoes(t *testing.T) {
 	c.awaitSilent(rotten)
 	rotten.start()
 	c.stillFor(settleTime)
-	largest, sizes, copied := "", rotten.segments(), rotten.copied()
-	for path, size := range sizes {
-		if size > sizes[largest] {
-			largest = path
+	// The balancer or a merge may take the file out of use at any moment. Nothing is then left to find, and the file soon goes.
+	largest, copied := "", 0.0
+	eventually(t, "the scrub to find the block, and a copy to replace it", func() error {
+		sizes := rotten.segments()
+		if largest != "" && strings.Contains(rotten.logged(), filepath.Base(largest)) && rotten.copied() > copied {
+			return nil
 		}
-	}
-	check(t, expect(largest != "", "%s has no files", rotten))
-	corrupt(t, largest, sizes[largest]/2, sizes[largest]/2+1)
-	rotten.awaitMetric("meterline_repair_bytes_total", func(now float64) bool { return now > copied })
+		if _, present := sizes[largest]; !present && len(sizes) > 0 {
+			for path, size := range sizes {
+				if size > sizes[largest] {
+					largest = path
+				}
+			}
+			copied = rotten.copied()
+			corrupt(t, largest, sizes[largest]/2, sizes[largest]/2+1)
+		}
+		return fmt.Errorf("%q is damaged", largest)
+	})
 	check(t, expect(rotten.metric("meterline_points_read_total") == 0, "a query came first"))
 	f.verifyCopy(rotten)
 }

@@ -27,11 +27,12 @@ const (
 	logSyncFails diskState = ".log-sync-fails"
 	syncStalls   diskState = ".sync-stalls"
 	diskHasNone  diskState = ".no-space"
+	overQuota    diskState = ".over-quota"
 )
 
 // setDisk needs a cluster with faultyDisks.
 func (n *node) setDisk(state diskState) {
-	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone} {
+	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, overQuota} {
 		check(n.t, os.RemoveAll(n.dir+string(old)))
 	}
 	if state != diskSound {
@@ -106,6 +107,9 @@ type faultyFile struct {
 func (f faultyFile) WriteAt(data []byte, at int64) (int, error) {
 	if f.disk.is(diskHasNone) {
 		return 0, syscall.ENOSPC
+	}
+	if f.disk.is(overQuota) {
+		return 0, syscall.EDQUOT
 	}
 	return f.File.WriteAt(data, at)
 }

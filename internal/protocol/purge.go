@@ -22,6 +22,26 @@ func LatestDeletes(replies []*PurgeReply) (deletes Deletes) {
 	return deletes
 }
 
+// FirstUnheard returns the first key for whose log none of the replies speaks.
+func FirstUnheard(replies []*PurgeReply) (key keys.Key, found bool) {
+	var logs []keys.Span
+	for _, reply := range replies {
+		for _, custody := range reply.Custody {
+			if !custody.Store {
+				logs = append(logs, custody.Span)
+			}
+		}
+	}
+	slices.SortFunc(logs, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	key = keys.Everything.Start
+	for _, span := range logs {
+		if span.Contains(key) {
+			key = span.End
+		}
+	}
+	return key, key != keys.Everything.End
+}
+
 // HeldBy says in words which of a node's logs and stores are not yet rid of the deleted points.
 func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
 	var log, store bool

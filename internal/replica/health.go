@@ -82,7 +82,7 @@ func (s *seat) stats() cluster.RangeStats {
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
 	running, voterMissing := 0, false
-	var full, stalled, fencing, unverified []cluster.Seat
+	var full, stalled, jammed, fencing, unverified []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
 			stats.Bytes = max(stats.Bytes, report.Bytes)
@@ -102,6 +102,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		}
 		if s.host.Peers.Stalled(other.Node.Name) {
 			stalled = append(stalled, other)
+		} else if s.isJammed(other) {
+			jammed = append(jammed, other)
 		}
 	}
 	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
@@ -111,7 +113,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
-	stats.UnderReplicated = voterMissing || running-len(stalled) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
+	stats.UnderReplicated = voterMissing || running-len(stalled)-len(jammed) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
 	switch {
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
@@ -128,6 +130,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return fmt.Sprintf("the disk of %s is full; add nodes or free some space", nodeNames(full))
 	case len(stalled) > 0:
 		return fmt.Sprintf("the disk of %s is stalled: a sync has taken over a second; check it, or stop the node", nodeNames(stalled))
+	case len(jammed) > 0:
+		return fmt.Sprintf("%s answers, but gets none of the log's entries; check that large packets reach it, or stop the node", nodeNames(jammed))
 	case whole < cluster.Copies:
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
 	case len(fencing) > 0:

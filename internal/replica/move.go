@@ -39,7 +39,7 @@ type Member struct {
 	Replaying bool
 	// Silence is how long the node has not answered.
 	Silence time.Duration
-	// Stalled means that its disk has lately been far too slow.
+	// Stalled means that its disk has lately been far too slow, or that the log's entries do not reach it.
 	Stalled   bool
 	Forgotten bool
 	// ReadLoad is the cores that this keeper spends on the range's reads.
@@ -72,7 +72,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 
 func (s *seat) member(other cluster.Seat) Member {
 	m := Member{
-		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Stalled: s.host.Peers.Stalled(other.Node.Name),
+		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Stalled: s.host.Peers.Stalled(other.Node.Name) || s.isJammed(other),
 		Forgotten: s.isFenced(other.ID),
 	}
 	var known bool

@@ -3,8 +3,11 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meterline/internal/admission"
@@ -39,6 +42,9 @@ func (r *runner) persist(ctx context.Context, what string, step func() error) er
 			return err
 		}
 		r.shortage.Do(func() { r.Logger.Warn(shortageMessage, "while", what, "error", err) })
+		if errors.Is(err, syscall.EDQUOT) {
+			r.ballast.overQuota.Store(true)
+		}
 		if freed := vfs.Full(err) && r.ballast.release(); !freed && !sleep(ctx, spaceRetry) {
 			return nil
 		}
@@ -206,6 +212,8 @@ type ballast struct {
 	disk    vfs.FS
 	lock    sync.Mutex
 	present bool
+	// overQuota stands from a write that met a quota until there is room for the ballast twice over. The disk's free space does not show a quota.
+	overQuota atomic.Bool
 }
 
 func (b *ballast) release() bool {
@@ -221,14 +229,30 @@ func (b *ballast) restore() {
 	if free, _, err := b.disk.Space(); b.present || err != nil || free < 4*ballastBytes {
 		return
 	}
+	err := b.write()
+	if b.present = err == nil; !b.present {
+		_ = b.disk.Remove(ballastFile) // It has taken the last room.
+	}
+	if b.present || errors.Is(err, syscall.EDQUOT) {
+		b.overQuota.Store(!b.present)
+	}
+}
+
+func (b *ballast) write() error {
 	file, err := b.disk.Create(ballastFile)
 	if err != nil {
-		return
+		return err
 	}
 	defer file.Close()
-	page := make([]byte, 64<<10)
-	for at := 0; at < ballastBytes && err == nil; at += len(page) {
+	size, page := ballastBytes, make([]byte, 64<<10)
+	if b.overQuota.Load() {
+		size *= 2
+	}
+	for at := 0; at < size && err == nil; at += len(page) {
 		_, err = file.WriteAt(page, int64(at))
 	}
-	b.present = err == nil
+	if err != nil {
+		return err
+	}
+	return file.Truncate(ballastBytes)
 }

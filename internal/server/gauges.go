@@ -29,6 +29,9 @@ func (r *runner) gauge(ctx context.Context) error {
 		if free, total, err := r.disk.Space(); err == nil {
 			gauges.Free, gauges.Total = free, total
 		}
+		if r.ballast.overQuota.Load() {
+			gauges.Free = 0
+		}
 		began := time.Duration(r.syncBegan.Load())
 		gauges.Stalled = began != 0 && now-began > stalledAfter
 		measured := gauges

@@ -102,3 +102,11 @@ func TestADeleteIsNotCountedBeforeItHidesItsPoints(t *testing.T) {
 		t.Errorf("counted early: %v; now through %d of %d", early, r.store.Through(), index)
 	}
 }
+
+func TestAnUnreadableSectorOfTheManifestLosesNothing(t *testing.T) {
+	r, _ := twins(t, Options{})
+	must(t, r.engine.Close())
+	r.disk.MakeUnreadable(path.Join(storeDir, manifest.Name), 0)
+	r.open()
+	r.expectWhole()
+}

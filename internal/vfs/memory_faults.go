@@ -80,7 +80,7 @@ func (n *inode) afterCrash(rng *rand.Rand) *inode {
 
 // Tear is the power loss of a disk that writes whole sectors, at its worst:
 // every sector that an unsynced write touches is left as zeros.
-func (m *Memory) Tear(sectorBytes int64) {
+func (m *Memory) Tear(sector int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.boot++
@@ -88,7 +88,7 @@ func (m *Memory) Tear(sectorBytes int64) {
 	for _, n := range m.names {
 		size := int64(len(n.durable))
 		for _, e := range n.edits {
-			from, to := e.offset/sectorBytes*sectorBytes, (e.end()+sectorBytes-1)/sectorBytes*sectorBytes
+			from, to := e.offset/sector*sector, (e.end()+sector-1)/sector*sector
 			clear(n.durable[min(from, size):min(to, size)])
 		}
 		n.data, n.edits = slices.Clone(n.durable), nil
@@ -118,7 +118,7 @@ func (m *Memory) Clone() *Memory {
 	twins := map[*inode]*inode{}
 	twin := func(n *inode) *inode {
 		if twins[n] == nil {
-			twins[n] = &inode{slices.Clone(n.data), slices.Clone(n.durable), slices.Clone(n.edits)}
+			twins[n] = &inode{slices.Clone(n.data), slices.Clone(n.durable), slices.Clone(n.edits), slices.Clone(n.unreadable)}
 		}
 		return twins[n]
 	}
@@ -170,4 +170,12 @@ func (m *Memory) SetHook(hook Hook) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.hook = hook
+}
+
+// MakeUnreadable has every read of a file's sector fail, until that file is replaced.
+func (m *Memory) MakeUnreadable(name string, offset int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.names[path.Clean(name)]
+	n.unreadable = append(n.unreadable, offset/sectorBytes)
 }

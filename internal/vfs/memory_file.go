@@ -12,6 +12,8 @@ type inode struct {
 	data    []byte // as programs see it
 	durable []byte // as of the last Sync
 	edits   []edit // since then, oldest first
+	// unreadable lists bad sectors.
+	unreadable []int64
 }
 
 // edit is a write of data at offset, or if data is nil, a truncation there.
@@ -71,6 +73,11 @@ func (f *memoryFile) do(op Op, offset int64, body func() error) error {
 
 func (f *memoryFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpRead, offset, func() error {
+		for _, sector := range f.inode.unreadable {
+			if len(p) > 0 && offset/sectorBytes <= sector && sector*sectorBytes < offset+int64(len(p)) {
+				return syscall.EIO
+			}
+		}
 		n = copy(p, f.inode.data[min(offset, int64(len(f.inode.data))):])
 		return nil
 	})

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"path"
 )
@@ -33,6 +34,10 @@ func WriteAtomic(disk FS, name string, data []byte) error {
 
 // ReadFile returns a copy of the whole file.
 func ReadFile(disk FS, name string) ([]byte, error) {
+	return readFile(disk, name, func(f File) io.ReaderAt { return f })
+}
+
+func readFile(disk FS, name string, reader func(File) io.ReaderAt) ([]byte, error) {
 	f, err := disk.Open(name)
 	if err != nil {
 		return nil, err
@@ -43,7 +48,7 @@ func ReadFile(disk FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, size)
-	if _, err := f.ReadAt(data, 0); err != nil {
+	if _, err := reader(f).ReadAt(data, 0); err != nil {
 		return nil, err
 	}
 	return data, nil

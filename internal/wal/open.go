@@ -53,10 +53,13 @@ func (l *Log) recover() (err error) {
 	last := s.segments[used-1]
 	offset, valid := r.lastSync-last.start, r.end-r.lastSync
 	tail := make([]byte, last.size-offset)
-	if _, err := last.file.ReadAt(tail, offset); err != nil {
+	if _, err := last.file.ReadAt(tail[:valid], offset); err != nil {
 		return err
 	}
-	l.damaged = l.damaged || !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
+	if _, err := last.salvager.ReadAt(tail[valid:], offset+valid); err != nil {
+		return err
+	}
+	l.damaged = l.damaged || last.salvager.Lost() || !r.complete() || used < len(s.segments) || provesSync(tail[valid:], r.end)
 	l.unsettled = leftovers{files: used, tail: tail[:valid], cut: tail[valid:], offset: offset}
 
 	for id, replayed := range r.groups {
@@ -174,7 +177,7 @@ func (s *stream) cutAfter(n int) error {
 // Yet the tail may as well have been acknowledged, and a write in place could spoil it. So it gets a file of its own.
 func (s *stream) endWith(tail []byte, offset int64) error {
 	last := s.segments[len(s.segments)-1]
-	if len(tail) <= headerSize && offset%s.options.BlockBytes == 0 {
+	if len(tail) <= headerSize && offset%s.options.BlockBytes == 0 && !last.salvager.Lost() {
 		return last.overwriteEnd(tail, offset)
 	}
 	file, err := s.folder.put(last.start+offset, tail)

@@ -45,7 +45,7 @@ func (r *replay) complete() bool { return r.start <= r.keep }
 // limit or the first invalid one.
 func (r *replay) readSegment(seg *segment, limit int64) error {
 	r.lastSync = seg.start
-	in := bufio.NewReaderSize(io.NewSectionReader(seg.file, 0, limit-seg.start), replayBuffer)
+	in := bufio.NewReaderSize(io.NewSectionReader(&seg.salvager, 0, limit-seg.start), replayBuffer)
 	raw := make([]byte, headerSize)
 	for limit-r.end >= headerSize {
 		if _, err := io.ReadFull(in, raw); err != nil {

@@ -133,3 +133,25 @@ func TestACleanedFileStaysGoneAfterAPowerCut(t *testing.T) {
 		t.Errorf("the log starts at %x, but a power cut leaves %v", l.Start(), files)
 	}
 }
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) {
+	for sector := range int64(3) {
+		disk := vfs.NewMemory()
+		l := open(t, disk, Options{})
+		for range 3 {
+			push(l.Group(1), 100)
+			commit(t, l)
+		}
+		disk.Kill()
+		disk.MakeUnreadable(firstFile, sector*4<<10)
+		if l = open(t, disk, Options{}); !l.Damaged() || l.Group(1).Last().Index != uint64(sector) {
+			t.Fatalf("sector %d: damaged %v, last %v", sector, l.Damaged(), l.Group(1).Last())
+		}
+		push(l.Group(1), 100)
+		commit(t, l)
+		disk.Kill()
+		if l = open(t, disk, Options{}); l.Damaged() || l.Group(1).Last().Index != uint64(sector)+1 {
+			t.Errorf("sector %d, second start: damaged %v, last %v", sector, l.Damaged(), l.Group(1).Last())
+		}
+	}
+}

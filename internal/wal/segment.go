@@ -16,6 +16,8 @@ type segment struct {
 	start int64
 	size  int64 // of the file, padding included
 	file  vfs.File
+	// salvager is how Open reads it.
+	salvager vfs.Salvager
 	// replaced are its earlier files, deleted from outside. A read may still be using one.
 	replaced []vfs.File
 }
@@ -57,7 +59,7 @@ func (f folder) openAll() ([]*segment, error) {
 		if s.file, err = f.fs.Open(f.path(s.start)); err != nil {
 			return segments, err
 		}
-		segments = append(segments, s)
+		segments, s.salvager.File = append(segments, s), s.file
 		if s.size, err = s.file.Size(); err != nil {
 			return segments, err
 		}

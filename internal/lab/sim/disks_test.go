@@ -2,11 +2,13 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/route"
 	"meterline/internal/vfs"
@@ -162,5 +164,31 @@ func TestAPurgeReachesAWriteThatCrossedASplit(t *testing.T) {
 			a.delete(route.Request{Spans: []keys.Span{right.Span.Intersect(allPoints.Spans[0])}, From: keys.MinTime, To: keys.MaxTime}, then)
 		}))
 		w.requirePurge(purgeLimit, true)
+	})
+}
+
+func TestAKeeperThatGetsNoEntriesIsNamedAndReplaced(t *testing.T) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		w.shape.policy.RepairAfter = 3 * time.Second
+	}, func(w *world) {
+		w.holdDice(true)
+		w.spare()
+		w.holdDice(true)
+		deaf := w.settled(pointsRange).keepers[0]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return to == deaf && m.Range == pointsRange && m.Bulk() })
+			return false
+		}
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.runFor(3 * time.Second)
+		if !w.aimAt(pointsRange).order(func(r *replica.LedRange) bool {
+			return r.Stats.UnderReplicated && strings.Contains(r.Stats.Problem, deaf.self.Name+" answers, but")
+		}) {
+			w.failf("the status does not name %s", deaf)
+		}
+		if !w.runUntil(2*time.Minute, func() bool { r := w.aimAt(pointsRange); return r != nil && r.seatOf(deaf) == 0 }) {
+			w.failf("%s keeps its seat", deaf)
+		}
 	})
 }

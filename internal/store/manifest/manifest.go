@@ -44,7 +44,7 @@ type Manifest struct {
 // earlier state, or an empty one. Settle must follow before anything relies on it.
 func Read(disk vfs.FS, dir string) (*Manifest, error) {
 	m := &Manifest{fs: disk, name: path.Join(dir, Name), stores: map[cluster.RangeID]Store{}}
-	content, err := vfs.ReadFile(disk, m.name)
+	content, err := vfs.Salvage(disk, m.name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return m, nil
