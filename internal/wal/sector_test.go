@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meterline/internal/knownbug"
 	"meterline/internal/vfs"
 )
 
@@ -154,4 +155,20 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 			t.Errorf("sector %d, second start: damaged %v, last %v", sector, l.Damaged(), l.Group(1).Last())
 		}
 	}
+}
+
+func TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry(t *testing.T) {
+	disk, _ := threeUnits(t, 3)
+	disk.SetCapacity(0)
+	var symptom error
+	disk.SetHook(func(vfs.Op, string) error {
+		torn := disk.Clone()
+		torn.Tear(4 << 10)
+		if last := open(t, torn, Options{}).Group(1).Last().Index; last != 3 {
+			symptom = fmt.Errorf("%d of 3 synced entries are left", last)
+		}
+		return nil
+	})
+	open(t, disk, Options{})
+	knownbug.Shows(t, symptom)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 )
@@ -162,4 +163,31 @@ func TestASeatThatMovesInAddsNoThirdFastClock(t *testing.T) {
 		w.weather.intercept = nil
 		w.requireHeld(at, metersEach)
 	})
+}
+
+func TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly(t *testing.T) {
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		calm(w)
+		w.shape.zones, w.shape.tuning.Clocks, w.shape.think = 0, usualClocks, 5*time.Minute
+		w.found()
+		w.runFor(2 * time.Minute)
+		a := w.hireAdmin()
+		w.complain(w.await(func(then func(error)) { a.retain(time.Minute, then) }))
+		at := w.writeNow()
+		w.blackout()
+		for _, m := range w.machines {
+			a.skews[m] = int64(20 * time.Minute)
+		}
+		w.startAll()
+		w.runFor(15 * time.Second)
+		r := w.settled(pointsRange)
+		if points, answered := r.leader.held(r, at); answered && points < metersEach {
+			symptom = fmt.Errorf("%d of %d points are left", points, metersEach)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, symptom)
 }
