@@ -26,6 +26,8 @@ type EraseRequest struct {
 	// Note says what is asked in words, for the admin log.
 	Note  string
 	Range cluster.RangeID
+	// Relay is as in a WriteRequest.
+	Relay bool
 	// Since is a committed entry of the range. A mark is Outdated if there has been another since.
 	Since whereabouts.Stamp
 	// Ticket is zero in MethodTicket, which asks for one. A delete is Overtaken unless the leader gave

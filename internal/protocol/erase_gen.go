@@ -76,9 +76,9 @@ func (z *Custody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Note"
-	o = append(o, 0x8b, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = append(o, 0x8c, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
 	o = msgp.AppendString(o, z.Note)
 	// string "Range"
 	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
@@ -87,6 +87,9 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
+	// string "Relay"
+	o = append(o, 0xa5, 0x52, 0x65, 0x6c, 0x61, 0x79)
+	o = msgp.AppendBool(o, z.Relay)
 	// string "Since"
 	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint64(o, uint64(z.Since))
@@ -173,6 +176,12 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Range.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Relay":
+			z.Relay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relay")
 				return
 			}
 		case "Since":
@@ -336,7 +345,7 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 6 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}

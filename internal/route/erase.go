@@ -164,7 +164,6 @@ func (e *Erase) advance(p *erasePart) error {
 		p.search.close()
 		p.search = nil
 	}
-	p.relayed = true // no seat relays these
 	to, ok := p.target(&e.env, at.route)
 	if !ok {
 		if p.failures > 0 && len(p.open) == 0 {
@@ -178,7 +177,7 @@ func (e *Erase) advance(p *erasePart) error {
 		p.sinceIn, p.since = at.route.ID, at.committed()
 	}
 	request := e.request
-	request.Range, request.Since, request.Ticket = p.sinceIn, p.since, p.ticket
+	request.Range, request.Relay, request.Since, request.Ticket = p.sinceIn, to.relay, p.since, p.ticket
 	if request.Method() == protocol.MethodTicket {
 		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 2)
 	}
@@ -221,9 +220,10 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 		return nil
 	}
 	e.router.learn(call.Addr, fault.Routes...)
+	leader := leaderBehind(call.Addr, &result)
 	switch fault.Code {
 	case protocol.OK:
-		e.router.heardFromLeader(a.route, call.Addr, result.Index)
+		e.router.heardFromLeader(a.route, leader, result.Index)
 		e.found.add(&result)
 		e.hangUp(p)
 		if call.Method == protocol.MethodTicket && e.steps == bothSteps {
@@ -243,11 +243,14 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	case protocol.Restoring, protocol.Fenced:
 		return refusalByRestore(*fault)
 	case protocol.Outdated, protocol.Overloaded:
-		e.router.heardFromLeader(a.route, call.Addr, result.Index)
+		e.router.heardFromLeader(a.route, leader, result.Index)
 		if p.complaints.note(call.Addr, FaultText(*fault)); fault.Code == protocol.Outdated {
 			p.sinceIn = 0
 		}
 		p.pause(&e.env, flow.MaxPause)
+	case protocol.NotLeader:
+		p.failed(call.Addr, FaultText(*fault))
+		p.referred(&e.env, fault.Routes)
 	default:
 		p.failed(call.Addr, FaultText(*fault))
 	}
@@ -260,7 +263,7 @@ func (e *Erase) hangUp(p *erasePart) {
 		e.end(call)
 	}
 	p.search.close()
-	p.attempts, p.open, p.search, p.nextAt = nil, nil, nil, 0
+	p.attempts, p.open, p.search, p.nextAt, p.relayed = nil, nil, nil, 0, false
 }
 
 // Done reports whether it has ended.

@@ -286,10 +286,7 @@ func savedNothing(code protocol.Code) bool {
 func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
 	fault := result.Fault
 	r.env.router.learn(addr, fault.Routes...)
-	leader := addr
-	if result.Relayed {
-		leader = ""
-	}
+	leader := leaderBehind(addr, result)
 	switch fault.Code {
 	case protocol.OK:
 		r.env.router.heardFromLeader(route, leader, result.Index)
@@ -344,6 +341,14 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	default:
 		p.failed(addr, FaultText(fault))
 	}
+}
+
+// leaderBehind returns the address that gave a leader's answer, unless it only passed it on.
+func leaderBehind(addr string, result *protocol.WriteResult) string {
+	if result.Relayed {
+		return ""
+	}
+	return addr
 }
 
 func (r *Router) heardFromLeader(route *cluster.Route, addr string, index whereabouts.Stamp) {

@@ -84,10 +84,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			deliver(new(protocol.Fault))
 		}
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:
-		erase := new(protocol.EraseRequest)
-		request, run = erase, func(now time.Duration, deliver func(msgp.Marshaler)) {
-			n.Erase(now, method, erase, func(result protocol.WriteResult) { deliver(&result) })
-		}
+		return r.erase(ctx, method, data)
 	case protocol.MethodPurge:
 		return r.purge(ctx)
 	default:

@@ -42,3 +42,17 @@ func (r *runner) purge(ctx context.Context) (*protocol.PurgeReply, error) {
 	}
 	return &reply, err
 }
+
+func (r *runner) erase(ctx context.Context, method protocol.Method, data []byte) (*protocol.WriteResult, error) {
+	request := new(protocol.EraseRequest)
+	if _, err := request.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	result, err := await(ctx, r, func(now time.Duration, deliver func(protocol.WriteResult)) {
+		r.node.Erase(now, method, request, deliver)
+	})
+	if addr, ok := r.leaderNamedIn(&result); ok && request.Relay {
+		result = r.relayErase(ctx, addr, *request, result)
+	}
+	return &result, err
+}

@@ -21,10 +21,8 @@ func (w *write) relay(answer *protocol.WriteReply) {
 	defer cancel()
 	byLeader := map[string][]int{}
 	for i, result := range answer.Results {
-		if routes := result.Fault.Routes; result.Fault.Code == protocol.NotLeader && len(routes) > 0 {
-			if leader, ok := routes[0].Seat(routes[0].Leader); ok && leader.Node.Name != r.node.Self.Name {
-				byLeader[leader.Node.Addr] = append(byLeader[leader.Node.Addr], i)
-			}
+		if addr, ok := r.leaderNamedIn(&result); ok {
+			byLeader[addr] = append(byLeader[addr], i)
 		}
 	}
 	var calls sync.WaitGroup
@@ -44,12 +42,41 @@ func (w *write) relayTo(ctx context.Context, addr string, positions []int, resul
 	var reply protocol.WriteReply
 	err := w.runner.pool.Ask(ctx, addr, protocol.MethodWrite, &request, &reply)
 	for at, i := range positions {
-		switch fault := &results[i].Fault; {
-		case err == nil && len(reply.Results) == len(positions):
+		if err == nil && len(reply.Results) == len(positions) {
 			results[i] = reply.Results[at]
 			results[i].Relayed = true
-		case !errors.Is(err, transport.ErrNotSent):
-			fault.Code, fault.Message = protocol.Unknown, "passed it to the leader at "+addr+", which has not answered"
+		} else {
+			results[i] = unanswered(results[i], addr, err)
 		}
 	}
+}
+
+func (r *runner) relayErase(ctx context.Context, addr string, request protocol.EraseRequest, refusal protocol.WriteResult) (result protocol.WriteResult) {
+	// It may have to wait for other deletes.
+	ctx, cancel := context.WithTimeout(ctx, relayPatience+protocol.MaxHold)
+	defer cancel()
+	request.Relay = false
+	if err := r.pool.Ask(ctx, addr, request.Method(), &request, &result); err != nil {
+		return unanswered(refusal, addr, err)
+	}
+	result.Relayed = true
+	return result
+}
+
+// leaderNamedIn returns the other node that a refusal refers to.
+func (r *runner) leaderNamedIn(result *protocol.WriteResult) (addr string, ok bool) {
+	routes := result.Fault.Routes
+	if result.Fault.Code != protocol.NotLeader || len(routes) == 0 {
+		return "", false
+	}
+	leader, ok := routes[0].Seat(routes[0].Leader)
+	return leader.Node.Addr, ok && leader.Node.Name != r.node.Self.Name
+}
+
+// unanswered turns this node's refusal into doubt, if the leader may have got the call.
+func unanswered(refusal protocol.WriteResult, addr string, err error) protocol.WriteResult {
+	if !errors.Is(err, transport.ErrNotSent) {
+		refusal.Fault.Code, refusal.Fault.Message = protocol.Unknown, "passed it to the leader at "+addr+", which has not answered"
+	}
+	return refusal
 }
