@@ -102,6 +102,10 @@ func TestWriteErrors(t *testing.T) {
 	cancel()
 	wantError(t, c.Write(cancelled, onePoint), client.ErrRefused, context.Canceled)
 
+	// After this, a write's first call carries its points.
+	patient, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(t, c.Write(patient, onePoint))
 	sent, cancel := context.WithCancel(t.Context())
 	f.on(protocol.MethodWrite, func(call) ([][]byte, error) { cancel(); return nil, errStall })
 	wantError(t, c.Write(sent, onePoint), client.ErrUnknown, context.Canceled)

@@ -56,6 +56,8 @@ type WritePiece struct {
 	Seen whereabouts.Stamp
 	// SeenInCall says that Seen came with an Overtaken answer to this write.
 	SeenInCall bool
+	// Asks means that the piece has no Batch, and wants only an Index. The leader answers Forgotten.
+	Asks bool
 	// Registered vouches that the meters which the leader asked for, at this stamp, have been
 	// registered. With zero, the leader answers Unregistered if the piece has
 	// a (feeder, meter) pair that it does not already store.

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -32,6 +32,7 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Since))
 	o = msgp.AppendUint64(o, uint64(z.Seen))
 	o = msgp.AppendBool(o, z.SeenInCall)
+	o = msgp.AppendBool(o, z.Asks)
 	o = msgp.AppendUint64(o, uint64(z.Registered))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
@@ -47,8 +48,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -87,6 +88,11 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.SeenInCall, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SeenInCall")
+		return
+	}
+	z.Asks, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asks")
 		return
 	}
 	{
@@ -139,7 +145,7 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
 	return
 }
 

@@ -23,9 +23,9 @@ type Write struct {
 	End keys.Key
 	// Write.Since is set from SinceStamp.
 	rangestate.Write
-	// These are the Since, Seen and SeenInCall of a protocol.WritePiece.
+	// These are the Since, Seen, SeenInCall and Asks of a protocol.WritePiece.
 	SinceStamp, Seen whereabouts.Stamp
-	SeenInCall       bool
+	SeenInCall, Asks bool
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
 	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
@@ -105,7 +105,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	// What is applied is committed, so any seat can give these verdicts.
 	// A new leader may not have applied a restore's last step, so only the log fences one.
-	if verdict := s.state.Judge(&w.Write); verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
+	if verdict := s.state.Judge(&w.Write); !w.Asks && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -115,6 +115,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
+	case w.Asks:
+		return s.result(w, rangestate.Forgotten), true
 	case h.diskFull || !s.known().Majority(s.hasRoom):
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.log.Bytes() > h.Tuning.MaxLogBytes:

@@ -26,7 +26,9 @@ type entry struct {
 	// route is replaced and never changed, since operations keep the pointer.
 	route *cluster.Route
 	// index is the latest committed entry that the range has reported to a write.
-	index   whereabouts.Stamp
+	index whereabouts.Stamp
+	// staleAt is when index is too old to begin a write with.
+	staleAt time.Duration
 	lastUse uint64
 	// shunned is a keeper that lately refused to serve this range, perhaps
 	// because it is still copying history.

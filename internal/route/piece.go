@@ -33,6 +33,9 @@ type piece struct {
 	evicted bool
 	// open lists the attempts that have not ended, oldest first.
 	open []*Call
+	// asking counts those of them that have no points, and only ask for an index. told means that one was answered.
+	asking int
+	told   bool
 	// whole is a piece that this one was cut from while it had attempts open. Those are this one's too.
 	whole *piece
 	// settled means saved, or replaced by smaller pieces.
@@ -59,7 +62,7 @@ type piece struct {
 
 // maybeSaved reports whether any attempt so far could have taken effect, or still can.
 func (p *piece) maybeSaved() bool {
-	return p != nil && (p.doubt || len(p.open) > 0 || p.whole.maybeSaved())
+	return p != nil && (p.doubt || len(p.open) > p.asking || p.whole.maybeSaved())
 }
 
 // inDoubt reports whether an attempt that has ended could have taken effect.
@@ -191,6 +194,11 @@ func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protoc
 		next.Seen, next.SeenInCall = p.overtakenAt, true
 	}
 	return next
+}
+
+// asksFirst reports whether the next attempt should leave the points out, and so leave no doubt if it goes unanswered.
+func (p *piece) asksFirst(e *env, at place) bool {
+	return e.router.indexLife != 0 && e.now >= at.staleAt && !p.told && !p.maybeSaved()
 }
 
 func (p *piece) sent(e *env, call *Call) {

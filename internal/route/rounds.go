@@ -142,9 +142,13 @@ func (r *rounds) send() {
 			filling[to], due = a, append(due, a)
 		}
 		a.redirects = a.redirects || redirected
-		a.request.Pieces = append(a.request.Pieces, p.prepare(at, r.repeatable, r.kind))
-		a.request.Pieces[len(a.pieces)].Restore = r.restore
-		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(p.batch)
+		next := p.prepare(at, r.repeatable, r.kind)
+		next.Restore = r.restore
+		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
+			next.Batch = nil
+		}
+		a.request.Pieces = append(a.request.Pieces, next)
+		a.pieces, a.routes, a.bytes = append(a.pieces, p), append(a.routes, at.route), a.bytes+len(next.Batch)
 	}
 	// The attempts say that the write was still wanted after the entries that they name, so this comes last.
 	if wanted := r.env.wanted; wanted != nil && len(due) > 0 {
@@ -161,8 +165,10 @@ func (r *rounds) send() {
 		a.request.Nodes = uint32(nodes)
 		call := &Call{Addr: a.addr, Method: protocol.MethodWrite, Class: flow.Write, Unhurried: nodes >= protocol.WideNodes && a.bytes <= maxUnhurriedBytes}
 		a.call = r.env.send(call, &a.request)
-		for _, p := range a.pieces {
-			p.sent(r.env, a.call)
+		for i, p := range a.pieces {
+			if p.sent(r.env, a.call); a.request.Pieces[i].Asks {
+				p.asking++
+			}
 		}
 	}
 	r.attempts = append(r.attempts, due...)
@@ -251,13 +257,19 @@ func (r *rounds) receive(a *attempt) {
 	}
 	for i, p := range a.pieces {
 		p.open = slices.DeleteFunc(p.open, func(open *Call) bool { return open == call })
-		if call.err == nil {
+		asked := a.request.Pieces[i].Asks
+		switch {
+		case asked:
+			p.asking--
+		case call.err == nil:
 			p.doubt = p.doubt || !savedNothing(reply.Results[i].Fault.Code)
-		} else {
+		default:
 			p.doubt = p.doubt || call.failure == Broken
 		}
 		switch {
 		case p.settled:
+		case call.err == nil && asked && reply.Results[i].Fault.Code == protocol.Forgotten:
+			r.takeIndex(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.err == nil:
 			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.failure == Busy:
@@ -282,6 +294,19 @@ func savedNothing(code protocol.Code) bool {
 	}
 }
 
+// takeIndex takes the answer to an attempt that only asked.
+func (r *rounds) takeIndex(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
+	r.env.router.learn(addr, result.Fault.Routes...)
+	r.env.router.heardFromLeader(route, leaderBehind(addr, result), result.Index)
+	if r.env.router.renewIndex(r.env.now, route); !p.maybeSaved() {
+		p.told, p.nextAt, p.relayed = true, 0, false
+	}
+}
+
+func (r *Router) renewIndex(now time.Duration, route *cluster.Route) {
+	r.update(route, func(e *entry) { e.staleAt = now + r.indexLife })
+}
+
 // settle acts on what the node at addr said of a piece.
 func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *protocol.WriteResult) {
 	fault := result.Fault
@@ -290,6 +315,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	switch fault.Code {
 	case protocol.OK:
 		r.env.router.heardFromLeader(route, leader, result.Index)
+		r.env.router.renewIndex(r.env.now, route)
 		for _, call := range p.open {
 			if call.started+r.env.router.leaderPatience() <= r.env.now {
 				r.env.router.overtaken(r.env.now, call)

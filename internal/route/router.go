@@ -22,6 +22,9 @@ type Config struct {
 	Rand *rand.Rand
 	// Patience is how long a query waits for a range that makes no progress. The default is 3 s.
 	Patience time.Duration
+	// IndexLife, unless zero, is how long a range is expected to take, at least, to evict a writer from its retry table.
+	// A write that knows no newer index of a range asks for one first. With an old one, an unanswered attempt could never be settled.
+	IndexLife time.Duration
 	// MaxRoutes bounds the cache of ranges. The default is 65,536.
 	MaxRoutes int
 	// TimeOfDay, if set, gives nanoseconds since 1970. It tells recent windows from old ones, which affects only speed.
@@ -31,8 +34,8 @@ type Config struct {
 // Router is all that a client remembers between operations. All of it but the
 // writers' sequence numbers is hints.
 type Router struct {
-	seeds    []string
-	patience time.Duration
+	seeds               []string
+	patience, indexLife time.Duration
 	// shelf is nil unless the router follows.
 	shelf     *follow.Shelf
 	timeOfDay func() int64
@@ -78,6 +81,7 @@ func New(config Config) *Router {
 	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
 		patience:  min(cmp.Or(config.Patience, 3*time.Second), Forever),
+		indexLife: config.IndexLife,
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},

@@ -59,7 +59,7 @@ func (w *world) newClient() *client {
 	if at := slices.IndexFunc(w.machines, (*machine).guides); at >= 0 && !w.anyGuides(seeds) {
 		seeds = append(seeds, w.machines[at].self.Addr)
 	}
-	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience})
+	router := route.New(route.Config{Seeds: seeds, Rand: w.fork(), Patience: queryPatience, IndexLife: w.indexLife})
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 

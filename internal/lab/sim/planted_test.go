@@ -36,6 +36,10 @@ var plantedBugs = []plantedBug{
 		new: "case d.tickets[at].state == used && BUG:\nd.tickets[at].state = returned\ncase d.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites",
 	},
 	{
+		name: "begin a write with an old index", file: "route/piece.go", old: "return e.router.indexLife != 0 &&",
+		new: "return !BUG && e.router.indexLife != 0 &&", story: "TestANewClientsWriteOutlastsAFrozenLeader",
+	},
+	{
 		name: "let a write void no ticket", file: "replica/write.go", old: "s.dropTickets(w.voids)",
 		new: "if !BUG {\ns.dropTickets(w.voids)\n}", story: "TestAnAbandonedDeleteSparesLaterWrites",
 	},

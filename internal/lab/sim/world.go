@@ -73,6 +73,8 @@ type world struct {
 	orderedUntil time.Duration
 	// floodTime is the time of the latest readings that any flood has written.
 	floodTime int64
+	// indexLife is that of new clients.
+	indexLife time.Duration
 	// heals counts the times that all faults were ended.
 	heals int
 	// lossAccepted lifts the checks that need three copies.

@@ -94,7 +94,7 @@ func (c *Cluster) write(addr string, request *protocol.WriteRequest) *protocol.W
 
 func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece protocol.WritePiece) protocol.WriteResult {
 	points := batch.Batch(piece.Batch)
-	if err := points.Validate(); err != nil || len(points) > protocol.MaxPieceBytes {
+	if err := points.Validate(); !piece.Asks && (err != nil || len(points) > protocol.MaxPieceBytes) {
 		c.faults = append(c.faults, fmt.Sprintf("a piece of %d bytes: %v", len(points), err))
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Invalid}}
 	}
@@ -102,17 +102,18 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	if s == nil {
 		return protocol.WriteResult{Fault: moved}
 	}
-	first, last := points.Bounds()
 	sequence, remembered := s.sequences[request.Writer]
 	switch {
 	case seat.ID != s.route.Leader:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader)}
 	case piece.End.Less(s.route.Span.End):
 		return protocol.WriteResult{Fault: s.fault(protocol.Unavailable)}
+	case piece.Asks:
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index)}
 	// Repeats are looked for before bounds, which is the harder order for a client.
 	case remembered && request.Sequence <= sequence:
 		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)}
-	case !s.route.Span.Contains(first) || !s.route.Span.Contains(last):
+	case !points.Within(s.route.Span):
 		return protocol.WriteResult{Fault: s.fault(protocol.Moved)}
 	case !remembered && piece.Since.Index() < s.evicted:
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Forgotten}, Index: whereabouts.Stamp(s.index)}
@@ -123,6 +124,7 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	if missing := c.unregistered(points); len(missing) > 0 && piece.Registered == 0 {
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: whereabouts.Stamp(s.index), Unregistered: missing}
 	} else if len(missing) > 0 {
+		first, _ := points.Bounds()
 		c.faults = append(c.faults, fmt.Sprintf("a piece from %s vouched for entries that are not in the directory", first))
 	}
 	s.index++
