@@ -40,6 +40,7 @@ Without --yes it says how many, and asks. A delete that fails is safe to repeat.
 		if err != nil {
 			return usageError{err}
 		}
+		newUnmatched(o.Selection, query).lookUpAndSay(cmd.Context(), c, cmd.ErrOrStderr())
 		if !*yes {
 			points, err := c.Count(cmd.Context(), query)
 			if err != nil {

@@ -47,7 +47,11 @@ func listCommand() *cobra.Command {
 		}
 		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
-		_, err = export.CopyNames(out, cmp.Or(format, export.Table), query.Level, c.List(ctx, query))
+		unmatched := newUnmatched(selection, client.Query{Meters: query.Meters})
+		given, err := export.CopyNames(out, cmp.Or(format, export.Table), query.Level, watchedNames{c.List(ctx, query), unmatched})
+		if err == nil && (limit == 0 || given < int64(limit)) {
+			unmatched.say(cmd.ErrOrStderr())
+		}
 		return err
 	})
 }

@@ -96,7 +96,8 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	// An interrupted answer must end as a failed one does.
 	ctx, stop := untilSignal(cmd.Context())
 	defer stop()
-	rows, copyTo, err := o.start(ctx, c, query)
+	unmatched := newUnmatched(o.Selection, query)
+	rows, copyTo, err := o.start(ctx, c, query, unmatched)
 	if err != nil {
 		return usageError{err}
 	}
@@ -121,6 +122,10 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 		return partial
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted before the answer was complete")
+	case err == nil && (o.summary.Total || o.summary.ByFeeder):
+		unmatched.lookUpAndSay(ctx, c, cmd.ErrOrStderr())
+	case err == nil:
+		unmatched.say(cmd.ErrOrStderr())
 	}
 	return err
 }
@@ -163,10 +168,10 @@ type answer interface {
 	Close()
 }
 
-func (o *queryOptions) start(ctx context.Context, c *client.Client, query client.Query) (_ answer, copyTo func(io.Writer) (int64, error), _ error) {
+func (o *queryOptions) start(ctx context.Context, c *client.Client, query client.Query, names *unmatched) (_ answer, copyTo func(io.Writer) (int64, error), _ error) {
 	zone, _ := o.Location() // checked with the query
 	if o.summary == (params.Summary{}) {
-		rows := c.Query(ctx, query)
+		rows := watchedRows{c.Query(ctx, query), names}
 		if o.format == export.Table {
 			return rows, func(out io.Writer) (int64, error) { return export.CopyTable(out, zone, rows) }, nil
 		}
@@ -176,6 +181,6 @@ func (o *queryOptions) start(ctx context.Context, c *client.Client, query client
 	if err != nil {
 		return nil, nil, err
 	}
-	rows := c.Summarize(ctx, summary)
+	rows := watchedSummaries{c.Summarize(ctx, summary), names}
 	return rows, func(out io.Writer) (int64, error) { return export.CopySummaries(out, o.format, &summary, rows) }, nil
 }
