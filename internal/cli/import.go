@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -40,10 +42,10 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.StringSliceVar(&o.ChannelColumns, "channel-column", nil, "`columns`, such as a register or a unit, whose cells become part of the channel")
 	flags.StringSliceVar(&o.ValueColumns, "value-column", nil, "the only `columns` that hold readings")
 	flags.StringSliceVar(&o.TimeColumns, "time-column", nil, "the time's `column`, or two as DATE,TIME or DATE,PERIOD")
-	flags.DurationVar(&o.Period, "period", 0, "the `length` of a day's numbered periods, such as 30m")
+	parsed(cmd, &o.Period, "period", "the `length` of a day's numbered periods, such as 30m", params.Duration)
 	flags.BoolVar(&o.PeriodsFromZero, "periods-from-zero", false, "a day's first period has the number 0, not 1")
 	choice(cmd, &o.PeriodEdge, "period-edge", "when a period's reading is saved, or none if the file has no periods", csvimport.PeriodStart, csvimport.PeriodEnd, csvimport.NoPeriods)
-	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is, in a column of times of day", csvimport.DayStart, csvimport.DayEnd)
+	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is", csvimport.DayStart, csvimport.DayEnd)
 	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
 	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
 	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where the file has the hour that comes twice only once; paired if its passes alternate",
@@ -56,7 +58,9 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.StringSliceVar(&o.IgnoreColumns, "ignore-column", nil, "`columns` to leave out, by name or number")
 	flags.BoolVar(&o.SkipBadRows, "skip-bad-rows", false, "leave out rows that cannot be read, and go on")
 	flags.BoolVar(&o.LastWins, "last-wins", false, "of two values for one channel and time, save the later in the file")
+	flags.BoolVar(&o.IDsAsWritten, "ids-as-written", false, "believe ids such as 8812.0, and empty cells that look like merged ones")
 	dryRun := flags.Bool("dry-run", false, "read the whole file and print its points as CSV, but save nothing")
+	strict(flags)
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {
 		in, name, done, err := openInput(cmd, args)
 		if err != nil {
@@ -77,15 +81,11 @@ message names the flag that settles it. It is safe to import a file again.`,
 }
 
 func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Options) error {
-	l, meter := newLoader(cmd.Context(), c), newProgress(cmd.ErrOrStderr(), in)
-	report, err := csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
-		err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
-		if err == nil && l.batch.Len() >= batchPoints {
-			err = l.send()
-			meter.show(l.saved)
-		}
-		return err
-	})
+	// An interrupted import must still say how far it got.
+	ctx, stop := untilSignal(cmd.Context())
+	defer stop()
+	l, meter := newLoader(ctx, c), newProgress(cmd.ErrOrStderr(), in)
+	report, err := readInto(ctx, l, meter, in, o)
 	if err == nil {
 		err = l.flush()
 	}
@@ -109,6 +109,45 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 	}
 	sayf(cmd.OutOrStdout(), "%s", summary)
 	return nil
+}
+
+var errInterrupted = errors.New("interrupted before the end of the file")
+
+// readInto returns when ctx ends, even if a pipe is silent, and then has done with l and meter.
+func readInto(ctx context.Context, l *loader, meter *progress, in io.Reader, o csvimport.Options) (csvimport.Report, error) {
+	var using sync.Mutex
+	use := func(act func() error) error {
+		using.Lock()
+		defer using.Unlock()
+		if ctx.Err() != nil {
+			return errInterrupted
+		}
+		return act()
+	}
+	o.Flush = func() error { return use(l.send) }
+	var report csvimport.Report
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = csvimport.Read(in, o, func(s keys.Series, at int64, value float64) error {
+			return use(func() error {
+				err := l.batch.Add(client.Point{Feeder: s.Feeder, Meter: s.Meter, Channel: s.Channel, Time: at, Value: value})
+				if err == nil && l.batch.Len() >= batchPoints {
+					err = l.send()
+					meter.show(l.saved)
+				}
+				return err
+			})
+		})
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		// The signal may have ended the pipe's writer too, in mid-row.
+		return report, use(func() error { return err })
+	case <-ctx.Done():
+		return csvimport.Report{}, use(ctx.Err)
+	}
 }
 
 func preview(out io.Writer, in io.Reader, o csvimport.Options) error {

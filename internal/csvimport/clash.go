@@ -44,6 +44,8 @@ type clashGuard struct {
 	log, waiting           spool
 	points, nextCheck      int
 	feederless, withFeeder bool
+	// While leadingCopies is set, the empty feeder counts as a feeder like any other.
+	leadingCopies bool
 }
 
 const maxColumnsAbove = 64
@@ -76,9 +78,9 @@ func (g *clashGuard) find(line int, series *keys.Series) *knownSeries {
 	}
 	known := &g.above[g.column]
 	if known.span == nil || known.Series != *series {
-		if series.Feeder == "" {
+		if series.Feeder == "" && !g.leadingCopies {
 			known.feeder, g.feederless = 0, true
-		} else if series.Feeder != known.Feeder {
+		} else if series.Feeder != known.Feeder || series.Feeder == "" {
 			known.feeder, g.withFeeder = uint32(maphash.String(g.seed, series.Feeder))|1, true
 		}
 		known.Series, known.hash = *series, maphash.Comparable(g.seed, [2]string{series.Meter, series.Channel})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"strings"
 
 	"golang.org/x/text/encoding"
@@ -20,18 +21,27 @@ const headBytes = 256 << 10
 
 // file is the input as UTF-8, with its head at hand.
 type file struct {
-	raw      io.Reader
+	origin
 	encoding encoding.Encoding
 	text     *bufio.Reader
 	// head ends at a line end. It is valid until rows is called.
 	head     []byte
 	complete bool
-	// isExport means that the first line is the header of our own exports.
-	isExport bool
+	// again gives the whole text once more. It is nil for a long pipe, until keep is called.
+	again func() io.Reader
+	kept  *os.File
 }
 
 func openFile(in io.Reader, encodingName string) (*file, error) {
-	f := &file{raw: in, encoding: encoding.Nop}
+	f := &file{encoding: encoding.Nop}
+	if raw, ok := in.(interface {
+		io.ReaderAt
+		io.Seeker
+	}); ok {
+		if start, err := raw.Seek(0, io.SeekCurrent); err == nil {
+			f.again = func() io.Reader { return f.decode(io.NewSectionReader(raw, start, math.MaxInt64-start)) }
+		}
+	}
 	if encodingName != "" {
 		var err error
 		if f.encoding, err = htmlindex.Get(encodingName); err != nil {
@@ -39,11 +49,14 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 		}
 	}
 	buffered := bufio.NewReaderSize(in, blockBytes)
-	start, err := buffered.Peek(len(exportHeader) + 1)
+	start, err := buffered.Peek(blockBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	f.isExport = string(start) == exportHeader+"\n"
+	if bytes.HasPrefix(start, []byte("\ufeff")) && f.encoding != encoding.Nop && f.encoding != unicode.UTF8 {
+		return nil, errors.New("--encoding: the file has the byte-order mark of UTF-8; drop the flag")
+	}
+	f.origin = originOf(start)
 	f.text = bufio.NewReaderSize(f.decode(buffered), headBytes)
 	f.head, err = f.text.Peek(headBytes)
 	if f.complete = errors.Is(err, io.EOF); err != nil && !f.complete {
@@ -54,21 +67,54 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 		return nil, errors.New("this is a zip archive or a spreadsheet; save it as CSV")
 	case bytes.HasPrefix(f.head, []byte("\x1f\x8b")):
 		return nil, errors.New("this is a gzip file; unpack it, or pipe it to `meterline import -`")
-	case bytes.IndexByte(f.head, 0) >= 0 && !f.isExport:
+	case bytes.IndexByte(f.head, 0) >= 0 && !f.hasExportHeader:
 		return nil, errors.New("the file holds zero bytes, so it is not UTF-8 text; if it is UTF-16, pass --encoding utf-16le")
 	case len(bytes.TrimSpace(f.head)) == 0:
 		return nil, errors.New("the file is empty")
 	}
-	if !f.complete {
+	if f.complete {
+		f.again = func() io.Reader { return bytes.NewReader(f.head) }
+		f.head = bytes.Clone(f.head)
+	} else {
 		f.head = f.head[:bytes.LastIndexByte(f.head, '\n')+1]
 	}
 	return f, nil
 }
 
+// keep copies a pipe to a temporary file, so that it can be read again.
+func (f *file) keep() (err error) {
+	if f.again != nil {
+		return nil
+	}
+	if f.kept, err = temporaryFile(); err == nil {
+		_, err = io.Copy(f.kept, f.text)
+	}
+	if _, ofFile := errors.AsType[*os.PathError](err); ofFile {
+		return fmt.Errorf("times with no zone are all checked before any is saved, and for a pipe that takes a temporary file: %w; set TMPDIR to a folder with room", err)
+	}
+	f.again = func() io.Reader { return io.NewSectionReader(f.kept, 0, math.MaxInt64) }
+	f.head, f.text = nil, bufio.NewReader(f.again())
+	return err
+}
+
+func (f *file) close() {
+	if f.kept != nil {
+		discard(f.kept)
+	}
+}
+
 func (f *file) decode(in io.Reader) io.Reader {
-	steps := []transform.Transformer{unicode.BOMOverride(f.encoding.NewDecoder()), textFormulas{}}
 	if f.isExport {
-		steps = append(steps, new(quoteMarker))
+		in = &wholeRows{Reader: in}
+	}
+	steps := []transform.Transformer{unicode.BOMOverride(f.encoding.NewDecoder())}
+	switch {
+	case f.isTable:
+		steps = append(steps, plainTable{})
+	case f.hasExportHeader:
+		steps = append(steps, textFormulas{}, new(quoteMarker))
+	default:
+		steps = append(steps, textFormulas{})
 	}
 	return transform.NewReader(bufio.NewReaderSize(in, blockBytes), transform.Chain(append(steps, lineEnds{})...))
 }
@@ -125,7 +171,7 @@ func (f *file) rows(separator rune) *rows { return f.split(f.text, separator) }
 
 func (f *file) split(text io.Reader, separator rune) *rows {
 	r := newRows(text, separator)
-	r.marked = f.isExport
+	r.marked = f.hasExportHeader
 	return r
 }
 
@@ -142,7 +188,7 @@ func (f *file) sample(separator rune) []row {
 // lookAhead visits the whole file if it can be read twice, and else its head.
 func (f *file) lookAhead(separator rune, visit func(row) (more bool)) {
 	stopped := f.split(bytes.NewReader(f.head), separator).visit(visit)
-	if again, ok := f.raw.(io.ReaderAt); ok && !stopped && !f.complete {
-		f.split(f.decode(io.NewSectionReader(again, 0, math.MaxInt64)), separator).visit(visit)
+	if f.again != nil && !stopped && !f.complete {
+		f.split(f.again(), separator).visit(visit)
 	}
 }

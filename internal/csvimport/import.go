@@ -10,13 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meterline/internal/keys"
-	"meterline/internal/safetext"
 )
 
 // Options say what a file does not. Each is a flag of `meterline import`, and
@@ -47,8 +46,35 @@ type Options struct {
 	SkipBadRows     bool
 	// LastWins lets a later value for a key replace an earlier one.
 	LastWins bool
+	// IDsAsWritten believes ids that look as if a spreadsheet had changed them, or left them out.
+	IDsAsWritten bool
 	// Note is told what was assumed or left out. It may be nil.
 	Note func(string)
+	// Flush is called where the points so far must be saved apart from later ones. It may be nil.
+	Flush func() error
+}
+
+// check refuses options that could not be honoured in any file.
+func (o *Options) check() error {
+	switch {
+	case o.HeaderLine < 0:
+		return errors.New("--header-line: lines count from 1")
+	case len(o.TimeColumns) > 2:
+		return errors.New("--time-column takes one column, or a date column and a time of day")
+	case o.Period != 0 && (o.Period < time.Second || day%int64(o.Period) != 0):
+		return fmt.Errorf("--period: a day cannot be cut into periods of %s", o.Period)
+	case o.Period != 0 && !o.PeriodEdge.chosen():
+		return errors.New("--period needs --period-edge start or end, to say when a period's reading is saved")
+	case o.PeriodsFromZero && o.Period == 0:
+		return errors.New("--periods-from-zero needs --period")
+	case o.Midnight == DayEnd && o.PeriodEdge.chosen():
+		return errors.New("--midnight end is not for periods, which begin on their own date")
+	case o.RepeatedHour != "" && o.Zone == nil:
+		return errors.New("--repeated-hour needs --tz, to say which hour comes twice")
+	case o.RepeatedHour != "" && o.Period != 0:
+		return errors.New("--repeated-hour is not for numbered periods, which never repeat")
+	}
+	return nil
 }
 
 func (o *Options) notef(format string, args ...any) {
@@ -72,14 +98,14 @@ const maxBadRowNotes = 20
 
 // Read gives sink every point of a file, not always in the file's order, and unless
 // o.LastWins never two values for one key. A file with none is an error, but for an
-// export of no rows. If in is also an io.ReaderAt, Read may
-// look through the whole file first to settle the order of day and month.
+// export of no rows. If in can seek, Read may look through all of it more than once.
 // After an error, a goroutine may go on reading in for a moment.
 func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	file, err := openFile(in, o.Encoding)
 	if err != nil {
 		return Report{}, err
 	}
+	defer file.close()
 	if file.isEmptyExport() {
 		return Report{}, nil
 	}
@@ -87,37 +113,70 @@ func Read(in io.Reader, o Options, sink Sink) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r := reader{layout: layout, options: &o, isExport: file.isExport}
-	guard := newClashGuard(sink, defaultClashLimits)
-	defer guard.close()
-	next := guard.add
-	if o.LastWins {
-		next = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+	order := sync.OnceValues(func() (*order, error) {
+		if layout.slotted || !layout.local {
+			return nil, nil
+		}
+		return layout.surveyOrder(file)
+	})
+	if layout.local {
+		// The last row may show that all local times were misread, and a point at a wrong time is not mended by importing again.
+		if err := file.keep(); err != nil {
+			return Report{}, err
+		}
+		trial := newReader(file, *layout, o, order)
+		trial.options.Flush = nil
+		if report, err := trial.run(file.split(file.again(), layout.separator), func(keys.Series, int64, float64) error { return nil }); err != nil {
+			return report, err
+		}
+		o.Note = nil // all has been said
 	}
-	r.clock = newLocalClock(&o, layout.order, next)
-	if err = r.readAll(file.rows(layout.separator)); err == nil {
-		err = guard.release()
-	}
-	if err == nil && r.report.Points == 0 {
-		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
-	}
-	return r.report, err
+	return newReader(file, *layout, o, order).run(file.rows(layout.separator), sink)
 }
 
-// reader turns rows into points.
+// reader turns rows into points, in one pass through a file.
 type reader struct {
-	*layout
-	options  *Options
-	clock    *localClock
-	isExport bool
+	layout
+	origin
+	options *Options
+	clock   localClock
+	guard   *clashGuard
 	// source is the names that the last row gave, readings its values, and moments their times.
 	source    keys.Series
 	readings  []reading
 	moments   []timedReadings
 	report    Report
 	midnights midnightWatch
+	ids       idWatch
 	// skipped means that the last row was a bad one, and no title seen before.
-	skipped, doubted bool
+	skipped bool
+	// newHeader is a skipped line that could head another table.
+	newHeader int
+}
+
+func newReader(f *file, l layout, o Options, order func() (*order, error)) *reader {
+	l.sides = slices.Clone(l.sides)
+	for i := range l.sides {
+		l.sides[i].said = map[keys.Series]string{}
+	}
+	return &reader{layout: l, origin: f.origin, options: &o, clock: localClock{options: &o, order: order, passes: map[passKey]*pass{}}}
+}
+
+func (r *reader) run(rows *rows, sink Sink) (Report, error) {
+	r.guard = newClashGuard(sink, defaultClashLimits)
+	defer r.guard.close()
+	r.clock.sink, r.guard.leadingCopies = r.guard.add, r.isExport
+	if r.options.LastWins {
+		r.clock.sink = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+	}
+	err := r.readAll(rows)
+	if err == nil {
+		err = r.guard.release()
+	}
+	if err == nil && r.report.Points == 0 {
+		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
+	}
+	return r.report, err
 }
 
 // reading is one value of a row.
@@ -165,6 +224,14 @@ func (r *reader) readAll(rows *rows) error {
 }
 
 func (r *reader) deliver(line int) error {
+	if r.newHeader != 0 {
+		return fmt.Errorf("line %d: another table seems to begin, with other columns; import each by itself, or delete the line if it is no header", r.newHeader)
+	}
+	if r.guard.leadingCopies && r.source.Feeder != "" {
+		if err := r.endLeadingCopies(); err != nil {
+			return err
+		}
+	}
 	r.skipped = false
 	r.report.Rows++
 	r.report.Points += len(r.readings)
@@ -176,27 +243,40 @@ func (r *reader) deliver(line int) error {
 	return nil
 }
 
+// endLeadingCopies follows the rows of the empty feeder, with which an export begins. Some may be
+// replaced copies of later rows, and one write of both would make a single reading of the two.
+func (r *reader) endLeadingCopies() error {
+	r.guard.leadingCopies = false
+	if err := r.guard.release(); err != nil || r.report.Points == 0 || r.options.Flush == nil {
+		return err
+	}
+	return r.options.Flush()
+}
+
 // reject decides whether a row that gave no points ends the import.
 func (r *reader) reject(row row, reason error) error {
 	if _, ambiguous := errors.AsType[ambiguity](reason); ambiguous {
 		return fmt.Errorf("line %d: %w", row.line, reason)
 	}
+	if err := markIn(row.cells); err != nil {
+		return fmt.Errorf("line %d: %w", row.line, err)
+	}
 	switch {
-	case r.header != nil && slices.EqualFunc(row.cells, r.header, func(a, b string) bool { return strings.TrimPrefix(a, "\ufeff") == b }): // files joined end to end
-		if r.skipped {
-			return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
-		}
-	case slices.ContainsFunc(r.titles, func(title []string) bool { return slices.Equal(title, row.cells) }):
-	case len(row.cells) > 0 && row.cells[0] == partialMark:
-		return fmt.Errorf("line %d: %w", row.line, errPartialExport)
-	case len(row.cells) > 1 && namesTime(row) && !slices.ContainsFunc(row.cells, looksLikeTime):
+	case row.repeats(r.header) && r.skipped:
+		return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
+	case r.repeatsTop(row), r.isTable && strings.Join(row.cells, " ")+"\n" == emptyTable:
+	case r.isTable:
+		return fmt.Errorf("line %d: %w", row.line, errInexactTable)
+	case r.sharesName(row):
 		return fmt.Errorf("line %d: another table begins, with other columns; import each by itself", row.line)
 	case r.isTotals(row.cells):
 		r.options.notef("line %d holds totals, and was left out", row.line)
 	case !r.options.SkipBadRows:
 		return fmt.Errorf("line %d: %w (--skip-bad-rows leaves such rows out)", row.line, reason)
 	default:
-		r.skipped = true
+		if r.skipped = true; mayBeHeader(row) {
+			r.newHeader = row.line
+		}
 		if r.report.BadRows++; r.report.BadRows <= maxBadRowNotes {
 			r.options.notef("skipped line %d: %v", row.line, reason)
 		}
@@ -233,8 +313,8 @@ func (r *reader) parse(cells []string) error {
 	if err := r.parseNames(cells); err != nil {
 		return err
 	}
-	if r.clockColumn != none && r.options.Midnight == "" && r.options.Period == 0 && !r.options.PeriodEdge.chosen() {
-		if err := r.midnights.check(at.wall, r.source, r.order.newestFirst); err != nil {
+	if r.local && !r.slotted {
+		if err := r.checkWallClock(at, cells); err != nil {
 			return err
 		}
 	}
@@ -253,8 +333,8 @@ func (r *reader) parse(cells []string) error {
 		r.moments = append(r.moments, timedReadings{at, r.readings})
 	}
 	for i := range r.sides {
-		if side := &r.sides[i]; side.index < len(cells) && (len(r.readings) > 0 || !side.qualifier) {
-			if err := side.check(cells[side.index], r.source); err != nil {
+		if side := &r.sides[i]; side.index < len(cells) {
+			if err := r.checkSide(side, cells[side.index]); err != nil {
 				return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
 			}
 		}
@@ -262,22 +342,21 @@ func (r *reader) parse(cells []string) error {
 	return nil
 }
 
-func (r *reader) parseNames(cells []string) error {
-	series := r.sourceOf(cells)
-	// Most rows change no name, or only go on to another numbered meter.
-	if r.report.Rows == 0 || series.Feeder != r.source.Feeder || series.Channel != r.source.Channel ||
-		series.Meter != r.source.Meter && (len(series.Meter) > keys.MaxIDLength || !isDigits(series.Meter)) {
-		if err := checkNames(series, r.channelColumns != nil && r.values[0].channel == ""); err != nil {
-			return err
+// checkWallClock holds a row's time to what was assumed of the way that times are written.
+func (r *reader) checkWallClock(at moment, cells []string) error {
+	for _, other := range r.copies {
+		if at.local && other < len(cells) && !r.agrees(at, cells[other]) {
+			return r.disagreement(other)
 		}
-		if !r.isExport && (r.feederColumn != none && isNoID(series.Feeder) || r.meterColumn != none && isNoID(series.Meter)) {
-			return fmt.Errorf("feeder %q, meter %q: one of these is no id", series.Feeder, series.Meter)
-		}
-		r.doubtID("feeder", series.Feeder)
-		r.doubtID("meter", series.Meter)
 	}
-	r.source = series
-	return nil
+	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isNumber(cells[r.timeColumn])) {
+		return nil
+	}
+	if !at.local {
+		w, _ := scanWritten(r.timeText(cells))
+		at.wall += int64(w.offset)
+	}
+	return r.midnights.check(at.wall, r.source, r.clockColumn != none)
 }
 
 func (r *reader) parseValue(cell, channel string) error {
@@ -305,54 +384,6 @@ func (r *reader) placeSlot(cells []string, slot string, readings []reading) erro
 	}
 	if len(readings) == 0 {
 		return nil
-	}
-	return err
-}
-
-// isNoID matches what a database or a spreadsheet puts where it has no id.
-func isNoID(cell string) bool {
-	return cell != "" && cell[len(cell)-1] > '9' && len(cell) <= 5 &&
-		slices.ContainsFunc([]string{"null", "nan", "n/a", "#n/a", `\N`, "total"}, func(word string) bool { return strings.EqualFold(cell, word) })
-}
-
-// reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.
-var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
-
-// doubtID notes the first id that a spreadsheet or a data frame seems to have taken for a number.
-func (r *reader) doubtID(what, id string) {
-	if !r.doubted && strings.ContainsAny(id, ".,+' \u00a0\u202f") && reformattedID.MatchString(id) {
-		r.doubted = true
-		r.options.notef("%s %q looks like a reformatted number; ids are text, so it is saved just as written", what, id)
-	}
-}
-
-func nameIn(cells []string, column int, otherwise string) string {
-	if column == none {
-		return otherwise
-	}
-	return safetext.FromCell(cells[column])
-}
-
-func checkNames(s keys.Series, needsChannel bool) error {
-	if s.Meter == "" {
-		return errors.New("the meter is empty")
-	}
-	if needsChannel && s.Channel == "" {
-		return errors.New("the channel is empty")
-	}
-	if err := checkName("feeder", s.Feeder, keys.MaxIDLength); err != nil {
-		return err
-	}
-	if err := checkName("meter", s.Meter, keys.MaxIDLength); err != nil {
-		return err
-	}
-	return checkName("channel", s.Channel, keys.MaxChannelLength)
-}
-
-func checkName(what, name string, limit int) error {
-	err := keys.CheckName(what, name, limit)
-	if err != nil && len(name) <= limit {
-		return ambiguity{fmt.Errorf("%w; name the file's encoding, as in --encoding windows-1252", err)}
 	}
 	return err
 }

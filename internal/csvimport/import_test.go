@@ -73,7 +73,7 @@ func TestFiles(t *testing.T) {
 		{"t,w\n2024-01-30,x1\n2024-01-31,1\n", Options{Meter: "1", SkipBadRows: true}, "/1/w 2024-01-31T00:00:00 1"},
 		{autumn, local, "/1/w 2026-10-24T23:30:00 1; /1/w 2026-10-25T00:00:00 2; /1/w 2026-10-25T00:30:00 3; /1/w 2026-10-25T01:00:00 4; /1/w 2026-10-25T01:30:00 5; /1/w 2026-10-25T02:00:00 6"},
 		{"t,w\n2026-10-25 03:00,3\n2026-10-25 02:00,2\n2026-10-25 02:00,1\n", local, "/1/w 2026-10-25T02:00:00 3; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T00:00:00 1"},
-		{"t,a,b\n2026-10-25 02:00,1,\n2026-10-25 02:00,2,3\n", local, "/1/a 2026-10-25T00:00:00 1; /1/a 2026-10-25T01:00:00 2; /1/b 2026-10-25T01:00:00 3"},
+		{"t,a,b\n2026-10-25 02:00,1,\n2026-10-25 02:00,2,3\n", Options{Meter: "1", Zone: berlin, RepeatedHour: PairedPasses}, "/1/a 2026-10-25T00:00:00 1; /1/a 2026-10-25T01:00:00 2; /1/b 2026-10-25T01:00:00 3"},
 		{"t,w\n2026-10-25 02:00,1\n", Options{Meter: "1", Zone: berlin, RepeatedHour: SecondPass}, "/1/w 2026-10-25T01:00:00 1"},
 
 		{autumn, one, "line 5: the time goes back"},
@@ -124,7 +124,7 @@ func TestDateOrderIsSettledBeyondTheHead(t *testing.T) {
 func TestReformattedIDsGetOneNote(t *testing.T) {
 	for id, want := range map[string]int{"8812.0": 1, "8,812": 1, "8\u00a0812": 1, "1.23457E+11": 1, "8812": 0, "10.0.0.1": 0, "A 812": 0, "1E5": 0} {
 		notes := 0
-		_, err := readText(strings.NewReader("meter;time;w\n"+id+";1706706000;1\n7;1706706000;1\n"+id+";1706706010;1\n"), Options{Note: func(string) { notes++ }})
+		_, err := readText(strings.NewReader("meter;time;w\n"+id+";1706706000;1\n7;1706706000;1\n"+id+";1706706010;1\n"), Options{IDsAsWritten: true, Note: func(string) { notes++ }})
 		if err != nil || notes != want {
 			t.Errorf("%q: %d notes, %v", id, notes, err)
 		}

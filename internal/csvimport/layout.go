@@ -39,10 +39,16 @@ type layout struct {
 
 	times   timeReader
 	numbers numberParser
-	order   order
+	// copies are other columns of times, which must go on agreeing with a time that has no zone.
+	copies []int
+	// local means that the times may be those of a clock on the wall.
+	local bool
 }
 
 func findLayout(f *file, o *Options) (*layout, error) {
+	if err := o.check(); err != nil {
+		return nil, err
+	}
 	t, err := findTable(f, o)
 	if err != nil {
 		return nil, err
@@ -98,23 +104,47 @@ func plainName(name string) string {
 	}, name)
 }
 
+// columnsCalled returns the columns that a flag's text could mean. Only @3 is never a name.
+func (l *layout) columnsCalled(text string) (columns []int) {
+	digits, byPlace := strings.CutPrefix(text, "@")
+	number, err := strconv.Atoi(digits)
+	isPlace := err == nil && number >= 1 && number <= len(l.names)
+	if isPlace && byPlace {
+		return []int{number - 1}
+	}
+	for i, name := range l.names {
+		if name == text || strings.EqualFold(name, text) && !slices.Contains(l.names, text) || isPlace && i == number-1 {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// flagFor returns what a flag must say to mean this column and no other.
+func (l *layout) flagFor(column int) string {
+	number := strconv.Itoa(column + 1)
+	for _, text := range []string{number, l.names[min(column, len(l.names)-1)]} {
+		if slices.Equal(l.columnsCalled(text), []int{column}) && text != "" && plainName(text) == strings.ToLower(text) {
+			return text
+		}
+	}
+	return "@" + number
+}
+
 // take claims the column that a flag gives by name or by number.
 func (l *layout) take(flag, name string) (int, error) {
-	i := slices.Index(l.names, name)
-	if i < 0 {
-		i = slices.IndexFunc(l.names, func(n string) bool { return strings.EqualFold(n, name) })
-	}
-	if number, err := strconv.Atoi(name); i < 0 && err == nil && number >= 1 && number <= len(l.names) {
-		i = number - 1
-	}
-	if i < 0 {
+	columns := l.columnsCalled(name)
+	switch {
+	case len(columns) == 0:
 		return none, fmt.Errorf("%s: there is no column %q; the columns are %.40q", flag, name, l.names)
+	case len(columns) > 1:
+		return none, fmt.Errorf("%s: by name or by number, %q could be either of two columns; write %s for %s, or %s for %s",
+			flag, name, l.flagFor(columns[0]), l.describe(columns[0]), l.flagFor(columns[1]), l.describe(columns[1]))
+	case l.taken[columns[0]]:
+		return none, fmt.Errorf("%s: %s has another use already", flag, l.describe(columns[0]))
 	}
-	if l.taken[i] && flag != "--time-column" {
-		return none, fmt.Errorf("%s: %s is named twice", flag, l.describe(i))
-	}
-	l.use(i)
-	return i, nil
+	l.use(columns[0])
+	return columns[0], nil
 }
 
 // takeNamed claims the first free column with one of the given plain names.
@@ -176,6 +206,13 @@ func (l *layout) mostly(column int, fits func(string) bool) bool {
 	return fit > 0 && 2*fit >= len(cells)
 }
 
+// nearlyAll is for a sign that calls for a question, which a few odd rows must not silence.
+func (l *layout) nearlyAll(column int, fits func(string) bool) bool {
+	cells := l.cellsOf(column)
+	fit := len(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !fits(cell) }))
+	return fit > 0 && 3*fit >= 2*len(cells)
+}
+
 // takeGiven claims the columns that flags name, before any is guessed at.
 func (l *layout) takeGiven(o *Options) (err error) {
 	takeAll := func(flag string, names ...string) (columns []int) {
@@ -192,6 +229,8 @@ func (l *layout) takeGiven(o *Options) (err error) {
 	l.feederColumn = append(takeAll("--feeder-column", o.FeederColumn), none)[0]
 	l.meterColumn = append(takeAll("--meter-column", o.MeterColumn), none)[0]
 	l.channelColumns = takeAll("--channel-column", o.ChannelColumns...)
+	times := append(takeAll("--time-column", o.TimeColumns...), none, none)
+	l.timeColumn, l.clockColumn, l.suffixColumn = times[0], times[1], none
 	for _, column := range takeAll("--value-column", o.ValueColumns...) {
 		l.values = append(l.values, valueColumn{index: column})
 	}
@@ -223,7 +262,7 @@ func (l *layout) findIDs(o *Options) error {
 		column      int
 	}{{"--feeder", o.Feeder, l.feederColumn}, {"--meter", o.Meter, l.meterColumn}, {"--channel", o.Channel, channelColumn}} {
 		if id.given != "" && id.column != none {
-			return fmt.Errorf("both %s and %s give the %s; drop the flag, or add --ignore-column %d", id.flag, l.describe(id.column), id.flag[2:], id.column+1)
+			return fmt.Errorf("both %s and %s give the %s; drop the flag, or add --ignore-column %s", id.flag, l.describe(id.column), id.flag[2:], l.flagFor(id.column))
 		}
 	}
 	if l.meterColumn == none && o.Meter == "" {

@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -29,14 +30,15 @@ const maxHeld = 2 << 20
 // are held until the step is seen. If it never is, the file does not say.
 type localClock struct {
 	options *Options
-	order
-	sink lineSink
+	// order gives nil if a row is a whole day, which always runs forward.
+	order func() (*order, error)
+	sink  lineSink
 
 	passes map[passKey]*pass
 	held   int
-	// previous is the last row's time and source, while UTC is assumed.
-	previous       int64
-	previousSeries keys.Series
+	// sawLocal and sawZoned say how times have been written.
+	sawLocal, sawZoned bool
+	autumn             autumnWatch
 }
 
 // lineSink is a Sink that is told where in the file a point is.
@@ -63,18 +65,15 @@ type heldPoint struct {
 	value  float64
 }
 
-func newLocalClock(o *Options, rows order, sink lineSink) *localClock {
-	return &localClock{options: o, order: rows, sink: sink, passes: map[passKey]*pass{}}
-}
-
 // deliver passes on one row's readings, or holds them. Rows with the same
 // source follow one another in time.
 func (c *localClock) deliver(line int, at moment, source *keys.Series, readings []reading) error {
-	if at.assumedUTC {
-		if err := c.checkUTC(line, at.early, *source); err != nil {
-			return err
+	if c.options.Zone == nil && (at.local || c.sawLocal) {
+		if err := c.checkUTC(at, *source); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
+	c.sawLocal, c.sawZoned = c.sawLocal || at.local, c.sawZoned || !at.local
 	switch {
 	case at.early == at.late || c.options.RepeatedHour == FirstPass:
 		return c.emit(line, at.early+at.length, source, readings)
@@ -93,38 +92,40 @@ func (c *localClock) emit(line int, at int64, source *keys.Series, readings []re
 	return nil
 }
 
-// checkUTC catches local times given without --tz, where the second pass
-// through the hour would silently replace the first.
-func (c *localClock) checkUTC(line int, at int64, series keys.Series) error {
-	if c.previous == 0 {
+// checkUTC holds a row to the assumption that times with no zone are in UTC.
+func (c *localClock) checkUTC(at moment, series keys.Series) error {
+	if !at.local || c.sawZoned {
+		return errors.New("some times have a zone and others none; name that of the others with --tz")
+	}
+	if !c.sawLocal {
 		c.options.notef("times have no zone, and were read as UTC (--tz gives another)")
 	}
-	back := c.previous - at
-	if c.newestFirst {
-		back = -back
+	return c.autumn.check(at.early, series)
+}
+
+func (c *localClock) isNewestFirst(key passKey) (bool, error) {
+	order, err := c.order()
+	if order == nil || err != nil {
+		return false, err
 	}
-	if back >= 0 && back < int64(time.Hour) && series == c.previousSeries {
-		t := time.Unix(0, at).UTC()
-		season := t.Month() == time.March || t.Month() == time.April || t.Month() == time.October || t.Month() == time.November
-		if season && t.Weekday() == time.Sunday && t.Hour() < 4 && (back > 0 || t.Minute() == 0 && t.Second() == 0) {
-			return fmt.Errorf("line %d: the time goes back to %s, as local clocks do in autumn; name the zone with --tz, or pass --tz UTC", line, t.Format(time.DateTime))
-		}
+	direction, err := order.direction(key)
+	if err == nil && direction == 0 && order.hours[key].rows > 1 && c.options.RepeatedHour != PairedPasses {
+		err = errors.New("no row shows whether the oldest comes first; if it does and each time has two rows, pass --repeated-hour paired, or else write each time with its offset")
 	}
-	c.previous, c.previousSeries = at, series
-	return nil
+	return direction < 0, err
 }
 
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
-	if c.shuffled {
-		return fmt.Errorf("line %d: this hour came twice in %s, and the rows are in no order that tells which is meant; sort them by time, or write each time with its offset", line, c.options.Zone)
+	key := passKey{*source, clockChange(at, c.options.Zone)}
+	newestFirst, err := c.isNewestFirst(key)
+	if err != nil {
+		return fmt.Errorf("line %d: this hour came twice in %s, and %w", line, c.options.Zone, err)
 	}
 	// In file order, a series meets `now` first and `later` on its second pass.
 	now, later, position := at.early+at.length, at.late+at.length, at.early
-	if c.newestFirst {
+	if newestFirst {
 		now, later, position = later, now, -position
 	}
-	change, _ := time.Unix(0, at.late).In(c.options.Zone).ZoneBounds()
-	key := passKey{*source, change.Unix()}
 	if c.options.RepeatedHour == PairedPasses {
 		key.change = at.early
 	}
@@ -166,6 +167,9 @@ func detached(s keys.Series) keys.Series {
 
 // finish reports the earliest series that went through a repeated hour only once.
 func (c *localClock) finish() error {
+	if zone := c.options.Zone; zone != nil && zone != time.UTC && c.sawZoned && !c.sawLocal {
+		c.options.notef("--tz changed nothing, as every time has its own zone or is a Unix time")
+	}
 	var stuck *pass
 	for _, p := range c.passes {
 		if len(p.held) > 0 && (stuck == nil || p.line < stuck.line) {

@@ -16,6 +16,8 @@ import (
 type numberParser struct {
 	// mark is zero until a number has shown which it is.
 	mark byte
+	// given means that the user chose the mark, so a number with the other is only a bad one.
+	given bool
 	// pointIsLikely reads 1.234 as a fraction while the mark is unknown.
 	pointIsLikely bool
 	// keepsNaN is for the long form, where a missing reading needs no filler.
@@ -87,7 +89,9 @@ func (p *numberParser) parse(cell string) (value float64, present bool, err erro
 	if isMissing(cell) {
 		return 0, false, nil
 	}
-	value, err = parseLong(cell, mark)
+	if value, err = parseLong(cell, mark); err != nil && !p.given && provenMark(cell) != 0 && provenMark(cell) != mark {
+		err = ambiguity{fmt.Errorf("%w; pass --decimal . or --decimal , to say which is right", err)}
+	}
 	return value, err == nil, err
 }
 

@@ -1,81 +1,156 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"time"
 
 	"meterline/internal/keys"
 )
 
-// order is how the times of a series run in a file's head.
-type order struct{ newestFirst, shuffled bool }
+// maxFollowed bounds the series whose order is followed.
+const maxFollowed = 2 << 20
+
+var errTooManySeries = ambiguity{fmt.Errorf("the order of local times cannot be checked for over %d series; split the file by meter, or write each time with its offset", maxFollowed)}
+
+// bySeries keeps a T for each series, which it knows by a hash.
+type bySeries[T any] struct {
+	all map[uint64]*T
+	// last is that of lastSeries, which most rows repeat.
+	last       *T
+	lastSeries keys.Series
+}
+
+var seriesSeed = maphash.MakeSeed()
+
+func (b *bySeries[T]) of(series keys.Series) (*T, error) {
+	if b.last != nil && series == b.lastSeries {
+		return b.last, nil
+	}
+	hash := maphash.Comparable(seriesSeed, series)
+	if b.last, b.lastSeries = b.all[hash], series; b.last == nil {
+		if len(b.all) == maxFollowed {
+			return nil, errTooManySeries
+		} else if b.all == nil {
+			b.all = map[uint64]*T{}
+		}
+		b.last = new(T)
+		b.all[hash] = b.last
+	}
+	return b.last, nil
+}
 
 // steps counts how often a time is later or earlier than the one before.
-type steps struct{ forward, backward, farForward, farBackward int }
+type steps struct{ forward, backward int32 }
 
 func (s *steps) add(from, to int64) {
-	far := 0
-	// The repeated hour itself steps back by less than an hour.
-	if max(to-from, from-to) >= int64(time.Hour) {
-		far = 1
-	}
 	if to > from {
-		s.forward, s.farForward = s.forward+1, s.farForward+far
+		s.forward++
 	} else if to < from {
-		s.backward, s.farBackward = s.backward+1, s.farBackward+far
+		s.backward++
 	}
 }
 
-func (l *layout) findOrder() order {
-	var s steps
-	previous := map[keys.Series]int64{}
-	for _, r := range l.sample {
-		if len(r.cells) < l.minWidth {
-			continue
-		}
-		if stamp, err := l.times.parser.parse(periodStart(l.timeText(r.cells))); err == nil {
-			source := l.sourceOf(r.cells)
-			if before, ok := previous[source]; ok {
-				s.add(before, stamp.nanos)
+// direction is 1 for oldest first, -1 for newest first, and 0 if the steps do not say.
+func (s steps) direction() int { return cmp.Compare(s.forward, s.backward) }
+
+func (s steps) mixed() bool { return s.forward > 0 && s.backward > 0 }
+
+// order is how each series runs through each hour that comes twice.
+type order struct {
+	series bySeries[run]
+	hours  map[passKey]*crossing
+	// all counts the steps of every series, but for those within such an hour.
+	all steps
+}
+
+// run follows one series through the file.
+type run struct {
+	steps
+	begun bool
+	last  int64
+	// in is set while the series is in an hour that comes twice.
+	in *crossing
+}
+
+// crossing is the steps of a series into and out of an hour that comes twice, and those within it.
+type crossing struct {
+	edges, within steps
+	rows          int
+	// broken means that rows of other hours lie among its own.
+	broken bool
+}
+
+// surveyOrder reads the whole file, since the head of a fleet's has only one row of each meter.
+func (l *layout) surveyOrder(f *file) (o *order, err error) {
+	o = &order{hours: map[passKey]*crossing{}}
+	f.split(f.again(), l.separator).visit(func(r row) bool {
+		if r.line >= l.firstLine && len(r.cells) >= l.minWidth {
+			if at, bad := l.timeOf(r.cells, ""); bad == nil {
+				err = o.add(l.sourceOf(r.cells), at, l.times.zone.zone)
 			}
-			previous[source] = stamp.nanos
+		}
+		return err == nil
+	})
+	return o, err
+}
+
+func (o *order) add(source keys.Series, at moment, zone *time.Location) error {
+	s, err := o.series.of(source)
+	if err != nil {
+		return err
+	}
+	var in *crossing
+	if at.early != at.late {
+		key := passKey{detached(source), clockChange(at, zone)}
+		if in = o.hours[key]; in == nil {
+			if in = new(crossing); len(o.hours) == maxFollowed {
+				return errTooManySeries
+			}
+			o.hours[key] = in
+		} else if in != s.in {
+			in.broken = true
+		}
+		in.rows++
+	}
+	switch {
+	case !s.begun:
+	case in != nil && in == s.in:
+		in.within.add(s.last, at.early)
+	default:
+		s.add(s.last, at.early)
+		o.all.add(s.last, at.early)
+		for _, edge := range []*crossing{s.in, in} {
+			if edge != nil {
+				edge.edges.add(s.last, at.early)
+			}
 		}
 	}
-	newestFirst, against := s.backward > s.forward, s.farBackward
-	if newestFirst {
-		against = s.farForward
-	}
-	return order{newestFirst, 10*against > s.forward+s.backward}
-}
-
-// Midnight says which end of its date 00:00 is, where the time of day has a column of its own.
-type Midnight string
-
-// The zero value is DayStart, unless the rows suggest otherwise.
-const (
-	DayStart Midnight = "start"
-	DayEnd   Midnight = "end"
-)
-
-var errMidnight = ambiguity{errors.New("00:00 is next to the late evening of the same date; pass --midnight end if it ends that day, or else --midnight start")}
-
-// midnightWatch catches a file whose days run from 00:15 to 00:00, under one date.
-type midnightWatch struct {
-	// wall is the last row's time. The rows that had it began with first and ended with last.
-	wall        int64
-	first, last keys.Series
-}
-
-func (m *midnightWatch) check(wall int64, source keys.Series, newestFirst bool) error {
-	evening, midnight := m.wall, wall
-	if newestFirst {
-		evening, midnight = midnight, evening
-	}
-	if gap := evening - midnight; midnight%day == 0 && gap >= 22*int64(time.Hour) && gap < day && (source == m.first || source == m.last) {
-		return errMidnight
-	}
-	if m.last = source; wall != m.wall {
-		m.wall, m.first = wall, source
-	}
+	s.begun, s.last, s.in = true, at.early, in
 	return nil
+}
+
+// clockChange is when the clocks went back, in Unix seconds.
+func clockChange(at moment, zone *time.Location) int64 {
+	change, _ := time.Unix(0, at.late).In(zone).ZoneBounds()
+	return change.Unix()
+}
+
+var errNoOrder = errors.New("the rows are in no order that tells which is meant; sort them by time, or write each time with its offset")
+
+// direction goes by the series' own rows around the hour, or else by those within it, or else by all other series.
+func (o *order) direction(key passKey) (int, error) {
+	c := o.hours[key]
+	s, err := o.series.of(key.series)
+	switch {
+	case err != nil:
+		return 0, err
+	case c == nil || c.broken || c.edges.mixed() || 10*min(s.forward, s.backward) > s.forward+s.backward:
+		return 0, errNoOrder
+	case o.all.mixed():
+		return cmp.Or(c.edges.direction(), c.within.direction()), nil
+	}
+	return cmp.Or(c.edges.direction(), c.within.direction(), o.all.direction()), nil
 }

@@ -3,6 +3,8 @@ package csvimport
 import (
 	"bytes"
 	"errors"
+	"io"
+	"regexp"
 	"strings"
 
 	"golang.org/x/text/transform"
@@ -11,18 +13,124 @@ import (
 // What package export writes.
 const (
 	exportHeader = "feeder,meter,channel,time,value"
+	tableHeader  = "FEEDER METER CHANNEL TIME VALUE"
+	emptyTable   = "no points\n"
 	exportNames  = 3
 	failureMark  = "ERROR: this answer is cut short"
-	partialMark  = "# PARTIAL ANSWER"
+	partialMark  = "PARTIAL ANSWER"
 )
 
 var (
 	errFailedExport  = errors.New("this export failed before its end, so readings are missing from it; export again")
 	errPartialExport = errors.New("this export is marked as partial, so readings are missing from it; export again, or delete the marks to import what it has")
+	errCutExport     = errors.New("this export stops in mid-row, so it was cut short; export again or, if you know that it is whole, end its last row with a line end")
+	errInexactTable  = errors.New("this export is a table, which does not spell every name exactly, nor an empty one; export again with --format csv")
 )
 
+var (
+	tableStart = regexp.MustCompile(`^` + strings.ReplaceAll(tableHeader, " ", "  +") + `(\n|$)`)
+	// fiveCells matches the start of a row of readings, and gives its time.
+	fiveCells  = regexp.MustCompile(`^(?:(?:[^,"\n#]*|(?:"[^"]*")+),){3}([^,"\n]*\d[^,"\n]*),`)
+	exportTime = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z$`)
+)
+
+// origin is what the start of a file says of who wrote it.
+type origin struct {
+	// hasExportHeader means that the first line is that of our CSV.
+	hasExportHeader bool
+	// isExport means that the first row is as we write it too, or that the file is our table.
+	isExport, isTable bool
+}
+
+func originOf(start []byte) origin {
+	if tableStart.Match(start) {
+		return origin{isExport: true, isTable: true}
+	}
+	header, rows, _ := bytes.Cut(start, []byte("\n"))
+	if string(header) != exportHeader {
+		return origin{}
+	}
+	first := fiveCells.FindSubmatch(rows)
+	return origin{hasExportHeader: true, isExport: first == nil || exportTime.Match(first[1])}
+}
+
 func (f *file) isEmptyExport() bool {
-	return f.complete && string(bytes.TrimSpace(f.head)) == exportHeader
+	return f.complete && (string(bytes.TrimSpace(f.head)) == exportHeader || string(f.head) == emptyTable)
+}
+
+// markOf returns the error that a line stands for, if it is one that ends a failed or partial answer.
+func markOf(line string) error {
+	switch line = strings.TrimLeft(line, "\"\x00# "); {
+	case strings.HasPrefix(line, failureMark):
+		return errFailedExport
+	case strings.HasPrefix(line, partialMark):
+		return errPartialExport
+	}
+	return nil
+}
+
+// markIn is markOf for a row that gives no reading. It also knows a cut row that runs on into a mark or another export.
+func markIn(cells []string) error {
+	line := strings.Join(cells, " ")
+	if strings.Contains(line, failureMark) {
+		return errFailedExport
+	}
+	if len(cells) > exportNames+2 && (strings.HasSuffix(line, tableHeader) || strings.HasSuffix(strings.Join(cells, ","), exportHeader)) {
+		return errCutExport
+	}
+	return markOf(line)
+}
+
+// wholeRows fails at its end, unless that is a line end. So the last row of a cut export is never taken.
+type wholeRows struct {
+	io.Reader
+	last byte
+}
+
+func (w *wholeRows) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if n > 0 {
+		w.last = p[n-1]
+	}
+	if errors.Is(err, io.EOF) && w.last != '\n' {
+		err = errCutExport
+	}
+	return n, err
+}
+
+// plainTable passes on the rows of our table for as long as runs of spaces split them into the very names.
+type plainTable struct{ transform.NopResetter }
+
+func (plainTable) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	for line := range bytes.Lines(src) {
+		ended := line[len(line)-1] == '\n'
+		switch {
+		case !ended && !atEOF:
+			return read, read, transform.ErrShortSrc
+		case len(line) > len(dst)-read:
+			return read, read, transform.ErrShortDst
+		case ended && !splitsExactly(line):
+			if mark := markOf(string(line)); mark != nil {
+				return read, read, mark
+			}
+			return read, read, errInexactTable
+		}
+		read += copy(dst[read:], line)
+	}
+	return read, read, nil
+}
+
+// splitsExactly is false for a row with an empty name, or one that is escaped, quoted or has a space in it.
+func splitsExactly(line []byte) bool {
+	for i, c := range line {
+		switch {
+		case c == '\\' || c == '"' || c == '\'' && (i == 0 || line[i-1] == ' '):
+			return false
+		case c == ' ' && (i == 0 || line[i-1] != ' ' && line[i+1] != ' '):
+			return string(line) == emptyTable
+		}
+	}
+	return true
 }
 
 // quoteMarker carries an export's quoted names past encoding/csv, which does not say whether a cell

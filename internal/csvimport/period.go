@@ -118,6 +118,11 @@ func (t *timeReader) read(text string) (moment, error) {
 	if err != nil {
 		return moment{}, err
 	}
+	if t.options.Midnight == DayEnd {
+		if w, _ := scanWritten(text); w.clock == 0 {
+			stamp.nanos += day
+		}
+	}
 	return t.zone.place(stamp)
 }
 
@@ -130,20 +135,33 @@ func (t *timeReader) period(text string) (moment, error) {
 	if err != nil {
 		return moment{}, err
 	}
-	at, err := t.zone.place(from)
-	if err != nil || t.options.PeriodEdge == PeriodStart {
-		return at, err
-	}
-	_, undated := scanClock(end)
-	if w, _ := scanWritten(start); undated {
-		end = start[:w.clockAt] + end
+	opening, _ := scanWritten(start)
+	closing, undated := scanClock(end)
+	if undated {
+		end = start[:opening.clockAt] + end
 	}
 	to, err := t.parser.parse(end)
 	if err != nil {
 		return moment{}, err
 	}
+	if !undated {
+		closing, _ = scanWritten(end)
+	}
+	// A zone that is written once is that of both ends. AM or PM need not be.
+	switch {
+	case opening.halfDay != closing.halfDay:
+		return moment{}, ambiguity{fmt.Errorf("%.60q says AM or PM of only one end; write it after both, or use the 24-hour clock", text)}
+	case from.local && !to.local:
+		from = stamp{nanos: from.nanos - int64(closing.offset)}
+	case to.local && !from.local:
+		to = stamp{nanos: to.nanos - int64(opening.offset)}
+	}
+	at, err := t.zone.place(from)
+	if err != nil || t.options.PeriodEdge == PeriodStart {
+		return at, err
+	}
 	// A short period is as long as it is written, even if the clocks change at its end.
-	if at.length = to.nanos - from.nanos; at.length > 0 && at.length <= int64(time.Hour) && from.local == to.local {
+	if at.length = to.nanos - from.nanos; at.length > 0 && at.length <= int64(time.Hour) {
 		return at, nil
 	}
 	for _, days := range []int64{0, day} {
@@ -152,7 +170,7 @@ func (t *timeReader) period(text string) (moment, error) {
 			return moment{}, err
 		}
 		for _, instant := range []int64{until.early, until.late} {
-			if at.length = instant - at.early; at.length > 0 && (days == 0 || undated) && from.local == to.local {
+			if at.length = instant - at.early; at.length > 0 && (days == 0 || undated) {
 				return at, nil
 			}
 		}
@@ -190,7 +208,7 @@ func (t *timeReader) numbered(date, number string) (moment, error) {
 		n++
 	}
 	at := from + int64(n)*int64(o.Period)
-	return moment{early: at, late: at}, nil
+	return moment{early: at, late: at, local: midnight.local}, nil
 }
 
 // finish catches periods that follow the clock on the wall, and so were misplaced after it went back.
@@ -242,7 +260,7 @@ func (l *layout) findSlots(o *Options) error {
 			return fmt.Errorf("%s seems to be named after a time of day; head it with the time alone, as in 02:15, or pass --period-edge none if it is a channel", l.describe(clocks[odd].index))
 		}
 		// Columns that are named after the ends of their periods finish at the next midnight.
-		if last := &clocks[len(clocks)-1]; isMidnight(last.slot) && len(clocks) > 1 {
+		if last := &clocks[len(clocks)-1]; isMidnight(last.slot) && len(clocks) > 1 && o.Midnight != DayStart {
 			last.slot = "24:00"
 		}
 		if err := l.checkSlotOrder(clocks); err != nil {
@@ -251,7 +269,7 @@ func (l *layout) findSlots(o *Options) error {
 	case o.Period != 0 && len(numbered) > 0:
 		slots = numbered
 	case len(numbered) >= minNumberedSlots:
-		return fmt.Errorf("the %d columns from %s on look like a day's periods; give their length, as in --period 30m, or pass --period-edge none if they are channels",
+		return fmt.Errorf("the %d columns from %s on look like a day's periods; give their length, as in --period 30m --period-edge start, or pass --period-edge none if they are channels",
 			len(numbered), l.describe(numbered[0].index))
 	default:
 		return nil
@@ -261,11 +279,11 @@ func (l *layout) findSlots(o *Options) error {
 			continue
 		}
 		if !isTotal(l.names[v.index]) {
-			return fmt.Errorf("%s holds numbers, but is no part of the day; pass --ignore-column %d, or name it as --meter-column or --channel-column", l.describe(v.index), v.index+1)
+			return fmt.Errorf("%s holds numbers, but is no part of the day; pass --ignore-column %s, or name it as --meter-column or --channel-column", l.describe(v.index), l.flagFor(v.index))
 		}
 		o.notef("%s holds totals, and was left out", l.describe(v.index))
 	}
-	l.values, l.slotted, l.order = slots, true, order{}
+	l.values, l.slotted = slots, true
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -62,10 +63,13 @@ func newRows(text io.Reader, separator rune) *rows {
 func (r *rows) next() (row, error) {
 	r.limit.N = maxRowBytes
 	ahead, _ := r.text.Peek(len(failureMark) + 2) // the decoder gives its error again, to csv
-	failed := bytes.HasPrefix(ahead, []byte(`"`)) && bytes.Contains(ahead, []byte(failureMark))
+	var mark error
+	if len(ahead) > 0 && strings.IndexByte(`"#EP`, ahead[0]) >= 0 {
+		mark = markOf(string(ahead))
+	}
 	cells, err := r.csv.Read()
-	if failed && err != nil {
-		return row{}, errFailedExport
+	if mark != nil && err != nil {
+		return row{}, mark
 	}
 	if r.limit.N == 0 {
 		return row{}, fmt.Errorf("the row after line %d is over %d MiB long; is a quotation mark not closed?", r.line, maxRowBytes>>20)
@@ -87,6 +91,9 @@ func (r *rows) next() (row, error) {
 	first, _ := r.csv.FieldPos(0)
 	last, _ := r.csv.FieldPos(len(cells) - 1)
 	r.line = r.passed + last + strings.Count(cells[len(cells)-1], "\n")
+	if r.line > r.passed+first && !r.marked && r.swallowsRows(cells) {
+		return row{line: r.passed + first}, ambiguity{fmt.Errorf("%w, and takes in what look like rows, up to line %d; remove it or, if the cell is right, its line ends", errQuoting, r.line)}
+	}
 	for i, cell := range cells {
 		quoted := false
 		if r.marked {
@@ -101,6 +108,20 @@ func (r *rows) next() (row, error) {
 		cells[i] = cell
 	}
 	return row{r.passed + first, cells}, nil
+}
+
+// swallowsRows reports whether a cell of several lines is likelier the rows between two stray quotation marks.
+func (r *rows) swallowsRows(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		if !strings.Contains(cell, "\n") || !strings.ContainsRune(cell, r.csv.Comma) {
+			return false
+		}
+		pieces := strings.FieldsFunc(cell, func(c rune) bool { return c == '\n' || c == r.csv.Comma })
+		has := func(fits func(string) bool) bool {
+			return slices.ContainsFunc(pieces, func(piece string) bool { return fits(strings.TrimSpace(piece)) })
+		}
+		return has(looksLikeTime) || strings.Count(cell, string(r.csv.Comma)) >= len(cells)-1 && has(isNumber)
+	})
 }
 
 // visit passes over errors, which the real reading will meet and report.

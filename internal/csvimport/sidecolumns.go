@@ -13,7 +13,7 @@ import (
 // These match a column's plain name.
 var (
 	// Whole numbers under these names say whose or which a reading is. Short ones do under kindName.
-	idName = regexp.MustCompile(`^(id|index|row|no|nr|serial|mpan|mprn|nmi|ean|customer|account|zählpunkt|(meter|feeder|serial|customer|account|site|device|sensor|household|row|record|reading|zähler|zaehler)(id|no|nr|num|number|nummer|serial|serialnumber))$`)
+	idName = regexp.MustCompile(`^(id|index|row|no|nr|meter|feeder|serial|mpan|mprn|nmi|ean|customer|account|zählpunkt|(meter|feeder|serial|customer|account|site|device|sensor|household|row|record|reading|zähler|zaehler)(id|no|nr|num|number|nummer|serial|serialnumber))$`)
 	// These could also head a channel of whole watts.
 	ownerName = regexp.MustCompile(`^(line|site|device|sensor|household|zähler|zaehler)$`)
 	partName  = regexp.MustCompile(`^((settlement|trading|time)?(period|interval|slot)(no|nr|num|number|id|index)?|sp|he|hh|halfhour|quarter|quarterhour|hour|hourending|hr|stunde|minute|second|hhmm|clock|timeofday|uhrzeit)$`)
@@ -22,7 +22,7 @@ var (
 	qualityName = regexp.MustCompile(`quality|qualität|estimated$|^(is)?valid(ity)?$`)
 	statusName  = regexp.MustCompile(`status|flags?$`)
 	unitName    = regexp.MustCompile(`^unit|units?$|^uom$|einheit`)
-	scaleName   = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(factor|faktor|wandlerfaktor|ctratio)$`)
+	scaleName   = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(mult|multiplikator|factor|faktor|wandlerfaktor|meterconstant|(ct|vt|pt)(ratio|factor))$`)
 )
 
 // These match a name as it is written.
@@ -35,38 +35,76 @@ var (
 
 // These match cells.
 var (
+	wholeText   = regexp.MustCompile(`^\d+([.,]0)?$`)
 	unitText    = regexp.MustCompile(`(?i)^[kmg]?(w|wh|va|vah|var|varh)$`)
 	goodQuality = regexp.MustCompile(`(?i)^(ok|good|valid|actual|a|measured|real|normal)$`)
 	badQuality  = regexp.MustCompile(`(?i)invalid|bad|estimat|substitut|missing|error|fault|suspect|^e$`)
 )
 
-// sideColumn is left out, but watched for a cell that must not be.
-type sideColumn struct {
-	index int
+// sideRole is what a column that is left out was taken for.
+type sideRole int
+
+const (
+	remark sideRole = iota
 	// A qualifier bears on what the values mean, so it must say the same for all of a channel or,
 	// if meters may differ in it, for all of a series.
-	qualifier, quality, byMeter bool
-	said                        map[keys.Series]string
+	qualifier
+	multiplier
+	rowNumber
+	saysTimesAreUTC
+)
+
+// sideColumn is left out, but each of its cells must be what it was taken for.
+type sideColumn struct {
+	index            int
+	role             sideRole
+	quality, byMeter bool
+	said             map[keys.Series]string
+	previous         string
 }
 
 // maxQualified bounds the channels or series whose qualifiers are remembered.
 const maxQualified = 1 << 18
 
-func (s *sideColumn) check(cell string, source keys.Series) error {
-	if !s.qualifier {
+func (r *reader) checkSide(s *sideColumn, cell string) error {
+	switch s.role {
+	case remark:
 		if cell != "" && (cell[0] <= '9' || cell[0] >= 0x80) && hasDigit(cell) && isNumber(cell) {
-			return fmt.Errorf("had no numbers at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %d", cell, s.index+1)
+			return fmt.Errorf("had no numbers at first, but now has %.40s; pass --value-column if it holds readings, or --ignore-column %s", cell, r.flagFor(s.index))
 		}
-		return nil
+	case rowNumber:
+		if cell == s.previous && cell != "0" {
+			return fmt.Errorf("seemed to number the rows, but has %.40q twice; pass --meter-column %s if it holds ids, or --ignore-column %[2]s", cell, r.flagFor(s.index))
+		}
+		s.previous = cell
+	case saysTimesAreUTC:
+		if !isUTC(cell) {
+			return fmt.Errorf("said that the times are in UTC, but now has %.40q; write each time with its offset, or pass --ignore-column %s", cell, r.flagFor(s.index))
+		}
+	case multiplier:
+		numbers := r.numbers // a copy, as only readings show the decimal mark
+		if factor, present, err := numbers.parse(cell); len(r.readings) > 0 && (err != nil || present && factor != 1) {
+			return fmt.Errorf("would scale the values by %.40s; multiply them first, or pass --ignore-column %s to save them as written", cell, r.flagFor(s.index))
+		}
+	case qualifier:
+		if len(r.readings) == 0 {
+			break
+		}
+		if problem := s.qualify(cell, r.source); problem != "" {
+			return fmt.Errorf("%s; --channel-column %s or --meter-column %[2]s keeps the kinds apart, and --ignore-column %[2]s saves all alike", problem, r.flagFor(s.index))
+		}
 	}
+	return nil
+}
+
+func (s *sideColumn) qualify(cell string, source keys.Series) (problem string) {
 	if !s.byMeter {
 		source.Feeder, source.Meter = "", ""
 	}
 	said, known := s.said[source]
 	if known && said == cell {
-		return nil
+		return ""
 	}
-	var problem string
 	switch isGood := func(cell string) bool { return s.quality && (cell == "" || goodQuality.MatchString(cell)) }; {
 	case s.quality && badQuality.MatchString(cell):
 		problem = fmt.Sprintf("marks a reading as %.40q", cell)
@@ -76,14 +114,8 @@ func (s *sideColumn) check(cell string, source keys.Series) error {
 		problem = fmt.Sprintf("cannot be checked for over %d series", maxQualified)
 	default:
 		s.said[detached(source)] = strings.Clone(cell)
-		return nil
 	}
-	return fmt.Errorf("%s; --channel-column %d or --meter-column %[2]d keeps the kinds apart, and --ignore-column %[2]d saves all alike", problem, s.index+1)
-}
-
-func (l *layout) all(column int, fits func(string) bool) bool {
-	cells := l.cellsOf(column)
-	return len(cells) > 0 && !slices.ContainsFunc(cells, func(cell string) bool { return !fits(cell) })
+	return problem
 }
 
 // holdsText is false for numbers with a unit, which are to be reported and not dropped.
@@ -96,11 +128,16 @@ func (l *layout) holdsText(column int) bool {
 func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	name, text := plainName(l.names[column]), l.holdsText(column)
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
-	side = sideColumn{index: column, said: map[keys.Series]string{}}
-	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.all(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
+	side = sideColumn{index: column}
+	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.nearlyAll(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
 	side.byMeter = text && (kindName.MatchString(name) || l.meterColumn == none && (idName.MatchString(name) || ownerName.MatchString(name)))
-	side.qualifier = side.quality || side.byMeter || scaleName.MatchString(name) || wordsOrNothing && unitName.MatchString(name) || text && l.mostly(column, unitText.MatchString)
-	return side, text || side.qualifier
+	switch {
+	case scaleName.MatchString(name):
+		side.role = multiplier
+	case side.quality || side.byMeter || wordsOrNothing && unitName.MatchString(name) || text && l.mostly(column, unitText.MatchString):
+		side.role = qualifier
+	}
+	return side, text || side.role != remark
 }
 
 // leaveOut refuses to drop a column without which rows would replace one another.
@@ -111,7 +148,7 @@ func (l *layout) leaveOut(side sideColumn, o *Options) error {
 	}
 	column, seen := side.index, map[key]row{}
 	if l.mayHoldTimeOfDay(column) {
-		return fmt.Errorf("%s seems to hold the time of day, in a form that is not read; write it as 13:00 beside a plain date, or pass --ignore-column %d", l.describe(column), column+1)
+		return fmt.Errorf("%s seems to hold the time of day, in a form that is not read; write it as 13:00 beside a plain date, or pass --ignore-column %s", l.describe(column), l.flagFor(column))
 	}
 	for _, r := range l.sample {
 		if len(r.cells) < max(l.minWidth, column+1) || o.LastWins {
@@ -120,17 +157,14 @@ func (l *layout) leaveOut(side sideColumn, o *Options) error {
 		k := key{l.sourceOf(r.cells), l.timeText(r.cells)}
 		earlier, ok := seen[k]
 		if at, err := l.times.read(k.time); ok && earlier.cells[column] != r.cells[column] && (err != nil || at.early == at.late) && !slices.Equal(r.cells, l.header) {
-			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %d, --meter-column %[4]d or --ignore-column %[4]d",
-				l.describe(column), earlier.line, r.line, column+1)
+			return fmt.Errorf("%s is all that tells lines %d and %d apart; pass --channel-column %s, --meter-column %[4]s or --ignore-column %[4]s",
+				l.describe(column), earlier.line, r.line, l.flagFor(column))
 		}
 		seen[k] = r
 	}
-	cells := l.cellsOf(column)
-	switch isOne := func(cell string) bool { return strings.TrimRight(cell, "0.,") == "1" && !strings.HasPrefix(cell, "10") }; {
+	switch cells := l.cellsOf(column); {
 	case len(cells) == 0:
-	case scaleName.MatchString(plainName(l.names[column])) && !l.all(column, isOne):
-		return fmt.Errorf("%s would scale the values; multiply them first, or pass --ignore-column %d to save them as written", l.describe(column), column+1)
-	case side.qualifier:
+	case side.role != remark:
 		o.notef("%s says %.40q, and was left out", l.describe(column), cells[0])
 	default:
 		o.notef("%s holds text, and was left out", l.describe(column))
@@ -144,7 +178,7 @@ func (l *layout) mayHoldTimeOfDay(column int) bool {
 	name := l.names[column]
 	return l.clockColumn == none && l.mostly(column, hasDigit) &&
 		(partName.MatchString(plainName(name)) || isTimeName(name) || l.mostly(column, isClock)) &&
-		l.all(l.timeColumn, func(cell string) bool {
+		l.nearlyAll(l.timeColumn, func(cell string) bool {
 			w, ok := scanWritten(cell)
 			return ok && w.clock == 0
 		})
@@ -170,21 +204,21 @@ func (l *layout) countsRows(column int) bool {
 // checkIsReading refuses a column of numbers that is likelier to say whose, which or when a reading is.
 func (l *layout) checkIsReading(column int) error {
 	name := plainName(l.names[column])
-	whole, cells := l.all(column, isDigits), l.cellsOf(column)
-	isCode := func(cell string) bool { return len(cell) <= 3 && isDigits(cell) }
+	whole, cells := l.nearlyAll(column, wholeText.MatchString), l.cellsOf(column)
+	isCode := func(cell string) bool { return len(strings.TrimSuffix(cell, ".0")) <= 3 && wholeText.MatchString(cell) }
 	var advice string
 	switch {
 	case partName.MatchString(name) && (whole || l.mayHoldTimeOfDay(column)):
-		advice = fmt.Sprintf("part of the time; for a day's numbered periods pass their length, as in --period 30m --time-column %d,%d", l.timeColumn+1, column+1)
+		advice = fmt.Sprintf("part of the time; for a day's numbered periods pass their length, as in --period 30m --time-column %s,%s --period-edge start", l.flagFor(l.timeColumn), l.flagFor(column))
 	case len(l.values) == 1:
 		return nil
 	case whole && (idName.MatchString(name) || column < l.timeColumn && blankName.MatchString(l.names[column]) ||
 		ownerName.MatchString(name) && (column < l.timeColumn || len(slices.Compact(cells)) == 1)):
-		advice = fmt.Sprintf("an id or a row number; pass --meter-column %d", column+1)
-	case kindName.MatchString(name) && l.all(column, isCode):
-		advice = fmt.Sprintf("the kind of each reading; pass --channel-column %d", column+1)
+		advice = fmt.Sprintf("an id or a row number; pass --meter-column %s", l.flagFor(column))
+	case kindName.MatchString(name) && l.nearlyAll(column, isCode):
+		advice = fmt.Sprintf("the kind of each reading; pass --channel-column %s", l.flagFor(column))
 	default:
 		return nil
 	}
-	return fmt.Errorf("%s seems to hold %s, or --ignore-column %d, or list the columns of readings with --value-column", l.describe(column), advice, column+1)
+	return fmt.Errorf("%s seems to hold %s, or --ignore-column %s, or list the columns of readings with --value-column", l.describe(column), advice, l.flagFor(column))
 }

@@ -32,9 +32,7 @@ func (s *spool) spill() {
 		return
 	}
 	if s.await(); s.file == nil && s.err == nil {
-		if s.file, s.err = os.CreateTemp("", "meterline-import-"); s.err == nil {
-			_ = os.Remove(s.file.Name()) // so that not even a kill leaves it behind
-		}
+		s.file, s.err = temporaryFile()
 	}
 	s.size, s.older, s.recent = s.size+int64(len(s.recent)), s.recent, s.older[:0]
 	if s.err == nil {
@@ -58,10 +56,22 @@ func (s *spool) await() {
 
 func (s *spool) close() {
 	if s.await(); s.file != nil {
-		_ = s.file.Close()
-		_ = os.Remove(s.file.Name()) // for systems that keep an open file's name
+		discard(s.file)
 		s.file = nil
 	}
+}
+
+func temporaryFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "meterline-import-")
+	if err == nil {
+		_ = os.Remove(file.Name()) // so that not even a kill leaves it behind
+	}
+	return file, err
+}
+
+func discard(temporary *os.File) {
+	_ = temporary.Close()
+	_ = os.Remove(temporary.Name()) // for systems that keep an open file's name
 }
 
 // entry is one point, with hashes in place of its names.

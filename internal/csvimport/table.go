@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // table is where the readings are in a file: below any titles and the header.
@@ -20,11 +21,20 @@ type table struct {
 }
 
 func findTable(f *file, o *Options) (table, error) {
-	if f.isExport && o.HeaderLine == 0 && o.Separator == 0 {
-		o.HeaderLine, o.Separator = 1, ',' // whatever the names look like
+	if o.HeaderLine == 0 && o.Separator == 0 { // whatever the names look like
+		if f.hasExportHeader {
+			o.HeaderLine, o.Separator = 1, ','
+		} else if f.isTable {
+			o.HeaderLine, o.Separator = 1, ' '
+		}
 	}
 	t, rows := chooseSeparator(f, o)
 	start := firstDataRow(rows, o)
+	for _, r := range rows[:start] {
+		if err := markIn(r.cells); err != nil {
+			return table{}, fmt.Errorf("line %d: %w", r.line, err)
+		}
+	}
 	if start == len(rows) {
 		return t, errors.New("no row holds a time and a number; is it a table of readings, and are --separator and --time-format right?")
 	}
@@ -34,11 +44,15 @@ func findTable(f *file, o *Options) (table, error) {
 	if err != nil {
 		return t, err
 	}
+	badFirstRow := header != none && o.HeaderLine == 0 && t.mayBeReadings(above[header])
+	if badFirstRow && o.ColumnNames == nil {
+		return t, fmt.Errorf("line %d could be the header, or readings with a bad time; pass --header-line %[1]d if it is the header, and else mend it", above[header].line)
+	}
 	for i, r := range above {
 		switch {
-		case i == header:
+		case i == header && !badFirstRow:
 			t.header, t.headerLine = r.cells, r.line
-		case header != none && i > header && slices.ContainsFunc(r.cells, isNumber):
+		case i == header || header != none && i > header && slices.ContainsFunc(r.cells, isNumber):
 			// A first row with a bad time is an error to report, not a title to drop.
 			t.firstLine = min(t.firstLine, r.line)
 		case !strings.HasPrefix(r.cells[0], "sep="):
@@ -46,7 +60,59 @@ func findTable(f *file, o *Options) (table, error) {
 			o.notef("line %d is above the table, and was left out", r.line)
 		}
 	}
+	t.keepInSample(func(r row) bool {
+		return !t.repeatsTop(r) && (!slices.ContainsFunc(r.cells, isTotal) || slices.ContainsFunc(r.cells, looksLikeTime))
+	})
 	return t, nil
+}
+
+// keepInSample drops rows that will give no readings, so that they have no say in what a column holds. Some row always stays.
+func (t *table) keepInSample(keep func(row) bool) {
+	if slices.ContainsFunc(t.sample, keep) {
+		t.sample = slices.DeleteFunc(t.sample, func(r row) bool { return !keep(r) })
+	}
+}
+
+// repeatsTop matches the header or a title, which come again in files that are joined end to end.
+func (t *table) repeatsTop(r row) bool {
+	return r.repeats(t.header) || slices.ContainsFunc(t.titles, r.repeats)
+}
+
+func (r row) repeats(cells []string) bool {
+	return cells != nil && slices.EqualFunc(r.cells, cells, func(a, b string) bool { return strings.TrimPrefix(a, "\ufeff") == b })
+}
+
+// mayBeReadings reports whether a row has a value where the rows below do, and nothing that only a header would.
+func (t *table) mayBeReadings(r row) bool {
+	if slices.ContainsFunc(r.cells, mentionsTime) || strings.Contains(strings.Join(r.cells, ","), ",1,2,3,4,") {
+		return false
+	}
+	below := t.sample[0].cells
+	for i, cell := range r.cells[:min(len(r.cells), len(below))] {
+		if (isNumber(cell) || cell != "" && cell != "-" && isMissing(cell)) && (isNumber(below[i]) || isMissing(below[i])) {
+			return true
+		}
+	}
+	return false
+}
+
+// sharesName reports whether a row with no time has a time's name, or one of the header's.
+func (t *table) sharesName(r row) bool {
+	return len(r.cells) > 1 && !slices.ContainsFunc(r.cells, looksLikeTime) && slices.ContainsFunc(r.cells, func(cell string) bool {
+		return isTimeName(cell) || isWord(cell) && !isTotal(cell) && slices.ContainsFunc(t.header, func(name string) bool { return plainName(name) == plainName(cell) })
+	})
+}
+
+// mayBeHeader matches a row of different words, such as the header or the units of a table in another language.
+func mayBeHeader(r row) bool {
+	cells := r.cells[:r.width()]
+	return (len(cells) > 2 || len(cells) == 2 && (isUnitsRow(cells) || slices.ContainsFunc(cells, mentionsTime))) &&
+		!slices.ContainsFunc(cells[1:], func(cell string) bool { return !isWord(cell) }) && !slices.ContainsFunc(cells, looksLikeTime) &&
+		len(slices.Compact(slices.Sorted(slices.Values(cells)))) == len(cells)
+}
+
+func isWord(cell string) bool {
+	return !isMissing(cell) && !isNumber(cell) && strings.ContainsFunc(cell, unicode.IsLetter)
 }
 
 // chooseSeparator takes the one that gives the most rows of readings. Commas
@@ -169,7 +235,7 @@ func (t *table) chooseHeader(above []row, o *Options) (int, error) {
 func namesTime(r row) bool { return slices.ContainsFunc(r.cells, isTimeName) }
 
 func isUnitsRow(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return cell[0] != '(' && cell[0] != '[' })
+	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && cell[0] != '(' && cell[0] != '[' })
 }
 
 func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }

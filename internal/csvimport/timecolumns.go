@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
 var timeNames = []string{"time", "timestamp", "date", "datetime", "ts", "unix", "unixtime", "unixtimestamp", "epoch", "utc", "datum", "zeit", "zeitstempel"}
@@ -23,11 +22,22 @@ func isTimeName(name string) bool {
 	return false
 }
 
+// mentionsTime also takes "Interval start" and "ReadingDate".
+func mentionsTime(name string) bool {
+	return isTimeName(name) || slices.ContainsFunc(wordsOf(name), func(word string) bool {
+		return slices.Contains(timeNames, word) || slices.Contains([]string{"start", "end", "day", "interval", "period", "zeitpunkt", "uhrzeit"}, word)
+	})
+}
+
+var wordInName = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+`)
+
+func wordsOf(name string) []string {
+	return strings.Fields(strings.ToLower(strings.Join(wordInName.FindAllString(name, -1), " ")))
+}
+
 func (l *layout) timeText(cells []string) string {
 	text := cells[l.timeColumn]
-	if l.clockColumn != none && l.times.options.Midnight == DayEnd && isMidnight(cells[l.clockColumn]) {
-		text += " 24:00"
-	} else if l.clockColumn != none {
+	if l.clockColumn != none {
 		text += " " + cells[l.clockColumn]
 	}
 	if l.suffixColumn != none {
@@ -45,43 +55,28 @@ func (l *layout) timeOf(cells []string, slot string) (moment, error) {
 		return l.times.numbered(cells[l.timeColumn], cells[l.clockColumn])
 	case l.slotted:
 		return l.times.read(cells[l.timeColumn] + " " + slot)
+	case l.suffixColumn != none && cells[l.suffixColumn] == "":
+		return moment{}, fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
 	}
 	return l.times.read(l.timeText(cells))
 }
 
 func (l *layout) findTimes(f *file, o *Options) (err error) {
-	l.timeColumn, l.clockColumn, l.suffixColumn = none, none, none
 	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[int64]int{}}
-	if o.Period != 0 && (o.Period < time.Second || day%int64(o.Period) != 0) {
-		return fmt.Errorf("--period: a day cannot be cut into periods of %s", o.Period)
-	}
-	if o.Period != 0 && !o.PeriodEdge.chosen() {
-		return errors.New("--period needs --period-edge start or end, to say when a period's reading is saved")
-	}
 	var others []int
-	switch len(o.TimeColumns) {
-	case 0:
-		others, err = l.chooseTimeColumns(o)
-	case 2:
-		if l.clockColumn, err = l.take("--time-column", o.TimeColumns[1]); err != nil {
+	if l.timeColumn == none {
+		if others, err = l.chooseTimeColumns(o); err != nil {
 			return err
 		}
-		fallthrough
-	case 1:
-		l.timeColumn, err = l.take("--time-column", o.TimeColumns[0])
-	default:
-		err = errors.New("--time-column takes one column, or a date column and a time of day")
 	}
-	if err != nil {
-		return err
-	}
+	l.keepInSample(func(r row) bool { return len(r.cells) >= l.minWidth && hasDigit(r.cells[l.timeColumn]) })
 	if l.clockColumn == none && l.mostly(l.timeColumn, isBareDate) {
 		if err := l.findClockColumn(o); err != nil {
 			return err
 		}
 	}
-	if o.Midnight == DayEnd && l.clockColumn == none {
-		return errors.New("--midnight end is for a file whose time of day has a column of its own")
+	if o.Midnight == DayEnd && l.clockColumn == none && (l.nearlyAll(l.timeColumn, isBareDate) || !l.mostly(l.timeColumn, isWrittenTime)) {
+		return errors.New("--midnight end is for a file whose rows each have a date and a time of day")
 	}
 	if err := l.findTimeFormat(f, o); err != nil {
 		return err
@@ -98,7 +93,6 @@ func (l *layout) findTimes(f *file, o *Options) (err error) {
 			o.notef("%s is a second time, and was left out", l.describe(i))
 		}
 	}
-	l.order = l.findOrder()
 	return nil
 }
 
@@ -140,8 +134,8 @@ func (l *layout) findClockColumn(o *Options) error {
 		return !l.mostly(i, isClock)
 	})
 	if len(clocks) > 1 {
-		return fmt.Errorf("both %s and %s hold a time of day; choose, as in --time-column %d,%d",
-			l.describe(clocks[0]), l.describe(clocks[1]), l.timeColumn+1, clocks[0]+1)
+		return fmt.Errorf("both %s and %s hold a time of day; choose, as in --time-column %s,%s",
+			l.describe(clocks[0]), l.describe(clocks[1]), l.flagFor(l.timeColumn), l.flagFor(clocks[0]))
 	}
 	if len(clocks) == 1 {
 		l.clockColumn = clocks[0]
@@ -149,83 +143,6 @@ func (l *layout) findClockColumn(o *Options) error {
 	}
 	return nil
 }
-
-// findTimeFormat settles what no single cell can: the unit of a number, and the order of day and month.
-func (l *layout) findTimeFormat(f *file, o *Options) error {
-	p := &l.times.parser
-	*p = timeParser{format: o.TimeFormat, given: o.TimeFormat != ""}
-	cells := l.cellsOf(l.timeColumn)
-	if p.given || len(cells) == 0 {
-		return nil
-	}
-	if isDigits(cells[0]) && len(cells[0]) == len("YYYYMMDDHH") && !slices.ContainsFunc(cells, func(cell string) bool { return !isCompactDate(cell) }) && len(cells) > 3 {
-		return fmt.Errorf("%s: %s could be Unix seconds or YYYYMMDDHH; pass --time-format s or --time-format ymd", l.describe(l.timeColumn), cells[0])
-	}
-	first := periodStart(cells[max(0, slices.IndexFunc(cells, looksLikeTime))])
-	if p.format = numericFormat(first); p.format != "" || !needsOrder(first) {
-		return nil
-	}
-	f.lookAhead(l.separator, func(r row) bool {
-		if r.line >= l.firstLine && l.timeColumn < len(r.cells) {
-			p.format = provenOrder(periodStart(r.cells[l.timeColumn]))
-		}
-		return p.format == ""
-	})
-	return nil
-}
-
-var (
-	timeSuffix = regexp.MustCompile(`^(?i:am|pm|z|utc|(utc|gmt)? ?[-+]\d\d?:\d\d)$`)
-	zoneName   = regexp.MustCompile(`^(tz|timezone|zeitzone|(utc|gmt|tz)offset(hours|minutes)?)$`)
-	zoneText   = regexp.MustCompile(`\b([CEW]ES?T|MES?Z|[ACEMP][SDP]T|BST|IST|JST|A[CEW][SD]T|NZ[SD]T|(UTC|GMT) ?[-+]\d+|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)\b`)
-	saysLocal  = regexp.MustCompile(`(?i)local|lokal|ortszeit`)
-	saysUTC    = regexp.MustCompile(`(?i)utc|gmt`)
-)
-
-// sampleTimes returns the text of the sample's times.
-func (l *layout) sampleTimes() (times []string) {
-	for _, r := range l.sample {
-		if len(r.cells) >= l.minWidth {
-			times = append(times, l.timeText(r.cells))
-		}
-	}
-	return times
-}
-
-// findZone heeds whatever the file says of its times' zone outside the times themselves.
-func (l *layout) findZone(o *Options) error {
-	times := l.sampleTimes()
-	l.times.offsets = o.PeriodEdge == NoPeriods || dashesAreOffsets(times)
-	if !slices.ContainsFunc(times, l.times.isLocal) {
-		return nil
-	}
-	hasClock := o.Period == 0 && (l.clockColumn != none || !l.mostly(l.timeColumn, isBareDate))
-	for _, i := range l.free() {
-		switch {
-		case l.mostly(i, isNumber) && !zoneName.MatchString(plainName(l.names[i])):
-		case hasClock && l.suffixColumn == none && l.mostly(i, timeSuffix.MatchString):
-			l.suffixColumn, l.times.offsets = i, true
-			l.use(i)
-		case o.Zone == nil && l.all(i, isUTC):
-		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool { return zoneText.FindString(cell) == cell || timeSuffix.MatchString(cell) }):
-			return fmt.Errorf("%s gives the times' zone in a form that is not read; if all rows share a zone, name it with --tz and pass --ignore-column %d", l.describe(i), i+1)
-		}
-	}
-	for _, i := range []int{l.timeColumn, l.clockColumn} {
-		if i == none || !slices.ContainsFunc(l.sampleTimes(), l.times.isLocal) {
-			continue
-		}
-		switch local := zoneText.MatchString(l.names[i]) || saysLocal.MatchString(l.names[i]); {
-		case local && o.Zone == nil:
-			return fmt.Errorf("%s is in local time; name the zone with --tz", l.describe(i))
-		case !local && saysUTC.MatchString(l.names[i]) && o.Zone != nil && o.Zone != time.UTC:
-			return fmt.Errorf("%s is in UTC, but --tz names %s; drop the flag, or rename the column", l.describe(i), o.Zone)
-		}
-	}
-	return nil
-}
-
-func isUTC(cell string) bool { return cell == "UTC" || cell == "Z" }
 
 // checkAgreement lets a file give its times twice, if they are the same times.
 func (l *layout) checkAgreement(others []int) error {
@@ -239,20 +156,30 @@ func (l *layout) checkAgreement(others []int) error {
 			if err != nil {
 				continue
 			}
-			agrees := func(format TimeFormat) bool {
-				stamp, err := (&timeParser{format: format}).parse(r.cells[other])
-				b, zoneErr := l.times.zone.place(stamp)
-				return err == nil && zoneErr == nil && (a.early == b.early || a.late == b.late)
-			}
-			if compared++; !slices.ContainsFunc(TimeFormats, agrees) && !isMissing(r.cells[other]) {
+			if compared++; !l.agrees(a, r.cells[other]) {
 				compared = 0
 				break
 			}
 		}
 		if compared == 0 {
-			return fmt.Errorf("both %s and %s could be the time, and they do not agree; choose with --time-column", l.describe(l.timeColumn), l.describe(other))
+			return l.disagreement(other)
 		}
-		l.taken[other] = true
+		l.taken[other], l.copies = true, append(l.copies, other)
 	}
 	return nil
+}
+
+func (l *layout) agrees(a moment, cell string) bool {
+	return isMissing(cell) || slices.ContainsFunc(TimeFormats, func(format TimeFormat) bool {
+		if format.unit() != 0 && !isNumber(cell) {
+			return false
+		}
+		stamp, err := (&timeParser{format: format}).parse(cell)
+		b, zoneErr := l.times.zone.place(stamp)
+		return err == nil && zoneErr == nil && (a.early == b.early || a.late == b.late)
+	})
+}
+
+func (l *layout) disagreement(other int) error {
+	return ambiguity{fmt.Errorf("both %s and %s could be the time, and they do not agree; choose with --time-column", l.describe(l.timeColumn), l.describe(other))}
 }

@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"meterline/internal/keys"
 )
 
 // TimeFormat is the unit of times that are numbers, or the order of written dates.
@@ -23,6 +26,8 @@ const (
 
 // TimeFormats lists the valid formats.
 var TimeFormats = []TimeFormat{"s", "ms", "us", "ns", yearFirst, dayFirst, monthFirst, excelDays}
+
+func (f TimeFormat) isOrder() bool { return f == yearFirst || f == dayFirst || f == monthFirst }
 
 // unit is zero unless f is a Unix unit.
 func (f TimeFormat) unit() time.Duration {
@@ -81,7 +86,10 @@ func (p *timeParser) parse(text string) (stamp, error) {
 	switch {
 	case ok:
 		at, err := w.stamp(text, p.format)
-		if err == nil {
+		if proven := w.provenOrder(); err != nil && !p.given && proven != "" && proven != cmp.Or(p.format, dayFirst) {
+			err = ambiguity{fmt.Errorf("%w, which earlier rows were taken to have; pass --time-format dmy or --time-format mdy", err)}
+		}
+		if err == nil && at.nanos > keys.MinTime+2*day && at.nanos < keys.MaxTime-2*day { // so that no time of that day overflows
 			p.date, p.midnight = text[:w.clockAt], at.nanos-int64(w.clock-w.offset)
 		}
 		return at, err

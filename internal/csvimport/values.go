@@ -36,6 +36,7 @@ func (l *layout) findValues(o *Options) error {
 			}
 		case l.countsRows(i):
 			o.notef("%s numbers the rows, and was left out", l.describe(i))
+			l.sides = append(l.sides, sideColumn{index: i, role: rowNumber})
 		case empty && l.isLongForm() && plainName(l.names[i]) != "value":
 			l.sides = append(l.sides, side)
 		default:
@@ -81,7 +82,7 @@ func (l *layout) nameChannels(o *Options) error {
 		}
 		if v.channel = cmp.Or(o.Channel, name); v.channel == "" && (several || l.channelColumns == nil) {
 			if l.header != nil && several {
-				return fmt.Errorf("%s holds numbers but has no name; pass --ignore-column %d, or name every column with --columns", l.describe(v.index), v.index+1)
+				return fmt.Errorf("%s holds numbers but has no name; pass --ignore-column %s, or name every column with --columns", l.describe(v.index), l.flagFor(v.index))
 			}
 			if v.channel = "value"; several {
 				v.channel += strconv.Itoa(i + 1)
@@ -94,7 +95,7 @@ func (l *layout) nameChannels(o *Options) error {
 			return err
 		}
 		if several && slices.ContainsFunc(l.values[:i], func(other valueColumn) bool { return other.channel == v.channel }) {
-			return fmt.Errorf("two columns are named %q; name every column with --columns, or pass --ignore-column %d", v.channel, v.index+1)
+			return fmt.Errorf("two columns are named %q; name every column with --columns, or pass --ignore-column %s", v.channel, l.flagFor(v.index))
 		}
 	}
 	return nil
@@ -121,7 +122,7 @@ func joinChannel(a, b string) string {
 // findDecimalMark looks for a number that can be read in only one way, unless
 // the head has no number that could be read in two.
 func (l *layout) findDecimalMark(f *file, o *Options) {
-	l.numbers = numberParser{mark: o.Decimal, pointIsLikely: l.separator != ';', keepsNaN: l.namedByRow && !l.slotted}
+	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsLikely: l.separator != ';', keepsNaN: l.namedByRow && !l.slotted}
 	inDoubt := false
 	lastSampled := l.sample[len(l.sample)-1].line
 	f.lookAhead(l.separator, func(r row) bool {

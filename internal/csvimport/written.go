@@ -5,20 +5,23 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"meterline/internal/keys"
 )
 
 // written is a date and time taken apart, before the order of day and month is known.
 type written struct {
 	parts [3]int64
-	// order is set if the text itself shows it, by a long year or a month's name.
-	order     TimeFormat
-	dotted    bool
-	shortYear bool
+	// order is set if the text itself shows it, by a long year or a leading month's name.
+	order                                  TimeFormat
+	dotted, namedMonth, shortYear, compact bool
 	// clockAt is where the time of day begins, or zero if none stands apart.
 	clockAt int
 	clock   time.Duration
 	offset  time.Duration
 	zoned   bool
+	// halfDay means that the time of day says AM or PM.
+	halfDay bool
 }
 
 // scanWritten reads dates such as 2024-01-31, 31.01.2024, 1/31/24, 31 Jan 2024,
@@ -46,15 +49,21 @@ func scanClock(text string) (w written, ok bool) {
 	return w, ok
 }
 
-func needsOrder(cell string) bool {
-	w, ok := scanWritten(cell)
-	return ok && w.order == "" && !w.shortYear
+// allows reports whether the date can be read in an order.
+func (w written) allows(order TimeFormat) bool {
+	switch {
+	case w.order != "":
+		return order == w.order
+	case order == monthFirst:
+		return !w.namedMonth
+	}
+	return order == dayFirst || w.shortYear
 }
 
-// provenOrder returns the order of a date that is valid in only one.
-func provenOrder(cell string) TimeFormat {
-	switch w, ok := scanWritten(cell); {
-	case !ok || w.order != "":
+// provenOrder returns the order of a date with a long year that is valid in only one.
+func (w written) provenOrder() TimeFormat {
+	switch {
+	case w.order != "" || w.shortYear:
 	case w.parts[0] > 12 && w.parts[1] <= 12:
 		return dayFirst
 	case w.parts[1] > 12 && w.parts[0] <= 12:
@@ -63,15 +72,22 @@ func provenOrder(cell string) TimeFormat {
 	return ""
 }
 
+// isOtherDayOf reports whether two dates differ in their first part alone, and have a month in the middle.
+func (w written) isOtherDayOf(other written) bool {
+	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12
+}
+
 func (w written) stamp(text string, order TimeFormat) (stamp, error) {
 	switch {
 	case w.order != "":
 		order = w.order
+	case order != "" && !w.allows(order):
+		return stamp{}, fmt.Errorf("%.40q is not a date in the order %s", text, order)
 	case order != "":
-	case w.dotted:
-		order = dayFirst
 	case w.shortYear:
 		return stamp{}, ambiguity{fmt.Errorf("%.40q does not show which part is the year; pass --time-format dmy, mdy or ymd", text)}
+	case w.dotted:
+		order = dayFirst
 	default:
 		return stamp{}, ambiguity{fmt.Errorf("%.40q could be day first or month first; pass --time-format dmy or --time-format mdy", text)}
 	}
@@ -89,11 +105,20 @@ func (w written) stamp(text string, order TimeFormat) (stamp, error) {
 	if month < 1 || month > 12 || day < 1 || day > 28 && date.Day() != int(day) {
 		return stamp{}, fmt.Errorf("%.40q is not a date in the order %s", text, order)
 	}
-	if year < 1678 || year > 2261 {
+	if w.compact && year < 1900 {
+		return stamp{}, fmt.Errorf("%.40q would be in the year %d; write the year in four digits", text, year)
+	}
+	at := date.Add(w.clock - w.offset)
+	// Only a time with its zone may come so near the ends of time that working with it would overflow.
+	if isEdgeYear(year) && (!w.zoned || at.Before(earliest) || !at.Before(latest)) {
 		return stamp{}, fmt.Errorf("%.40q is outside the years 1678 to 2261", text)
 	}
-	return stamp{date.UnixNano() + int64(w.clock-w.offset), !w.zoned}, nil
+	return stamp{at.UnixNano(), !w.zoned}, nil
 }
+
+var earliest, latest = time.Unix(0, keys.MinTime), time.Unix(0, keys.MaxTime)
+
+func isEdgeYear(year int64) bool { return year < 1678 || year > 2261 }
 
 // scanner consumes text from the front.
 type scanner struct {
@@ -198,10 +223,10 @@ func (s *scanner) date(w *written) bool {
 		return digits[2] <= 2
 	case named == 0:
 		w.order = monthFirst
-	case named == 1:
+	case named == 1 && digits[2] == 4:
 		w.order = dayFirst
 	}
-	w.shortYear = digits[2] == 2
+	w.namedMonth, w.shortYear = named != none, digits[2] == 2
 	return digits[0] <= 2 && (digits[2] == 4 || w.shortYear)
 }
 
@@ -212,7 +237,7 @@ func (w *written) splitCompact(n int64, digits int) bool {
 	for ; digits < 14; digits += 2 {
 		n *= 100
 	}
-	w.parts, w.order = [3]int64{n / 1e10, n / 1e8 % 100, n / 1e6 % 100}, yearFirst
+	w.parts, w.order, w.compact = [3]int64{n / 1e10, n / 1e8 % 100, n / 1e6 % 100}, yearFirst, true
 	return w.setClock(n/1e4%100, n/100%100, n%100, 0)
 }
 
@@ -243,7 +268,7 @@ func (s *scanner) clock(w *written) bool {
 			if hour > 12 {
 				return false
 			}
-			if hour %= 12; pm {
+			if hour, w.halfDay = hour%12, true; pm {
 				hour += 12
 			}
 		}

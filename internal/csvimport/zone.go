@@ -15,8 +15,8 @@ type moment struct {
 	wall int64
 	// length is added once the pass is known, to give the end of a period.
 	length int64
-	// assumedUTC marks a time with no zone, when the user named none either.
-	assumedUTC bool
+	// local marks a time that was written with no zone.
+	local bool
 }
 
 // zoneTable turns wall-clock times into instants. Without a zone, they are in UTC.
@@ -29,17 +29,17 @@ type zoneTable struct {
 func (z *zoneTable) place(s stamp) (moment, error) {
 	zone := z.zone
 	if !s.local || zone == nil {
-		return moment{early: s.nanos, late: s.nanos, wall: s.nanos, assumedUTC: s.local}, nil
+		return moment{early: s.nanos, late: s.nanos, wall: s.nanos, local: s.local}, nil
 	}
 	if s.nanos >= z.steadyFrom && s.nanos < z.steadyTo {
-		return moment{early: s.nanos - z.offset, late: s.nanos - z.offset, wall: s.nanos}, nil
+		return moment{early: s.nanos - z.offset, late: s.nanos - z.offset, wall: s.nanos, local: true}, nil
 	}
 	offsetAt := func(nanos int64) int64 {
 		_, seconds := time.Unix(0, nanos).In(zone).Zone()
 		return int64(seconds) * 1e9
 	}
 	before, after := offsetAt(s.nanos-day), offsetAt(s.nanos+day)
-	at := moment{early: math.MaxInt64, late: math.MinInt64, wall: s.nanos}
+	at := moment{early: math.MaxInt64, late: math.MinInt64, wall: s.nanos, local: true}
 	for _, offset := range []int64{before, after} {
 		if instant := s.nanos - offset; offsetAt(instant) == offset {
 			at.early, at.late = min(at.early, instant), max(at.late, instant)

@@ -1,0 +1,102 @@
+package csvimport
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	zoneAbbreviations = `[CEW]ES?T|MES?Z|[ACEMPNH][SDP]T|AK[SD]T|[BIJK]ST|A[CEW][SD]?T|NZ[SD]?T|SAST|HKT|SGT|MSK|BRT|[EW]AT`
+	zoneRegions       = `Africa|America|Asia|Atlantic|Australia|Europe|Pacific`
+	zoneOffset        = `(UTC|GMT) ?([-+−]|_?(plus|minus)_?) ?\d[\d:]*`
+	zoneSpellings     = zoneAbbreviations + `|` + zoneOffset + `|(` + zoneRegions + `|US|Canada|Etc)/[\w/+-]+`
+)
+
+var (
+	timeSuffix = regexp.MustCompile(`^(?i:am|pm|z|utc|(utc|gmt)? ?[-+]\d\d?:\d\d)$`)
+	// zoneName matches a column's plain name.
+	zoneName = regexp.MustCompile(`^(tz|timezone|zeitzone|(is)?dst|summertime|sommerzeit|(utc|gmt|tz|timezone|time)?offset(hours|minutes)?)$`)
+	zoneCell = regexp.MustCompile(`^(?i:` + zoneSpellings + `|[\w. ]+ (standard|daylight|summer) time|local( time)?|[-+]0\d(00|30|45)?|\+1[0-4](00|30))$`)
+	// zoneInTitle heeds case, as a title has all kinds of words.
+	zoneInTitle = regexp.MustCompile(`\b(` + zoneSpellings + `|(?i:local time|ortszeit|(standard|daylight|summer) time))\b`)
+	zoneWord    = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
+	saysLocal   = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
+	saysUTC     = regexp.MustCompile(`(?i)utc|gmt`)
+)
+
+// namesZone reports whether the name of a column of times has a zone in it, other than UTC.
+func namesZone(name string) bool {
+	return saysLocal.MatchString(name) || slices.ContainsFunc(wordsOf(name), func(word string) bool {
+		return zoneWord.MatchString(word) || slices.ContainsFunc(strings.Split(zoneRegions, "|"), func(region string) bool {
+			_, err := time.LoadLocation(region + "/" + strings.ToUpper(word[:1]) + word[1:])
+			return err == nil
+		})
+	})
+}
+
+// sampleTimes returns the text of the sample's times or, if periods are numbered, of their dates.
+func (l *layout) sampleTimes() (times []string) {
+	for _, r := range l.sample {
+		switch {
+		case len(r.cells) < l.minWidth:
+		case l.times.options.Period != 0:
+			times = append(times, r.cells[l.timeColumn])
+		default:
+			times = append(times, l.timeText(r.cells))
+		}
+	}
+	return times
+}
+
+// findZone heeds whatever the file says of its times' zone outside the times themselves.
+func (l *layout) findZone(o *Options) error {
+	times := l.sampleTimes()
+	l.times.offsets = o.PeriodEdge == NoPeriods || dashesAreOffsets(times)
+	if slices.ContainsFunc(times, l.times.isLocal) {
+		if err := l.findZoneColumns(o); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(l.sampleTimes(), l.times.isLocal) {
+		// Later rows may lack a zone, and a date's time of day may be misplaced whatever its zone.
+		l.local = l.clockColumn != none || o.Zone != nil && l.times.parser.format.unit() == 0
+		return nil
+	}
+	l.local = true
+	for _, i := range []int{l.timeColumn, l.clockColumn} {
+		if i == none {
+			continue
+		}
+		switch local := namesZone(l.names[i]); {
+		case local && o.Zone == nil:
+			return fmt.Errorf("%s is in local time; name the zone with --tz", l.describe(i))
+		case !local && saysUTC.MatchString(l.names[i]) && o.Zone != nil && o.Zone != time.UTC:
+			return fmt.Errorf("%s is in UTC, but --tz names %s; drop the flag, or rename the column", l.describe(i), o.Zone)
+		}
+	}
+	if named := zoneInTitle.FindString(strings.Join(slices.Concat(l.titles...), " ")); named != "" && o.Zone == nil {
+		return fmt.Errorf("a line above the table says %.40q, so the times may be local; name their zone with --tz", named)
+	}
+	return nil
+}
+
+func (l *layout) findZoneColumns(o *Options) error {
+	hasClock := o.Period == 0 && (l.clockColumn != none || !l.mostly(l.timeColumn, isBareDate))
+	for _, i := range l.free() {
+		switch {
+		case hasClock && l.suffixColumn == none && l.mostly(i, timeSuffix.MatchString):
+			l.suffixColumn, l.times.offsets = i, true
+			l.use(i)
+		case (o.Zone == nil || o.Zone == time.UTC) && l.mostly(i, isUTC):
+			l.taken[i], l.sides = true, append(l.sides, sideColumn{index: i, role: saysTimesAreUTC})
+		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool { return zoneCell.MatchString(cell) || timeSuffix.MatchString(cell) || isUTC(cell) }):
+			return fmt.Errorf("%s gives the times' zone in a form that is not read; if all rows share a zone, name it with --tz and pass --ignore-column %s", l.describe(i), l.flagFor(i))
+		}
+	}
+	return nil
+}
+
+func isUTC(cell string) bool { return strings.EqualFold(cell, "UTC") || strings.EqualFold(cell, "GMT") || cell == "Z" }

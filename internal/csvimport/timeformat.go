@@ -1,0 +1,69 @@
+package csvimport
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
+func (l *layout) findTimeFormat(f *file, o *Options) error {
+	p := &l.times.parser
+	*p = timeParser{format: o.TimeFormat, given: o.TimeFormat != ""}
+	cells := l.cellsOf(l.timeColumn)
+	if len(cells) == 0 {
+		return nil
+	}
+	first := periodStart(cells[max(0, slices.IndexFunc(cells, looksLikeTime))])
+	w, isWritten := scanWritten(first)
+	// someDate looks through the file for a date that fits.
+	someDate := func(fits func(written) bool) (found bool) {
+		f.lookAhead(l.separator, func(r row) bool {
+			if r.line >= l.firstLine && l.timeColumn < len(r.cells) {
+				date, ok := scanWritten(periodStart(r.cells[l.timeColumn]))
+				found = ok && fits(date)
+			}
+			return !found
+		})
+		return found
+	}
+	if p.given {
+		if isWritten && p.format.isOrder() && !someDate(func(date written) bool { return date.allows(p.format) }) {
+			return fmt.Errorf("--time-format %s: %.40q is not written in that order; drop the flag", p.format, first)
+		}
+		return nil
+	}
+	if err := l.checkIsUnix(first); err != nil {
+		return err
+	}
+	switch p.format = numericFormat(first); {
+	case p.format != "" || !isWritten || w.order != "":
+	case !w.shortYear:
+		someDate(func(date written) bool { p.format = date.provenOrder(); return p.format != "" })
+	case (w.dotted || w.namedMonth) && someDate(func(date written) bool { next := date.isOtherDayOf(w); w = date; return next }):
+		p.format = dayFirst
+		o.notef("%.40q was read with the day first, as that part changes from day to day (--time-format gives another order)", first)
+	}
+	return nil
+}
+
+// checkIsUnix asks about ten digits that spell a date and a time of day, as few Unix times do.
+func (l *layout) checkIsUnix(first string) error {
+	for _, form := range []struct{ name, layout, remedy string }{
+		{"YYYYMMDDHH", "2006010215", "--time-format ymd"},
+		{"YYMMDDhhmm", "0601021504", "write them as YYYYMMDDhhmm"},
+		{"DDMMYYhhmm", "0201061504", "write them as YYYYMMDDhhmm"},
+		{"MMDDYYhhmm", "0102061504", "write them as YYYYMMDDhhmm"},
+	} {
+		if l.nearlyAll(l.timeColumn, func(cell string) bool {
+			if len(cell) != len(form.layout) {
+				return false
+			}
+			at, err := time.Parse(form.layout, cell)
+			return err == nil && at.Year() >= 1990 && at.Year() < 2050
+		}) {
+			return fmt.Errorf("%s: %s could be Unix seconds or %s; pass --time-format s or %s", l.describe(l.timeColumn), first, form.name, form.remedy)
+		}
+	}
+	return nil
+}
