@@ -92,11 +92,15 @@ func (l *layout) findZoneColumns(o *Options) error {
 			l.use(i)
 		case (o.Zone == nil || o.Zone == time.UTC) && l.mostly(i, isUTC):
 			l.taken[i], l.sides = true, append(l.sides, sideColumn{index: i, role: saysTimesAreUTC})
-		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool { return zoneCell.MatchString(cell) || timeSuffix.MatchString(cell) || isUTC(cell) }):
+		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool {
+			return zoneCell.MatchString(cell) || timeSuffix.MatchString(cell) || isUTC(cell)
+		}):
 			return fmt.Errorf("%s gives the times' zone in a form that is not read; if all rows share a zone, name it with --tz and pass --ignore-column %s", l.describe(i), l.flagFor(i))
 		}
 	}
 	return nil
 }
 
-func isUTC(cell string) bool { return strings.EqualFold(cell, "UTC") || strings.EqualFold(cell, "GMT") || cell == "Z" }
+func isUTC(cell string) bool {
+	return strings.EqualFold(cell, "UTC") || strings.EqualFold(cell, "GMT") || cell == "Z"
+}
