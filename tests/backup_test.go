@@ -64,7 +64,8 @@ func (c *cluster) export(args ...string) string {
 	c.t.Helper()
 	answer := c.command(append([]string{"query", "--format", "csv"}, args...)...)
 	check(c.t, answer.is(0))
-	return answer.text
+	rows, _, _ := strings.Cut(answer.text, "note: the selection has no points") // from standard error, after the last row
+	return rows
 }
 
 func backupFiles(t *testing.T, dest, pattern string) []string {
