@@ -1,10 +1,12 @@
 package tests
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,6 +149,28 @@ func TestAnInterruptedRestoreGoesOnWithItsOwnBackup(t *testing.T) {
 	check(t, c.command("restore", dest, "--feeder", "1").is(0))
 	c.marked([]string{"--feeder", "3"}, []string{"--meter", "30"})
 	check(t, c.command("restore", dest, "--feeder", "3").is(0))
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+}
+
+// A command that dies while it lifts its marks leaves some ranges free. Here `loss resent` frees them.
+func TestARestoreThatHasWrittenEverythingWritesNothingAgain(t *testing.T) {
+	c, dest := startCluster(t, setup{splitBytes: smallRanges}), t.TempDir()
+	c.fill(3)
+	c.settle()
+	check(t, c.nodes[0].post(kw("0", "0", -400*86400, 1)+kw("0", "0", 1, 1)).is(204))
+	c.backUp(dest)
+	check(t, c.command("retention", fmt.Sprintf("%dd", (time.Now().Unix()-epoch)/86400+30), "--yes").is(0))
+	c.interruptRestore(dest, client.RestoreOptions{Overwrite: true}, "count")
+	eventually(t, "a correction in a range that is free", func() error {
+		losses, err := c.db.Losses(t.Context())
+		if at := slices.IndexFunc(losses, func(loss client.Loss) bool { return !loss.Directory }); err == nil && at >= 0 {
+			err = c.db.Resent(t.Context(), losses[at].Range)
+		}
+		return cmp.Or(err, c.nodes[0].post(kw("0", "0", 1, 7)).is(204))
+	})
+	c.marked([]string{"--feeder", "7", "--latest"})
+	check(t, c.command("restore", dest, "--overwrite").is(0, "past the retention: 1 point"))
+	check(t, expect(strings.HasSuffix(c.export("--meter", "0", "--channel", "power.kw"), ",7\n"), "the correction is undone"))
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 }
 

@@ -8,4 +8,4 @@
 
 **Fix.** A run first asks the ranges for their marks, and goes on with the backup that they name. If that has been pruned, it can only be given up, and the error says so.
 
-**Test.** `TestAnInterruptedRestoreGoesOnWithItsOwnBackup`.
+**Test.** `TestAnInterruptedRestoreGoesOnWithItsOwnBackup`, `TestARestoreWhoseBackupWasPrunedIsMixedWithNoOther`, `TestARestoreThatHasWrittenEverythingWritesNothingAgain`.
