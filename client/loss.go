@@ -31,13 +31,29 @@ func inDirectory(loss protocol.Loss) bool {
 }
 
 // Losses lists the marks of accepted losses in key order, as far as any seat of their ranges answers.
+// It returns none only if a seat of every range has answered.
 func (c *Client) Losses(ctx context.Context) ([]Loss, error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{})
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
 	losses := []Loss{}
 	for _, loss := range nodes.losses() {
 		losses = append(losses, Loss{Range: loss.Range.String(), From: loss.Span.Start.String(), To: loss.Span.End.String(), Directory: inDirectory(loss)})
 	}
+	if silent := nodes.firstUnheld(); err == nil && len(losses) == 0 && silent != keys.Everything.End {
+		err = unavailable(fmt.Sprintf("cannot tell whether any range is marked, as no node answers for the keys from %s; see `meterline status`", silent))
+	}
 	return losses, err
+}
+
+// firstUnheld returns the first key whose range has no seat on these nodes.
+func (r roster) firstUnheld() keys.Key {
+	key, extents := keys.Everything.Start, r.extents()
+	slices.SortFunc(extents, func(a, b protocol.Extent) int { return a.Span.Start.Compare(b.Span.Start) })
+	for _, e := range extents {
+		if e.Span.Contains(key) {
+			key = e.Span.End
+		}
+	}
+	return key
 }
 
 // losses takes the latest mark of each range. Of two alike, the narrower has seen a split.

@@ -238,3 +238,14 @@ func TestAnEarlyBackupIsMarkedNarrowlyOnceItIsVerified(t *testing.T) {
 	check(t, c.command("restore", early).is(0, "4,602 points"))
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 }
+
+func TestLossListDoesNotCallSilentRangesUnmarked(t *testing.T) {
+	c := startCluster(t, setup{})
+	kill(c.nodes[3], c.nodes[4])
+	check(t, c.command("loss", "list").is(0, "no range is marked"))
+	kill(c.nodes[:3]...)
+	spare := c.newNode()
+	spare.join = addrs(c.nodes[:5])
+	spare.start()
+	eventually(t, "a refusal", func() error { return c.command("loss", "list").is(1, "cannot tell") })
+}
