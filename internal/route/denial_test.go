@@ -3,6 +3,7 @@ package route_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -11,6 +12,7 @@ import (
 // A client that may only write must learn so, to have a node look its readings up.
 func TestSilentKeeperDoesNotHideADenial(t *testing.T) {
 	w := newWorld(t, 1, 5)
+	w.restartClient(route.Config{Patience: time.Minute})
 	w.loadHours("1", "1", 0, 3, steadily)
 	w.expect(feeders(1, 1))
 	silent := ""
@@ -26,7 +28,7 @@ func TestSilentKeeperDoesNotHideADenial(t *testing.T) {
 		return reply{}
 	}
 	k := w.startQuery(feeders(1, 1))
-	if w.run(); !errors.Is(k.op.Err(), route.ErrDenied) {
-		t.Fatal(k.op.Err())
+	if w.run(); !errors.Is(k.op.Err(), route.ErrDenied) || k.took > 5*time.Second {
+		t.Fatalf("%v after %s", k.op.Err(), k.took)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	witnessEvery = 8
 	// shunTime is how long a keeper that could not serve a range is asked last for it.
 	shunTime = time.Second
+	// denialPatience is how long the last keeper is waited for, in case those that refuse the credentials are strangers.
+	denialPatience = 2 * time.Second
 )
 
 // leg fetches one stretch of a scan, as far as the cache knows from one range.
@@ -145,8 +147,12 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.call(at)
 	}
 	// A silent keeper never ends its round, and must not hide that the others turn the credentials down.
-	if l.gap != nil || l.retryAt > 0 && len(l.calls) == 0 {
-		err = l.complaints.denial()
+	if l.gap != nil || l.retryAt > 0 && (len(l.calls) == 0 || l.env.waited-l.since >= denialPatience) {
+		heard := slices.Clone(l.complaints)
+		for _, call := range l.calls {
+			heard.silent(call.Addr)
+		}
+		err = heard.denial()
 	}
 	return rest, err
 }
