@@ -59,8 +59,7 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	if err != nil {
 		return request, err
 	}
-	now := time.Now().UnixNano()
-	if n := buckets.Count(request.From, nanoseconds(q.To, now)); n > MaxBuckets && !q.From.IsZero() {
+	if n := buckets.Count(request.From, nanoseconds(q.To, time.Now().UnixNano())); n > MaxBuckets && !q.From.IsZero() {
 		return request, fmt.Errorf("the window holds %d buckets and the limit is %d; use longer buckets or a shorter window", n, MaxBuckets)
 	}
 	request.Digest = &digest.Spec{Kind: digest.Summaries, Buckets: buckets}
@@ -68,10 +67,7 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 		return request, nil
 	}
 	spec := request.Digest
-	spec.Kind, spec.Increase, spec.Window = digest.Totals, q.Increase, digest.Window{From: request.From, To: request.To, Now: now}
-	if q.Increase {
-		spec.Window.Now = keys.MaxTime // growth is not averaged over time
-	}
+	spec.Kind, spec.Increase, spec.Window = digest.Totals, q.Increase, digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}
 	switch {
 	case q.ByFeeder && len(q.Meters) > 0:
 		return request, errors.New("totals by feeder are of whole feeders, so name no meter")
@@ -80,6 +76,8 @@ func (q *SummaryQuery) digestRequest() (route.Request, error) {
 	case !q.Total:
 		spec.Group = digest.EachMeter
 	}
+	// A total of all feeders, and a meter's own increase, follow a meter wherever it goes.
+	spec.Absences = q.Increase && (len(q.Feeders) > 0 || q.All && spec.Group != digest.AllTogether)
 	request.ManyFeeders = q.All || len(q.Feeders) > 1 || len(q.Feeders) == 1 && q.Feeders[0].First != q.Feeders[0].Last
 	return request, nil
 }
@@ -118,6 +116,9 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	request, err := q.digestRequest()
 	if err != nil {
 		return &Summaries{rows: &Rows{err: invalid(err)}}
+	}
+	if request.Digest.Kind == digest.Totals && !q.Increase {
+		request.Digest.Window.Now = c.present(ctx)
 	}
 	return &Summaries{rows: c.read(ctx, request)}
 }

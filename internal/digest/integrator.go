@@ -44,7 +44,11 @@ type Integrator struct {
 }
 
 // NewIntegrator returns an Integrator for one series after another.
-func NewIntegrator(spec *Spec) *Integrator { return &Integrator{shares: shares{spec: spec}} }
+func NewIntegrator(spec *Spec) *Integrator {
+	g := &Integrator{shares: shares{spec: spec}}
+	g.Reset()
+	return g
+}
 
 // Reset starts another series.
 func (g *Integrator) Reset() { g.begin(false) }
@@ -52,7 +56,7 @@ func (g *Integrator) Reset() { g.begin(false) }
 func (g *Integrator) begin(cut bool) {
 	g.recent.Reset()
 	g.head.Reset()
-	g.register.reset()
+	g.register.reset(g.spec)
 	clear(g.earlier)
 	g.list, g.earlier, g.done, g.beyond, g.err = g.list[:0], g.earlier[:0], 0, 0, nil
 	if g.cut = cut; cut {
@@ -226,7 +230,8 @@ func (g *Integrator) AddPart(p *Part) {
 			r.addBlock(b)
 		}
 		if r.bytes > maxStoredBytes {
-			g.err = cmp.Or(g.err, r.decode(&g.shares, r.blocks))
+			g.err = cmp.Or(g.err, r.decode(&g.shares))
+			r.dropBlocks()
 		}
 		return
 	}
@@ -250,6 +255,9 @@ func (g *Integrator) Finish() []Share {
 	}
 	return g.list
 }
+
+// Absences returns the steps that Finish has left out of the shares. They may be kept.
+func (g *Integrator) Absences() []Absence { return g.register.absences }
 
 // Err says why some of the series' readings could not be decoded.
 func (g *Integrator) Err() error { return g.err }

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"math"
+	"slices"
 
 	"meterline/internal/block"
 	"meterline/internal/run"
@@ -15,6 +16,9 @@ type register struct {
 	readings run.Points
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
+	// absences are the steps that were set aside, if it keeps them.
+	keepsAbsences bool
+	absences      []Absence
 }
 
 // add takes the next reading, unless it is not finite or is no later than the last.
@@ -39,28 +43,40 @@ func (r *register) bookSome(s *shares, sight int) {
 func (r *register) book(s *shares, but int) {
 	dropFalse(&r.readings, r.booked)
 	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
+	silent := func(i int) bool { return r.keepsAbsences && silenceAfter(times, i) }
 	for limit := len(times) - 1 - but; r.booked < limit; {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1); {
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1) && !silent(end); {
 				end++
 			}
 		}
-		switch r.booked = max(end, i+1); {
-		case end > i:
+		if r.booked = max(end, i+1); end > i {
 			s.spread(times[i], times[end], verdict{growth: values[end] - values[i]})
-		case times[i+1] <= w.From || times[i] >= w.To:
-		case plainRise(times, values, i, i+1):
-			s.spread(times[i], times[i+1], verdict{growth: values[i+1] - values[i]})
-		default:
-			step := stepAfter(r.readings, i)
-			v := step.pace().judge(step.from(), step.to())
-			// A fall to zero that nothing has followed yet may still turn out to be false.
-			v.doubtful = v.doubtful || v.kind == newMeter && values[i+1] == 0 && values[len(values)-1] == 0
+		} else if times[i+1] > w.From && times[i] < w.To {
+			v := r.judge(i)
+			absent := v.growth > 0 && silent(i)
+			if absent && len(r.absences) < maxAbsences {
+				r.absences = append(r.absences, Absence{from: readingAt(r.readings, i), to: readingAt(r.readings, i+1), verdict: v})
+				continue
+			}
+			v.doubtful = v.doubtful || absent
 			s.spread(times[i], times[i+1], v)
 		}
 	}
+}
+
+func (r *register) judge(i int) verdict {
+	values := r.readings.Values
+	if plainRise(r.readings.Times, values, i, i+1) {
+		return verdict{growth: values[i+1] - values[i]}
+	}
+	step := stepAfter(r.readings, i)
+	v := step.pace().judge(step.from(), step.to())
+	// A fall to zero that nothing has followed yet may still turn out to be false.
+	v.doubtful = v.doubtful || v.kind == newMeter && values[i+1] == 0 && values[len(values)-1] == 0
+	return v
 }
 
 // maxStoredBytes bounds the blocks of a series that wait to be decoded.
@@ -80,10 +96,10 @@ type storedRegister struct {
 	decoded run.Points
 }
 
-func (r *storedRegister) reset() {
+func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	r.booked = 0
+	r.booked, r.absences, r.keepsAbsences = 0, nil, spec.Absences
 }
 
 func (r *storedRegister) dropBlocks() {
@@ -96,9 +112,8 @@ func (r *storedRegister) addBlock(b clippedBlock) {
 }
 
 // decode gives the blocks' readings to the register.
-func (r *storedRegister) decode(s *shares, blocks []clippedBlock) error {
-	defer r.dropBlocks()
-	for _, b := range blocks {
+func (r *storedRegister) decode(s *shares) error {
+	for _, b := range r.blocks {
 		p, err := r.points(b)
 		if err != nil || len(s.list) > MaxRows {
 			return err
@@ -117,12 +132,13 @@ func (r *storedRegister) points(b clippedBlock) (run.Points, error) {
 	return r.decoded.Between(b.from, b.to), err
 }
 
+// finish keeps the blocks that it needed.
 func (r *storedRegister) finish(s *shares) error {
-	blocks := r.blocks
 	if len(r.readings.Times) == 0 {
-		blocks = r.needed(&s.spec.Window)
+		n := copy(r.blocks, r.needed(&s.spec.Window))
+		r.blocks = slices.Delete(r.blocks, n, len(r.blocks))
 	}
-	err := r.decode(s, blocks)
+	err := r.decode(s)
 	r.book(s, 0)
 	return err
 }

@@ -106,6 +106,7 @@ func (s *shares) join(later []Share) {
 	if n := len(s.list); n > 0 && len(later) > 0 && s.list[n-1].Start == later[0].Start {
 		last, next := &s.list[n-1], &later[0]
 		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
+		last.Doubtful = last.Doubtful || next.Doubtful
 		later = later[1:]
 	}
 	s.list = append(s.list, later...)

@@ -50,6 +50,8 @@ type Spec struct {
 	Group  Group
 	// Increase adds up the growth of registers, in place of loads.
 	Increase bool
+	// Absences has each step that spans a silence wait for a search of the meter's other feeders.
+	Absences bool
 	// Meters is for Entries. Each is the start of a meter's keys in the directory, and they ascend.
 	Meters []string
 }

@@ -42,8 +42,13 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
-	if ended && !g.cut {
-		t.total.AddShares(g.spec, channel, g.Finish())
+	whole := ended && !g.cut
+	if whole {
+		g.Finish()
+	}
+	// Only the client can look into a series' absences.
+	if whole && len(g.Absences()) == 0 {
+		t.total.AddShares(g.spec, channel, g.list)
 	} else {
 		part := g.part()
 		t.payload = appendPart(t.payload[:0], &part)

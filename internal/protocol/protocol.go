@@ -89,6 +89,8 @@ type HelloReply struct {
 	Version  string
 	// Unjoined says why the node has no cluster, and what to do.
 	Unjoined string
+	// Time is the node's clock, in nanoseconds since 1970.
+	Time int64
 }
 
 // LocateRequest is one hop of a search for the range that holds Key.

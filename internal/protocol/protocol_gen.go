@@ -123,9 +123,9 @@ func (z *Fault) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HelloReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Node"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x85, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -144,6 +144,9 @@ func (z *HelloReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Unjoined"
 	o = append(o, 0xa8, 0x55, 0x6e, 0x6a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 	o = msgp.AppendString(o, z.Unjoined)
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -189,6 +192,12 @@ func (z *HelloReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unjoined")
 				return
 			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,7 +212,7 @@ func (z *HelloReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HelloReply) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 9 + z.Settings.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Version) + 9 + msgp.StringPrefixSize + len(z.Unjoined)
+	s = 1 + 5 + z.Node.Msgsize() + 9 + z.Settings.Msgsize() + 8 + msgp.StringPrefixSize + len(z.Version) + 9 + msgp.StringPrefixSize + len(z.Unjoined) + 5 + msgp.Int64Size
 	return
 }
 

@@ -150,6 +150,9 @@ func (q *Query) Step(now time.Duration) {
 	if q.roll != nil {
 		q.roll.step(q)
 	}
+	if q.reduction != nil && q.reduction.totals.searching() {
+		q.reduction.totals.search.step(&q.env)
+	}
 	if q.all != nil {
 		q.all.scan.step()
 	}
@@ -284,6 +287,9 @@ func (q *Query) Close(cause error) {
 	}
 	if q.roll != nil {
 		q.roll.close()
+	}
+	if q.reduction != nil && q.reduction.totals.searching() {
+		q.reduction.totals.search.close()
 	}
 	if q.all != nil {
 		q.all.close()

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"meterline/internal/digest"
@@ -13,11 +14,19 @@ var errTotalTooLarge = fmt.Errorf("%w: the total has more than %d rows; use long
 // totals adds the keepers' loads together, and finishes the series that no one frame held whole.
 type totals struct {
 	query *Query
+	// part is the next to be added, if state is ready.
 	part  part
+	state progress
 	// series is being read, into one of integrator and lanes.
 	series     keys.Series
 	integrator *digest.Integrator
 	lanes      *digest.Lanes
+
+	// absentees wait for a search, with so many absences and shares. Once one search has failed, no more are waited for.
+	absentees        []*absentee
+	absences, shares int
+	search           *absenceSearch
+	searchFailed     bool
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -29,21 +38,31 @@ type totals struct {
 }
 
 func newTotals(q *Query) *totals {
-	t := &totals{query: q, integrator: digest.NewIntegrator(q.digest)}
+	t := &totals{query: q, state: waiting, integrator: digest.NewIntegrator(q.digest)}
 	t.lanes = digest.NewLanes(q.digest, &t.total, q.reduction.byMeter)
 	return t
 }
 
 func (t *totals) next(out *Digested) progress {
 	for !t.ended && len(t.summed) == 0 {
-		switch t.query.nextPart(&t.part) {
-		case waiting:
+		if t.state == waiting {
+			if t.state = t.query.nextPart(&t.part); t.state == waiting {
+				return waiting
+			}
+		}
+		group := t.query.digest.Group.Of(t.part.Series)
+		ends := t.state == finished || t.leaves(group)
+		if ends {
+			t.endSeries()
+		}
+		if (ends || t.absences > absencesPerSearch || t.shares > digest.MaxRows) && !t.bookAbsences() {
 			return waiting
-		case finished:
-			t.endGroup()
-			t.ended = true
-		case ready:
-			t.enter(t.query.digest.Group.Of(t.part.Series))
+		}
+		if ends {
+			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
+		}
+		if t.ended = t.state == finished; !t.ended {
+			t.group, t.state = group, waiting
 			t.add(&t.part)
 		}
 		if t.query.err != nil {
@@ -75,18 +94,34 @@ func (t *totals) giveOut(out *Digested) {
 	}
 }
 
-// enter ends the group if the next part is of another. A meter that was asked for is one group on all its feeders.
-func (t *totals) enter(group keys.Series) {
-	if group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter {
-		t.endGroup()
-	}
-	t.group = group
+// leaves reports whether the next part is of another group. A meter that was asked for is one group on all its feeders.
+func (t *totals) leaves(group keys.Series) bool {
+	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter
 }
 
-func (t *totals) endGroup() {
-	t.endSeries()
-	t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
+// bookAbsences adds the absentees to the total, and reports false while they wait for their search.
+func (t *totals) bookAbsences() bool {
+	if t.search == nil && len(t.absentees) > 0 && !t.searchFailed && t.query.err == nil {
+		t.search = newAbsenceSearch(&t.query.env, t.absentees)
+		t.query.stepAgain()
+	}
+	if t.searching() {
+		return false
+	}
+	t.searchFailed = t.searchFailed || t.search != nil && t.search.failed()
+	for i := 0; i < len(t.absentees) && t.query.err == nil; i++ {
+		a := t.absentees[i]
+		if t.searchFailed {
+			a.doubt()
+		}
+		t.total.AddShares(t.query.digest, []byte(a.Channel), digest.WithAbsences(t.query.digest, a.shares, a.absences))
+		t.checkSize()
+	}
+	t.absentees, t.absences, t.shares, t.search = nil, 0, 0, nil
+	return true
 }
+
+func (t *totals) searching() bool { return t != nil && t.search != nil && !t.search.ended }
 
 func (t *totals) add(p *part) {
 	if p.form == loadsForm {
@@ -117,7 +152,12 @@ func (t *totals) endSeries() {
 		}
 		t.stays[t.series.Channel] = stays
 	}
-	t.total.AddShares(t.query.digest, []byte(t.series.Channel), t.integrator.Finish())
+	if shares, absences := t.integrator.Finish(), t.integrator.Absences(); len(absences) > 0 {
+		t.absentees = append(t.absentees, &absentee{t.series, slices.Clone(shares), absences})
+		t.absences, t.shares = t.absences+len(absences), t.shares+len(shares)
+	} else {
+		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
+	}
 	if err := t.integrator.Err(); err != nil {
 		t.query.fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}

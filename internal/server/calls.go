@@ -47,7 +47,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 	switch method {
 	case protocol.MethodHello:
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) {
-			deliver(&protocol.HelloReply{Node: n.Self, Settings: n.Settings(), Version: r.Version, Unjoined: n.Unjoined()})
+			deliver(&protocol.HelloReply{Node: n.Self, Settings: n.Settings(), Version: r.Version, Unjoined: n.Unjoined(), Time: time.Now().UnixNano()})
 		}
 	case protocol.MethodStatus:
 		run = func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Status())) }

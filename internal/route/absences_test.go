@@ -1,0 +1,87 @@
+package route_test
+
+import (
+	"fmt"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+// daysIncrease describes the first day's growth on some feeders.
+func (w *world) daysIncrease(group digest.Group, feeders ...string) (text string) {
+	request := totalOfAll(24*hour, 0, 24*hour)
+	request.Spans, request.Digest.Group, request.Digest.Increase, request.Digest.Absences = nil, group, true, true
+	for _, feeder := range feeders {
+		request.Spans = append(request.Spans, keys.Feeders(feeder, feeder))
+	}
+	var rows []routetest.Summary
+	k := w.startDigest(request, &rows)
+	if w.run(); k.op.Err() != nil {
+		w.t.Fatal(k.op.Err())
+	}
+	for _, row := range rows {
+		text += fmt.Sprintf("%s/%s: %.9g by %d; ", row.Feeder, row.Meter, row.Sum, row.Count)
+	}
+	return text
+}
+
+// Three meters use 24 a day, and are silent on feeder 14 from 06:00 to 18:00. Only the first is on 15 meanwhile.
+func TestStayOnAnotherFeederCountsOnlyThere(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWorld(t, seed, 5)
+		w.cluster.FrameBytes = 1 << (5 + seed)
+		for _, meter := range []string{"away", "dark", "twin"} {
+			w.loadHours("14", meter, -24, 7, steadily)
+			w.loadHours("14", meter, 18, 48, steadily)
+		}
+		w.loadHours("15", "away", 7, 18, steadily)
+		w.loadHours("15", "twin", -24, 48, func(h int64) float64 { return steadily(h) + 700 })
+		w.cutAnywhere()
+		for want, got := range map[string]string{
+			"14/: 60 by 3; 15/: 34 by 2; ": w.daysIncrease(digest.EachFeeder, "14", "15"),
+			"/: 60 by 3; ":                 w.daysIncrease(digest.AllTogether, "14"),
+			"/: 96 by 4; ":                 w.daysIncrease(digest.AllTogether, "14", "15"),
+			"14/away: 12 by 1; 14/dark: 24 by 1; 14/twin: 24 by 1; ": w.daysIncrease(digest.EachMeter, "14"),
+		} {
+			if got != want {
+				t.Errorf("seed %d: got %s, want %s", seed, got, want)
+			}
+		}
+		w.serve = func(call *route.Call) reply {
+			var scan protocol.ScanRequest
+			if _, err := scan.UnmarshalMsg(call.Request); err == nil && keys.Space(keys.SpaceDirectory).Contains(scan.Selection.Span.Start) {
+				return reply{}
+			}
+			return w.honest(call)
+		}
+		if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 72 by 0; " {
+			t.Errorf("seed %d: with no directory, got %s", seed, got)
+		}
+	}
+}
+
+func TestFeedersIncreasesNeverOverlap(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", 0, 7, steadily)
+	w.loadHours("15", "1", 7, 18, steadily)
+	w.loadHours("16", "1", 18, 25, steadily)
+	var symptom error
+	if got := w.daysIncrease(digest.AllTogether, "14", "16"); got != "/: 12 by 1; " {
+		symptom = fmt.Errorf("feeders 14 and 16 are given the stay on 15: %s", got)
+	}
+	knownbug.Shows(t, symptom)
+
+	w, symptom = newWorld(t, 1, 5), nil
+	for h := range int64(25) {
+		w.loadHours(fmt.Sprint(14+h%2), "1", h, h+1, steadily)
+	}
+	if got := w.daysIncrease(digest.EachFeeder, "14", "15"); got == "14/: 24 by 1; 15/: 22 by 1; " {
+		symptom = fmt.Errorf("a meter that used 24 is given in full to each feeder: %s", got)
+	}
+	knownbug.Shows(t, symptom)
+}
