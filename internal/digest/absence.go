@@ -3,27 +3,65 @@ package digest
 import (
 	"cmp"
 	"slices"
+
+	"meterline/internal/run"
 )
 
-// maxAbsences bounds those of one series. Any more are booked, and are in doubt.
-const maxAbsences = 4096
+const (
+	// maxAbsences bounds those of one series. Any more are booked, and are in doubt.
+	maxAbsences = 4096
+	// A feeder that has a copyShare-th of the absenceReach readings on each side of a silence only mirrors the meter.
+	absenceReach, copyShare = 32, 8
+)
 
 // Absence is a step of a register that spans a silence on its feeder. The meter may have been
 // on another feeder meanwhile, which then has that growth, so the step is not yet booked.
 type Absence struct {
 	from, to reading
 	verdict  verdict
-	// Elsewhere says that it was, and Unsure that this could not be found out.
-	Elsewhere, Unsure bool
+	// beside is the times of the readings around it.
+	beside []int64
+	seen   map[string]sighting
+	// Unsure says that the other feeders could not be read.
+	Unsure bool
 }
 
-// Times returns the times from <= t < to of the silence.
-func (a *Absence) Times() (from, to int64) { return a.from.time + 1, a.to.time }
+// sighting is what another feeder has of an absent meter.
+type sighting struct {
+	during bool
+	copies int
+}
 
-// Fits reports whether a reading is one that the register had during the silence.
-func (a *Absence) Fits(time int64, value float64) bool {
-	above, below := value >= a.from.value, value <= a.to.value && value != 0
-	return a.from.time < time && time < a.to.time && (above && below || a.verdict.kind != used && (above || below))
+func newAbsence(p run.Points, i int, v verdict) Absence {
+	beside := p.Times[max(i+1-absenceReach, 0):min(i+1+absenceReach, len(p.Times))]
+	return Absence{from: readingAt(p, i), to: readingAt(p, i+1), verdict: v, beside: slices.Clone(beside), seen: map[string]sighting{}}
+}
+
+// Times returns the times from <= t < to for which the other feeders' points are wanted.
+func (a *Absence) Times() (from, to int64) { return a.beside[0], a.beside[len(a.beside)-1] + 1 }
+
+// Compare takes some of the series' points on another feeder.
+func (a *Absence) Compare(feeder string, points run.Points) {
+	s := a.seen[feeder]
+	points = points.Between(a.Times())
+	for i, t := range points.Times {
+		if _, copied := slices.BinarySearch(a.beside, t); copied {
+			s.copies++
+		}
+		above, below := points.Values[i] >= a.from.value, points.Values[i] <= a.to.value && points.Values[i] != 0
+		s.during = s.during || a.from.time < t && t < a.to.time && (above && below || a.verdict.kind != used && (above || below))
+	}
+	a.seen[feeder] = s
+}
+
+func (a *Absence) elsewhere() bool {
+	for _, s := range a.seen {
+		// The readings at a changeover are often filed under both feeders.
+		if s.during && (s.copies <= 2 || s.copies*copyShare < len(a.beside)) {
+			return true
+		}
+	}
+	return false
 }
 
 // silenceAfter reports whether reading i would stop holding before the next one comes.
@@ -39,7 +77,7 @@ func silenceAfter(times []int64, i int) bool {
 func WithAbsences(spec *Spec, booked []Share, absences []Absence) []Share {
 	rest := shares{spec: spec}
 	for _, a := range absences {
-		if a.verdict.doubtful = a.verdict.doubtful || a.Unsure; !a.Elsewhere {
+		if a.verdict.doubtful = a.verdict.doubtful || a.Unsure; !a.elsewhere() {
 			rest.spread(a.from.time, a.to.time, a.verdict)
 		}
 	}

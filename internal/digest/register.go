@@ -58,7 +58,7 @@ func (r *register) book(s *shares, but int) {
 			v := r.judge(i)
 			absent := v.growth > 0 && silent(i)
 			if absent && len(r.absences) < maxAbsences {
-				r.absences = append(r.absences, Absence{from: readingAt(r.readings, i), to: readingAt(r.readings, i+1), verdict: v})
+				r.absences = append(r.absences, newAbsence(r.readings, i, v))
 				continue
 			}
 			v.doubtful = v.doubtful || absent

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/run"
 )
 
 const (
@@ -22,10 +23,11 @@ type absentee struct {
 }
 
 // absenceSearch finds out whether meters were on other feeders while they were silent on their own.
-// It reads their directory entries, and then those feeders. What it cannot read is left unsure.
+// It reads their directory entries, and then those feeders. A partial answer names what it cannot
+// read. Any other leaves that unsure, since a query by feeder is owed an answer without the directory.
 type absenceSearch struct {
-	// query serves the scans, and is never let in by itself.
-	query *Query
+	// query serves the scans. It is the parent if that is partial, and otherwise is never let in by itself.
+	query, parent *Query
 	cursor
 	absentees map[string][]*absentee
 	// feeders is set while the directory is being read.
@@ -33,10 +35,10 @@ type absenceSearch struct {
 	ended   bool
 }
 
-func newAbsenceSearch(parent *env, absentees []*absentee) *absenceSearch {
-	s := &absenceSearch{
-		query:     &Query{env: env{router: parent.router, net: parent.net, background: parent.background}, partial: true},
-		absentees: map[string][]*absentee{}, feeders: map[string][]string{},
+func newAbsenceSearch(parent *Query, absentees []*absentee) *absenceSearch {
+	s := &absenceSearch{query: parent, parent: parent, absentees: map[string][]*absentee{}, feeders: map[string][]string{}}
+	if !parent.partial {
+		s.query = &Query{env: env{router: parent.router, net: parent.net, background: parent.background}}
 	}
 	var spans []keys.Span
 	for _, a := range absentees {
@@ -50,10 +52,13 @@ func (s *absenceSearch) read(spans []keys.Span) {
 	s.cursor = cursor{scan: newScan(s.query, keys.All(keys.Span{}), nil, union(spans)...)}
 }
 
-func (s *absenceSearch) failed() bool { return s.query.err != nil || len(s.query.gaps) > 0 }
+func (s *absenceSearch) failed() bool { return s.query.err != nil }
 
-func (s *absenceSearch) step(parent *env) {
-	s.query.begin(parent.now)
+func (s *absenceSearch) step() {
+	parent := s.parent
+	if s.query != parent {
+		s.query.begin(parent.now)
+	}
 	s.scan.step()
 	state := s.fill()
 	for ; state == ready; state = s.fill() {
@@ -101,11 +106,7 @@ func (s *absenceSearch) readOtherFeeders() {
 func (s *absenceSearch) compare() {
 	for _, a := range s.absentees[s.Meter] {
 		for i := 0; i < len(a.absences) && a.Channel == s.Channel && a.Feeder != s.Feeder; i++ {
-			absence := &a.absences[i]
-			from, to := absence.Times()
-			for k, _ := slices.BinarySearch(s.Times, from); k < len(s.Times) && s.Times[k] < to && !absence.Elsewhere; k++ {
-				absence.Elsewhere = absence.Fits(s.Times[k], s.Values[k])
-			}
+			a.absences[i].Compare(s.Feeder, run.Points{Times: s.Times, Values: s.Values})
 		}
 	}
 }

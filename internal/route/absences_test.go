@@ -65,6 +65,16 @@ func TestStayOnAnotherFeederCountsOnlyThere(t *testing.T) {
 	}
 }
 
+func TestFeederKeepsAnOutageThatAMirrorCovers(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", -24, 7, steadily)
+	w.loadHours("14", "1", 18, 48, steadily)
+	w.loadHours("mirror", "1", -24, 48, steadily)
+	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 1; " {
+		t.Error(got)
+	}
+}
+
 func TestFeedersIncreasesNeverOverlap(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadHours("14", "1", 0, 7, steadily)

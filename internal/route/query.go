@@ -151,7 +151,7 @@ func (q *Query) Step(now time.Duration) {
 		q.roll.step(q)
 	}
 	if q.reduction != nil && q.reduction.totals.searching() {
-		q.reduction.totals.search.step(&q.env)
+		q.reduction.totals.search.step()
 	}
 	if q.all != nil {
 		q.all.scan.step()

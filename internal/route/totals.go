@@ -102,7 +102,7 @@ func (t *totals) leaves(group keys.Series) bool {
 // bookAbsences adds the absentees to the total, and reports false while they wait for their search.
 func (t *totals) bookAbsences() bool {
 	if t.search == nil && len(t.absentees) > 0 && !t.searchFailed && t.query.err == nil {
-		t.search = newAbsenceSearch(&t.query.env, t.absentees)
+		t.search = newAbsenceSearch(t.query, t.absentees)
 		t.query.stepAgain()
 	}
 	if t.searching() {
