@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/node"
+)
+
+// Raft declines proposals while the lead is being passed on, which here takes a while.
+func TestADeleteThatMeetsAHandOverHangsNoNode(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r, c := w.settled(pointsRange), w.newClient()
+		asked := c.router.GetTickets(c, deleteOfAll, queryPatience)
+		w.complain(w.finish(c, asked))
+		until := w.now + 150*time.Millisecond
+		w.weather.withhold = func(from, _ *machine, _ *node.Envelope) bool { return from == r.leader && w.now < until }
+		r.leader.do(func() { r.leader.node.Seats.BeginStop(r.leader.clock()) })
+		w.runFor(60 * time.Millisecond)
+		// The ticket is void once the lead has passed, so either outcome is right.
+		_ = w.finish(c, c.router.UseTickets(c, deleteOfAll, asked.Tickets(), queryPatience))
+		w.until("another leads", func() bool { return !r.leader.leads(r) })
+		w.deleteAll()
+		w.readOften()
+	})
+}
