@@ -12,16 +12,18 @@ func TestADeleteThatMeetsAHandOverHangsNoNode(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		r, c := w.settled(pointsRange), w.newClient()
-		asked := c.router.GetTickets(c, deleteOfAll, queryPatience)
+		request := deleteOfAll
+		request.From, request.To = 1, 2 // no point is there, so the ledger need not be told
+		asked := c.router.GetTickets(c, request, queryPatience)
 		w.complain(w.finish(c, asked))
 		until := w.now + 150*time.Millisecond
 		w.weather.withhold = func(from, _ *machine, _ *node.Envelope) bool { return from == r.leader && w.now < until }
 		r.leader.do(func() { r.leader.node.Seats.BeginStop(r.leader.clock()) })
 		w.runFor(60 * time.Millisecond)
 		// The ticket is void once the lead has passed, so either outcome is right.
-		_ = w.finish(c, c.router.UseTickets(c, deleteOfAll, asked.Tickets(), queryPatience))
+		_ = w.finish(c, c.router.UseTickets(c, request, asked.Tickets(), queryPatience))
 		w.until("another leads", func() bool { return !r.leader.leads(r) })
-		w.deleteAll()
+		w.complain(w.finish(c, c.router.Erase(c, request, queryPatience)))
 		w.readOften()
 	})
 }
