@@ -52,6 +52,9 @@ type Node struct {
 	Name, Addr, Zone string
 }
 
+// Is reports whether another has the node's name and address.
+func (n Node) Is(other Node) bool { return n.Name == other.Name && n.Addr == other.Addr }
+
 // Standing is a seat's part in votes.
 type Standing uint8
 

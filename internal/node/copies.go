@@ -45,11 +45,29 @@ func (n *Node) noteOriginal(original cluster.Node) {
 	}
 }
 
-// OwnAddresses returns the addresses that this node's ranges have for it.
-func (n *Node) OwnAddresses() (addrs []string) {
+// Placement is what a folder says of where its node belongs.
+type Placement struct {
+	Name, Cluster string
+	// Former are the node's earlier addresses, and Partners those of the others in its ranges.
+	Former, Partners []string
+}
+
+// Placement returns the node's.
+func (n *Node) Placement() Placement {
+	p := Placement{Name: n.Self.Name, Cluster: n.settings.ID, Former: n.formerAddresses()}
+	for _, partner := range n.Seats.Partners() {
+		if partner.Name != n.Self.Name && !slices.Contains(p.Partners, partner.Addr) {
+			p.Partners = append(p.Partners, partner.Addr)
+		}
+	}
+	return p
+}
+
+// formerAddresses returns the addresses, other than its present one, that this node's ranges have for it.
+func (n *Node) formerAddresses() (addrs []string) {
 	for _, id := range n.Seats.Ranges() {
 		route, _ := n.Seats.Route(id)
-		if own, ok := route.SeatOn(n.Self.Name); ok && !slices.Contains(addrs, own.Node.Addr) {
+		if own, ok := route.SeatOn(n.Self.Name); ok && own.Node.Addr != n.Self.Addr && !slices.Contains(addrs, own.Node.Addr) {
 			addrs = append(addrs, own.Node.Addr)
 		}
 	}

@@ -234,7 +234,10 @@ func (n *Node) tickJoining() {
 			if len(g.Seeking) > 0 {
 				n.greet(partners[n.rand.IntN(len(partners))], g)
 			}
-			return
+			// A seed that has stayed where it was may be waiting for the knock.
+			if len(g.Seeking) == 0 || !n.hasMoved() {
+				return
+			}
 		}
 	}
 	for i, addr := range n.seeds.addrs {

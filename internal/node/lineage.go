@@ -19,7 +19,8 @@ type history struct {
 
 // isKin reports whether an envelope comes from this history of the cluster.
 func (n *Node) isKin(e *Envelope) bool {
-	switch from := e.Header.From; n.history.herald.Judge(n.now, n.history.line, e.Lineage) {
+	verdict := n.history.herald.Judge(n.now, n.history.line, e.Lineage)
+	switch from := e.Header.From; verdict {
 	case lineage.Unknown:
 		n.post.parcelFor(cluster.Node{Addr: from.Addr}, false)
 		return false
@@ -27,7 +28,7 @@ func (n *Node) isKin(e *Envelope) bool {
 		n.warnRarely("turning away a node of another copy of this cluster; "+lineage.Advice, "node", from.Name, "address", from.Addr)
 		return false
 	}
-	return true
+	return n.settings.ID == "" || n.isWelcome(e, verdict)
 }
 
 // follow takes the lineage of a peer that knows this start.

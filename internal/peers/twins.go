@@ -55,6 +55,12 @@ func (p *peer) ignores(h *Header) bool {
 	return h.Incarnation != p.current && (p.answers && h.From.Addr != p.node.Addr || slices.Contains(p.retired, h.Incarnation))
 }
 
+// Displaces reports whether a node has a silent partner's name, but not the address at which that partner is expected.
+func (t *Table) Displaces(node cluster.Node) bool {
+	p := t.byName[node.Name]
+	return p != nil && p.watched && !p.answers && p.node.Addr != node.Addr
+}
+
 // Shun ends all dealings with a node's current start, and frees its name for another.
 func (t *Table) Shun(name string) {
 	if p := t.byName[name]; p != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,16 +61,15 @@ func checkAdvertised(ctx context.Context, security transport.Security, addr stri
 }
 
 // checkNotCopied fails if the node, which has yet to speak to a peer, is running where its folder last knew it to be.
-func checkNotCopied(ctx context.Context, security transport.Security, n *node.Node) error {
+func checkNotCopied(ctx context.Context, security transport.Security, own node.Placement) error {
 	ctx, cancel := context.WithTimeout(ctx, originalPatience)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	name, cluster := n.Self.Name, n.Settings().ID
-	for _, addr := range slices.DeleteFunc(n.OwnAddresses(), func(addr string) bool { return addr == n.Self.Addr }) {
+	for _, addr := range own.Former {
 		group.Go(func() error {
 			for {
 				there, answered := hello(ctx, security, addr)
-				if answered && there.Node.Name == name && there.Settings.ID == cluster {
+				if answered && there.Node.Name == own.Name && there.Settings.ID == own.Cluster {
 					return node.CopyError{Original: there.Node}
 				}
 				if answered || !sleep(ctx, helloEvery) {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"meterline/internal/cluster"
 	"meterline/internal/format"
 )
 
@@ -76,4 +77,13 @@ func (t *Tree) AddContact(addr string) {
 	if !slices.Contains(t.contacts, addr) {
 		t.contacts = append(t.contacts, addr)
 	}
+}
+
+// Knows reports whether a node is at an address that the tree has for it, or at one of its contacts.
+func (t *Tree) Knows(node cluster.Node) bool {
+	return slices.Contains(t.contacts, node.Addr) || slices.ContainsFunc(t.Relays(), node.Is) ||
+		slices.ContainsFunc(t.table.rows, func(r row) bool {
+			seat, seated := r.route.SeatOn(node.Name)
+			return seated && seat.Node.Is(node)
+		})
 }

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/lineage"
+	"meterline/internal/protocol"
+	"meterline/internal/vfs"
+)
+
+// requireUntouchedBy runs the originals that are up beside a copy, and then all of them without it.
+func (w *world) requireUntouchedBy(copies []*machine) {
+	w.weather.cut = links{}
+	w.runFor(15 * time.Second)
+	for _, m := range w.machines {
+		if m.process == nil {
+			continue
+		}
+		head := m.node.Lineage().Head()
+		if err := m.node.Refusal(); err != nil || head != m.node.Seats.Lineage(cluster.RootRange).Head() || slices.ContainsFunc(copies, func(c *machine) bool {
+			return c.process != nil && c.node.Lineage().Head() == head && c.serves(cluster.RootRange)
+		}) {
+			w.failf("%s has taken the copy's history, or was told to stop: %v", m, err)
+		}
+	}
+	w.weather.cut.part(copies, w.machines)
+	w.heal()
+	w.requireService("after a drill")
+}
+
+func (m *machine) vanish() {
+	m.process = nil
+	m.disk.Kill()
+}
+
+func TestAnOriginalNeverJoinsACopyThatStartedFirst(t *testing.T) {
+	t.Parallel()
+	drill := func(w *world) (copies []*machine) {
+		before := w.machines[0].node.Lineage()
+		w.blackout()
+		copies = w.copyOf(w.machines)
+		startAll(copies)
+		w.until("the copy runs", func() bool {
+			return !slices.ContainsFunc(copies, func(m *machine) bool { return m.node.Lineage().Head() == before.Head() || !m.serves(pointsRange) })
+		})
+		return copies
+	}
+	t.Run("in place of a node that is down", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := drill(w)
+			copies[4].vanish()
+			w.machines[4].start()
+			w.requireUntouchedBy(copies)
+		})
+	})
+	t.Run("in place of a node that never started", func(t *testing.T) {
+		script(t, func(w *world) {
+			w.blackout()
+			copies := w.copyOf(w.machines)
+			startAll(copies[:4])
+			w.machines[4].start()
+			w.requireUntouchedBy(copies)
+		})
+	})
+	t.Run("while it waits for one of its own", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := drill(w)
+			for _, m := range copies {
+				m.seeds = append(w.seeds(), m.seeds...) // as on a cloned machine
+				m.vanish()
+			}
+			startAll(copies)
+			w.runFor(5 * time.Second)
+			copies[0].vanish()
+			copies[1].vanish()
+			copies[2].vanish()
+			startAll(w.machines[:4])
+			w.requireUntouchedBy(copies)
+		})
+	})
+}
+
+func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
+	script(t, func(w *world) {
+		copies := w.copyOf(w.machines)
+		w.runFor(20 * time.Second)
+		startAll(copies[:2])
+		for i, m := range copies[2:] {
+			m.self.Name, m.disk = fmt.Sprint("spare", i), vfs.NewMemory()
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.until("the copy has accepted the loss", func() bool {
+			for _, m := range copies[:2] {
+				request := protocol.ForgetRequest{AcceptLoss: true}
+				for _, gone := range w.machines[2:] {
+					for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
+						request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+					}
+				}
+				m.node.Seats.Forget(m.clock(), &request)
+			}
+			return w.machines[0].node.Lineage().Judge(copies[0].node.Lineage().Mark()) == lineage.Newer
+		})
+		for _, m := range w.machines[:2] {
+			m.stop(false)
+		}
+		w.requireUntouchedBy(copies)
+	})
+}

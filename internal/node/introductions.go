@@ -1,0 +1,59 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/lineage"
+)
+
+// A copy of the folders that runs elsewhere calls at the addresses that it remembers, and to a node that has
+// stayed it looks just like its own cluster after a move. Only the operator knows which it is, and says so in --join.
+// So a caller at an unknown address cannot hand a node a later history, nor take a seat in a range that is not running.
+
+// introductions are where --join, or a known peer, has shown other nodes to be, by name.
+type introductions struct {
+	introduced map[string]string
+	// Callers have been doubted with no long pause from doubtingSince to doubtedAt.
+	doubtingSince, doubtedAt time.Duration
+}
+
+// isWelcome reports whether to believe an envelope of the node's own cluster, given how its lineage was judged.
+func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
+	from := e.Header.From
+	ahead := verdict == lineage.Newer || n.history.line.At == 0 && e.Lineage.At != 0
+	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own.
+	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && !ahead) {
+		n.introduced[from.Name] = from.Addr
+	}
+	doubtful := ahead || n.peers.Displaces(from) && !n.Seats.RunsWithout(from.Name)
+	if doubtful && !n.knows(from) {
+		n.doubt(from)
+		return false
+	}
+	if g := e.Greeting; g != nil && len(g.Met) > 0 && n.knows(from) {
+		for _, node := range g.Met {
+			n.introduced[node.Name] = node.Addr
+		}
+	}
+	return true
+}
+
+func (n *Node) knows(node cluster.Node) bool {
+	return n.introduced[node.Name] == node.Addr || slices.ContainsFunc(n.Seats.Partners(), node.Is) || n.index.Knows(node)
+}
+
+// doubt warns of a caller that stays unknown. Most are vouched for within a moment.
+func (n *Node) doubt(from cluster.Node) {
+	if n.doubtedAt == 0 || n.now-n.doubtedAt > 2*seekEvery {
+		n.doubtingSince = n.now
+	}
+	if n.doubtedAt = n.now; n.now-n.doubtingSince > 2*seekEvery {
+		n.warnRarely("ignoring a node at an unknown address, as it may be of another copy of this cluster; if the cluster has moved, put a new address in --join; "+lineage.Advice,
+			"node", from.Name, "address", from.Addr)
+	}
+}
+
+// hasMoved reports whether a range has yet to record this node's address.
+func (n *Node) hasMoved() bool { return len(n.formerAddresses()) > 0 }
