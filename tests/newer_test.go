@@ -26,7 +26,7 @@ import (
 
 const (
 	upgradeAdvice = "from a newer version of Meterline; upgrade"
-	newerIdentity = `{"format": 2, "name": {"first": "n0"}}`
+	newerIdentity = `{"format": 3, "name": {"first": "n0"}}`
 )
 
 // folder is a node's folder that no node has open.
@@ -111,7 +111,7 @@ func (f folder) state() map[string]string {
 
 func (f folder) mustBeRefusedBy(what string, args ...string) {
 	before := f.state()
-	next := cmp.Or(map[string]string{"the manifest": "3", "the segment file": "3", "a range's snapshot": "4", "a log entry": "4"}[what], "2")
+	next := cmp.Or(map[string]string{"the folder": "3", "a seat's record": "3", "the manifest": "4", "the segment file": "3", "a range's snapshot": "4", "a log entry": "4"}[what], "2")
 	check(f.t, meterline(f.t, append(args, "--dir", f.path)...).is(1, what+" has format "+next, upgradeAdvice))
 	check(f.t, expect(maps.Equal(f.state(), before), "the refusal changed the folder"))
 }
@@ -134,7 +134,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 			f.edit("log/0000000000000000.wal", func(b []byte) []byte { b[2]++; seal(b[12:], b[:12]); return b })
 		},
 		"the manifest": func(f folder) {
-			f.edit("points/manifest", func(b []byte) []byte { b[12] = 3; seal(b[8:], b[12:28+bin.LittleEndian.Uint32(b[24:])]); return b })
+			f.edit("points/manifest", func(b []byte) []byte { b[12] = 4; seal(b[8:], b[12:28+bin.LittleEndian.Uint32(b[24:])]); return b })
 		},
 		"the segment file": func(f folder) {
 			f.edit(f.last("points/*.seg"), func(b []byte) []byte {
@@ -144,7 +144,7 @@ func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 				return b
 			})
 		},
-		"a seat's record": func(f folder) { f.editSeat(func(g *wal.Group) { g.SetMeta(newer(g.Meta())) }) },
+		"a seat's record": func(f folder) { f.editSeat(func(g *wal.Group) { g.SetMeta(newer(newer(g.Meta()))) }) },
 		"a range's snapshot": func(f folder) {
 			f.editSeat(func(g *wal.Group) { g.Reset(g.Base(), newer(new(rangestate.State).Snapshot())) })
 		},

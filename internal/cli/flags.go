@@ -116,7 +116,8 @@ func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Cli
 	flags.StringSliceVar(&config.Addrs, "addr", []string{client.DefaultAddr}, "any nodes, as `HOST:PORT,...`")
 	flags.StringVar(&config.Credentials, "credentials", "", "a client `folder` made by 'meterline credentials'")
 	flags.StringVar(&config.Token, "token", "", "a `token`, in place of the folder's")
-	fromEnvironment(flags, "addr", "credentials", "token")
+	flags.StringVar(&config.Cluster, "cluster", "", "refuse any cluster but the one with this `id`")
+	fromEnvironment(flags, "addr", "credentials", "token", "cluster")
 	flags.DurationVar(&timeout, "timeout", timeout, "how long to wait for the cluster")
 	completeNoFiles(cmd, "credentials", "output", "meter-file")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {

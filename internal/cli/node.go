@@ -57,6 +57,7 @@ SIGHUP reloads the tokens and certificates.`,
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of other nodes; may include this one")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default --listen)")
 	flags.StringVar(&config.Name, "name", "", "this node's lasting `name` (default the advertised address)")
+	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the only cluster that this node may belong to")
 	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
 	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
 	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
@@ -67,7 +68,7 @@ SIGHUP reloads the tokens and certificates.`,
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), separateCommand(), leaveCommand(), forgetCommand())
 	return cmd

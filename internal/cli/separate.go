@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,9 @@ Run it on every folder of the copy, with the same label, while their nodes are s
 			}
 			defer disk.Close()
 			id, changed, err := node.Separate(disk, label)
+			if err == nil {
+				err = giveToOwner(dir, node.IdentityFiles(id))
+			}
 			if err != nil {
 				return fmt.Errorf("separating %s: %w", dir, err)
 			}
@@ -47,4 +52,27 @@ Run it on every folder of the copy, with the same label, while their nodes are s
 	cmd.Flags().StringVar(&label, "as", "", "any `label`, the same for every folder of the copy")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	return cmd
+}
+
+// giveToOwner hands files to the folder's owner, whose node could not read what root has made.
+func giveToOwner(dir string, names []string) error {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if os.Geteuid() != 0 || owner.Uid == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, name := range names {
+		if err := root.Lchown(name, int(owner.Uid), int(owner.Gid)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }

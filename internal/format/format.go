@@ -19,3 +19,11 @@ func Check[V ~uint8 | ~uint32 | ~int](what string, found, known V) error {
 	}
 	return nil
 }
+
+// CheckUpTo is Check where every earlier format is still read.
+func CheckUpTo[V ~uint8 | ~uint32 | ~int](what string, found, known V) error {
+	if found >= 1 && found < known {
+		return nil
+	}
+	return Check(what, found, known)
+}

@@ -12,7 +12,7 @@ import (
 func TestNoFlippedBitChangesAnIdentityUnnoticed(t *testing.T) {
 	const released = `{"format": 1, "name": "n0", "cluster": "00ff", "feeder_tag": "feeder", "meter_tag": "meter", "guards_buckets": true}`
 	disk := vfs.NewMemory()
-	if err := errors.Join(vfs.WriteAtomic(disk, identityFile, []byte(released)), sealIdentity(disk)); err != nil {
+	if err := errors.Join(vfs.WriteAtomic(disk, identityFile, []byte(released)), (&Node{disk: disk}).convert(false)); err != nil {
 		t.Fatal(err)
 	}
 	sound, _ := vfs.ReadFile(disk, identityFile)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -98,4 +99,13 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 	}
 	stored.Cluster, stored.SeparatedAs = id, label
 	return stored.Cluster, true, stored.save(disk)
+}
+
+// IdentityFiles names all that Separate may make in a folder for a cluster.
+func IdentityFiles(cluster string) []string {
+	names := []string{identityFile}
+	for _, dir := range ownedDirs {
+		names = append(names, dir, path.Join(dir, ownerPrefix+cluster))
+	}
+	return names
 }

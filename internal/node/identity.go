@@ -24,7 +24,8 @@ const (
 	logDir       = "log"
 	storeDir     = "points"
 
-	identityVersion = 1
+	// identityVersion stands for the whole folder. Every release reads it first, so an earlier one names it, whatever else has changed.
+	identityVersion = 2
 )
 
 // identity ties a folder to one name in one cluster. It is written on joining, and by Separate.
@@ -39,7 +40,7 @@ type identity struct {
 	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
-	// Checksum is the CRC-32 of the rest. Releases up to 5a2adf5 wrote none.
+	// Checksum is the CRC-32 of the rest. Format 1 may have none.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
 
@@ -56,21 +57,31 @@ func readIdentity(disk vfs.FS) (id identity, err error) {
 	}
 	// A newer format may not decode as this one, so its number comes first.
 	if id.Format != 0 || err == nil {
-		err = cmp.Or(format.Check("the folder", id.Format, identityVersion), err)
+		err = cmp.Or(format.CheckUpTo("the folder", id.Format, identityVersion), err)
 	}
-	if err == nil && id.Checksum != nil && *id.Checksum != id.checksum() {
+	if err == nil && (id.Checksum == nil && id.Format > 1 || id.Checksum != nil && *id.Checksum != id.checksum()) {
 		err = errors.New("it is damaged or was edited; put back a copy of this node's own, or empty the folder to join as a new disk")
 	}
 	return id, err
 }
 
-// sealIdentity gives a checksum to a file that has none. Earlier releases still read it.
-func sealIdentity(disk vfs.FS) error {
-	id, err := readIdentity(disk)
-	if err != nil || id.Checksum != nil {
+// UnconvertedError says that the folder is as an earlier release left it, and that Config.KeepFormat is set.
+type UnconvertedError struct{ Placement }
+
+func (UnconvertedError) Error() string { return "the folder is that of an earlier release" }
+
+// convert marks the folder as this release's, before anything is written that an earlier one might misread.
+func (n *Node) convert(keepFormat bool) error {
+	id, err := readIdentity(n.disk)
+	switch {
+	case err != nil:
 		return err
+	case id.Format == identityVersion:
+		return claimDirs(n.disk, id.Cluster)
+	case keepFormat:
+		return UnconvertedError{n.Placement()}
 	}
-	return id.save(disk)
+	return id.save(n.disk)
 }
 
 // loadIdentity settles the node's name: the stored one, else the one given, else its address.
@@ -109,7 +120,7 @@ func (n *Node) checkOwnership() error {
 
 func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 	return identity{
-		Format: identityVersion, Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
+		Name: name, Cluster: settings.ID, FeederTag: settings.FeederTag, MeterTag: settings.MeterTag,
 		SkipsDirectory: settings.SkipsDirectory,
 		GuardsBuckets:  settings.GuardsBuckets,
 		GuardsOrgs:     settings.GuardsOrgs,
@@ -117,7 +128,7 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 }
 
 func (id identity) save(disk vfs.FS) error {
-	id.Checksum = new(id.checksum())
+	id.Format, id.Checksum = identityVersion, new(id.checksum())
 	data, err := json.MarshalIndent(id, "", "  ")
 	if err == nil {
 		err = claimDirs(disk, id.Cluster)

@@ -41,7 +41,10 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 }
 
 func (n *Node) knows(node cluster.Node) bool {
-	return n.introduced[node.Name] == node.Addr || slices.ContainsFunc(n.Seats.Partners(), node.Is) || n.index.Knows(node)
+	partners := n.Seats.Partners()
+	return n.introduced[node.Name] == node.Addr || slices.Contains(n.seeds.addrs, node.Addr) ||
+		slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
+		len(partners) == 0 && n.index.HasContact(node.Addr) // it has no name, and may have passed to another machine
 }
 
 // doubt warns of a caller that stays unknown. Most are vouched for within a moment.

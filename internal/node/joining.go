@@ -70,7 +70,7 @@ func (n *Node) admit(e *Envelope) bool {
 		n.greet(from, Greeting{})
 	case ours == "" && !n.follows(e):
 		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
-			n.warnRarely("ignoring a cluster that --join does not lead to; to join it, add the address of a live node", "node", from.Name, "address", from.Addr)
+			n.warnRarely("ignoring a cluster that --join does not lead to, or that --cluster rules out; to join it, add the address of a live node", "cluster", e.Cluster, "node", from.Name, "address", from.Addr)
 		}
 		return false
 	case ours == "":
@@ -91,9 +91,12 @@ func (n *Node) admit(e *Envelope) bool {
 }
 
 // follows reports whether a node with no cluster may join the sender's. Any cluster may
-// call at an address that one of its nodes once had, so it must be one that this node has sought.
+// call at an address that one of its nodes once had, so it must be one that this node has sought or was told of.
 func (n *Node) follows(e *Envelope) bool {
-	return e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || slices.Contains(n.met, e.Header.From)
+	sought := e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || slices.Contains(n.met, e.Header.From)
+	// A copy of the cluster has its id too, so the seeds get the first word.
+	named := e.Cluster == n.required && n.now-n.startedAt > seekEvery
+	return n.mayBelongTo(e.Cluster) && (sought || named)
 }
 
 // Unjoined says why the node has no cluster, and what to do. It is empty once it has one.
@@ -102,6 +105,8 @@ func (n *Node) Unjoined() string {
 	switch unheard := n.seeds.unheard(); {
 	case n.settings.ID != "":
 		return ""
+	case n.required != "":
+		return "has yet to join cluster " + n.required + ", which neither calls it nor answers at --join"
 	case n.called:
 		return "has yet to join a cluster; one is calling it, so put the address of a live node in --join"
 	case unheard != "":
@@ -120,7 +125,7 @@ func (n *Node) warnRarely(message string, details ...any) {
 func (n *Node) greet(to cluster.Node, g Greeting) {
 	g.Settings = n.settings
 	if n.settings.ID == "" {
-		g.Met, g.Unsure = n.met, n.called || n.seeds.silent()
+		g.Met, g.Unsure = n.met, n.called || n.required != "" || n.seeds.silent()
 	}
 	n.post.addGreeting(to, &g)
 }
@@ -202,7 +207,7 @@ func (n *Node) meet(node cluster.Node) {
 }
 
 func (n *Node) claim(id string) bool {
-	if n.settings.ID != "" || n.claimedFor != id && n.now < n.claimedUntil {
+	if n.settings.ID != "" || n.required != "" || n.claimedFor != id && n.now < n.claimedUntil {
 		return false
 	}
 	n.claimedFor, n.claimedUntil = id, n.now+2*foundingPatience
@@ -261,6 +266,8 @@ func (n *Node) Init(now time.Duration, request protocol.InitRequest, done func(p
 	switch {
 	case n.settings.ID != "":
 		done(n.fault(protocol.Invalid, "already belongs to cluster "+n.settings.ID))
+	case n.required != "":
+		done(n.fault(protocol.Invalid, "is meant for cluster "+n.required+", so it founds no other"))
 	case settings.FeederTag == settings.MeterTag:
 		done(n.fault(protocol.Invalid, "needs different names for the feeder and meter tags"))
 	case len(nodes) < cluster.Voters:

@@ -12,7 +12,8 @@ import (
 //msgp:tuple seatMeta tenure
 //msgp:limit arrays:65536
 
-const metaVersion = 1
+// metaVersion 1 reads the same, but in 0.1.0 its seats had a field less.
+const metaVersion = 2
 
 // seatMeta is what a node stores about a seat, beside its log.
 type seatMeta struct {
@@ -66,7 +67,7 @@ func (m *seatMeta) encode() []byte {
 }
 
 func decodeMeta(data []byte) (m seatMeta, err error) {
-	if err = format.Check("a seat's record", data[0], metaVersion); err == nil {
+	if err = format.CheckUpTo("a seat's record", data[0], metaVersion); err == nil {
 		_, err = m.UnmarshalMsg(data[1:])
 	}
 	return m, err

@@ -42,7 +42,7 @@ type runner struct {
 	hintsLock sync.Mutex
 }
 
-func (s *server) open() (r *runner, err error) {
+func (s *server) open(keepFormat bool) (r *runner, err error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	policy := balance.DefaultPolicy()
@@ -66,7 +66,7 @@ func (s *server) open() (r *runner, err error) {
 		Self: cluster.Node{Name: s.Name, Addr: s.Advertise, Zone: s.Zone}, Seeds: s.Join, Disk: s.disk,
 		Rand: rand.New(rand.NewChaCha8(seed)), Heartbeat: cmp.Or(s.Heartbeat, node.DefaultHeartbeat),
 		Store: store.Options{GiveWay: admission.GiveWay}, Tuning: tuning, Policy: policy, Logger: s.Logger,
-		Cluster: s.member.Cluster(), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
+		KeepFormat: keepFormat, Cluster: cmp.Or(s.member.Cluster(), s.Cluster), Announce: s.member.Set, WallClock: func() int64 { return time.Now().UnixNano() },
 	}, r.clock())
 	if err == nil {
 		s.current.Store(r)

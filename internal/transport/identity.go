@@ -18,6 +18,8 @@ const (
 // ErrForeign marks a node of another cluster, or of a copy of this one, at the address that was dialled. It implies ErrNotSent.
 var ErrForeign = errors.New("a node of another cluster is at this address")
 
+var errBehind = errors.New("the node has yet to hear of the cluster's latest recovery; if the cluster was restored, start this client again")
+
 // identity is what each side says of itself when a connection opens, since an address proves nothing.
 // Its parts are empty until they are known.
 type identity struct{ cluster, lineage string }
@@ -80,6 +82,8 @@ func (m *Member) Line() lineage.Line {
 	return m.line
 }
 
+func (m *Member) isClient() bool { return m.refused == nil }
+
 func (m *Member) identity() identity {
 	if m == nil {
 		return identity{}
@@ -103,13 +107,32 @@ func (m *Member) recognize(other identity) (context.Context, error) {
 		err = fmt.Errorf("cluster %s is not cluster %s", other.cluster, m.self.cluster)
 	case m.line.Judge(theirs.Mark()) == lineage.Diverged:
 		err = fmt.Errorf("the two are copies of cluster %s with different histories; %s", other.cluster, lineage.Advice)
-	case m.refused == nil:
+	case m.isClient():
 		m.set(other.cluster, m.line.Advance(theirs.Mark()))
 	}
-	if err != nil && m.refused == nil {
-		err = fmt.Errorf("%w; a client keeps to the one that it met first, so after a new founding or a restore, start it again", err)
+	if err != nil && m.isClient() {
+		err = fmt.Errorf("%w; a client keeps to the one that it was given or met first, so after a new founding or a restore, start it again", err)
 	} else if err != nil {
 		m.refused(err)
 	}
 	return m.era, err
+}
+
+// isAheadOf reports whether the other side is on a branch that is known here to have ended. A sound node
+// hears of the next within a moment. One that was restored with all its peers would serve the past meanwhile.
+func (m *Member) isAheadOf(other identity) bool {
+	theirs, _ := lineage.Parse(other.lineage)
+	if m == nil || theirs.At == 0 {
+		return false
+	}
+	line := m.Line()
+	return line.At != 0 && line.Head() != theirs.Head() && line.Judge(theirs.Mark()) == lineage.Kin
+}
+
+// checkNamed fails if an HTTP request names a cluster, and that is not the node's.
+func (m *Member) checkNamed(h http.Header) error {
+	if named := h.Get(clusterHeader); named != "" && named != m.Cluster() {
+		return fmt.Errorf("the request is for cluster %s, and this node does not belong to it", named)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/internal/lineage"
 )
@@ -63,7 +64,7 @@ func TestAnOpenSessionEndsWhenItsNodeProvesForeign(t *testing.T) {
 }
 
 func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
-	first, _ := startMember(t, "ours", 1)
+	first, member := startMember(t, "ours", 1)
 	second, _ := startMember(t, "ours", 1, 2)
 	stranger, _ := startMember(t, "theirs", 9)
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
@@ -76,7 +77,32 @@ func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
 	}
 	for _, pool := range []*Pool{poolFor(stranger, first, second), poolFor(first), poolFor(silent.Addr().String(), first)} {
 		mustBeRefused(t, pool, stranger, "cluster theirs is not cluster ours")
+		member.Set("ours", lineOf(1, 2)) // it has voted from the branch before
 		mustEcho(t, pool, first, write)
 	}
 	mustBeRefused(t, poolFor(stranger, first), first, "lead to different clusters")
+}
+
+func TestAClientWaitsForANodeThatIsOnABranchWhichHasEnded(t *testing.T) {
+	current, _ := startMember(t, "ours", 1, 2)
+	behind, member := startMember(t, "ours", 1)
+	pool := newPool(t, Security{})
+	mustEcho(t, pool, current, write)
+	mustBeRefused(t, pool, behind, "has yet to hear")
+	member.Set("ours", lineOf(1, 2))
+	mustEcho(t, pool, behind, write)
+}
+
+func TestAClientWithAnOldSessionRefusesALaterCopy(t *testing.T) {
+	original, member := startMember(t, "ours", 1)
+	copied, _ := startMember(t, "ours", 1, 2)
+	pool := newPool(t, Security{})
+	mustEcho(t, pool, original, write)
+	past := lineage.Line{Branches: lineOf(1).Branches, At: lineOf(1, 2).At}
+	member.Set("ours", past)
+	pool.watch(now() + newsEvery)
+	for deadline := time.Now().Add(5 * time.Second); pool.security.Member.Line().At != past.At && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	mustBeRefused(t, pool, copied, "different histories")
 }

@@ -16,6 +16,8 @@ const (
 	callSilence = 3 * time.Second
 	// watchEvery is how often sessions are looked at. One that owes an answer and has been quiet that long is pinged.
 	watchEvery = time.Second
+	// newsEvery is how often a client shakes hands only to hear how far its cluster has come. It cannot tell a copy that was taken since.
+	newsEvery = 10 * time.Second
 )
 
 // Pool makes calls, and keeps their sessions for later ones. It is safe for concurrent use.
@@ -33,6 +35,7 @@ type Pool struct {
 	mu      sync.Mutex
 	hosts   map[string]*host
 	watcher *time.Timer // nil while there are no hosts
+	newsAt  time.Duration
 }
 
 // host has the sessions that take new calls to one address. Pool.mu guards it.
@@ -49,7 +52,7 @@ func NewPool(security Security) *Pool {
 	if security.Member == nil {
 		security.Member = NewMember(nil)
 	}
-	p := &Pool{security: security, hosts: map[string]*host{}, maxBulk: min(runtime.GOMAXPROCS(0), 8)}
+	p := &Pool{security: security, hosts: map[string]*host{}, newsAt: now() + newsEvery, maxBulk: min(runtime.GOMAXPROCS(0), 8)}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -166,6 +169,10 @@ func (p *Pool) watch(at time.Duration) {
 		if sessions = append(sessions, h.bulk...); h.main != nil {
 			sessions = append(sessions, h.main)
 		}
+	}
+	if i := slices.IndexFunc(sessions, func(s *session) bool { return s.connected.Load() }); i >= 0 && at >= p.newsAt && p.security.Member.isClient() && p.ctx.Err() == nil {
+		p.newsAt = at + newsEvery
+		p.workers.Go(func() { _ = p.security.Probe(p.ctx, sessions[i].addr) }) // the next may do better
 	}
 	p.watcher = nil
 	p.scheduleWatch()

@@ -20,7 +20,7 @@ const (
 // The address of a dead node may have passed to another cluster, and would otherwise win by answering first.
 func NewPoolFor(security Security, seeds []string) *Pool {
 	p := NewPool(security)
-	if security.Member == nil {
+	if p.security.Member.isClient() {
 		seeds = slices.Clone(seeds[:min(len(seeds), maxPolled)])
 		poll := sync.OnceValue(func() error { return p.poll(seeds) })
 		p.beforeDial = func(addr string) error {
@@ -48,16 +48,14 @@ func (p *Pool) poll(seeds []string) error {
 		security := p.security
 		security.Member = NewMember(nil)
 		p.workers.Go(func() {
-			if conn, _, err := security.dial(ctx, addr, callsPath); err == nil {
-				_ = conn.Close()
-			}
+			_ = security.Probe(ctx, addr) // the Member tells whether it answered
 			answers <- camp{security.Member, []string{addr}}
 		})
 	}
 	var camps []camp
 	for range seeds {
 		answer := <-answers
-		if answer.member.Cluster() == "" {
+		if named := p.security.Member.Cluster(); answer.member.Cluster() == "" || named != "" && answer.member.Cluster() != named {
 			continue
 		}
 		if len(camps) == 0 {

@@ -74,14 +74,17 @@ func (t *Tree) restore(b []byte) error {
 
 // AddContact gives one more address to ask when nothing better is known.
 func (t *Tree) AddContact(addr string) {
-	if !slices.Contains(t.contacts, addr) {
+	if !t.HasContact(addr) {
 		t.contacts = append(t.contacts, addr)
 	}
 }
 
-// Knows reports whether a node is at an address that the tree has for it, or at one of its contacts.
+// HasContact reports whether an address is a seed, or was remembered or added.
+func (t *Tree) HasContact(addr string) bool { return slices.Contains(t.contacts, addr) }
+
+// Knows reports whether a node is at an address that the tree has for it.
 func (t *Tree) Knows(node cluster.Node) bool {
-	return slices.Contains(t.contacts, node.Addr) || slices.ContainsFunc(t.Relays(), node.Is) ||
+	return slices.ContainsFunc(t.Relays(), node.Is) ||
 		slices.ContainsFunc(t.table.rows, func(r row) bool {
 			seat, seated := r.route.SeatOn(node.Name)
 			return seated && seat.Node.Is(node)

@@ -114,7 +114,7 @@ func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error)) er
 	if len(data) == 0 {
 		return errors.New(what + " is empty")
 	}
-	if err := format.Check(what, data[0], formatVersion); err != nil && (data[0] == 0 || data[0] > formatVersion) {
+	if err := format.CheckUpTo(what, data[0], formatVersion); err != nil {
 		return err
 	}
 	if _, err := unmarshal(data[1:]); err != nil {

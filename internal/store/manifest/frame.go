@@ -10,7 +10,7 @@ import (
 
 const (
 	magic      = "MTRLMAN\n"
-	version    = 2
+	version    = 3
 	headerSize = 28
 	// sectorSize is the unit in which disks go bad, and in which a torn write may spoil bytes.
 	sectorSize = 4 << 10
