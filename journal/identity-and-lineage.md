@@ -70,5 +70,4 @@ service, with no sign of lineage in their traces; before this change 1 of 1,500 
 
 - One copied node whose original is down takes its place. That is a move, as far as anyone can know, and loses nothing.
 - `points/` names no cluster, so another cluster's, put into a sound folder by hand, is believed.
-- A Go client learns the index only when it dials. It can accept a copy taken from the running cluster since then.
-- Three processes that were each admitted in turn, replaced by their originals and then cut off together could elect a leader with no recovery, and so with no branch.
+- A Go client can accept a copy that was taken since its last news; see [the bug](bugs/client-takes-a-recent-copy.md).

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"meterline/internal/knownbug"
 )
 
 func (c *cluster) id() string {
@@ -36,4 +38,12 @@ func TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed(t *testing.T) {
 	n.awaitLogged("joined")
 	c.awaitHealthy()
 	f.finish()
+}
+
+func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
+	c := startCluster(t, setup{})
+	dead := c.nodes[0]
+	kill(dead)
+	strangerAt(t, dead.addr)
+	knownbug.Shows(t, dead.post("power,feeder=1,meter=1 kw=1 1767225600").is(http.StatusServiceUnavailable))
 }

@@ -22,7 +22,11 @@ type introductions struct {
 // isWelcome reports whether to believe an envelope of the node's own cluster, given how its lineage was judged.
 func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	from := e.Header.From
-	ahead := verdict == lineage.Newer || n.history.line.At == 0 && e.Lineage.At != 0
+	ahead := verdict == lineage.Newer
+	if n.history.line.At == 0 {
+		// With no seat either, the node has nothing to lose, and its seed may know as little.
+		ahead = e.Lineage.At != 0 && len(n.Seats.Ranges()) > 0
+	}
 	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own.
 	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && !ahead) {
 		n.introduced[from.Name] = from.Addr

@@ -19,6 +19,9 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 	if method == protocol.MethodBackup || method == protocol.MethodRestore {
 		return s.doBackupTask(ctx, method, request, reply)
 	}
+	if s.upgrade.Load() != nil {
+		return errUpgrading
+	}
 	r := s.current.Load()
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped

@@ -23,6 +23,8 @@ const (
 	probePatience = 2 * time.Second
 )
 
+var errUpgrading = errors.New("the node is waiting to upgrade until its peers run this release too")
+
 // upgrade holds a node back from converting its folder until its peers run this release too, so that until then there is a way back.
 type upgrade struct {
 	security transport.Security

@@ -112,3 +112,42 @@ func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
 		w.requireUntouchedBy(copies)
 	})
 }
+
+func TestThreeCopiesThatWereEachReplacedElectNoLeader(t *testing.T) {
+	tellShaped(t, func(w *world) {
+		calm(w)
+		// The world's checks do not count a copy's files.
+		w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<30, time.Hour
+	}, func(w *world) {
+		w.holdDice(true)
+		var copies []*machine
+		for _, original := range w.machines[:cluster.Quorum] {
+			original.stop(false)
+			twin := w.copyOf([]*machine{original})[0]
+			twin.seeds, w.weather.cut = w.seeds(), links{}
+			for _, earlier := range copies {
+				twin.seeds = append(twin.seeds, earlier.self.Addr)
+			}
+			w.weather.cut.part(copies, append(slices.Clone(w.machines), twin))
+			twin.start()
+			w.until("the copy is admitted", func() bool { return twin.serves(cluster.RootRange) && twin.serves(pointsRange) })
+			w.runFor(time.Second)
+			copies = append(copies, twin)
+			w.weather.cut.part([]*machine{twin}, w.machines)
+			original.start()
+			w.until("the original is back", func() bool { return original.serves(cluster.RootRange) && original.serves(pointsRange) })
+			w.runFor(2 * time.Second)
+		}
+		w.weather.cut = links{}
+		w.weather.cut.part(copies, w.machines)
+		if w.runUntil(20*time.Second, func() bool {
+			return slices.ContainsFunc(copies, func(m *machine) bool {
+				held, _ := m.node.Seats.Held(pointsRange)
+				return held.Leading
+			})
+		}) {
+			w.failf("the copies have a leader")
+		}
+		w.requireService("beside three copies")
+	})
+}

@@ -1,0 +1,12 @@
+# A stranger's cluster acknowledged writes
+
+**Found by** a model reviewing the design.
+
+**How it showed.** A collector, or a new client, whose only live address had passed to another cluster wrote there. Five emptied nodes could found a second cluster.
+
+**Cause.** The caller gives only an address. With the same credentials, its request is byte for byte that of a caller who means the other cluster, so no node can refuse one and serve the other.
+Only an id or separate credentials tell them apart.
+
+**Fix.** Nodes, commands and Go clients take the cluster's id, and HTTP requests a header. A node that has the id refuses `init`. A caller that names nothing is as before.
+
+**Test.** `TestCallerThatNamesItsClusterUsesNoOther`. `TestCollectorThatNamesNoClusterWritesToNoStranger` is expected to fail.
