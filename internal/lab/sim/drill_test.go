@@ -116,10 +116,10 @@ func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
 func TestThreeCopiesThatWereEachReplacedElectNoLeader(t *testing.T) {
 	tellShaped(t, func(w *world) {
 		calm(w)
-		// The world's checks do not count a copy's files.
 		w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<30, time.Hour
 	}, func(w *world) {
 		w.holdDice(true)
+		w.lossAccepted = true // which stops the count of disks, as that leaves out an admitted copy's
 		var copies []*machine
 		for _, original := range w.machines[:cluster.Quorum] {
 			original.stop(false)
