@@ -1,6 +1,8 @@
 package tests
 
 import (
+	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,7 +105,15 @@ func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
 	}
 	kill(c.nodes...)
 	start(c.nodes...)
-	c.awaitHealthy()
+	// At that rate the check of the files never ends. It hides only a seat that is catching up, which /ready shows.
+	for _, n := range c.nodes {
+		eventually(t, "every seat to be back", func() error {
+			s, err := c.status(n)
+			other := slices.ContainsFunc(s.Problems, func(p string) bool { return !strings.Contains(p, "being checked for damage") })
+			return errors.Join(err, n.get("/ready").is(http.StatusOK),
+				expect(s.Nodes == len(c.nodes) && s.Ranges > 0 && s.RangesUnavailable+len(s.SilentNodes) == 0 && !other, "%s reports %+v", n, s))
+		})
+	}
 	target := c.add("--repair-rate", "1KiB")
 	eventually(t, "the target to join", func() error { return c.command("status", "--json").is(0, `"nodes": 6`) })
 	leave := []string{"node", "leave", leaver.name, "--timeout", "3s"}
