@@ -107,6 +107,8 @@ func TestEveryRowIsHeldToWhatTheHeadShowed(t *testing.T) {
 		{"start,utc,w\n" + twice + "2026-07-01 01:00,2026-07-01 00:00,1\n", Options{}, "!do not agree"},
 		{"t,w\n2026-01-01T00:00+01:00,1\n2026-01-01T01:00,2\n", Options{}, "!some times have a zone"},
 		{"date,time,half,w\n2026-01-01,1:00,PM,1\n2026-01-01,2:00,PM,1\n2026-01-01,3:00,,1\n", Options{}, `!"half", which completes the time, is empty`},
+		{"time,e,dir\n2026-01-01,1,import\n2026-01-02,1,export\n", Options{}, `!"dir" changes`},
+		{"time,e,unit\n2026-01-01,1,kWh\n2026-01-02,700\n", Options{}, `!"unit" changes`},
 		{",time,w\n1,2026-01-01,5\n1,2026-01-02,6\n", Options{}, "!--meter-column 1"},
 	})
 }
@@ -120,6 +122,8 @@ func TestHeadersAreToldFromBadRows(t *testing.T) {
 		{"NULL,0.75\n2026-01-01,1\n", Options{ColumnNames: []string{"time", "w"}}, "!line 1"},
 		{"From,in,out\n2026-01-01,1,0\nFrom,out,in\n2026-01-02,0,2\n", skip, "!line 3: another table"},
 		{"From,in,out\n2026-01-01,1,0\nVon,Abgabe,Bezug\n2026-01-02,0,2\n", skip, "!line 3: another table"},
+		{",a\n2026-01-01,1\n,b\n2026-01-02,2\n", skip, "!line 3: another table"},
+		{"Site 7\ntime,a\n2026-01-01,1\nSite 8\n2026-01-02,2\n", skip, "!line 4: another table"},
 		{"t,e\n(UTC),(kWh)\n2026-01-01,1\n(UTC),(Wh)\n2026-01-02,2\n", skip, "!line 4: another table"},
 		{"t,a,b\n2026-01-01,1,2\nERR,ERR,ERR\n2026-01-02,,3\nMade by,Acme,Leeds\n", skip, "/1/a 2026-01-01T00:00:00 1; /1/b 2026-01-01T00:00:00 2; /1/b 2026-01-02T00:00:00 3"},
 		{"t,w,note\n2026-01-01,1,\"\n2026-01-02,2,x\n2026-01-03,3,\"\n2026-01-04,4,x\n", skip, "!line 2: a quotation mark"},
@@ -139,6 +143,8 @@ func TestAZoneIsKnownHoweverItIsSpelt(t *testing.T) {
 	hours := Options{Period: time.Hour, PeriodEdge: PeriodStart}
 	checkFiles(t, append(cases, []fileCase{
 		{"All times are CET\ntime,w\n2026-01-01 13:00,1\n", Options{}, "!--tz"},
+		{"time, w\n2026-01-01 13:00 CET, 1\n", Options{SkipBadRows: true}, "!ends in a zone's name"},
+		{"time (CET),w\n2026-01-01 13:00,1\n", Options{ColumnNames: []string{"t", "kw"}}, "!--tz"},
 		{"date (CET),period,w\n2026-01-01,1,1\n", hours, "!--tz"},
 		{"date,period,tz,w\n2026-01-01,1,CET,1\n", hours, "!--tz"},
 		{"date,time,z,w\n2026-01-13,08:00-08:15,+05:30,1\n", Options{PeriodEdge: PeriodStart}, "/1/w 2026-01-13T02:30:00 1"},

@@ -274,7 +274,7 @@ func (r *reader) reject(row row, reason error) error {
 	case !r.options.SkipBadRows:
 		return fmt.Errorf("line %d: %w (--skip-bad-rows leaves such rows out)", row.line, reason)
 	default:
-		if r.skipped = true; mayBeHeader(row) {
+		if r.skipped = true; mayBeHeader(row) || r.resemblesTop(row) {
 			r.newHeader = row.line
 		}
 		if r.report.BadRows++; r.report.BadRows <= maxBadRowNotes {
@@ -333,10 +333,12 @@ func (r *reader) parse(cells []string) error {
 		r.moments = append(r.moments, timedReadings{at, r.readings})
 	}
 	for i := range r.sides {
-		if side := &r.sides[i]; side.index < len(cells) {
-			if err := r.checkSide(side, cells[side.index]); err != nil {
-				return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
-			}
+		side, cell := &r.sides[i], ""
+		if side.index < len(cells) {
+			cell = cells[side.index]
+		}
+		if err := r.checkSide(side, cell); err != nil {
+			return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
 		}
 	}
 	return nil

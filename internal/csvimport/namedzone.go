@@ -37,6 +37,16 @@ func namesZone(name string) bool {
 	})
 }
 
+// endsInZoneName matches 2026-01-31 13:00 CET, which is a time, though not one that is read.
+func endsInZoneName(cell string) bool {
+	space := strings.LastIndexByte(cell, ' ')
+	if space < 0 {
+		return false
+	}
+	_, ok := scanWritten(cell[:space])
+	return ok && zoneCell.MatchString(cell[space+1:])
+}
+
 // sampleTimes returns the text of the sample's times or, if periods are numbered, of their dates.
 func (l *layout) sampleTimes() (times []string) {
 	for _, r := range l.sample {
@@ -70,10 +80,14 @@ func (l *layout) findZone(o *Options) error {
 		if i == none {
 			continue
 		}
-		switch local := namesZone(l.names[i]); {
+		name := l.names[i]
+		if o.ColumnNames != nil && i < len(l.header) {
+			name += " " + l.header[i]
+		}
+		switch local := namesZone(name); {
 		case local && o.Zone == nil:
 			return fmt.Errorf("%s is in local time; name the zone with --tz", l.describe(i))
-		case !local && saysUTC.MatchString(l.names[i]) && o.Zone != nil && o.Zone != time.UTC:
+		case !local && saysUTC.MatchString(name) && o.Zone != nil && o.Zone != time.UTC:
 			return fmt.Errorf("%s is in UTC, but --tz names %s; drop the flag, or rename the column", l.describe(i), o.Zone)
 		}
 	}

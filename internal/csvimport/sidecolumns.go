@@ -37,6 +37,7 @@ var (
 var (
 	wholeText   = regexp.MustCompile(`^\d+([.,]0)?$`)
 	unitText    = regexp.MustCompile(`(?i)^[kmg]?(w|wh|va|vah|var|varh)$`)
+	flowText    = regexp.MustCompile(`(?i)^(import|export|in|out|consumption|generation|delivered|received|bezug|einspeisung|[ar][-+]|[-+][ar])$`)
 	goodQuality = regexp.MustCompile(`(?i)^(ok|good|valid|actual|a|measured|real|normal)$`)
 	badQuality  = regexp.MustCompile(`(?i)invalid|bad|estimat|substitut|missing|error|fault|suspect|^e$`)
 )
@@ -130,7 +131,7 @@ func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
 	side = sideColumn{index: column}
 	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.nearlyAll(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
-	side.byMeter = text && (kindName.MatchString(name) || l.meterColumn == none && (idName.MatchString(name) || ownerName.MatchString(name)))
+	side.byMeter = text && (kindName.MatchString(name) || l.mostly(column, flowText.MatchString) || l.meterColumn == none && (idName.MatchString(name) || ownerName.MatchString(name)))
 	switch {
 	case scaleName.MatchString(name):
 		side.role = multiplier

@@ -103,6 +103,18 @@ func (t *table) sharesName(r row) bool {
 	})
 }
 
+// resemblesTop reports whether a row with no time begins as a title does or, like the header, with no name.
+func (t *table) resemblesTop(r row) bool {
+	if len(r.cells) == 0 || slices.ContainsFunc(r.cells, looksLikeTime) {
+		return false
+	}
+	if r.cells[0] == "" {
+		return t.header != nil && t.header[0] == "" && !slices.ContainsFunc(r.cells, isNumber)
+	}
+	words := wordsOf(r.cells[0])
+	return len(words) > 0 && slices.ContainsFunc(t.titles, func(title []string) bool { return slices.Index(wordsOf(title[0]), words[0]) == 0 })
+}
+
 // mayBeHeader matches a row of different words, such as the header or the units of a table in another language.
 func mayBeHeader(r row) bool {
 	cells := r.cells[:r.width()]

@@ -93,6 +93,8 @@ func (p *timeParser) parse(text string) (stamp, error) {
 			p.date, p.midnight = text[:w.clockAt], at.nanos-int64(w.clock-w.offset)
 		}
 		return at, err
+	case endsInZoneName(text):
+		return stamp{}, ambiguity{fmt.Errorf("%.60q ends in a zone's name, which is not read; write its offset, or remove it and pass --tz", text)}
 	case text == "":
 		return stamp{}, errors.New("the time is empty")
 	case p.format == "" && isNumber(text):
@@ -176,7 +178,7 @@ func looksLikeTime(cell string) bool { return isWrittenTime(cell) || numericForm
 // isWrittenTime goes by shape alone, so that a wrong date is reported as one.
 func isWrittenTime(cell string) bool {
 	_, ok := scanWritten(periodStart(cell))
-	return ok && !isNumber(cell)
+	return ok && !isNumber(cell) || endsInZoneName(cell)
 }
 
 func isBareDate(cell string) bool {
