@@ -54,8 +54,8 @@ type WritePiece struct {
 	// Seen is a committed entry that the sender knew of when it last wanted the piece saved. The piece changes
 	// no point that was written after that: it is Overtaken, or else it saves the values that are there.
 	Seen whereabouts.Stamp
-	// SeenInCall says that Seen came with an Overtaken answer to this write.
-	SeenInCall bool
+	// BeganBy, unless zero, came with an Overtaken answer to this write. So every later entry committed after the write began.
+	BeganBy whereabouts.Stamp
 	// Asks means that the piece has no Batch, and wants only an Index. The leader answers Forgotten.
 	Asks bool
 	// Registered vouches that the meters which the leader asked for, at this stamp, have been

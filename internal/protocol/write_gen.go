@@ -31,7 +31,7 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Since))
 	o = msgp.AppendUint64(o, uint64(z.Seen))
-	o = msgp.AppendBool(o, z.SeenInCall)
+	o = msgp.AppendUint64(o, uint64(z.BeganBy))
 	o = msgp.AppendBool(o, z.Asks)
 	o = msgp.AppendUint64(o, uint64(z.Registered))
 	o = msgp.AppendUint8(o, uint8(z.Kind))
@@ -85,10 +85,14 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Seen = whereabouts.Stamp(zb0003)
 	}
-	z.SeenInCall, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SeenInCall")
-		return
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BeganBy")
+			return
+		}
+		z.BeganBy = whereabouts.Stamp(zb0004)
 	}
 	z.Asks, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -96,44 +100,44 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Registered")
 			return
 		}
-		z.Registered = whereabouts.Stamp(zb0004)
+		z.Registered = whereabouts.Stamp(zb0005)
 	}
 	{
-		var zb0005 uint8
-		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0006 uint8
+		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Kind")
 			return
 		}
-		z.Kind = whereabouts.Kind(zb0005)
+		z.Kind = whereabouts.Kind(zb0006)
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadBytesHeader(bts)
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batch")
 		return
 	}
-	if zb0006 > z1ada6268limitArrays {
+	if zb0007 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0006 {
-		z.Batch = make([]byte, zb0006)
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0007 {
+		z.Batch = make([]byte, zb0007)
 	} else {
-		z.Batch = z.Batch[:zb0006]
+		z.Batch = z.Batch[:zb0007]
 	}
-	if uint32(len(bts)) < zb0006 {
+	if uint32(len(bts)) < zb0007 {
 		err = msgp.ErrShortBytes
 		return
 	}
-	copy(z.Batch, bts[:zb0006])
-	bts = bts[zb0006:]
+	copy(z.Batch, bts[:zb0007])
+	bts = bts[zb0007:]
 	z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Restore")
@@ -145,7 +149,7 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
 	return
 }
 

@@ -62,17 +62,19 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 
 // orderByKeys compares a write with every one beyond seen.
 //
-// If the sender learnt of seen from this leader during this write, all of those committed after it began, so it may count
-// as the earliest. It then takes their values. To turn it back again could starve it.
+// It may count as earlier than one whose sender was still there after it began, and then takes that one's
+// values. To turn it back each time could starve it. Any other may have been given up, and must not win.
 func (s *seat) orderByKeys(w *Write, entry []Write, seen uint64) order {
-	points, mayAdopt := batch.NewOverlay(w.Batch), w.SeenInCall && seen >= s.leader.recent.first
+	points, beganBy := batch.NewOverlay(w.Batch), s.indexOf(w.BeganBy)
+	// An earlier leader may not have known what was committed.
+	mayAdopt := beganBy >= s.leader.recent.first
 	for _, later := range s.leader.recent.keptAfter(max(seen, s.state.Erased.Deleted)) {
 		switch {
 		case !later.times.meets(w.times):
-		case !later.restored:
+		case mayAdopt && later.wantedAfter > beganBy:
 			points.Adopt(later.points)
 		case points.Differs(later.points):
-			return turnedBack // a restore undoes no write that is acknowledged after it began
+			return turnedBack
 		}
 	}
 	differs := func(other Write) bool {
@@ -80,7 +82,7 @@ func (s *seat) orderByKeys(w *Write, entry []Write, seen uint64) order {
 	}
 	inFlight := slices.ContainsFunc(s.leader.proposed, func(p proposal) bool { return slices.ContainsFunc(p.writes, differs) })
 	switch pending := inFlight || slices.ContainsFunc(entry, differs); {
-	case (pending || points.Changed()) && !mayAdopt:
+	case pending && !mayAdopt:
 		return turnedBack
 	case inFlight:
 		return afterThoseInFlight
@@ -107,7 +109,11 @@ func (s *seat) keepSaved(w *Write) {
 		return
 	}
 	if stored := s.unexpired(s.state.Applied.Index, w.own); stored != nil {
-		s.host.recent.keep(&s.leader.recent, keptBatch{s.state.Applied.Index, s.host.now, w.times, slices.Clone(stored), w.Restore != 0})
+		saved := keptBatch{index: s.state.Applied.Index, at: s.host.now, times: w.times, points: slices.Clone(stored)}
+		if w.Restore == 0 {
+			saved.wantedAfter = s.indexOf(w.Seen)
+		}
+		s.host.recent.keep(&s.leader.recent, saved)
 		s.host.dropKept()
 	}
 }

@@ -71,11 +71,12 @@ type recentWrites struct {
 }
 
 type keptBatch struct {
-	index    uint64
-	at       time.Duration
-	times    timeSpan
-	points   batch.Batch
-	restored bool
+	index  uint64
+	at     time.Duration
+	times  timeSpan
+	points batch.Batch
+	// wantedAfter is the entry that its sender had seen. It is zero for a restore, which no write may give way to.
+	wantedAfter uint64
 }
 
 // begin takes the leader's first entry, and the last before it that may have written points.

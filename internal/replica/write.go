@@ -23,9 +23,9 @@ type Write struct {
 	End keys.Key
 	// Write.Since is set from SinceStamp.
 	rangestate.Write
-	// These are the Since, Seen, SeenInCall and Asks of a protocol.WritePiece.
-	SinceStamp, Seen whereabouts.Stamp
-	SeenInCall, Asks bool
+	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
+	SinceStamp, Seen, BeganBy whereabouts.Stamp
+	Asks                      bool
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
 	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
@@ -78,7 +78,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 	w.queuedAt = now
 	at := len(q.queued)
 	// One that was turned back has had its wait, and the leader keeps only so much to compare it with.
-	for w.SeenInCall && at > 0 && !q.queued[at-1].SeenInCall {
+	for w.BeganBy != 0 && at > 0 && q.queued[at-1].BeganBy == 0 {
 		at--
 	}
 	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+len(w.Batch)

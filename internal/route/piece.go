@@ -24,9 +24,9 @@ type piece struct {
 	sized bool
 	// since is below the log index of every attempt that may have been saved.
 	since whereabouts.Stamp
-	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back.
-	overtakenAt whereabouts.Stamp
-	overtakenIn cluster.RangeID
+	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back, and beganBy the one before, if any.
+	overtakenAt, beganBy whereabouts.Stamp
+	overtakenIn          cluster.RangeID
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
 	// evicted means that a leader has refused it because it no longer knows the writer.
@@ -191,7 +191,7 @@ func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protoc
 		Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
 	}
 	if p.overtakenIn == at.route.ID {
-		next.Seen, next.SeenInCall = p.overtakenAt, true
+		next.Seen, next.BeganBy = p.overtakenAt, p.beganBy
 	}
 	return next
 }

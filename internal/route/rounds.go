@@ -336,6 +336,9 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	case protocol.Overtaken:
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		p.complaints.note(addr, FaultText(fault))
+		if p.beganBy = result.Index; p.overtakenIn == route.ID {
+			p.beganBy = min(p.beganBy, p.overtakenAt)
+		}
 		p.overtakenIn, p.overtakenAt, p.nextAt, p.relayed = route.ID, result.Index, 0, false
 	case protocol.Unregistered:
 		r.env.router.heardFromLeader(route, leader, result.Index)

@@ -11,6 +11,10 @@ A table of each series' last write clears most attempts, and the last 5 s of bat
 
 - Turning back by the table alone starves a backfill beside a live feed, and cost the simulated flood 7% of its writes.
 - Turning back every time starves the writers of one key. So a second attempt counts as earlier than what it meets, and takes those values. It is still logged, or a copy of it could be saved later.
-- Values taken so must not count as written anew: a third write, begun after the winner was read, would take them in turn.
+- The first version took the values of any write beyond what it had seen, and **lost a correction** (`sim --erase`, seed 1060): the abandoned write landed between the correction's two attempts.
+  Now it gives way only to a write whose sender had seen an entry from after it began.
+- Values taken so do not count as written anew, or a third write could take them in turn.
 
-**Test.** `TestAnAbandonedWriteUndoesNoCorrection` and `TestAWriteThatMeetsOthersIsNeverLostToAnEarlierOne`, each with a planted bug, and `TestWritersOfOneKeyAreAllServed`. The simulator's admin now gives writes up and corrects them.
+In two pairs of 6 s runs of `meterlab bench --saturate` on a crowded machine, writes fell from 503 and 549 batches a second to 432 and 485, and points for each CPU-second by 16%. The builds also differed by other fixes.
+
+**Test.** `TestAnAbandonedWriteUndoesNoCorrection` and `TestACorrectionTakesNoValueFromAnAbandonedWrite`, each with a planted bug, and `TestWritersOfOneKeyAreAllServed`. The simulator's admin now gives writes up and corrects them.

@@ -73,7 +73,7 @@ func TestAWriteAbandonedAfterItWasTurnedBackUndoesNoCorrection(t *testing.T) {
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			var request protocol.WriteRequest
 			if x.method == protocol.MethodWrite {
-				if to.decode(x, &request); request.Pieces[0].SeenInCall {
+				if to.decode(x, &request); request.Pieces[0].BeganBy != 0 {
 					held = x
 				}
 			}
@@ -90,38 +90,41 @@ func TestAWriteAbandonedAfterItWasTurnedBackUndoesNoCorrection(t *testing.T) {
 	})
 }
 
+// pauseSecondAttempt begins a write that will be turned back, and holds it there. The function that it returns lets it end.
+func (w *world) pauseSecondAttempt(c *client, points []point) (resume func()) {
+	paused, waiting, ended := true, false, false
+	c.timeout = time.Minute
+	c.detains = func(call *route.Call) bool {
+		var request protocol.WriteRequest
+		if call.Method != protocol.MethodWrite {
+			return false
+		}
+		_, _ = request.UnmarshalMsg(call.Request)
+		waiting = waiting || request.Pieces[0].BeganBy != 0
+		return paused && request.Pieces[0].BeganBy != 0
+	}
+	c.write(points, func(err error) { w.complain(err); ended = true })
+	w.until("a second attempt waits", func() bool { return waiting })
+	return func() {
+		paused = false
+		w.until("the write ends", func() bool { return ended })
+	}
+}
+
 // Two writes meet, and one takes the other's value. A third, begun after the winner was read, must not take that value in turn.
 func TestAWriteThatMeetsOthersIsNeverLostToAnEarlierOne(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		points := w.spread()[:1]
 		w.complain(w.write(w.clients[0], points))
-		pause := func(c *client) (resume func()) {
-			paused, waiting, ended := true, false, false
-			c.timeout = time.Minute
-			c.detains = func(call *route.Call) bool {
-				var request protocol.WriteRequest
-				if call.Method != protocol.MethodWrite {
-					return false
-				}
-				_, _ = request.UnmarshalMsg(call.Request)
-				waiting = waiting || request.Pieces[0].SeenInCall
-				return paused && request.Pieces[0].SeenInCall
-			}
-			c.write(points, func(err error) { w.complain(err); ended = true })
-			w.until("a second attempt waits", func() bool { return waiting })
-			return func() {
-				paused = false
-				w.until("the write ends", func() bool { return ended })
-			}
-		}
 		first, third := w.newClient(), w.newClient()
 		for _, c := range []*client{first, third, w.clients[0]} {
 			w.complain(w.write(c, points))
 		}
-		resumeFirst := pause(first)
+		resumeFirst := w.pauseSecondAttempt(first, points)
+		w.complain(w.write(w.clients[0], w.spread())) // so that its next write is known to be later
 		w.complain(w.write(w.clients[0], points))
-		resumeThird := pause(third)
+		resumeThird := w.pauseSecondAttempt(third, points)
 		resumeFirst()
 		w.readOften()
 		resumeThird()
@@ -219,5 +222,20 @@ func TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut(t *testing.T) {
 		if w.until("the write ends", func() bool { return ended }); w.counts["writes too old"] == before {
 			w.failf("a point that was left out was acknowledged")
 		}
+	})
+}
+
+// The abandoned write lands between the correction's two attempts.
+func TestACorrectionTakesNoValueFromAnAbandonedWrite(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		corrector, points := w.newClient(), w.spread()[:1]
+		w.complain(w.write(corrector, points))
+		w.complain(w.write(w.clients[0], points))
+		deliver := w.abandonWrite(w.clients[0], points)
+		resume := w.pauseSecondAttempt(corrector, points)
+		deliver()
+		resume()
+		w.readOften()
 	})
 }

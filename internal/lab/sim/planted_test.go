@@ -48,8 +48,8 @@ var plantedBugs = []plantedBug{
 		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection",
 	},
 	{
-		name: "count an adopted value as written anew", file: "replica/overtaken.go", old: "w.Batch, w.own = all, own",
-		new: "if w.Batch, w.own = all, own; BUG {\nw.own = all\n}", story: "TestAWriteThatMeetsOthersIsNeverLostToAnEarlierOne",
+		name: "give way to a write that may have been given up", file: "replica/overtaken.go", old: "later.wantedAfter > beganBy",
+		new: "(BUG || later.wantedAfter > beganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite",
 	},
 	{
 		name: "believe an index of another epoch", file: "replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
