@@ -27,6 +27,9 @@ func DefaultBudget() Budget {
 // Heads is the part for points that are not yet in files.
 func (b Budget) Heads() int64 { return int64(b / 4) }
 
+// KnownSeries is the part for the names of series that heads pass on to their successors.
+func (b Budget) KnownSeries() int64 { return int64(b / 32) }
+
 // Calls is the part for clients' requests, and the replies not yet sent.
 func (b Budget) Calls() int64 { return int64(b / 16) }
 

@@ -115,7 +115,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
 	a.route("/debug/pprof/profile", "GET", auth.Admin, pprof.Profile)
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
-	a.mux.Handle("/", a.metrics.observe("other", http.HandlerFunc(notFound)))
+	a.mux.Handle("/", a.metrics.observe("other", inLine(http.HandlerFunc(notFound))))
 	return a
 }
 
@@ -135,7 +135,7 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 	if right == auth.Write {
 		handler = a.refusals.watchTokens(handler)
 	}
-	a.mux.Handle(path, a.metrics.observe(path, handler))
+	a.mux.Handle(path, a.metrics.observe(path, inLine(handler)))
 }
 
 func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -28,6 +28,15 @@ var defaultLimits = limits{bodyBytes: 32 << 20, heldPoints: 1 << 20, slowPeer: 3
 
 var errBusy = errors.New("this node is busy; try again, or try another node")
 
+// inLine keeps a crowd of requests parked. Each route has its own line, so a flood of reads holds up no write and no probe.
+func inLine(handler http.Handler) http.Handler {
+	line := admission.NewLine()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		line.Pass()
+		handler.ServeHTTP(w, r)
+	})
+}
+
 // admit is the door. It refuses a request, before anything is spent on it, if its class
 // is behind at this node's cores or in the cluster, or if there is no memory for it.
 func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int) bool {

@@ -103,6 +103,20 @@ type Selection struct {
 	Span     Span
 	From, To int64
 	Channels []string
+	// listed is Channels as a set, or nil.
+	listed map[string]bool
+}
+
+// Indexed returns s with a Window that takes no longer for many channels than for a few. Its Channels must not change.
+func (s Selection) Indexed() Selection {
+	const few = 8
+	if len(s.Channels) > few {
+		s.listed = make(map[string]bool, len(s.Channels))
+		for _, channel := range s.Channels {
+			s.listed[channel] = true
+		}
+	}
+	return s
 }
 
 // All selects every point in span.
@@ -149,6 +163,9 @@ func (s *Selection) hasChannel(series []byte) bool {
 		return true
 	}
 	_, _, channel, _ := Cut(series)
+	if s.listed != nil {
+		return s.listed[string(channel)]
+	}
 	return slices.ContainsFunc(s.Channels, func(wanted string) bool { return wanted == string(channel) })
 }
 

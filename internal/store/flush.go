@@ -127,3 +127,18 @@ func releaseFiles(files []*file) {
 		f.release()
 	}
 }
+
+// affordable returns next, which is to follow s's head, or else a head that knows no series.
+// No flush frees what heads have inherited, so it has a bound of its own. The engine's lock must be held.
+func (s *Store) affordable(next *head.Head) *head.Head {
+	e, inherited := s.engine, next.Inherited()
+	for _, other := range e.Stores() {
+		if other != s {
+			inherited += other.view.Load().head.Inherited()
+		}
+	}
+	if inherited > e.options.InheritedBytes {
+		return e.newHead()
+	}
+	return next
+}

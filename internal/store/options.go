@@ -27,6 +27,8 @@ type Options struct {
 	ShareAfter int
 	// ExcerptBytes bounds the memory of all excerpts.
 	ExcerptBytes int64
+	// InheritedBytes bounds the memory of the series that all heads know from their predecessors.
+	InheritedBytes int64
 	// ChangeBytes bounds the latest batches that are kept for clients who follow.
 	ChangeBytes int64
 	// SlicePoints and TilePoints are the least that a series has in one slice, on a keeper by time and on one in tiles.
@@ -67,6 +69,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
 	o.ShareAfter = cmp.Or(o.ShareAfter, 4)
 	o.ExcerptBytes = cmp.Or(o.ExcerptBytes, 64<<20)
+	o.InheritedBytes = cmp.Or(o.InheritedBytes, 256<<20)
 	o.ChangeBytes = cmp.Or(o.ChangeBytes, 32<<20)
 	o.SlicePoints = cmp.Or(o.SlicePoints, 256)
 	o.TilePoints = cmp.Or(o.TilePoints, 1800)
@@ -74,7 +77,7 @@ func (o Options) withDefaults() (Options, error) {
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

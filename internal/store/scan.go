@@ -121,7 +121,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 	m := scanPool.Get().(*scanMemory)
 	sc := &Scan{span: sel.Span, pieceBytes: s.engine.options.PieceBytes, scanMemory: m}
 	r := &m.reader
-	r.engine, r.sel, r.deletions, m.covered = s.engine, sel, v.deletions, sel.Span.Start
+	r.engine, r.sel, r.deletions, m.covered = s.engine, sel.Indexed(), v.deletions, sel.Span.Start
 	for _, l := range v.layers {
 		if (since == 0 || l.through > since) && l.meets(&sel) && !r.hold(l) {
 			sc.Close()

@@ -156,7 +156,7 @@ func (s *Store) restructure(index uint64, edit func(*view) *view) {
 		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through, asOf: v.checkpoint})
 		e.frozen = append(e.frozen, v.head)
 	}
-	v.head, v.checkpoint = v.head.Successor(), through
+	v.head, v.checkpoint = s.affordable(v.head.Successor()), through
 	s.change(edit(v))
 	e.signal()
 }
@@ -170,7 +170,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 		v.barrier = v.checkpoint
 		sides := around(keys.Span{Start: at, End: at})
 		if span := v.span.Intersect(sides[1]); e.Store(right) == nil && !span.Empty() {
-			half := v.narrowed(span, whole.SuccessorIn(span))
+			half := v.narrowed(span, s.affordable(whole.SuccessorIn(span)))
 			half.flushed = 0
 			added := e.add(right, half)
 			added.changes.inherit(&s.changes)
@@ -178,7 +178,7 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 		}
 		e.ties = append(e.ties, [2]cluster.RangeID{s.id, right})
 		left := v.span.Intersect(sides[0])
-		return v.narrowed(left, whole.SuccessorIn(left))
+		return v.narrowed(left, s.affordable(whole.SuccessorIn(left)))
 	})
 	s.filter.Store(nil)
 }

@@ -41,9 +41,17 @@ func (l countingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		sock := &socket{Conn: conn, onClose: sync.OnceFunc(func() { open.Add(-1) })}
+		sock := &socket{Conn: conn}
+		sock.onClose = sync.OnceFunc(func() {
+			open.Add(-1)
+			l.server.holders.remove(sock)
+		})
+		l.server.holders.add(sock)
 		for open.Add(1); open.Load() > limit && l.server.idle.closeOldest(); {
 			continue
+		}
+		if open.Load() > limit {
+			l.server.makeRoomFor(sock)
 		}
 		// Beyond the limit there is room for peers, and to tell others why they are refused.
 		if open.Load() <= limit+limit/4+2 {
@@ -51,6 +59,23 @@ func (l countingListener) Accept() (net.Conn, error) {
 		}
 		_ = sock.Close()
 	}
+}
+
+// makeRoomFor breaks connections of the largest holder, if the newcomer's address has far fewer.
+func (s *Server) makeRoomFor(newcomer *socket) {
+	for s.connections.Load() > int64(s.config.MaxConnections) {
+		yielder := s.holders.yielder(newcomer)
+		if yielder == nil {
+			return
+		}
+		yielder.evict()
+	}
+}
+
+// evict closes an accepted socket without waiting for its reader to be run. It no longer counts.
+func (s *socket) evict() {
+	s.onClose()
+	go s.Close()
 }
 
 // idleSockets lists the connections that are waiting for an HTTP request, the longest idle first.
@@ -88,9 +113,7 @@ func (i *idleSockets) closeOldest() (closed bool) {
 	}
 	sock := i.sockets.Remove(oldest).(*socket)
 	sock.idle.place = nil
-	// Close would wait for the socket's reader to be run, and others wait for this lock.
-	sock.onClose()
-	go sock.Close()
+	sock.evict()
 	return true
 }
 

@@ -23,8 +23,9 @@ type socket struct {
 	onClose func()  // may be nil
 	direct  *direct // nil until upgraded
 	// These are for a socket that was accepted.
-	idle idleness
-	turn atomic.Pointer[admission.Turn]
+	idle    idleness
+	holding holding
+	turn    atomic.Pointer[admission.Turn]
 
 	mu   sync.Mutex
 	held *buffer // nil unless holding

@@ -30,6 +30,9 @@ func (h *Head) Successor() *Head {
 	return next
 }
 
+// Inherited returns the memory of the series that h knew when it began, which Bytes leaves out.
+func (h *Head) Inherited() int64 { return h.inherited }
+
 // reusable is false for directory entries, each of which is written once.
 func (t *table) reusable() bool { return t.count > 0 && t.name(0)[0] != keys.SpaceDirectory }
 

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+)
+
+// sweep has one reading of each meter on a channel.
+func sweep(meters int, channel string) (points []point) {
+	for meter := range meters {
+		points = append(points, at(seriesKey(14, meter, channel), 0, 1))
+	}
+	return points
+}
+
+func TestAFlushFreesTheNamesOfManySeries(t *testing.T) {
+	const bound = 1 << 20
+	r := newRig(t, Options{InheritedBytes: bound, ChangeBytes: 1})
+	r.write(sweep(100, "kw")...)
+	if r.flush(); r.store.view.Load().head.Inherited() == 0 {
+		t.Error("a few series were not passed on")
+	}
+	before := liveHeap()
+	for channel := range 12 {
+		r.store.Apply(r.next(), encode(sweep(10_000, fmt.Sprint(strings.Repeat("c", 200), channel))))
+		r.flush()
+	}
+	kept := int64(liveHeap()-before) - 2*r.engine.DiskBytes() // the disk is in memory too
+	if kept > 16*bound {
+		t.Errorf("with all flushed, %d bytes are kept and %d counted", kept, r.engine.HeadBytes())
+	}
+	runtime.KeepAlive(r)
+}
+
+func TestALongListOfChannelsCostsAScanNoMoreThanAShortOne(t *testing.T) {
+	r := newRig(t, Options{ShareAfter: 1000})
+	name := func(channel int) string { return fmt.Sprint(strings.Repeat("c", 100), 1000+channel) }
+	wanted := at(seriesKey(14, 7, name(1)), 0, 2)
+	r.write(append(sweep(20_000, name(0)), wanted)...)
+	fastest := func(channels int) time.Duration {
+		sel, least := keys.All(keys.Everything), time.Hour
+		for i := range channels {
+			sel.Channels = append(sel.Channels, name(channels-i))
+		}
+		for range 10 {
+			began := time.Now()
+			got, err := scan(r.store, sel)
+			least = min(least, time.Since(began))
+			must(t, err)
+			expectPoints(t, got, []point{wanted})
+		}
+		return least
+	}
+	if short, long := fastest(1), fastest(1024); long > 20*short {
+		t.Errorf("1,024 channels took %v, and one took %v", long, short)
+	}
+}
+
+// Only between pieces can a scan yield its core, answer, or be cancelled.
+func TestAScanThatPassesOverEverythingEndsItsPieces(t *testing.T) {
+	r := newRig(t, Options{PieceBytes: 1 << 10})
+	r.write(sweep(100_000, "kw")...)
+	sel := keys.All(keys.Everything)
+	sel.Channels = []string{"other"}
+	sc, err := r.store.Scan(sel)
+	must(t, err)
+	defer sc.Close()
+	piece, err := sc.Next()
+	must(t, err)
+	var symptom error
+	if piece.Last {
+		symptom = errors.New("one piece of at most 1 KiB passed over 100,000 series")
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// A node admits writes by their bytes.
+func TestAWriteTakesMemoryInProportionToItsBytes(t *testing.T) {
+	r := newRig(t, Options{})
+	piece := encode(sweep(10_000, strings.Repeat("c", 500)))
+	r.store.Apply(r.next(), piece)
+	var symptom error
+	if heads := r.engine.HeadBytes(); heads > 20*int64(len(piece)) {
+		symptom = fmt.Errorf("a write of %d bytes took %d of memory", len(piece), heads)
+	}
+	knownbug.Shows(t, symptom)
+}
