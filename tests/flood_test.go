@@ -30,7 +30,7 @@ func readsServed(t *testing.T, n *node, path string, connections int) int64 {
 			defer conn.Close()
 			for in := bufio.NewReader(conn); ; {
 				_, _ = io.WriteString(conn, getRequest(path)) // a failure shows in the answer
-				response, err := http.ReadResponse(in, nil)
+				response, err := http.ReadResponse(in, nil)   //nolint:bodyclose // by way of closed
 				if err != nil {
 					return
 				}
