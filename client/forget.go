@@ -30,7 +30,7 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
 // What may have been lost stays marked until Resent.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: options.AcceptLoss})
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: options.AcceptLoss, Settings: options.AcceptLoss})
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 	err = persist(ctx, func() error {
 		err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten))
 		if err == nil {
-			err = c.mendDirectory(ctx)
+			err = c.mendDirectory(ctx, nodes)
 		}
 		if err != nil {
 			c.repeatOrder(ctx, order)

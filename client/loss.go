@@ -89,7 +89,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if err := c.lift(ctx, chosen, false); err != nil || !slices.ContainsFunc(marked, inDirectory) {
 		return err
 	}
-	return persist(ctx, func() error { return c.mendDirectory(ctx) })
+	return persist(ctx, func() error { return c.mendDirectory(ctx, nil) })
 }
 
 // lossPatience is how long ranges get to come back after a loss is accepted, or to lift their marks.
@@ -128,7 +128,7 @@ func (c *Client) lift(ctx context.Context, losses []protocol.Loss, onlySettings 
 // mendDirectory mends the settings, and lists every meter in the directory again. A leader asks for an entry only if it has
 // no points of the meter, so a lost entry would hide even the meter's later readings from queries by number.
 // If no range of points is marked, the directory is then known to be whole, and its marks are lifted.
-func (c *Client) mendDirectory(ctx context.Context) error {
+func (c *Client) mendDirectory(ctx context.Context, earlier roster) error {
 	// The directory's ranges must be back first, or they would have yet to be marked. Their entries have time 0.
 	if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{directory, settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
 		return err
@@ -138,7 +138,7 @@ func (c *Client) mendDirectory(ctx context.Context) error {
 		return err
 	}
 	marks := slices.DeleteFunc(nodes.losses(), func(loss protocol.Loss) bool { return !inDirectory(loss) })
-	if err := c.mendSettings(ctx, marks); err != nil {
+	if err := c.mendSettings(ctx, marks, earlier); err != nil {
 		return err
 	}
 	if len(marks) > 0 {

@@ -18,7 +18,8 @@ var settingsSpace = keys.Space(keys.SpaceSettings)
 var errSettingsMarked = unavailable("the settings may have been lost with their range; run `meterline node forget --accept-loss` again, which mends them")
 
 // mendSettings writes back what nodes and ranges still know of the settings, says so where that may not be all, and lifts their marks.
-func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss) error {
+// Replies from before the loss was accepted count too, since a node that has yet to hear of it is not spoken to.
+func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlier roster) error {
 	marks = slices.DeleteFunc(slices.Clone(marks), func(loss protocol.Loss) bool { return !loss.Span.Overlaps(settingsSpace) })
 	if len(marks) == 0 {
 		return nil
@@ -30,6 +31,11 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss) error 
 	nodes, err := c.roster(ctx, protocol.RosterRequest{Settings: true})
 	if err != nil {
 		return err
+	}
+	for addr, reply := range earlier {
+		if nodes[addr] == nil {
+			nodes[addr] = reply
+		}
 	}
 	known := nodes.settings()
 	for name, entries := range known {

@@ -1,12 +1,14 @@
 package params
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/client"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 )
 
 func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
@@ -33,4 +35,14 @@ func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
 			t.Errorf("%s gives %v", list, err)
 		}
 	}
+}
+
+func TestASpanWithTextAfterItsNumberTakesNoOtherNumbers(t *testing.T) {
+	var symptom error
+	if spans, err := Feeders("F1-1..F3-1"); err == nil && slices.ContainsFunc(spans, func(s client.FeederSpan) bool {
+		return keys.CompareIDs(s.First, "F20-1") <= 0 && keys.CompareIDs("F20-1", s.Last) <= 0
+	}) {
+		symptom = errors.New("F1-1..F3-1 selects F20-1")
+	}
+	knownbug.Shows(t, symptom)
 }

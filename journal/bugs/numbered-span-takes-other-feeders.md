@@ -9,3 +9,5 @@
 **Fix.** The span is cut into those that leave out longer and shorter numbers. A plain list was rejected, as it would silently drop `F1a`. The Go client's `FeederSpan` stays an interval of ids, as its comment says.
 
 **Test.** `TestASpanOfNumberedNamesTakesNoOtherNumbers`.
+
+**Still open.** A model reading the fix saw that it covers only ids that end in their number. `TestASpanWithTextAfterItsNumberTakesNoOtherNumbers` is expected to fail.
