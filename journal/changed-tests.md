@@ -64,3 +64,8 @@ An excuse may stay only if the promises never covered its case.
 That node's `--join` named only the other two, so it could not find the cluster. A node that has lost its disk and whose `/health` is not yet 200 now counts as away, and both seeds pass.
 Three of the client's three addresses had failed, which no promise covers. But in the second, 0.1.0 would have let a peer enlist the node. Refusing that keeps strangers out, and this is its price.
 The author of flow control reviewed the change, found it wider than before, and accepted it.
+
+## A retry that is applied twice
+
+Random storms stopped catching this planted bug at 02a117d, probably because the leader now turns back most late pieces before the retry table is asked.
+`TestAfterASplitARetryReachesBothHalves` must catch it instead, and does by a stale value. Nobody else has checked this change.

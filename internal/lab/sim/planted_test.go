@@ -174,7 +174,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "apply a retry twice", file: "replica/rangestate/retries.go", old: "at, known := r.find(w.Writer)\n\tswitch {",
-		new: "at, known := r.find(w.Writer)\nswitch {\ncase BUG:\nreturn Saved",
+		new: "at, known := r.find(w.Writer)\nswitch {\ncase BUG:\nreturn Saved", story: "TestAfterASplitARetryReachesBothHalves",
 	},
 	{
 		name: "write a point before its directory entry", file: "replica/write.go", old: "case len(w.Unregistered) > 0:",
