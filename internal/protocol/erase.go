@@ -92,4 +92,6 @@ type Custody struct {
 	Store bool
 	// Deleted is the index of the latest delete that it knows of. It holds nothing that was deleted up to index Clean.
 	Deleted, Clean uint64
+	// Epoch is that of the last fork before a log's Deleted, or in a store. A store from before that fork never had the delete.
+	Epoch uint64
 }

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Custody) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -28,6 +28,7 @@ func (z *Custody) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Store)
 	o = msgp.AppendUint64(o, z.Deleted)
 	o = msgp.AppendUint64(o, z.Clean)
+	o = msgp.AppendUint64(o, z.Epoch)
 	return
 }
 
@@ -39,8 +40,8 @@ func (z *Custody) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Span.UnmarshalMsg(bts)
@@ -63,13 +64,18 @@ func (z *Custody) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clean")
 		return
 	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Custody) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Span.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -46,10 +46,13 @@ func FirstUnheard(replies []*PurgeReply) (key keys.Key, found bool) {
 func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
 	var log, store bool
 	for _, custody := range reply.Custody {
-		// A range's start is a bound for good, so none begins before this span and reaches into it.
 		at, _ := slices.BinarySearchFunc(d, custody.Span.Start, func(c Custody, start keys.Key) int { return c.Span.Start.Compare(start) })
+		// A range that begins before this span reaches into it only if a fork has taken its start back.
+		for at > 0 && d[at-1].Epoch > custody.Epoch && d[at-1].Span.Overlaps(custody.Span) {
+			at--
+		}
 		for ; at < len(d) && d[at].Span.Start.Less(custody.Span.End); at++ {
-			if d[at].Deleted > custody.Clean {
+			if d[at].Deleted > custody.Clean || d[at].Epoch > custody.Epoch && custody.Store {
 				log, store = log || !custody.Store, store || custody.Store
 			}
 		}

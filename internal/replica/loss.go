@@ -107,8 +107,8 @@ func (s *seat) excuse(reseated []cluster.Seat) {
 	}
 }
 
-// unmarked counts the lost disks that no fork accounts for.
-func (s *seat) unmarked(lost []cluster.Seat) (count int) {
+// unmarked returns the lost disks that no fork accounts for.
+func (s *seat) unmarked(lost []cluster.Seat) (rest []cluster.Seat) {
 	excused := slices.Clone(s.excused)
 	for _, held := range s.recovery.survey.holdings {
 		excused = append(excused, held.Excused...)
@@ -116,10 +116,10 @@ func (s *seat) unmarked(lost []cluster.Seat) (count int) {
 	for _, other := range lost {
 		// A forgotten seat may have run since, unheard.
 		if s.holdingOf(other) == nil || !slices.Contains(excused, uint64(s.host.Peers.Incarnation(other.Node.Name))) {
-			count++
+			rest = append(rest, other)
 		}
 	}
-	return count
+	return rest
 }
 
 // salvage writes off the history that no keeper holds, once an operator has accepted the loss.

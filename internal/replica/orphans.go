@@ -83,7 +83,12 @@ func (h *Host) tellNewAddress(route *cluster.Route) {
 
 // supersedes reports whether a range has no more need of a store.
 func (h *Host) supersedes(route *cluster.Route, st *store.Store) bool {
-	if !h.isOrphan(st.ID()) || route.Floor < st.Status().Through {
+	through := st.Status().Through
+	if route.Epoch >= cluster.ForkEpoch(st.Epoch()) {
+		// What the store has past the fork is written off, and the descriptor is no older than the fork.
+		through = min(through, route.Changed.Index)
+	}
+	if !h.isOrphan(st.ID()) || route.Floor < through {
 		return false
 	}
 	if own, ok := h.Route(route.ID); ok && route.Generation() < own.Generation() {

@@ -58,7 +58,8 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	}
 	for _, s := range h.ordered {
 		if s.state != nil {
-			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: s.state.Erased.Deleted, Clean: s.log.Base().Index})
+			deleted := s.state.Erased.Deleted
+			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)})
 		}
 	}
 	// The index of a later delete in the right half says nothing of the left half's log.
@@ -69,7 +70,7 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	}
 	for _, st := range h.Stores.Stores() {
 		status := st.Status()
-		custody := protocol.Custody{Span: status.Span, Store: true, Clean: status.Flushed}
+		custody := protocol.Custody{Span: status.Span, Store: true, Clean: status.Flushed, Epoch: st.Epoch()}
 		if status.Purging != 0 {
 			custody.Clean = min(custody.Clean, status.Purging-1)
 		}

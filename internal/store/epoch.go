@@ -13,7 +13,10 @@ func (s *Store) SetEpoch(epoch uint64) {
 	}
 }
 
+// Epoch returns what SetEpoch last gave, or zero.
+func (s *Store) Epoch() uint64 { return s.view.Load().fork }
+
 // WrittenOffBy reports whether the store has been given entries that a history with those forks does not have.
 func (s *Store) WrittenOffBy(forks cluster.Forks) bool {
-	return forks.WriteOff(s.view.Load().fork, s.Through())
+	return forks.WriteOff(s.Epoch(), s.Through())
 }

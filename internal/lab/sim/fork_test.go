@@ -440,3 +440,47 @@ func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
 	w.giveOrder(&first)
 	w.requireOneCluster()
 }
+
+func TestFilesFromBeforeALossDoNotPassForPurged(t *testing.T) {
+	script(t, func(w *world) {
+		w.hireAdmin()
+		keepers := w.outrunWitnesses(func() {
+			w.splitUnseen(pointsRange, "2")
+			for range 10 {
+				w.complain(w.await(w.admin.confide))
+			}
+			w.writeTimes(300)
+		})
+		w.addSpares()
+		w.goOnWithout(keepers...)
+		w.holdDice(true) // so that no new seat clears the old files away
+		for _, m := range keepers {
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		w.deleteAll()
+		w.requirePurge(2*time.Minute, true)
+	})
+}
+
+// The seat that leaves and the one that comes are lost with a third, as when their zone is.
+func TestAMoveCountsAsOneLostDisk(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.beginWitnessMove()
+		joint := func() bool {
+			route, _ := r.leader.node.Seats.Route(pointsRange)
+			_, is := route.InStanding(cluster.Incoming)
+			return is
+		}
+		lost := []*machine{r.witnesses[0], r.outsiders[0], r.witnesses[1]}
+		w.weather.withhold = func(_, _ *machine, _ *node.Envelope) bool { return joint() }
+		w.until("the joint phase", joint)
+		w.runFor(2 * time.Second)
+		w.blackout()
+		w.weather.withhold = nil
+		w.destroyAll(lost...)
+		w.forgetAll(false, lost...)
+		w.heal()
+		w.requireService("after the loss of a zone")
+	})
+}
