@@ -104,18 +104,36 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	if len(read.Meters) == 0 {
 		return read.Spans, nil
 	}
-	entries := route.Request{From: keys.MinTime, To: keys.MaxTime}
+	entries := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: true}
 	for _, meter := range read.Meters {
 		entries.Spans = append(entries.Spans, keys.Directory(meter))
 	}
-	rows := c.read(ctx, entries)
-	for rows.Next() {
-		span := keys.Meter(rows.Columns().Meter, rows.Columns().Feeder) // an entry has its two ids the other way round
-		if len(read.Spans) == 0 || slices.ContainsFunc(read.Spans, span.Overlaps) {
+	add := func(feeder, meter string) {
+		if span := keys.Meter(feeder, meter); len(read.Spans) == 0 || slices.ContainsFunc(read.Spans, span.Overlaps) {
 			spans = append(spans, span)
 		}
 	}
-	return spans, rows.Err()
+	rows := c.read(ctx, entries)
+	for rows.Next() {
+		add(rows.Columns().Meter, rows.Columns().Feeder) // an entry has its two ids the other way round
+	}
+	if lossy, err := lossOnly(rows.Err()); !lossy {
+		return spans, err
+	}
+	if slices.ContainsFunc(rows.query.Gaps(), func(gap route.Gap) bool { return gap.Unfilled != nil }) {
+		return nil, rows.Err() // a restore has yet to bring the points
+	}
+	// Entries may be missing, so only the points can say where the meters are.
+	wanted := slices.Sorted(slices.Values(read.Meters))
+	meters := c.List(ctx, ListQuery{Level: Meters, Partial: true})
+	defer meters.Close()
+	for meters.Next() {
+		if _, found := slices.BinarySearch(wanted, meters.Name().Meter); found {
+			add(meters.Name().Feeder, meters.Name().Meter)
+		}
+	}
+	_, err = lossOnly(meters.Err())
+	return spans, err
 }
 
 func (c *Client) erase(ctx context.Context, request protocol.EraseRequest) error {

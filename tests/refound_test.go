@@ -1,6 +1,9 @@
 package tests
 
-import "testing"
+import (
+	"net/http"
+	"testing"
+)
 
 func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
@@ -18,4 +21,18 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	check(t, c.command("query", "--meter", "0").is(1, "meterline loss resent"))
 	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 	c.fill(2).verify()
+}
+
+func TestDeleteByMeterWorksWhileALossIsMarked(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.nodes[0].post(copyLines("1", "9@0=1")+"\n"+copyLines("2", "9@0=2")).is(http.StatusNoContent))
+	lost := without(c.nodes, c.settle()[0].keepers[:2]...)
+	destroy(lost...)
+	start(lost...)
+	c.awaitProblem("--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name).is(0))
+	check(t, c.command("delete", "--meter", "1", "--yes").is(0))
+	check(t, c.command("loss", "resent", "--all").is(0))
+	c.wantCopies("1", "")
+	c.wantCopies("2", "9@0=2")
 }

@@ -11,5 +11,6 @@ Removing the points would be wrong in the second run. To be safe in the first, a
 A record in another range only moves the limit: in a cluster of five it is on the same three disks, and a list that may be short cannot say that no delete is missing. Nor may a delete be replayed, as it would take later writes.
 
 **The nearest thing.** Until `loss resent`, every answer from those keys is refused or partial. `loss list` and `loss resent --help` now say that deletes must be run again first, which only the manual did.
+A delete by meter used to fail while the directory was marked. It now finds the meter's feeders by listing the points.
 
-**Test.** `TestADeleteThatALossUndoesIsNeverUnmarked`.
+**Test.** `TestADeleteThatALossUndoesIsNeverUnmarked`, `TestDeleteByMeterWorksWhileALossIsMarked`.

@@ -1,8 +1,8 @@
 # Files from before an accepted loss passed for purged
 
-**Found by** a model looking for other indexes that outlive their epoch.
+**Found by** a model testing the operator's tools, and one looking for other indexes that outlive their epoch.
 
-**How it showed.** In the simulator, the nodes said that all was purged while machines that had returned after a loss still held deleted values.
+**How it showed.** `purge --wait` succeeded while machines that had returned after a loss still held deleted values.
 
 **Cause.** Their stores had indexes above the delete's, from the history that was written off. For the same reason they were not dropped until the new log had caught up.
 
