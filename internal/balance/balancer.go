@@ -171,9 +171,9 @@ func (b *Balancer) observe(r *Range) {
 		r.history = &history{since: b.now, ailing: map[cluster.SeatID]ailment{}}
 		b.histories[r.Descriptor.ID] = r.history
 	}
-	r.seenAt = b.now
+	b.noteAilments(r)
 	r.noteUrgency()
-	r.noteAilments(b.now)
+	r.seenAt = b.now
 }
 
 func whole(m *replica.Member) bool { return m.Whole }

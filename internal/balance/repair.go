@@ -1,7 +1,6 @@
 package balance
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -43,57 +42,29 @@ func (b *Balancer) lost(r *Range, m *replica.Member) bool {
 		return true
 	case m.Silence == 0:
 		patience := b.policy.RepairAfter + ailingGrace
-		if m.Stalled && m.Keeper && r.logIsFilling() {
+		if m.Keeper && (m.Stalled || !m.Running) && r.logIsFilling() {
 			patience = urgentAfter
 		}
-		return r.count(whole) > 0 && b.ailingFor(r, m) > patience
+		return r.count(whole) > 0 && r.ailingFor(m) > patience
 	case b.now-r.since < reunion:
 		return false
 	}
-	return m.Silence > b.policy.RepairAfter || r.urgent && m.Keeper && m.Silence > urgentAfter
+	return r.awayFor(m) >= b.policy.RepairAfter || r.urgent && m.Keeper && r.awayFor(m) > urgentAfter
 }
 
-// ailment is a live seat that does not run or whose disk is stalled, or a keeper that is not whole.
-type ailment struct {
-	// since is when it began or last made progress, and lacks the bytes that it was short of then.
-	since time.Duration
-	lacks int64
-}
+// logIsFilling reports whether a floor stands still, as it does without a third keeper that flushes.
+func (r *Range) logIsFilling() bool { return r.LogFill > replica.Filling || r.PinsLog }
 
-func ails(m *replica.Member) bool {
-	return m.Silence == 0 && (!m.Running || m.Stalled || m.Keeper && !m.Whole)
-}
-
-func (b *Balancer) ailingFor(r *Range, m *replica.Member) time.Duration {
-	if ailment, ailing := r.ailing[m.ID]; ailing {
-		return b.now - ailment.since
-	}
-	return 0
-}
-
-// logIsFilling reports whether the floor stands still, as it does without a third keeper that flushes.
-func (r *Range) logIsFilling() bool { return r.LogFill > 0.5 }
-
-func (r *Range) noteAilments(now time.Duration) {
-	maps.DeleteFunc(r.ailing, func(id cluster.SeatID, _ ailment) bool {
-		return r.count(func(m *replica.Member) bool { return m.ID == id && ails(m) }) == 0
-	})
-	for i := range r.Members {
-		m := &r.Members[i]
-		lacks := r.Stats.Bytes - m.Bytes
-		if known, ok := r.ailing[m.ID]; ails(m) && (!ok || lacks < known.lacks-r.Stats.Bytes/100) {
-			r.ailing[m.ID] = ailment{since: now, lacks: lacks}
-		}
-	}
-}
+// cannotFlush is for a keeper that answers but has no room, once a log is at stake.
+func (r *Range) cannotFlush(m *replica.Member) bool { return m.Machine.Full && r.logIsFilling() }
 
 // noteUrgency finds whether a range can wait for its silent keepers. Once it
 // cannot, it stays urgent until it has three live keepers again.
 func (r *Range) noteUrgency() {
-	live := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 })
+	live := r.count(func(m *replica.Member) bool { return m.Keeper && m.Silence == 0 && !r.cannotFlush(m) })
 	// A keeper that has only just fallen silent, or has just restarted, probably still has its copy.
 	copies := r.count(func(m *replica.Member) bool {
-		return m.Whole || m.Keeper && !m.Running && m.Silence <= urgentAfter
+		return m.Whole || m.Keeper && !m.Running && (m.Silence == 0 || r.awayFor(m) <= urgentAfter)
 	})
 	r.urgent = live < cluster.Copies && (r.urgent || copies <= 1 || r.logIsFilling())
 }
@@ -182,6 +153,9 @@ func (b *Balancer) replaceLost(r *Range) bool {
 // promote makes a witness a keeper, when no machine could take a lost keeper's seat.
 func (b *Balancer) promote(r *Range) bool {
 	present := b.surviving(r)
+	for i := range present {
+		present[i].keeper = present[i].keeper && !r.cannotFlush(&r.Members[i])
+	}
 	if present.keepers() >= cluster.Copies {
 		return false
 	}
@@ -199,7 +173,7 @@ func (b *Balancer) promote(r *Range) bool {
 func (b *Balancer) vacate(r *Range) bool {
 	// A full machine cannot sync a split, so its seat in the right half never starts.
 	going := func(m *replica.Member) bool {
-		return unwanted(&m.Machine) && (m.Running || b.ailingFor(r, m) > startsIn)
+		return unwanted(&m.Machine) && (m.Running || m.Silence == 0 && r.ailingFor(m) > startsIn)
 	}
 	staying := r.count(func(m *replica.Member) bool { return m.Keeper && !b.lost(r, m) && !going(m) })
 	for i := range r.Members {

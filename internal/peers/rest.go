@@ -11,6 +11,8 @@ const (
 	// restBeats is how many intervals apart heartbeats are at rest. It is just
 	// over the leaders' idle beat, which then stands in for most of them.
 	restBeats = 12
+	// RestTick is how far apart ticks are at rest.
+	RestTick = 250 * time.Millisecond
 )
 
 type rest struct {

@@ -24,6 +24,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
+	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
 	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
 	s.descriptorChanged()
 	return nil

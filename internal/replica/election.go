@@ -19,6 +19,8 @@ type follower struct {
 	turn       int
 	// elections counts those that the seat has taken part in since it last had a leader.
 	elections int
+	// yielded means that it has given up its latest pre-vote to a rival.
+	yielded bool
 	// ledAt is when the seat last had a live leader.
 	ledAt, auditAt time.Duration
 	// hearsay is a descriptor entry that another seat has applied.
@@ -62,11 +64,26 @@ func (s *seat) heardRaft(sender cluster.Seat, m *pb.Message, version cluster.Pos
 	case pb.MsgHeartbeat:
 		s.renewLoyalty(sender, m.GetTerm(), version)
 		s.reportIfDue(idleBeat / 2) // shares an envelope with the answer
+	case pb.MsgPreVote:
+		s.heardRival(m)
 	case pb.MsgVote:
 		s.elections++
 		s.postponeCampaign()
 	case pb.MsgTimeoutNow:
 		s.postponeCampaign()
+	}
+}
+
+// heardRival lets only the best go on of seats that stand at once. They would all win their pre-votes, and split the vote.
+func (s *seat) heardRival(preVote *pb.Message) {
+	theirs, own := cluster.Position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()}, s.log.Last()
+	s.yielded = s.yielded || own.Less(theirs) || own == theirs && preVote.GetFrom() < preVote.GetTo()
+	switch soon := s.host.now + 2*TickInterval; {
+	case s.campaignAt == 0:
+	case !theirs.Less(own):
+		s.campaignAt = max(s.campaignAt, soon) // it is about to ask for votes
+	case s.elections == 0:
+		s.campaignAt = min(s.campaignAt, soon) // its log is older, so it may be unable to win
 	}
 }
 
@@ -137,6 +154,7 @@ func (s *seat) postponeCampaign() {
 func (s *seat) campaign() {
 	s.logger.Debug("campaigning", "last", s.log.Last())
 	s.postponeCampaign()
+	s.yielded = false
 	_ = s.raft.Campaign() // a learner, or a seat with unapplied seat changes, declines
 	s.touch()
 }

@@ -27,6 +27,8 @@ type farewells struct {
 	// own is the farewell that this seat has given, and vouched those that have come back to it, by their holders.
 	own     *Farewell
 	vouched map[cluster.SeatID]*Farewell
+	// blindTo is the last index that this process has had only as part of a snapshot.
+	blindTo uint64
 }
 
 type keptFarewell struct {
@@ -84,7 +86,9 @@ func (s *seat) sayFarewell() {
 }
 
 func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
-	s.leadsNoLonger(sender.ID)
+	if s.leadsNoLonger(sender.ID); s.host.stop != nil {
+		delete(s.host.stop.answers, seatIn{s.rangeID, sender.ID})
+	}
 	old := s.farewells.kept[sender.Node.Name]
 	if f == nil || old != nil && old.Start == f.Start || !slices.Contains(f.Voters, sender.ID) || !slices.Contains(f.Holders, s.id) {
 		return
@@ -116,8 +120,8 @@ func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
 	rejoins := func(c *rangestate.Change) bool {
 		return c.Action == rangestate.Rejoin && c.Seat.ID == asker.ID && c.Number != 0 && c.Number != nonce
 	}
-	// What a snapshot has replaced may have held a rejoin.
-	if s.log.Base().Index > f.Applied || s.admissions[asker.ID].at.Index > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
+	// Entries that came as a snapshot may have held a rejoin. Any in those that it has applied itself is among the admissions.
+	if s.farewells.blindTo > f.Applied || s.admissions[asker.ID].at.Index > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
 		return nil
 	}
 	return &f.Farewell

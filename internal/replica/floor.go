@@ -33,6 +33,26 @@ func (s *seat) raiseFloor() {
 	}
 }
 
+// Filling is the LogFill from which a keeper that holds up the floor is not waited for.
+const Filling = 0.5
+
+func (s *seat) logFill() float64 { return float64(s.log.Bytes()) / float64(s.host.Tuning.MaxLogBytes) }
+
+// holdsUpFloor reports whether the log is filling, and a whole keeper has yet to flush the
+// first checkpoint above the floor though another has. Why it is behind does not matter.
+func (s *seat) holdsUpFloor(keeper cluster.Seat) bool {
+	if s.logFill() <= Filling {
+		return false
+	}
+	next := slices.IndexFunc(s.checkpoints, func(c checkpoint) bool { return c.at.Index > s.state.Floor })
+	flushed := func(other cluster.Seat) bool {
+		report := s.reportOf(other)
+		return report != nil && other.Keeper && report.Flushed >= s.checkpoints[next].at.Index
+	}
+	report := s.reportOf(keeper)
+	return next >= 0 && keeper.Keeper && report != nil && report.Whole && !flushed(keeper) && slices.ContainsFunc(s.state.Descriptor.Seats, flushed)
+}
+
 // siblingIsSafe reports whether the right half of the last split has stopped
 // depending on this log for its earlier points.
 func (s *seat) siblingIsSafe() bool {

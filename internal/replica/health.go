@@ -70,6 +70,9 @@ func (s *seat) stats() cluster.RangeStats {
 		stats.Unavailable, problem = true, "no leader can be elected while its disks are full; free some space"
 	case !s.hasLiveLeader() && s.host.now-s.ledAt > reportGrace:
 		stats.Unavailable, problem = true, cmp.Or(s.hindrance, "electing a leader; if this lasts, check its nodes' CPU and the network between them")
+		if s.hindrance == "" && len(silent) > 0 {
+			problem += "; no answer from " + nodeNames(silent)
+		}
 	case s.leader != nil:
 		problem = s.addReports(&stats, silent)
 	}
@@ -82,7 +85,7 @@ func (s *seat) stats() cluster.RangeStats {
 // addReports adds what only the leader knows, and returns the range's worst problem.
 func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) string {
 	running, voterMissing := 0, false
-	var full, stalled, jammed, fencing, unverified []cluster.Seat
+	var full, stalled, jammed, slow, unheard, fencing, unverified []cluster.Seat
 	for _, other := range s.state.Descriptor.Seats {
 		if report := s.reportOf(other); report != nil {
 			stats.Bytes = max(stats.Bytes, report.Bytes)
@@ -96,6 +99,9 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			}
 		} else if other.Standing != cluster.Learner {
 			voterMissing = true // no new seat makes up for it before the move has ended
+			if s.reportHasExpired(other) {
+				unheard = append(unheard, other)
+			}
 		}
 		if !s.hasRoom(other) {
 			full = append(full, other)
@@ -104,6 +110,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 			stalled = append(stalled, other)
 		} else if s.isJammed(other) {
 			jammed = append(jammed, other)
+		} else if s.holdsUpFloor(other) {
+			slow = append(slow, other)
 		}
 	}
 	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
@@ -113,7 +121,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
-	stats.UnderReplicated = voterMissing || running-len(stalled)-len(jammed) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
+	stats.UnderReplicated = voterMissing || running-len(stalled)-len(jammed)-len(slow) < cluster.Voters || whole < cluster.Copies || len(fencing) > 0 || len(unverified) > 0
 	switch {
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
@@ -132,6 +140,10 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return fmt.Sprintf("the disk of %s is stalled: a sync has taken over a second; check it, or stop the node", nodeNames(stalled))
 	case len(jammed) > 0:
 		return fmt.Sprintf("%s answers, but gets none of the log's entries; check that large packets reach it, or stop the node", nodeNames(jammed))
+	case len(slow) > 0:
+		return fmt.Sprintf("%s is slow to save the log to its files, and the log is filling; check its disk and CPU", nodeNames(slow))
+	case len(unheard) > 0:
+		return fmt.Sprintf("no report from %s, though it answers and has not restarted; check the network between it and %s", nodeNames(unheard), s.host.Self.Name)
 	case whole < cluster.Copies:
 		return fmt.Sprintf("%d of %d keepers hold its history; it is being copied, and nothing need be done", whole, cluster.Copies)
 	case len(fencing) > 0:
@@ -142,6 +154,12 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return "a seat is catching up after a restart; nothing need be done"
 	}
 	return s.clockProblem()
+}
+
+// reportHasExpired is for a seat with no current report, and tells whether the same start of it has given one before.
+func (s *seat) reportHasExpired(other cluster.Seat) bool {
+	p := s.leader.progress[other.ID]
+	return p != nil && p.report != nil && p.start == s.host.Peers.Incarnation(other.Node.Name) && !s.isFenced(other.ID)
 }
 
 // silenceProblem names `node forget` only where a spare node could take the seat, since otherwise it mends nothing.

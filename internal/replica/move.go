@@ -20,6 +20,8 @@ type LedRange struct {
 	Settled bool
 	// LogFill is the log's size as a share of the bound at which writes are refused.
 	LogFill float64
+	// PinsLog means that it is a new right half, whose left half can trim no log until this one's floor rises.
+	PinsLog bool
 	// Unchanged is how long the descriptor and the leader have been as they are.
 	Unchanged time.Duration
 	Writes    WriteWork
@@ -39,7 +41,7 @@ type Member struct {
 	Replaying bool
 	// Silence is how long the node has not answered.
 	Silence time.Duration
-	// Stalled means that its disk has lately been far too slow, or that the log's entries do not reach it.
+	// Stalled means that its disk has lately been far too slow, that the log's entries do not reach it, or that it holds up the floor.
 	Stalled   bool
 	Forgotten bool
 	// ReadLoad is the cores that this keeper spends on the range's reads.
@@ -58,7 +60,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 		}
 		r := LedRange{
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
-			LogFill:   float64(s.log.Bytes()) / float64(h.Tuning.MaxLogBytes),
+			LogFill: s.logFill(), PinsLog: s.state.Sibling == 0 && s.state.Floor < s.state.LastSplit,
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
 			WideShare: s.usage.wideLoad / max(s.usage.readLoad, 1e-9),
 		}
@@ -72,8 +74,8 @@ func (h *Host) Led(now time.Duration) []LedRange {
 
 func (s *seat) member(other cluster.Seat) Member {
 	m := Member{
-		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Stalled: s.host.Peers.Stalled(other.Node.Name) || s.isJammed(other),
-		Forgotten: s.isFenced(other.ID),
+		Seat: other, Silence: s.host.Peers.Silence(other.Node.Name), Forgotten: s.isFenced(other.ID),
+		Stalled: s.host.Peers.Stalled(other.Node.Name) || s.isJammed(other) || s.holdsUpFloor(other),
 	}
 	var known bool
 	if m.Machine, known = s.host.Peers.Machine(other.Node.Name); !known {

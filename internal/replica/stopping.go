@@ -16,6 +16,10 @@ type stopping struct {
 	ticket uint64
 }
 
+// stallPatience is how long a seat that said it would stay may be silent before its range counts as down
+// anyway. To stop during its stall would turn a moment without a majority into a wait for a restart.
+const stallPatience = 5 * time.Second
+
 type seatIn struct {
 	id   cluster.RangeID
 	seat cluster.SeatID
@@ -89,7 +93,11 @@ func (s *seat) isNeeded() bool {
 		return true
 	}
 	// The range may be down already, or all of it may be stopping.
-	return slices.ContainsFunc(d.Seats, stays) && d.Majority(func(other cluster.Seat) bool { return other.ID == s.id || runs(other) })
+	meantToStay := func(other cluster.Seat) bool {
+		return answer(other).at > 0 && !answer(other).stopping && h.now-answer(other).at < stallPatience
+	}
+	return slices.ContainsFunc(d.Seats, meantToStay) &&
+		d.Majority(func(other cluster.Seat) bool { return other.ID == s.id || runs(other) || meantToStay(other) })
 }
 
 // Part stops all seats for good, and has them say farewell at every tick. It reports whether their logs are on disk.

@@ -37,12 +37,16 @@ type env struct {
 	// legs counts those stepped in this step, and legsBefore in the last.
 	legs, legsBefore int
 	trace            Trace
+	// queuedSearch means that in this step a search has left its first hop to others.
+	queuedSearch bool
 	// draining means that the blocks in frames are not wanted.
 	draining bool
 	// forCopy means that the calls are for a copy, and so for many queries.
 	forCopy bool
 	// spent is the patience that a wait for a copy has used up.
 	spent time.Duration
+	// outages is nil unless the query goes on past ranges that cannot be read.
+	outages outages
 	// These are the Request's.
 	background bool
 	near       string
@@ -85,7 +89,7 @@ func (e *env) begin(now time.Duration) {
 		e.waited += min(now-e.now, 2*maxSleep)
 	}
 	e.now, e.wake, e.waiting = now, now+maxSleep, true
-	e.legs, e.legsBefore = 0, e.legs
+	e.legs, e.legsBefore, e.queuedSearch = 0, e.legs, false
 }
 
 // due reports whether t has come, and if not asks to be stepped then.

@@ -27,6 +27,8 @@ const (
 	shunTime = time.Second
 	// denialPatience is how long the last keeper is waited for, in case those that refuse the credentials are strangers.
 	denialPatience = 2 * time.Second
+	// outageMemory is how long a partial query passes over a range that it has given up, before it waits for it again.
+	outageMemory = 30 * time.Second
 )
 
 // leg fetches one stretch of a scan, as far as the cache knows from one range.
@@ -61,6 +63,8 @@ type trouble struct {
 	// suited means that the newest call went to a keeper for its order.
 	suited bool
 	begun  bool
+	// served means that the range has given it a frame.
+	served bool
 	// since is the reading of env.waited then.
 	since time.Duration
 	// quiet is when the leg last had a frame, or an excuse for having none.
@@ -82,6 +86,16 @@ type scanCall struct {
 	route *cluster.Route
 	asked keys.Span
 	used  bool
+}
+
+// outages are the ranges, and the holes in the cache, that a query has waited for in vain.
+// A list of meters would otherwise wait for the same one again and again.
+type outages map[keys.Span]outage
+
+type outage struct {
+	route  *cluster.Route
+	reason string
+	until  time.Duration
 }
 
 // Gap is keys that a query could not read.
@@ -140,10 +154,18 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.tried, l.retryAt = nil, 0
 	}
 	l.route = at.route
+	switch known, ok := l.env.outages[at.span]; {
+	case ok && !l.served && sameVersion(known.route, at.route) && l.env.now < known.until:
+		l.gap = &Gap{Span: *span, Reason: known.reason}
+		l.hangUp()
+	case l.env.impatient(l.since):
+		if l.giveUp(); l.env.outages != nil {
+			l.env.outages[at.span] = outage{route: at.route, reason: l.gap.Reason, until: l.env.now + outageMemory}
+		}
 	// A query that has returned points waits on, so that they were not read for nothing.
-	if l.env.impatient(l.since) || l.crowded >= cluster.Copies && len(l.calls) == 0 && l.env.trace.Points == 0 {
+	case l.crowded >= cluster.Copies && len(l.calls) == 0 && l.env.trace.Points == 0:
 		l.giveUp()
-	} else {
+	default:
 		l.call(at)
 	}
 	// A silent keeper never ends its round, and must not hide that the others turn the credentials down.
@@ -400,7 +422,7 @@ func (l *leg) win(winner int) {
 	}
 	l.calls = append(l.calls[:0], call)
 	l.search.close()
-	l.trouble = trouble{begun: true, since: l.env.waited, quiet: l.env.now}
+	l.trouble = trouble{begun: true, served: true, since: l.env.waited, quiet: l.env.now}
 }
 
 func (l *leg) refused(i int, fault protocol.Fault) error {

@@ -64,9 +64,8 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refuse
 	}
 	r.mu.Lock()
 	defer r.unlock(e.now)
-	// Those who hold places see to it that they lose them, so the many who wait need never look.
-	if e.admitted {
-		gate.Advance(e.now)
+	// Those who hold places see to it that they lose them. The many who wait look seldom, in case nobody steps those.
+	if gate.Advance(e.now); e.admitted {
 		e.passed = in.gate == nil || e.now > in.admittedAt+2*flow.Memory
 		return true, false
 	}
@@ -75,7 +74,7 @@ func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refuse
 		refused = !gate.Enter(e.now, &in.ticket)
 	}
 	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
-		e.wake = in.ticket.Deadline
+		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
 	}
 	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
 }

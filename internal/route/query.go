@@ -84,6 +84,9 @@ func (r *Router) Query(net Network, request Request) *Query {
 		done:      request.From >= request.To,
 		followed:  newFollowed(r, net, &request),
 	}
+	if q.partial {
+		q.outages = outages{}
+	}
 	if q.digest != nil {
 		q.reduce(len(request.Meters) > 0, request.EveryValue)
 	}
@@ -263,8 +266,11 @@ func (q *Query) Columns() *Columns { return &q.columns }
 // Digested returns the current run of a digest, whose rows are valid until Next.
 func (q *Query) Digested() *Digested { return &q.reduction.out }
 
-// Begun reports whether the query has been let in, or has ended.
-func (q *Query) Begun() bool { return q.admitted || q.done || q.followed.active() }
+// Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
+// Until it has made a call, no answer would free its place.
+func (q *Query) Begun() bool {
+	return q.admitted && (!q.queuedSearch || q.trace.Hops+q.trace.Scans > 0) || q.done || q.followed.active()
+}
 
 // Done reports whether the answer has ended, in full or with an error.
 func (q *Query) Done() bool { return q.done }

@@ -52,7 +52,7 @@ type Router struct {
 	routesMu sync.Mutex
 	cache    cache
 	// searching counts the searches under way in each hole of the cache, by the hole's start.
-	searching map[keys.Key]int
+	searching map[keys.Key]searchedHole
 
 	mu     sync.Mutex
 	rand   *rand.Rand
@@ -85,7 +85,7 @@ func New(config Config) *Router {
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
-		searching: map[keys.Key]int{},
+		searching: map[keys.Key]searchedHole{},
 	}
 	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {
 		r.timeOfDay = func() int64 { return keys.MaxTime }

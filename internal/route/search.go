@@ -43,6 +43,12 @@ type search struct {
 	complaints complaints
 }
 
+// searchedHole counts the searches that began in a hole of the cache, and says when the latest did.
+type searchedHole struct {
+	searches  int
+	enteredAt time.Duration
+}
+
 func newSearch(env *env, key keys.Key) *search {
 	return &search{env: env, key: key, began: env.now}
 }
@@ -188,11 +194,17 @@ func (s *search) queued() bool {
 	if at.route != nil {
 		return false
 	}
-	if r.searching[at.span.Start] >= maxSearchesInHole {
-		s.env.due(s.env.now + max(time.Millisecond, s.env.router.hedgeDelay()/8))
+	hole := r.searching[at.span.Start]
+	if hole.searches >= maxSearchesInHole {
+		// Nobody may be stepping those searches.
+		if s.env.now >= hole.enteredAt+2*r.hedgeDelay() {
+			return false
+		}
+		s.env.due(s.env.now + max(time.Millisecond, r.hedgeDelay()/8))
+		s.env.queuedSearch = true
 		return true
 	}
-	r.searching[at.span.Start]++
+	r.searching[at.span.Start] = searchedHole{searches: hole.searches + 1, enteredAt: s.env.now}
 	s.hole = &at.span.Start
 	return false
 }
@@ -242,7 +254,10 @@ func (s *search) close() {
 		r := s.env.router
 		r.routesMu.Lock()
 		defer r.routesMu.Unlock()
-		if r.searching[*s.hole]--; r.searching[*s.hole] == 0 {
+		if hole := r.searching[*s.hole]; hole.searches > 1 {
+			hole.searches--
+			r.searching[*s.hole] = hole
+		} else {
 			delete(r.searching, *s.hole)
 		}
 		s.hole = nil

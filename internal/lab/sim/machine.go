@@ -42,6 +42,8 @@ type machine struct {
 	// stores is what its disk held when it was last looked at.
 	stores       []store.Status
 	stalledUntil time.Duration
+	// flushLag delays its flushes, and not its syncs.
+	flushLag time.Duration
 	// slowdown multiplies the cost of all its work, if it is above 1.
 	slowdown float64
 	full     bool
@@ -274,7 +276,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 	case <-m.node.Stores.Wake():
 		if !m.flushing {
 			m.flushing = true
-			m.after(m.diskDelay(w.shape.slowFlush), m.flush)
+			m.after(m.flushLag+m.diskDelay(w.shape.slowFlush), m.flush)
 		}
 	default:
 	}

@@ -293,8 +293,8 @@ var plantedBugs = []plantedBug{
 		story: "TestAFarewellIsGoodForOneStart",
 	},
 	{
-		name: "vouch although the seat has rejoined", file: "replica/farewell.go", old: "if s.log.Base().Index > f.Applied ||",
-		new: "if BUG {\n} else if s.log.Base().Index > f.Applied ||", story: "TestAFarewellIsVoidAfterARejoin",
+		name: "vouch although the seat has rejoined", file: "replica/farewell.go", old: "if s.farewells.blindTo > f.Applied ||",
+		new: "if BUG {\n} else if s.farewells.blindTo > f.Applied ||", story: "TestAFarewellIsVoidAfterARejoin",
 	},
 	{
 		name: "resume on the word of half the holders", file: "replica/farewell.go", old: "2*vouching <= len(f.Holders)",

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/node"
+	"meterline/internal/route"
+)
+
+// symptomOf plays a story on a calm cluster, and returns the failure that it ends with.
+func symptomOf(t *testing.T, reshape func(*world), story func(*world) error) (symptom error) {
+	t.Helper()
+	_, err := play(1, nil, func(w *world) {
+		w.shape.zones, w.shape.tuning.MaxLogBytes, w.shape.tuning.RetryWriters = 0, 1<<20, 100
+		w.shape.policy.RepairAfter, w.shape.think = time.Hour, 50*time.Millisecond
+		reshape(w)
+		w.found()
+		w.underLoad(func() { w.runFor(2 * time.Second) })
+		w.requireHealth()
+		w.holdDice(true)
+		symptom = story(w)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return symptom
+}
+
+func TestARangeReturnsFromABlackoutWithoutOneMachine(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.blackout()
+		startAll(w.machines[1:])
+		w.runFor(20 * time.Second)
+		return w.read()
+	}))
+}
+
+func TestARangeBearsTwoLossesAndItsOldSeatsJustAfterAMove(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		heir := w.spare()
+		r := w.settled(pointsRange)
+		old, ended := r.witnesses[0], false
+		w.weather.withhold = func(from, _ *machine, _ *node.Envelope) bool {
+			if from == r.leader && !ended {
+				known, _ := from.node.Seats.Route(pointsRange)
+				_, stays := known.SeatOn(old.self.Name)
+				ended = !stays
+			}
+			return ended && from == r.leader
+		}
+		w.insist(pointsRange, "a move begins", func(now *target) bool { return now.move(old, heir, false) })
+		w.until("the move ends", func() bool { return ended })
+		for _, m := range []*machine{r.leader, r.keepers[0], old} {
+			m.stop(true)
+		}
+		w.runFor(20 * time.Second)
+		return w.write(w.clients[0], w.spread())
+	}))
+}
+
+func TestWritesGoOnWhileAThirdKeeperIsCopied(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, shortLogs, func(w *world) error {
+		r := w.settled(pointsRange)
+		r.keepers[0].stop(true)
+		for _, m := range r.witnesses {
+			m.flushLag = 5 * time.Minute
+		}
+		w.underLoad(func() { w.runFor(40 * time.Second) })
+		err := w.write(w.clients[0], w.spread())
+		if !says(err, "the log is full") {
+			w.complain(err)
+		}
+		return err
+	}))
+}
+
+func TestWithNoDirectoryAMovedMeterNeedsNoEarlierFeeder(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, func(w *world) { calm(w); w.skipping = true }, func(w *world) error {
+		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		w.complain(w.write(w.clients[0], readingOn("5", "7")))
+		w.awaitVouching("7", "5")
+		writer := w.newClient()
+		writer.detains = func(call *route.Call) bool { return stageOf(call) == noticeStage } // all that goes to the old range
+		return w.write(writer, readingOn("1", "7"))
+	}))
+}
