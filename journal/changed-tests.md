@@ -69,3 +69,8 @@ The author of flow control reviewed the change, found it wider than before, and 
 
 Random storms stopped catching this planted bug at 02a117d, probably because the leader now turns back most late pieces before the retry table is asked.
 `TestAfterASplitARetryReachesBothHalves` must catch it instead, and does by a stale value. Nobody else has checked this change.
+
+## A fixture that aged
+
+`TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole` began to fail an hour after its archive was written: its folders have a retention, and to them every start is now a long blackout.
+The test follows the manual's step for that. It checks that the retention was kept, sets the same period again, and then requires all that it did before.

@@ -25,6 +25,11 @@ p,feeder=2,meter=22 kw=5 1767225600`
 	eventfulRetention = 50 * 365 * 24 * time.Hour
 )
 
+func (c *cluster) keepsEventfulRetention() error {
+	period, err := c.db.Retention(c.t.Context())
+	return expect(err == nil && period.Period == eventfulRetention, "the retention is %v, %v", period, err)
+}
+
 func (c *cluster) verifyEventful() {
 	c.t.Helper()
 	c.verifyAged(-1, 0, agedSlots)
@@ -33,14 +38,13 @@ func (c *cluster) verifyEventful() {
 		answer := c.nodes[0].get("/v1/points?" + selection)
 		check(c.t, expect(answer.code == http.StatusOK && answer.text == eventfulAnswer, "%s gives %v", selection, answer))
 	}
-	period, err := c.db.Retention(c.t.Context())
-	check(c.t, expect(err == nil && period.Period == eventfulRetention, "the retention is %v, %v", period, err))
+	check(c.t, c.keepsEventfulRetention())
 	for source, status := range map[string]int{"raw&org=any": http.StatusNoContent, "": http.StatusNoContent, "staging": http.StatusServiceUnavailable} {
 		eventually(c.t, "the buckets", func() error { return c.nodes[0].postTo(source, "p,feeder=3,meter=30 kw=1 1767225600").is(status) })
 	}
 }
 
-func (c *cluster) verifyEventfulUnderAMark() {
+func (c *cluster) verifyAndLiftEventfulMark() {
 	c.t.Helper()
 	c.awaitProblem("PARTIAL")
 	check(c.t, c.nodes[0].get("/v1/points?feeder=2").is(http.StatusServiceUnavailable))
@@ -48,8 +52,6 @@ func (c *cluster) verifyEventfulUnderAMark() {
 		return c.nodes[0].get("/v1/points?feeder=2&partial=true").is(http.StatusPartialContent, eventfulAnswer)
 	})
 	check(c.t, c.command("loss", "resent", "--all").is(0))
-	c.awaitHealthy()
-	c.verifyEventful()
 }
 
 func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
@@ -59,7 +61,12 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 	for _, path := range archives {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			c := newCluster(t, setup{nodes: 6, prepare: unzip(path)})
-			c.verifyEventfulUnderAMark()
+			c.verifyAndLiftEventfulMark()
+			// The folders have been down for over an hour, after which the manual has the period confirmed.
+			eventually(t, "the retention", c.keepsEventfulRetention)
+			check(t, c.db.SetRetention(t.Context(), eventfulRetention))
+			c.awaitHealthy()
+			c.verifyEventful()
 			c.keepersByOrder()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
@@ -69,7 +76,9 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, whole.command("restore", backups, "--number", "1").is(0))
 			whole.verifyEventful()
 			check(t, partial.command("restore", backups, "--partial").is(3))
-			partial.verifyEventfulUnderAMark()
+			partial.verifyAndLiftEventfulMark()
+			partial.awaitHealthy()
+			partial.verifyEventful()
 		})
 	}
 }
