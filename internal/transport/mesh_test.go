@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"net"
 	"testing"
 )
 
@@ -112,6 +113,22 @@ func TestMeshReportsAStoppedPeerAndFindsItAgain(t *testing.T) {
 		startNodeAt(t, n.addr, config)
 		mesh.Send(n.addr, LaneControl, nil)
 		receive(t, messages)
+	})
+}
+
+func TestAPeerThatOnlyHangsUpIsNotReportedAsStopped(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, security Security) {
+		config, messages := inbox(t, security)
+		n := startNode(t, config)
+		mesh := newMesh(t, security, func(string) { t.Error("a live peer was reported as stopped") })
+		mesh.Send(n.addr, LaneControl, nil)
+		receive(t, messages)
+		must(t, n.conns()[0].(*net.TCPConn).SetLinger(0))
+		must(t, n.conns()[0].Close())
+		eventually(t, "a new connection", func() bool { return len(n.conns()) > 1 || t.Failed() })
+		mesh.Send(n.addr, LaneControl, nil)
+		receive(t, messages)
+		mesh.Close()
 	})
 }
 
