@@ -1026,8 +1026,8 @@ func (z Reckoning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1036,6 +1036,16 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendFloat64(o, z.ReadRate)
 	o = msgp.AppendFloat64(o, z.ReadLoad)
+	o = msgp.AppendFloat64(o, z.WideShare)
+	if z.Middle == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Middle.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Middle")
+			return
+		}
+	}
 	if z.Lacks == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1064,8 +1074,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -1087,6 +1097,27 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "ReadLoad")
 		return
+	}
+	z.WideShare, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WideShare")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Middle = nil
+	} else {
+		if z.Middle == nil {
+			z.Middle = new(keys.Key)
+		}
+		bts, err = z.Middle.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Middle")
+			return
+		}
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -1150,7 +1181,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + z.Condition.Msgsize() + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
+	s = 1 + z.Condition.Msgsize() + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
+	if z.Middle == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Middle.Msgsize()
+	}
 	if z.Lacks == nil {
 		s += msgp.NilSize
 	} else {

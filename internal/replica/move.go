@@ -25,10 +25,12 @@ type LedRange struct {
 	// Unchanged is how long the descriptor and the leader have been as they are.
 	Unchanged time.Duration
 	Writes    WriteWork
-	// WideShare is the part of the leader's own reads that is for scans of many meters.
+	// WideShare is the part of the keepers' reads that is for scans of many meters.
 	WideShare float64
 
 	seat *seat
+	// readMiddle is set if another keeper has over twice the leader's load.
+	readMiddle *keys.Key
 }
 
 // Member is one seat, as its leader sees it.
@@ -62,11 +64,11 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill: s.logFill(), PinsLog: s.state.Sibling == 0 && s.state.Floor < s.state.LastSplit,
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
-			WideShare: s.usage.wideLoad / max(s.usage.readLoad, 1e-9),
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))
 		}
+		r.weighReads()
 		led = append(led, r)
 	}
 	return led
@@ -119,6 +121,9 @@ func (s *seat) mayLoseKeeper(id cluster.SeatID) bool {
 
 // Middle returns a key that halves the range's bytes, or its recent load.
 func (r *LedRange) Middle(byLoad bool) (keys.Key, bool) {
+	if byLoad && r.readMiddle != nil {
+		return *r.readMiddle, true
+	}
 	if r.seat.store == nil {
 		return keys.Key{}, false
 	}

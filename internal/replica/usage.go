@@ -179,3 +179,30 @@ func (s *seat) sampleUsage() {
 	blend(&u.entryRate, float64(u.entries))
 	u.entries, u.points, u.sampledAt = 0, 0, s.host.now
 }
+
+// leastReadLoad is the cores that reads must take for a follower to say where they fall.
+const leastReadLoad = 0.001
+
+func (s *seat) readMiddle() *keys.Key {
+	if s.store != nil && s.leader == nil && s.usage.readLoad > leastReadLoad {
+		if middle, ok := s.store.SplitKey(true); ok {
+			return &middle
+		}
+	}
+	return nil
+}
+
+// weighReads goes by all keepers' reports, since each kind of query for old points goes to just one of them.
+func (r *LedRange) weighReads() {
+	s, all := r.seat, 1e-9
+	most := 2 * (s.usage.readLoad + r.Writes.Keep)
+	for _, other := range r.Descriptor.Seats {
+		if report := s.reportOf(other); report != nil {
+			all, r.WideShare = all+report.ReadLoad, r.WideShare+report.WideShare*report.ReadLoad
+			if report.Middle != nil && report.ReadLoad > most && r.Descriptor.Span.Contains(*report.Middle) {
+				most, r.readMiddle = report.ReadLoad, report.Middle
+			}
+		}
+	}
+	r.WideShare /= all
+}
