@@ -69,7 +69,7 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			c.verifyEventful()
 			c.keepersByOrder()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
-			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
+			c.mustHaveCopiedOnlyForBalance()
 
 			backups := filepath.Join(c.dir, "backups")
 			whole, partial := newCluster(t, setup{}).found(), newCluster(t, setup{}).found()

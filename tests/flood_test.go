@@ -30,11 +30,11 @@ func readsServed(t *testing.T, n *node, path string, connections int) int64 {
 			defer conn.Close()
 			for in := bufio.NewReader(conn); ; {
 				_, _ = io.WriteString(conn, getRequest(path)) // a failure shows in the answer
-				response, err := http.ReadResponse(in, nil)   //nolint:bodyclose // by way of closed
+				response, err := http.ReadResponse(in, nil)
 				if err != nil {
 					return
 				}
-				if _, err = io.Copy(io.Discard, response.Body); closed(response.Body, err) && response.StatusCode == http.StatusOK {
+				if _, err = io.Copy(io.Discard, response.Body); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 					served.Add(1)
 				}
 			}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,11 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"meterline/internal/localcluster"
+	"meterline/internal/testport"
 )
 
 // node is one machine: a name, an address and a folder, and at times a process.
@@ -32,31 +30,7 @@ type node struct {
 	paused               bool
 }
 
-// Ports lie below those of outgoing connections and of other local clusters,
-// either of which could take the port of a node that is down.
-const firstPort, portCount = 3100, 2400
-
-var portOffset, portsUsed = rand.IntN(portCount), atomic.Int32{}
-
-// freeAddr returns a port that is free for TCP and UDP. The UDP port that is
-// portCount higher is held, to keep other runs of these tests away also while the node is down.
-func freeAddr(t *testing.T) string {
-	for range portCount {
-		port := firstPort + (portOffset+int(portsUsed.Add(1)))%portCount
-		claim, err := net.ListenPacket("udp", "127.0.0.1:"+strconv.Itoa(port+portCount))
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { claim.Close() })
-		if addr := "127.0.0.1:" + strconv.Itoa(port); closed(net.Listen("tcp", addr)) && closed(net.ListenPacket("udp", addr)) {
-			return addr
-		}
-	}
-	t.Fatal("no free port")
-	return ""
-}
-
-func closed(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }
+func freeAddr(t *testing.T) string { return testport.Reserve(t) }
 
 func (n *node) String() string { return n.name }
 

@@ -129,6 +129,7 @@ func TestIdleConnectionsMakeRoomAndBusyOnesAreLimited(t *testing.T) {
 		}
 		check(t, expect(ping() == http.StatusNoContent, "connection %d was refused", i))
 	}
+	check(t, held[0].SetDeadline(time.Now().Add(settleTime))) // its first may have passed
 	_, err := held[0].Read(make([]byte, 1))
 	check(t, expect(errors.Is(err, io.EOF), "the longest idle connection was not closed: %v", err))
 	f.progress()
@@ -136,10 +137,15 @@ func TestIdleConnectionsMakeRoomAndBusyOnesAreLimited(t *testing.T) {
 	// A connection whose body never comes is not idle.
 	f.outage.Store(true) // the load needs connections too
 	time.Sleep(flow.Silence)
+	const stalled = "GET /ping HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n"
+	// Most are opened without waiting, or on a slow machine the first would be cut off before the last were made.
 	busy := 0
+	for ; busy < limit-100; busy++ {
+		held = append(held, dial(t, n, stalled))
+	}
 	for ; ping() != http.StatusServiceUnavailable; busy++ {
 		check(t, expect(busy <= limit, "%d connections were served", busy))
-		_, err := io.WriteString(held[len(held)-1], "GET /ping HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+		_, err := io.WriteString(held[len(held)-1], stalled)
 		check(t, err)
 	}
 	check(t, expect(busy > limit-100, "only %d connections were served", busy))

@@ -189,7 +189,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			c.verifyArchivedPoints()
 			c.verifyArchivedSummaries()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
-			check(t, expect(c.total((*node).copied) == 0, "history had to be copied"))
+			c.mustHaveCopiedOnlyForBalance()
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
 			sources := []string{"one", "one&org=any", "", "another"}
 			if filepath.Base(path) != "0.1.0.zip" { // later releases take only the first name

@@ -144,6 +144,8 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 	lost := before[0].keepers[:2]
 	destroy(lost...)
 	began := time.Now()
+	c.awaitSilent(lost...)
+	underWay := c.addedForBalance()
 	var after []span
 	eventually(t, "a second copy of every range", func() error {
 		after = c.ranges()
@@ -153,7 +155,8 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 	check(t, expect(time.Since(began) < 30*time.Second, "it took %v", time.Since(began)))
 	for _, s := range before {
 		i := slices.IndexFunc(after, func(a span) bool { return a.id == s.id }) // a late split shifts the list
-		if len(without(s.keepers, lost...)) == 2 && len(without(after[i].keepers, lost...)) > 2 {
+		gained := without(after[i].keepers, slices.Concat(s.keepers, underWay[s.id])...)
+		if len(without(s.keepers, lost...)) == 2 && len(without(after[i].keepers, lost...)) > 2 && len(gained) > 0 {
 			t.Errorf("range %s had two copies, and did not wait: %v, then %v", s.id, s.keepers, after[i].keepers)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/tls"
 	"crypto/x509"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -12,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"meterline/internal/testport"
 )
 
 // launch runs the program until the test ends. stop sends SIGTERM, and expects a clean exit.
@@ -69,17 +70,8 @@ func TestSecuredCluster(t *testing.T) {
 	dir := t.TempDir()
 	secrets := filepath.Join(dir, "secrets")
 	user{t: t}.run(0, "", "credentials", secrets, "--host", "127.0.0.1")
-	var addrs []string
-	var reserved []net.Listener
-	for range 5 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		addrs, reserved = append(addrs, listener.Addr().String()), append(reserved, listener)
-	}
-	for i, addr := range addrs {
-		reserved[i].Close()
+	addrs := testport.ReserveMany(t, 5)
+	for _, addr := range addrs {
 		_, stop := launch(t, dir, "node", "--dir", t.TempDir(), "--listen", addr, "--join", strings.Join(addrs, ","), "--credentials", "secrets/node")
 		defer stop()
 	}

@@ -5,19 +5,14 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -27,6 +22,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/httpapi"
 	"meterline/internal/server"
+	"meterline/internal/testport"
 )
 
 // secured is five real nodes in this process, with credentials on.
@@ -48,21 +44,10 @@ type secured struct {
 func startSecured(t *testing.T) *secured {
 	s := &secured{secrets: filepath.Join(t.TempDir(), "secrets")}
 	must(t, auth.Create(s.secrets))
-	// The ports are below those that the system hands out, or another socket
-	// could be given one between its choice here and its node's start.
-	var listeners []net.Listener
-	for port := 10_000 + rand.IntN(5000); len(listeners) < cluster.Voters; port++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-		if errors.Is(err, syscall.EADDRINUSE) {
-			continue
-		}
-		must(t, err)
-		listeners, s.addrs = append(listeners, listener), append(s.addrs, listener.Addr().String())
-	}
+	s.addrs = testport.ReserveMany(t, cluster.Voters)
 	s.stops = make([]func(), len(s.addrs))
 	for i := range s.addrs {
 		s.dirs = append(s.dirs, t.TempDir())
-		must(t, listeners[i].Close())
 		s.start(t, i)
 	}
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 
 	"meterline/internal/cluster"
 	"meterline/internal/format"
@@ -61,13 +62,16 @@ func planLayout(dir vfs.FS, config Config) (layout, error) {
 	return l, l.checkPorts(0, l.Nodes)
 }
 
-// findPorts starts at random, so that clusters which start together seldom collide.
+// Ports look free until their nodes listen. So a process offers them in turn,
+// and starts at random, so that it seldom collides with another process.
+var portOffset, portsOffered = rand.IntN(ephemeralPorts), atomic.Int64{}
+
 func (l *layout) findPorts() error {
 	const attempts = 100
 	count := l.Nodes + sparePorts
 	choices := ephemeralPorts - lowestPort - count
 	for i := 0; i < attempts && choices > 0; i++ {
-		l.Port = lowestPort + rand.IntN(choices)
+		l.Port = lowestPort + (portOffset+int(portsOffered.Add(int64(count)))-count)%choices
 		if l.checkPorts(0, count) == nil {
 			return nil
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/server"
+	"meterline/internal/testport"
 )
 
 // startNodes runs nodes in this process until the returned function is called.
@@ -41,19 +41,7 @@ func startNodes(t testing.TB, dir string, addrs []string) (stop func()) {
 	return stop
 }
 
-func freeAddrs(t testing.TB, n int) []string {
-	t.Helper()
-	addrs := make([]string, n)
-	for i := range addrs {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		addrs[i] = listener.Addr().String()
-	}
-	return addrs
-}
+var freeAddrs = testport.ReserveMany
 
 func TestPointsSurviveSplitsAndRestartAtNewAddresses(t *testing.T) {
 	const meters, readings = 200, 300

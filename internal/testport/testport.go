@@ -1,0 +1,50 @@
+// Package testport reserves addresses for tests whose nodes listen later, or more than once.
+package testport
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"testing"
+)
+
+// Ports lie below those of outgoing connections and of local clusters,
+// either of which could take the port of a node that is down.
+const firstPort, portCount = 3100, 2400
+
+var portOffset, portsUsed = rand.IntN(portCount), atomic.Int32{}
+
+// Reserve returns an address that is free for TCP and UDP. The UDP port that is portCount
+// higher is held until the test ends, which keeps other tests away, in any process.
+func Reserve(t testing.TB) string {
+	t.Helper()
+	for range portCount {
+		port := firstPort + (portOffset+int(portsUsed.Add(1)))%portCount
+		claim, err := net.ListenPacket("udp", loopback(port+portCount))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { _ = claim.Close() })
+		if addr := loopback(port); closed(net.Listen("tcp", addr)) && closed(net.ListenPacket("udp", addr)) {
+			return addr
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+// ReserveMany returns n such addresses.
+func ReserveMany(t testing.TB, n int) []string {
+	t.Helper()
+	addrs := make([]string, n)
+	for i := range addrs {
+		addrs[i] = Reserve(t)
+	}
+	return addrs
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func closed(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }
