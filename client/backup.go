@@ -194,12 +194,14 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 	return m, err
 }
 
+var backedUpSettings = []string{bucketsSetting, retentionSetting}
+
 // settings returns those that a backup holds, as far as they are set.
 func (c *Client) settings(ctx context.Context) (map[string]string, error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	values := map[string]string{}
-	for _, name := range []string{bucketsSetting, retentionSetting} {
+	for _, name := range backedUpSettings {
 		if state, err := setting.Get(ctx, settingLog{c, name}); err != nil {
 			return nil, err
 		} else if state.IsSet {

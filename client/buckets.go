@@ -53,11 +53,18 @@ func sortedSet(names []string) []string {
 	return append([]string{}, slices.Compact(slices.Sorted(slices.Values(names)))...)
 }
 
-// Buckets returns the names that are accepted now.
-func (c *Client) Buckets(ctx context.Context) (Buckets, error) {
+// Buckets returns the names that are accepted now. With the admin right, no change that had failed by then takes effect afterwards.
+func (c *Client) Buckets(ctx context.Context) (Buckets, error) { return c.buckets(ctx, settled) }
+
+// BucketsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
+func (c *Client) BucketsInForce(ctx context.Context) (Buckets, error) {
+	return c.buckets(ctx, setting.Get)
+}
+
+func (c *Client) buckets(ctx context.Context, read settingReader) (Buckets, error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	b, err := c.listedBuckets(ctx)
+	b, err := c.listedBuckets(ctx, read)
 	if err == nil && b.FirstOrg {
 		var first setting.State
 		if first, err = setting.Get(ctx, settingLog{c, firstOrgSetting}); err == nil && first.IsSet {
@@ -70,11 +77,15 @@ func (c *Client) Buckets(ctx context.Context) (Buckets, error) {
 }
 
 // listedBuckets is Buckets without the first org.
-func (c *Client) listedBuckets(ctx context.Context) (b Buckets, err error) {
-	state, err := setting.Get(ctx, settingLog{c, bucketsSetting})
+func (c *Client) listedBuckets(ctx context.Context, read settingReader) (Buckets, error) {
+	state, err := read(ctx, settingLog{c, bucketsSetting})
 	if err != nil {
-		return b, err
+		return Buckets{}, err
 	}
+	return c.bucketsIn(ctx, state)
+}
+
+func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets, err error) {
 	if state.IsSet {
 		err = json.Unmarshal([]byte(state.Value), &b)
 	} else {
@@ -103,29 +114,44 @@ func (c *Client) foundingBuckets(ctx context.Context) (Buckets, error) {
 // SetBuckets replaces the accepted names, and needs the admin right. Nodes follow within five seconds.
 // With no names, only writes that give none are accepted.
 func (c *Client) SetBuckets(ctx context.Context, b Buckets) error {
+	if err := b.checkAsList(); err != nil {
+		return err
+	}
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	log := settingLog{c, bucketsSetting}
+	return setting.Change(ctx, log, func(read setting.State) error {
+		value, err := c.bucketsAfter(ctx, read, b)
+		if err != nil {
+			return err
+		}
+		return setting.Replace(ctx, log, read, value)
+	})
+}
+
+func (b Buckets) checkAsList() error {
 	switch {
 	case b.First || b.FirstOrg:
 		return fmt.Errorf("%w: only a new cluster takes the first name or org", ErrInvalid)
 	case b.All && len(b.Names)+len(b.Orgs) > 0, b.AllOrgs && len(b.Orgs) > 0:
 		return fmt.Errorf("%w: buckets, and orgs, are either a list or all", ErrInvalid)
 	}
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
+	return nil
+}
+
+// bucketsAfter returns the setting's value once an admin has given it a list.
+func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Buckets) (string, error) {
 	if !b.All && len(b.Names) == 0 {
 		b.Names = []string{""}
 	}
 	if !b.All && !b.namesOrgs() {
-		old, err := c.listedBuckets(ctx)
+		old, err := c.bucketsIn(ctx, before)
 		if err != nil {
-			return err
+			return "", err
 		}
 		b.Orgs, b.AllOrgs, b.FirstOrg = old.Orgs, old.All || old.AllOrgs, old.FirstOrg
 	}
-	value, err := b.encode()
-	if err != nil {
-		return err
-	}
-	return setting.Set(ctx, settingLog{c, bucketsSetting}, value)
+	return b.encode()
 }
 
 // OfferBucket has a name accepted, unless the names have been set or another was offered.
@@ -133,7 +159,7 @@ func (c *Client) SetBuckets(ctx context.Context, b Buckets) error {
 func (c *Client) OfferBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	b, err := c.listedBuckets(ctx)
+	b, err := c.listedBuckets(ctx, setting.Get)
 	if err != nil || !b.First {
 		return err
 	}
@@ -161,7 +187,7 @@ func (c *Client) OfferOrg(ctx context.Context, org string) error {
 
 // bucketsToBackUp returns the list as a setting that needs nothing else of this cluster, or "" if it has yet to take a name.
 func (c *Client) bucketsToBackUp(ctx context.Context) (string, error) {
-	b, err := c.Buckets(ctx)
+	b, err := c.BucketsInForce(ctx)
 	if err != nil || len(b.Names) == 0 && !b.All {
 		return "", err
 	}

@@ -86,7 +86,11 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 			return fmt.Errorf("%w: no range of points named %q is marked; see `meterline loss list`", ErrInvalid, id)
 		}
 	}
-	if err := c.lift(ctx, chosen, false); err != nil || !slices.ContainsFunc(marked, inDirectory) {
+	if err := c.lift(ctx, chosen, false); err != nil {
+		return err
+	}
+	// A restore that held those marks may be about to set the settings.
+	if err := c.shutOutChanges(ctx); err != nil || !slices.ContainsFunc(marked, inDirectory) {
 		return err
 	}
 	return persist(ctx, func() error { return c.mendDirectory(ctx, nil) })

@@ -17,17 +17,17 @@ import (
 // ErrOvertaken is why a Prepared act fails if what it would change may have changed since.
 var ErrOvertaken = route.ErrOvertaken
 
-// Prepared is a delete or a change of retention that has yet to be done. It is for a gateway, which
+// Prepared is a delete or a change of a setting that has yet to be done. It is for a gateway, which
 // cannot know how long a request was on its way: the request quotes a Fence that its sender was given earlier.
 type Prepared struct {
 	// Fence is the same for two preparations of one act only if, between them, no point that it
-	// would remove was written and the retention that it would replace was not changed.
+	// would remove was written and the setting that it would replace was not changed.
 	Fence string
 
 	do func(context.Context) error
 }
 
-// Do is Delete or SetRetention, but fails with ErrOvertaken where those would begin again.
+// Do is Delete, SetRetention or SetBuckets, but fails with ErrOvertaken where those would begin again.
 func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
 
 // PrepareDelete removes nothing, and needs the admin right.
@@ -64,13 +64,40 @@ func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at 
 	}
 	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed), tickets), do: func(ctx context.Context) error {
 		return c.changeRetention(ctx, period, func(ctx context.Context, log setting.Log, value string) error {
-			err := setting.Replace(ctx, log, state, value)
-			if errors.Is(err, setting.ErrOvertaken) {
-				return ErrOvertaken
-			}
-			return err
+			return replaceOnce(ctx, log, state, value)
 		})
 	}}, nil
+}
+
+// PrepareBuckets changes nothing.
+func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error) {
+	if err := b.checkAsList(); err != nil {
+		return Prepared{}, err
+	}
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	log := settingLog{c, bucketsSetting}
+	state, err := setting.Get(ctx, log)
+	if err != nil {
+		return Prepared{}, err
+	}
+	value, err := c.bucketsAfter(ctx, state, b)
+	if err != nil {
+		return Prepared{}, err
+	}
+	return Prepared{Fence: fenceOf(fmt.Sprint("accept ", value, state.Claimed), nil), do: func(ctx context.Context) error {
+		ctx, cancel := c.bounded(ctx)
+		defer cancel()
+		return replaceOnce(ctx, log, state, value)
+	}}, nil
+}
+
+func replaceOnce(ctx context.Context, log setting.Log, read setting.State, value string) error {
+	err := setting.Replace(ctx, log, read, value)
+	if errors.Is(err, setting.ErrOvertaken) {
+		return ErrOvertaken
+	}
+	return err
 }
 
 func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]route.Ticket, error) {

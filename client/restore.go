@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -235,7 +234,7 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		return err
 	}
 	if r.takesSettings() {
-		if err := r.client.restoreSettings(ctx, r.manifest.Settings); err != nil {
+		if err := r.giveSettings(ctx); err != nil {
 			return err
 		}
 	}
@@ -300,30 +299,36 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 	return rows.end()
 }
 
-func (c *Client) set(ctx context.Context, name, value string) error {
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	return setting.Set(ctx, settingLog{c, name}, value)
+// giveSettings gives the cluster those of the backup that it has not been given.
+func (r *restore) giveSettings(ctx context.Context) error {
+	for _, name := range backedUpSettings {
+		if value, ok := r.manifest.Settings[name]; ok {
+			if err := r.giveSetting(ctx, settingLog{r.client, name}, value); err != nil {
+				return err
+			}
+		}
+	}
+	if _, ok := r.manifest.Settings[retentionSetting]; !ok {
+		return nil
+	}
+	return r.client.spreadRetention(ctx)
 }
 
-// restoreSettings gives the cluster those that it has not been given.
-func (c *Client) restoreSettings(ctx context.Context, settings map[string]string) (err error) {
-	own, err := c.settings(ctx)
-	if err != nil {
-		return err
-	}
-	maps.DeleteFunc(settings, func(name, _ string) bool { return own[name] != "" })
-	if value, ok := settings[bucketsSetting]; ok {
-		err = c.set(ctx, bucketsSetting, value)
-	}
-	if value, ok := settings[retentionSetting]; value == lostRetention && err == nil {
-		err = c.set(ctx, retentionSetting, value)
-	} else if ok && err == nil {
-		period, parseErr := time.ParseDuration(value)
-		if parseErr != nil {
-			return parseErr
+// giveSetting makes sure of its marks between its claim and its value. Whoever lifts them after that shuts out the claim.
+func (r *restore) giveSetting(ctx context.Context, log setting.Log, value string) error {
+	ctx, cancel := r.client.bounded(ctx)
+	defer cancel()
+	return setting.Change(ctx, log, func(read setting.State) error {
+		if read.IsSet {
+			return nil
 		}
-		err = c.SetRetention(ctx, period)
-	}
-	return err
+		version, err := setting.Claim(ctx, log, read)
+		if err == nil {
+			_, err = r.step(ctx, restoring.Seal)
+		}
+		if err != nil {
+			return err
+		}
+		return log.Add(ctx, setting.Entry{Version: version, Value: value})
+	})
 }

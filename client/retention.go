@@ -27,11 +27,18 @@ type Retention struct {
 	Lost bool
 }
 
-// Retention returns the cluster's setting.
-func (c *Client) Retention(ctx context.Context) (r Retention, err error) {
+// Retention returns the cluster's setting. With the admin right, no change that had failed by then takes effect afterwards.
+func (c *Client) Retention(ctx context.Context) (Retention, error) { return c.retention(ctx, settled) }
+
+// RetentionInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
+func (c *Client) RetentionInForce(ctx context.Context) (Retention, error) {
+	return c.retention(ctx, setting.Get)
+}
+
+func (c *Client) retention(ctx context.Context, read settingReader) (r Retention, err error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	state, err := setting.Get(ctx, settingLog{c, retentionSetting})
+	state, err := read(ctx, settingLog{c, retentionSetting})
 	if err == nil && state.IsSet {
 		if r.Version, r.Lost = state.Version, state.Value == lostRetention; !r.Lost {
 			r.Period, err = time.ParseDuration(state.Value)
@@ -70,11 +77,16 @@ func (c *Client) changeRetention(ctx context.Context, period time.Duration, chan
 	setCtx, cancel := c.bounded(ctx)
 	defer cancel()
 	if err := change(setCtx, settingLog{c, retentionSetting}, period.String()); errors.Is(err, ErrUnknown) {
-		return unfinished{ErrUnknown, "the retention may or may not be set; set it again", err}
+		return unfinished{ErrUnknown, "the retention may or may not be set; read it, or set it again", err}
 	} else if err != nil {
 		return unfinished{ErrRefused, "the retention is unchanged", err}
 	}
-	latest, err := c.Retention(ctx)
+	return c.spreadRetention(ctx)
+}
+
+// spreadRetention has every range follow the setting.
+func (c *Client) spreadRetention(ctx context.Context) error {
+	latest, err := c.RetentionInForce(ctx)
 	if err == nil {
 		err = c.erase(ctx, protocol.EraseRequest{
 			Note: "keep " + latest.Period.String(), Spans: []keys.Span{keys.Space(keys.SpacePoints)},

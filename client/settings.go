@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
@@ -59,5 +60,33 @@ func (l settingLog) Add(ctx context.Context, e setting.Entry) error {
 	}
 	var b Batch
 	b.points.Add([]byte(keys.Setting(l.name).Start.Series+e.Value), e.Version, 0)
-	return l.client.WriteBatch(ctx, &b)
+	err := l.client.WriteBatch(ctx, &b)
+	if refusal, ok := errors.AsType[*route.RestoreError](err); ok && refusal.Fenced {
+		return setting.ErrOvertaken
+	}
+	return err
+}
+
+// settingReader is setting.Get, or settled.
+type settingReader func(context.Context, setting.Log) (setting.State, error)
+
+// settled is setting.Settle for an admin. Others may not shut out a change, and get the value that is in force.
+func settled(ctx context.Context, log setting.Log) (setting.State, error) {
+	state, err := setting.Settle(ctx, log)
+	if errors.Is(err, ErrDenied) {
+		return setting.Get(ctx, log)
+	}
+	return state, err
+}
+
+// shutOutChanges keeps every change of a setting that has made its claim from taking effect later.
+func (c *Client) shutOutChanges(ctx context.Context) error {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	for _, name := range backedUpSettings {
+		if _, err := setting.Settle(ctx, c.markedSetting(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -28,11 +28,13 @@ const (
 	syncStalls   diskState = ".sync-stalls"
 	diskHasNone  diskState = ".no-space"
 	overQuota    diskState = ".over-quota"
+	// diskHasReserve reports no room and takes writes, as a real one does in the room that a node keeps back.
+	diskHasReserve diskState = ".only-reserve"
 )
 
 // setDisk needs a cluster with faultyDisks.
 func (n *node) setDisk(state diskState) {
-	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, overQuota} {
+	for _, old := range []diskState{syncFails, logSyncFails, syncStalls, diskHasNone, overQuota, diskHasReserve} {
 		check(n.t, os.RemoveAll(n.dir+string(old)))
 	}
 	if state != diskSound {
@@ -92,7 +94,7 @@ func (d faultyDisk) Space() (free, total int64, err error) {
 		total, err = strconv.ParseInt(string(size), 10, 64)
 		free = total // tests store too little to matter
 	}
-	if d.is(diskHasNone) {
+	if d.is(diskHasNone) || d.is(diskHasReserve) {
 		free = 0
 	}
 	return free, total, err

@@ -199,10 +199,11 @@ func TestOneBucketCannotOverwriteAnother(t *testing.T) {
 			return errors.Join(n.postTo("staging", raw).is(http.StatusNoContent), n.postTo("raw", raw).is(http.StatusServiceUnavailable))
 		})
 	}
-	for body, status := range map[string]int{`{}`: 400, `{"name": ["a"]}`: 400, `{"names": ["` + strings.Repeat("n", 129) + `"]}`: 400, `{"names": ["a"], "all": true}`: 400, `{"names": ["b"]}`: 204} {
+	for body, status := range map[string]int{`{}`: 400, `{"name": ["a"]}`: 400, `{"names": ["` + strings.Repeat("n", 129) + `"]}`: 400, `{"names": ["a"], "all": true}`: 400, `{"names": ["b"]}`: 409} {
 		answer, _ := c.nodes[2].send(http.MethodPut, "/v1/buckets", body)
 		check(t, answer.is(status))
 	}
+	check(t, c.nodes[2].putBuckets(`{"names": ["b"]}`).is(http.StatusNoContent))
 	for _, right := range []string{"read", "write"} {
 		check(t, meterline(t, "buckets", "set", "--all", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, right)).is(1, "right"))
 	}

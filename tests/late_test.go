@@ -24,9 +24,14 @@ var consentInAnswer = regexp.MustCompile(`"yes":"([^"]+)"`)
 // agree asks what a request would remove, and returns it with the consent.
 func (n *node) agree(method, path string) string {
 	n.t.Helper()
-	question, _ := n.send(method, path, "")
+	return path + "&" + n.consentTo(method, path, "")
+}
+
+func (n *node) consentTo(method, path, body string) string {
+	n.t.Helper()
+	question, _ := n.send(method, path, body)
 	check(n.t, question.is(http.StatusConflict, `"yes"`))
-	return path + "&yes=" + consentInAnswer.FindStringSubmatch(question.text)[1]
+	return "yes=" + consentInAnswer.FindStringSubmatch(question.text)[1]
 }
 
 // sendAgreed asks again if the consent has lapsed, as it does when a range splits or changes its leader.

@@ -52,7 +52,8 @@ func TestTokensReloadAndNameTheirActs(t *testing.T) {
 
 	check(t, alice.SetBuckets(t.Context(), client.Buckets{Names: []string{"raw"}}))
 	check(t, expect(errors.Is(alice.Init(t.Context(), client.InitOptions{}), client.ErrInvalid), "a second init"))
-	answer, _ := visitor.send(http.MethodPut, "/v1/buckets?p="+token, `{"all": true}`)
+	const all = `{"all": true}`
+	answer, _ := visitor.send(http.MethodPut, "/v1/buckets?p="+token+"&"+c.nodes[0].consentTo(http.MethodPut, "/v1/buckets", all), all)
 	check(t, answer.is(http.StatusNoContent))
 	spare := c.add()
 	c.awaitHealthy()

@@ -97,6 +97,11 @@ func (a *API) getBuckets(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a *API) putBuckets(w http.ResponseWriter, r *http.Request) {
+	f, err := parseForm(r.URL.RawQuery, nil, "yes")
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
 	var buckets client.Buckets
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<10))
 	decoder.DisallowUnknownFields()
@@ -106,9 +111,9 @@ func (a *API) putBuckets(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
 	defer cancel()
-	if err := a.config.Client.SetBuckets(ctx, buckets); err != nil {
-		failRead(w, err)
-	} else {
-		w.WriteHeader(http.StatusNoContent)
-	}
+	actOnConsent(w, r.WithContext(ctx), f.Get("yes"), func(time.Time) (act, error) {
+		return act{prepare: func(ctx context.Context) (client.Prepared, error) {
+			return a.config.Client.PrepareBuckets(ctx, buckets)
+		}}, nil
+	})
 }

@@ -12,8 +12,9 @@ import (
 	"meterline/client"
 )
 
-// removal is a delete or a change of retention, with its times fixed.
-type removal struct {
+// act is a delete or a change of a setting, with its times fixed.
+type act struct {
+	// count is nil if it removes no points.
 	count   func(context.Context) (int64, error)
 	prepare func(context.Context) (client.Prepared, error)
 }
@@ -35,15 +36,15 @@ func parseConsent(text string) (consent, error) {
 	return consent{time.Unix(0, nanoseconds), fence}, nil
 }
 
-// removeOnConsent acts only on a consent that still holds, however long its request has been held up. Otherwise it asks for one.
-func removeOnConsent(w http.ResponseWriter, r *http.Request, yes string, removalAt func(now time.Time) (removal, error)) {
+// actOnConsent acts only on a consent that still holds, however long its request has been held up. Otherwise it asks for one.
+func actOnConsent(w http.ResponseWriter, r *http.Request, yes string, actAt func(now time.Time) (act, error)) {
 	now := time.Now()
-	asked, err := removalAt(now)
+	asked, err := actAt(now)
 	var given consent
-	var agreed removal
+	var agreed act
 	if err == nil && yes != "" {
 		if given, err = parseConsent(yes); err == nil {
-			agreed, err = removalAt(given.askedAt)
+			agreed, err = actAt(given.askedAt)
 		}
 	}
 	if err != nil {
@@ -64,8 +65,8 @@ func removeOnConsent(w http.ResponseWriter, r *http.Request, yes string, removal
 	}
 }
 
-func (r removal) do(ctx context.Context, fence string) error {
-	prepared, err := r.prepare(ctx)
+func (a act) do(ctx context.Context, fence string) error {
+	prepared, err := a.prepare(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,19 +76,27 @@ func (r removal) do(ctx context.Context, fence string) error {
 	return prepared.Do(ctx)
 }
 
-func (r removal) ask(ctx context.Context, w http.ResponseWriter, now time.Time, outcome string) {
-	points, err := r.count(ctx)
+func (a act) ask(ctx context.Context, w http.ResponseWriter, now time.Time, outcome string) {
+	var points int64
 	var prepared client.Prepared
+	var err error
+	if a.count != nil {
+		points, err = a.count(ctx)
+	}
 	if err == nil {
 		// This comes last, as the writes that would void it wait only briefly.
-		prepared, err = r.prepare(ctx)
+		prepared, err = a.prepare(ctx)
 	}
 	if err != nil {
 		failRead(w, err)
 		return
 	}
 	yes := consent{now, prepared.Fence}.String()
-	reply := newErrorBody(http.StatusConflict, fmt.Sprintf("%s; this would remove %d points for good, so send it again with yes=%s", outcome, points, yes))
-	reply.Points, reply.Yes = &points, yes
+	effect, counted := "replace the setting", (*int64)(nil)
+	if a.count != nil {
+		effect, counted = fmt.Sprintf("remove %d points for good", points), &points
+	}
+	reply := newErrorBody(http.StatusConflict, fmt.Sprintf("%s; this would %s, so send it again with yes=%s", outcome, effect, yes))
+	reply.Points, reply.Yes = counted, yes
 	sendJSON(w, http.StatusConflict, reply)
 }

@@ -21,9 +21,9 @@ func (a *API) deletePoints(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	removeOnConsent(w, r, f.Get("yes"), func(now time.Time) (removal, error) {
+	actOnConsent(w, r, f.Get("yes"), func(now time.Time) (act, error) {
 		q, err := f.selection().Deletion(now)
-		return removal{
+		return act{
 			count:   func(ctx context.Context) (int64, error) { return a.config.Client.Count(ctx, q) },
 			prepare: func(ctx context.Context) (client.Prepared, error) { return a.config.Client.PrepareDelete(ctx, q) },
 		}, err
@@ -52,8 +52,8 @@ func (a *API) putRetention(w http.ResponseWriter, r *http.Request) {
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	removeOnConsent(w, r, f.Get("yes"), func(now time.Time) (removal, error) {
-		return removal{
+	actOnConsent(w, r, f.Get("yes"), func(now time.Time) (act, error) {
+		return act{
 			count: func(ctx context.Context) (int64, error) { return a.config.Client.Expiring(ctx, period) },
 			prepare: func(ctx context.Context) (client.Prepared, error) {
 				return a.config.Client.PrepareRetention(ctx, period, now)

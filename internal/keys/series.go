@@ -122,6 +122,9 @@ func Setting(name string) Span {
 	return prefixSpan(AppendID(AppendID([]byte{SpaceSettings}, name), ""))
 }
 
+// SettingOf returns the span of the setting that a series in SpaceSettings belongs to.
+func SettingOf(series string) Span { return prefixSpan(AppendID([]byte(FirstID(series)), "")) }
+
 // Space returns the span of one of the spaces.
 func Space(space byte) Span { return prefixSpan([]byte{space}) }
 

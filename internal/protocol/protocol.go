@@ -69,7 +69,7 @@ const (
 	Overtaken
 	// Restoring: a restore holds some of the points, until it has finished or is given up.
 	Restoring
-	// Fenced: the restore that sent it may not go on.
+	// Fenced: the restore, or the change of a setting, that sent it may not go on.
 	Fenced
 )
 

@@ -133,6 +133,12 @@ func (r *LedRange) Middle(byLoad bool) (keys.Key, bool) {
 // SplitAt cuts the range at a key inside it.
 func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	s := r.seat
+	// One log must order the claims of a setting and its values.
+	if keys.Space(keys.SpaceSettings).Contains(at) {
+		if at = keys.Space(keys.SpaceSettings).Start; !s.state.Descriptor.Span.Start.Less(at) {
+			return false
+		}
+	}
 	// The right half can elect no leader until a majority has applied the split.
 	prompt := func(other cluster.Seat) bool { return s.keepsUp(other.ID) && !s.member(other).Replaying }
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {

@@ -117,7 +117,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
 	case w.Asks:
 		return s.result(w, rangestate.Forgotten), true
-	case h.diskFull || !s.known().Majority(s.hasRoom):
+	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.log.Bytes() > h.Tuning.MaxLogBytes:
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
@@ -171,7 +171,9 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 	case rangestate.Held:
 		result.Fault = s.heldFault()
 	case rangestate.Fenced:
-		result.Fault = s.fault(protocol.Fenced, restoring.ErrOver.Error())
+		if result.Fault = s.fault(protocol.Fenced, restoring.ErrOver.Error()); w.OfSettings() {
+			result.Fault = s.fault(protocol.Fenced, "a later version of the setting has been claimed")
+		}
 	case rangestate.Superseded:
 		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
 	default:

@@ -7,7 +7,7 @@ import (
 
 // RestoreError is a range's refusal on account of a restore. It matches ErrUnavailable.
 type RestoreError struct {
-	// Fenced means that the restore itself was refused, and not another's write or delete.
+	// Fenced means that the restore itself, or an overtaken change of a setting, was refused, and not another's write or delete.
 	Fenced bool
 	text   string
 }

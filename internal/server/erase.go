@@ -26,7 +26,7 @@ func (r *runner) followRetention(ctx context.Context) error {
 		readAt = r.clock() + retentionEvery
 		ctx, cancel := context.WithTimeout(ctx, settingPatience)
 		defer cancel()
-		if setting, err := r.gateway.Retention(ctx); err == nil {
+		if setting, err := r.gateway.RetentionInForce(ctx); err == nil {
 			r.post(func(now time.Duration) {
 				r.node.Seats.NoteRetention(now, protocol.Retention{Version: setting.Version, Period: setting.Period}, due)
 			})

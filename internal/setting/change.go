@@ -11,13 +11,19 @@ import (
 
 // A change first claims its version, by an entry with that version negated, and goes on only if it then finds
 // no other claim or change that it did not know of. So every change that begins later takes a greater
-// version, whatever the clocks say, and one that was given up can arrive when it likes.
+// version, whatever the clocks say. The log then refuses the earlier one's value, however late that arrives.
 
 // ErrOvertaken means that a setting was not changed, since another change has begun.
 var ErrOvertaken = errors.New("another change of the setting has begun")
 
-// retryWithin bounds the random pause between changes that have overtaken each other.
-const retryWithin = 100 * time.Millisecond
+const (
+	// retryWithin bounds the random pause between changes that have overtaken each other.
+	retryWithin = 100 * time.Millisecond
+	// settleAfter is how long a reader lets a change run.
+	settleAfter = time.Second
+	// noChange is the value of a claim that only shuts out the earlier ones.
+	noChange = "none"
+)
 
 func (e Entry) isClaim() bool { return e.Version < 0 }
 
@@ -26,36 +32,71 @@ func (e Entry) rank() int64 { return max(e.Version, -e.Version) }
 
 // Set replaces the value.
 func Set(ctx context.Context, log Log, value string) error {
+	return Change(ctx, log, func(read State) error { return Replace(ctx, log, read, value) })
+}
+
+// Change gives the state to an attempt, and does so again for as long as that is overtaken.
+func Change(ctx context.Context, log Log, attempt func(State) error) error {
 	for {
 		state, err := Get(ctx, log)
 		if err == nil {
-			err = Replace(ctx, log, state, value)
+			err = attempt(state)
 		}
 		if !errors.Is(err, ErrOvertaken) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(err, ctx.Err())
-		case <-time.After(mathrand.N(retryWithin)):
+		if ended := pause(ctx); ended != nil {
+			return errors.Join(err, ended)
 		}
+	}
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(mathrand.N(retryWithin)):
+		return nil
 	}
 }
 
 // Replace sets the value unless a change has begun since a state was read.
 func Replace(ctx context.Context, log Log, read State, value string) error {
-	// The time of day keeps versions rising where a loss has taken entries. Retention also counts the time from it.
-	version := max(read.Claimed+1, time.Now().UnixNano())
-	claim := Entry{-version, rand.Text()}
-	if err := log.Add(ctx, claim); err != nil {
-		return err
-	}
-	entries, err := log.Read(ctx)
+	version, err := Claim(ctx, log, read)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(entries, func(e Entry) bool { return e != claim && e.rank() > read.Claimed }) {
-		return ErrOvertaken
-	}
 	return log.Add(ctx, Entry{version, value})
+}
+
+// Claim is the first half of Replace, and returns the version to add the value with.
+func Claim(ctx context.Context, log Log, read State) (version int64, err error) {
+	// The time of day keeps versions rising where a loss has taken entries. Retention also counts the time from it.
+	version = max(read.Claimed+1, time.Now().UnixNano())
+	claim := Entry{-version, rand.Text()}
+	if err := log.Add(ctx, claim); err != nil {
+		return 0, err
+	}
+	entries, err := log.Read(ctx)
+	if err == nil && slices.ContainsFunc(entries, func(e Entry) bool { return e != claim && e.rank() > read.Claimed }) {
+		err = ErrOvertaken
+	}
+	return version, err
+}
+
+// Settle returns a state that no earlier claim can alter. It shuts out a change that does not end in a moment.
+func Settle(ctx context.Context, log Log) (State, error) {
+	state, err := Get(ctx, log)
+	for began := time.Now(); err == nil && state.Changing && time.Since(began) < settleAfter; {
+		if err = pause(ctx); err == nil {
+			state, err = Get(ctx, log)
+		}
+	}
+	if err != nil || !state.Changing {
+		return state, err
+	}
+	if err := log.Add(ctx, Entry{-(state.Claimed + 1), noChange}); err != nil {
+		return state, err
+	}
+	return Get(ctx, log)
 }

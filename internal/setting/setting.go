@@ -23,6 +23,7 @@ const (
 )
 
 // Log holds the entries of one setting. Read returns all that were added before it began.
+// Add fails with ErrOvertaken, and adds nothing, for the value of a change once a greater version has been claimed.
 type Log interface {
 	Read(context.Context) ([]Entry, error)
 	Add(context.Context, Entry) error
@@ -39,6 +40,8 @@ type State struct {
 	Version int64
 	// Claimed is at least that, and also rises with each change that is begun.
 	Claimed int64
+	// Changing means that the change which claimed it may yet add its value.
+	Changing bool
 }
 
 // Open reports whether a proposal may still be adopted.
@@ -61,6 +64,7 @@ func StateOf(entries []Entry) State {
 			state.Value, state.IsSet, state.Version = e.Value, true, e.Version
 		}
 	}
+	state.Changing = state.Version < state.Claimed && slices.ContainsFunc(entries, func(e Entry) bool { return e.Version == -state.Claimed && e.Value != noChange })
 	return state
 }
 

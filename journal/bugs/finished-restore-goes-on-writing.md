@@ -7,6 +7,6 @@
 **Cause.** A restore's writes were ordinary ones, and nothing fenced the first try of a task.
 
 **Fix.** They name their run, and the log takes them only while that run is [loading](../backup.md#a-restore-has-its-keys-to-itself).
-The settings are not fenced in that way. They follow straight after the seal, which fails if the restore was given up, so only a command that stalls between the two can set them later, and only those that are unset.
+Its settings have [a fence of their own](given-up-restore-sets-settings.md).
 
 **Test.** `TestARunWritesOnlyWhileItIsLoading`.

@@ -6,7 +6,7 @@
 
 **Cause.** The version was drawn when the node got to the request. Between clients, only their clocks ordered a failed change before a later one.
 
-**Fix.** A change claims its version in the setting's own entries, reads them again, and goes on only if it is alone. So a later change always has a greater version, and the range needs no new rule.
-The HTTP request's `yes` covers the last claim, and tickets for the points that would go. A change that passed those checks and then failed may still take effect, until another succeeds: a retention is a standing order.
+**Fix.** A change claims its version in the setting's own entries, reads them again, and goes on only if it is alone. So a later change always has a greater version.
+The HTTP request's `yes` covers the last claim, and tickets for the points that would go. A change that passed those checks and then failed is [shut out by a read](read-setting-changes-later.md).
 
 **Test.** `TestAChangeThatWasHeldUpNeverUndoesALaterOne`, `TestAnHTTPRetentionThatWasHeldUpUndoesNothing`.

@@ -57,6 +57,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind != whereabouts.Points {
 				s.note(w)
 			}
+			s.noteClaims(w)
 		}
 	}
 	s.Retries.evict()
@@ -71,6 +72,9 @@ func (s *State) Judge(w *Write) Verdict {
 	verdict := s.Retries.Judge(w)
 	if verdict == Saved {
 		verdict = s.judgeByRestores(w)
+	}
+	if verdict == Saved && s.isOvertaken(w) {
+		return Fenced
 	}
 	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
 		return Outdated

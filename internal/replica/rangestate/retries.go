@@ -31,7 +31,7 @@ const (
 	Outdated
 	// Held: a restore holds some of its points.
 	Held
-	// Fenced: it is a restore's, and that run may no longer write.
+	// Fenced: it is a restore's, and that run may no longer write, or a setting's value, and a later change has begun.
 	Fenced
 )
 

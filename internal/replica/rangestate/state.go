@@ -63,6 +63,8 @@ type State struct {
 	Doubted whereabouts.Stamp
 	// Restores are those that are under way.
 	Restores restoring.Marks
+	// Claims has one for each setting that has been changed.
+	Claims []Claim
 }
 
 // Genesis returns the first state of a founding range.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -101,6 +101,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Restores")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0003 := range z.Claims {
+		o, err = z.Claims[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0003)
+			return
+		}
 	}
 	return
 }
@@ -323,6 +331,31 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if zb0005 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Claims) >= int(zb0005) {
+			z.Claims = (z.Claims)[:zb0005]
+		} else {
+			z.Claims = make([]Claim, zb0005)
+		}
+		for za0003 := range z.Claims {
+			bts, err = z.Claims[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -350,6 +383,9 @@ func (z *State) Msgsize() (s int) {
 	for za0002 := range z.Unrestored {
 		s += z.Unrestored[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size + z.Restores.Msgsize()
+	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size + z.Restores.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Claims {
+		s += z.Claims[za0003].Msgsize()
+	}
 	return
 }

@@ -1,0 +1,145 @@
+package tests
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/admission"
+)
+
+func (n *node) putBuckets(body string) outcome {
+	answer, _ := n.send(http.MethodPut, "/v1/buckets?"+n.consentTo(http.MethodPut, "/v1/buckets", body), body)
+	return answer
+}
+
+// stalled runs an act on a client of its own, which stands still during meanwhile, just before it sends
+// its first write or, with claimed, the first after it has claimed a version of the retention.
+func (c *cluster) stalled(claimed bool, act func(context.Context, *client.Client) error, meanwhile func()) error {
+	db, reached, resume, ended := c.connect(c.nodes...), make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	before, err := c.db.PrepareRetention(c.t.Context(), 0, time.Now())
+	check(c.t, err)
+	stood := false
+	ctx := admission.WhileWanted(c.t.Context(), func() error {
+		now, err := c.db.PrepareRetention(c.t.Context(), 0, time.Now())
+		if err == nil && !stood && (!claimed || now.Fence != before.Fence) {
+			stood = true
+			close(reached)
+			select {
+			case <-resume:
+			case <-c.t.Context().Done():
+			}
+		}
+		return err
+	})
+	go func() { ended <- act(ctx, db) }()
+	select {
+	case <-reached:
+	case err := <-ended:
+		c.t.Fatalf("it ended with too few writes: %v", err)
+	}
+	meanwhile()
+	close(resume)
+	return <-ended
+}
+
+func TestARestoreThatIsGivenUpSetsNoSetting(t *testing.T) {
+	old, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, old.db.Write(t.Context(), []client.Point{{Feeder: "1", Meter: "1", Channel: "kw", Time: time.Now().UnixNano()}}))
+	check(t, old.db.SetRetention(t.Context(), time.Hour))
+	old.backUp(dest)
+	restore := func(ctx context.Context, db *client.Client) error {
+		_, err := db.Restore(ctx, client.Storage{Path: dest}, client.RestoreOptions{})
+		return err
+	}
+	for _, claimed := range []bool{false, true} {
+		c := newCluster(t, setup{}).found()
+		u := customer{c, "u", 1000}
+		err := c.stalled(claimed, restore, func() {
+			check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+			u.write(0, 4)
+		})
+		check(t, expect(err != nil, "the restore went on"))
+		check(t, c.command("retention").is(0, "retention: off"))
+		check(t, u.has(c.db, 0, 1, 2, 3))
+	}
+}
+
+func TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange(t *testing.T) {
+	c := startCluster(t, setup{})
+	u := customer{c, "u", 1000}
+	// This is what a gateway does with a request that has consent.
+	shorten := func(ctx context.Context, db *client.Client) error {
+		prepared, err := db.PrepareRetention(ctx, time.Hour, time.Now())
+		if err != nil {
+			return err
+		}
+		return prepared.Do(ctx)
+	}
+	for _, look := range []func() error{
+		func() error { return c.command("retention").is(0, "retention: off") },
+		func() error { return c.nodes[1].get("/v1/retention").is(http.StatusOK, "off") },
+		func() error { return c.command("retention", "off").is(0, "retention: off") },
+	} {
+		err := c.stalled(true, shorten, func() {
+			check(t, look())
+			u.write(0, 4)
+		})
+		check(t, expect(err != nil, "the change went on"))
+		check(t, c.command("retention").is(0, "retention: off"))
+		check(t, u.has(c.db, 0, 1, 2, 3))
+	}
+	// One whose caller still waits begins again.
+	check(t, c.stalled(true, func(ctx context.Context, db *client.Client) error { return db.SetRetention(ctx, time.Hour) }, func() {
+		check(t, c.command("retention").is(0, "retention: off"))
+	}))
+	check(t, u.has(c.db))
+}
+
+func TestAListOfBucketsThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
+	c := startCluster(t, setup{})
+	n := c.nodes[0]
+	const stale = `{"names": ["stale"]}`
+	for i, later := range []func(name string) error{
+		func(name string) error { return c.command("buckets", "set", name).is(0) },
+		func(name string) error {
+			return c.nodes[1].putBuckets(`{"names": ["` + name + `"]}`).is(http.StatusNoContent)
+		},
+	} {
+		name, yes := fmt.Sprint("later", i), n.consentTo(http.MethodPut, "/v1/buckets", stale)
+		check(t, later(name))
+		for _, heldUp := range []string{"/v1/buckets", "/v1/buckets?" + yes} {
+			answer, _ := n.send(http.MethodPut, heldUp, stale)
+			check(t, answer.is(http.StatusConflict, "nothing has changed"))
+		}
+		check(t, n.get("/v1/buckets").is(http.StatusOK, `["`+name+`"]`))
+	}
+}
+
+func TestRetentionCanBeSetWhileDisksAreFull(t *testing.T) {
+	t.Parallel()
+	test := func(c *cluster, fill func(*node)) {
+		t := c.t
+		c.fill(2)
+		c.settle()
+		for _, n := range c.nodes {
+			fill(n)
+		}
+		for _, n := range c.nodes {
+			n.awaitMetric("meterline_disk_full", positive)
+		}
+		check(t, c.command("retention", "1h", "--yes").is(0, "retention: 1h"))
+		left, err := c.db.Count(t.Context(), client.Query{All: true})
+		check(t, expect(err == nil && left == 0, "%d points are left: %v", left, err))
+		for _, n := range c.nodes {
+			eventually(t, "the files to go", func() error { return expect(n.stored() < megabyte/4, "%s has %.0f bytes", n, n.stored()) })
+		}
+	}
+	t.Run("injected", func(t *testing.T) {
+		test(startCluster(t, setup{faultyDisks: true}), func(n *node) { n.setDisk(diskHasReserve) })
+	})
+	t.Run("tmpfs", func(t *testing.T) { test(startCluster(t, setup{prepare: mountSmallDisk}), fillDisk) })
+}
