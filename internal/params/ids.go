@@ -34,7 +34,7 @@ func meterList(lists []string) (meters []string, err error) {
 	return meters, nil
 }
 
-const byteOrderMark = "\ufeff"
+const byteOrderMark, digits = "\ufeff", "0123456789"
 
 // MeterLines reads a file of one id a line, and returns them for Selection.Meters.
 // A line with a comma is refused, since it may be a row of feeder and meter.
@@ -94,8 +94,11 @@ func feederList(lists []string) (spans []client.FeederSpan, err error) {
 		}
 		first, last := numbered.FindStringSubmatch(span.First), numbered.FindStringSubmatch(span.Last)
 		switch {
-		case first == nil || last == nil || first[1] != last[1] || span.First == span.Last:
+		case !turnsOnANumber(span):
 			spans = append(spans, span)
+		case first == nil || last == nil || first[1] != last[1]:
+			return nil, fmt.Errorf("%q could miss some feeders and take in others, since these ids sort as text and so F20 comes before F3; "+
+				"list them, or use spans whose ends differ only in a last number", item)
 		case len(first[2]) != len(last[2]):
 			return nil, fmt.Errorf("%q would miss some feeders, since these ids sort as text and so %s10 comes before %[2]s9; list them", item, first[1])
 		default:
@@ -105,6 +108,23 @@ func feederList(lists []string) (spans []client.FeederSpan, err error) {
 		}
 	}
 	return spans, nil
+}
+
+// turnsOnANumber reports whether a span of text would hold other ids if the numbers in them went by their size.
+func turnsOnANumber(span client.FeederSpan) bool {
+	isNumber := func(id string) bool { return strings.Trim(id, digits) == "" }
+	hasNumber := func(text string) bool { return strings.ContainsAny(text, digits) }
+	first, last := span.First, span.Last
+	if first == last || isNumber(first) {
+		return first != last && !isNumber(last) && hasNumber(last)
+	}
+	n := 0
+	for n < min(len(first), len(last)) && first[n] == last[n] {
+		n++
+	}
+	// Between F1 and F1a lies F10.
+	goesOn := strings.TrimRight(first[:n], digits) != first[:n] && first[n:] < "0" && last[n:] > "9"
+	return goesOn || hasNumber(first[n:]) || hasNumber(last[n:])
 }
 
 // maxNumbered bounds the names such as F14 that the spans of one list may stand for.
@@ -181,7 +201,7 @@ func parseID(item string) (string, error) {
 	if item == emptyID {
 		return "", nil
 	}
-	if strings.Trim(item, "0123456789") == "" {
+	if strings.Trim(item, digits) == "" {
 		return item, keys.CheckName("id", item, keys.MaxIDLength) // spares a long list the patterns
 	}
 	if foreignID.MatchString(escaped.ReplaceAllString(item, "x")) {

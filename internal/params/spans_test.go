@@ -1,14 +1,12 @@
 package params
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"meterline/client"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 )
 
 func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
@@ -18,7 +16,10 @@ func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
 		"F10..F25":   "F10 F10a F19 F19a F20 F25",
 		"F007..F100": "F100 F007 F099",
 		"F2..F2":     "F2",
-		"F9..G1":     "F9 G1",
+		"F1a..F1c":   "F1a",
+		"F1-a..F1-c": "F1-a",
+		"1..F":       "1 F",
+		"G..H":       "G1",
 	} {
 		spans, err := Feeders(span)
 		got := slices.DeleteFunc(slices.Clone(all), func(id string) bool {
@@ -38,11 +39,9 @@ func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
 }
 
 func TestASpanWithTextAfterItsNumberTakesNoOtherNumbers(t *testing.T) {
-	var symptom error
-	if spans, err := Feeders("F1-1..F3-1"); err == nil && slices.ContainsFunc(spans, func(s client.FeederSpan) bool {
-		return keys.CompareIDs(s.First, "F20-1") <= 0 && keys.CompareIDs("F20-1", s.Last) <= 0
-	}) {
-		symptom = errors.New("F1-1..F3-1 selects F20-1")
+	for _, span := range strings.Fields(`F1-1..F3-1 F1a..F3a 1a..3a 1..3a F1..F3a F1a..F3 F..F3 F1..F1a F1..F1-3 F5..FZ F9..G1 A1..B3 ""..F3 F01-A..F03-A`) {
+		if spans, err := Feeders(span); err == nil || !strings.Contains(err.Error(), "sort as text") {
+			t.Errorf("%s gives %v and %v", span, spans, err)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
