@@ -19,7 +19,7 @@ func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
 		return 0, invalid(err)
 	}
 	request.EveryValue = true
-	years := &Summaries{rows: c.read(ctx, request)}
+	years := &Summaries{rows: c.readCurrent(ctx, request)}
 	defer years.Close()
 	for years.Next() {
 		for _, year := range years.Run().Summaries {
@@ -39,10 +39,22 @@ func (c *Client) Delete(ctx context.Context, q Query) error {
 	if err != nil {
 		return err
 	}
-	return deleteOutcome(c.erase(ctx, request))
+	d := c.newDriver(ctx)
+	defer d.end()
+	erase := c.router.ClearedErase(d, request, c.timeout)
+	for !erase.Done() {
+		// Until a ticket was given, more copies could be replaced.
+		if d.advance(erase); erase.Uncleared() {
+			if err := c.dropReplaced(ctx, q); err != nil {
+				erase.Close(err)
+			}
+			erase.Clear()
+		}
+	}
+	return deleteOutcome(erase.Err())
 }
 
-// deletion finds the keys that a delete selects.
+// deletion finds the keys that a delete selects. It drops the copies that they have replaced now, while no write waits for that.
 func (c *Client) deletion(ctx context.Context, q Query) (protocol.EraseRequest, error) {
 	if err := q.ValidateDelete(); err != nil {
 		return protocol.EraseRequest{}, nothingDeleted(err)
@@ -51,6 +63,9 @@ func (c *Client) deletion(ctx context.Context, q Query) (protocol.EraseRequest, 
 	spans, err := c.spansOf(ctx, &read)
 	if err != nil {
 		return protocol.EraseRequest{}, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
+	}
+	if err := c.dropReplaced(ctx, q); err != nil {
+		return protocol.EraseRequest{}, nothingDeleted(err)
 	}
 	return protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}, nil
 }

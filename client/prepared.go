@@ -30,7 +30,7 @@ type Prepared struct {
 // Do is Delete, SetRetention or SetBuckets, but fails with ErrOvertaken where those would begin again.
 func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
 
-// PrepareDelete removes nothing, and needs the admin right.
+// PrepareDelete removes nothing that a query gives, and needs the admin right.
 func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
 	request, err := c.deletion(ctx, q)
 	if err != nil {
@@ -41,9 +41,10 @@ func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
 		return Prepared{}, nothingDeleted(err)
 	}
 	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
-		return deleteOutcome(c.runErase(ctx, func(net route.Network) *route.Erase {
-			return c.router.UseTickets(net, request, tickets, c.timeout)
-		}).Err())
+		if err := c.dropReplaced(ctx, q); err != nil {
+			return nothingDeleted(err)
+		}
+		return deleteOutcome(c.useTickets(ctx, request, tickets))
 	}}, nil
 }
 
@@ -103,6 +104,10 @@ func replaceOnce(ctx context.Context, log setting.Log, read setting.State, value
 func (c *Client) tickets(ctx context.Context, request protocol.EraseRequest) ([]route.Ticket, error) {
 	erase := c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.GetTickets(net, request, c.timeout) })
 	return erase.Tickets(), erase.Err()
+}
+
+func (c *Client) useTickets(ctx context.Context, request protocol.EraseRequest, tickets []route.Ticket) error {
+	return c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.UseTickets(net, request, tickets, c.timeout) }).Err()
 }
 
 func fenceOf(act string, tickets []route.Ticket) string {

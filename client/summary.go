@@ -120,7 +120,7 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if request.Digest.Kind == digest.Totals && !q.Increase {
 		request.Digest.Window.Now = c.present(ctx)
 	}
-	return &Summaries{rows: c.read(ctx, request)}
+	return &Summaries{rows: c.readCurrent(ctx, request)}
 }
 
 // Next moves to the next run. After it returns false, check Err.

@@ -74,3 +74,11 @@ Random storms stopped catching this planted bug at 02a117d, probably because the
 
 `TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole` began to fail an hour after its archive was written: its folders have a retention, and to them every start is now a long blackout.
 The test follows the manual's step for that. It checks that the retention was kept, sets the same period again, and then requires all that it did before.
+
+## Replaced copies with no feeder
+
+Three tests required that a reading's older copy show under the empty feeder, which was the bug. They now require the one later value, and nothing else:
+`TestPointWithNoFeederNeverMakesASecondCopy`, `TestReadingSentWithAndWithoutAFeederIsOne` and `TestAnExportWithAReplacedCopyImportsExactly`.
+
+`TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated` stopped whichever ranges were fewest. A delete now refuses to begin without the empty feeder's range, and the test failed once when it chose that one.
+It now spares it, and requires all that it did. `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` has the other case.

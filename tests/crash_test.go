@@ -79,18 +79,18 @@ func refusesInTime(n *node, lines string) error {
 	)
 }
 
-// majorityOfSomeRanges returns three nodes whose loss stops as few ranges as can be, but not none.
-func majorityOfSomeRanges(t *testing.T, spans []span) (victims []*node) {
+// majorityOfSomeRanges returns three nodes whose loss stops as few ranges as can be, but not none, and none of those to be spared.
+func majorityOfSomeRanges(t *testing.T, spans []span, spared ...span) (victims []*node) {
 	fewest := len(spans)
 	for _, s := range spans {
 		for trio := range trios(s.seats) {
-			stopped := 0
+			stopped, stops := 0, func(other span) bool { return len(without(other.seats, trio...)) < 3 }
 			for _, other := range spans {
-				if len(without(other.seats, trio...)) < 3 {
+				if stops(other) {
 					stopped++
 				}
 			}
-			if stopped < fewest {
+			if stopped < fewest && !slices.ContainsFunc(spared, stops) {
 				victims, fewest = trio, stopped
 			}
 		}

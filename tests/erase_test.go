@@ -210,7 +210,8 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 func TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
-	victims := majorityOfSomeRanges(t, c.settle())
+	spans := c.settle()
+	victims := majorityOfSomeRanges(t, spans, spans[0]) // no delete begins without the empty feeder's range
 	kill(victims...)
 	c.awaitProblem("UNAVAILABLE")
 	remove := []string{"delete", "--feeder", "0..7", "--yes"}

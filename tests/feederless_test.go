@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
 )
 
 func (c *cluster) values(q client.Query) (values []float64) {
@@ -39,16 +38,32 @@ func TestReadingSentWithAndWithoutAFeederIsOne(t *testing.T) {
 		count, err := c.db.Count(t.Context(), q)
 		check(t, errors.Join(err, expect(fmt.Sprint(values) == want && int(count) == len(values), "%s has %v, counted as %d, want %s", q.Meters, values, count, want)))
 	}
-	c.wantCopies("then-both", "@0=3 9@0=3")
+	c.wantCopies("then-both", "9@0=3")
 }
 
 func TestReplacedReadingLeavesTheEmptyFeeder(t *testing.T) {
 	c := startCluster(t, setup{})
-	for _, point := range []string{"@0=1", "9@0=2"} {
-		check(t, c.nodes[0].post(copyLines("m", point)).is(http.StatusNoContent))
+	nine := []client.FeederSpan{client.Feeder("9")}
+	deletes := map[string]func(meter string){
+		"by-feeder": func(string) { check(t, c.db.Delete(t.Context(), client.Query{Feeders: nine})) },
+		"prepared": func(meter string) {
+			prepared, err := c.db.PrepareDelete(t.Context(), client.Query{Meters: []string{meter}, Feeders: nine})
+			check(t, err)
+			check(t, prepared.Do(t.Context()))
+		},
 	}
-	values := c.values(client.Query{All: true})
-	knownbug.Shows(t, expect(len(values) == 1, "one reading comes as %v", values))
+	for meter, remove := range deletes {
+		for _, points := range []string{"@0=1 @10=2 @20=3 @30=4 @40=5", "9@0=6 9@10=7 9@30=8 10@40=9"} {
+			check(t, c.nodes[0].post(copyLines(meter, points)).is(http.StatusNoContent))
+		}
+		c.wantCopies(meter, "@20=3 9@0=6 9@10=7 9@30=8 10@40=9")
+		remove(meter)
+		c.wantCopies(meter, "@20=3 10@40=9")
+		values := c.values(client.Query{Meters: []string{meter}})
+		check(t, expect(fmt.Sprint(values) == "[3 9]", "after the delete, %s has %v", meter, values))
+		check(t, c.nodes[0].post(copyLines(meter, "@0=10")).is(http.StatusNoContent))
+		c.wantCopies(meter, "@0=10 @20=3 10@40=9")
+	}
 }
 
 // The look-up's cost must follow the batch, and not the history between its readings or the meters on the empty feeder.

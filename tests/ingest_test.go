@@ -68,8 +68,7 @@ func TestPointWithNoFeederNeverMakesASecondCopy(t *testing.T) {
 			{"@0=999 | @0=1", "@0=1", ""},
 			{"9@0=5 | @10=6 | @10=7", "@10=7 9@0=5", ""},
 			{"9@0=5 10@10=6 | @0=1 @10=2", "9@0=1 10@10=2", ""},
-			// Two copies, as 0.1.0 also made, both take the correction.
-			{"@0=5 | 9@0=6 | @0=1", "@0=1 9@0=1", ""},
+			{"@0=5 | 9@0=6 | @0=1", "9@0=1", ""},
 			{"9@0=5 10@0=7 | @0=1", "9@0=5 10@0=7", "name the feeder"},
 			{"9@0=5 | 10@0=7 @0=1", "9@0=5", "name the feeder"},
 		} {

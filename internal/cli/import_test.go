@@ -13,7 +13,7 @@ func TestAnExportWithAReplacedCopyImportsExactly(t *testing.T) {
 	const export = csvHeader + ",7,kw,2026-01-01T00:00:00Z,1\n9,7,kw,2026-01-01T00:00:00Z,2\n"
 	for range 2 {
 		u.run(0, export, "import", "-")
-		u.equal(u.both("/v1/points", "all=true"), export)
+		u.equal(u.both("/v1/points", "all=true"), csvHeader+"9,7,kw,2026-01-01T00:00:00Z,2\n")
 	}
 	u.run(0, csvHeader+",7,kw,2026-01-01T00:00:00Z,3\n", "import", "-")
 	u.equal(u.both("/v1/points", "feeder=9"), csvHeader+"9,7,kw,2026-01-01T00:00:00Z,3\n")

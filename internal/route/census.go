@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -170,14 +171,18 @@ func (c *census) note(meter, feeder, other string) {
 	}
 }
 
-// without returns the keys of spans that are in none of holes. Both ascend, and each hole lies inside a span.
+// without returns the keys of spans that are in none of holes. Both ascend, and are disjoint.
 func without(spans, holes []keys.Span) (rest []keys.Span) {
+	if len(holes) == 0 {
+		return spans
+	}
 	for _, span := range spans {
-		for ; len(holes) > 0 && span.Covers(holes[0]); holes = holes[1:] {
-			if before := (keys.Span{Start: span.Start, End: holes[0].Start}); !before.Empty() {
+		i := sort.Search(len(holes), func(i int) bool { return span.Start.Less(holes[i].End) })
+		for ; i < len(holes) && holes[i].Start.Less(span.End); i++ {
+			if before := (keys.Span{Start: span.Start, End: holes[i].Start}); !before.Empty() {
 				rest = append(rest, before)
 			}
-			span.Start = holes[0].End
+			span.Start = holes[i].End
 		}
 		if !span.Empty() {
 			rest = append(rest, span)

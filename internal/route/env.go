@@ -46,7 +46,7 @@ type env struct {
 	// spent is the patience that a wait for a copy has used up.
 	spent time.Duration
 	// outages is nil unless the query goes on past ranges that cannot be read.
-	outages outages
+	outages Outages
 	// These are the Request's.
 	background bool
 	near       string

@@ -33,6 +33,7 @@ type steps uint8
 
 const (
 	bothSteps steps = iota
+	bothStepsOnceCleared
 	onlyGetTickets
 	onlyUseTickets
 )
@@ -60,8 +61,10 @@ type erasePart struct {
 	piece
 	spans []keys.Span
 	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
-	sinceIn   cluster.RangeID
-	ticket    protocol.Ticket
+	sinceIn cluster.RangeID
+	ticket  protocol.Ticket
+	// uncleared says that the ticket waits for Clear.
+	uncleared bool
 	overtaken int
 	attempts  []eraseAttempt
 }
@@ -80,6 +83,26 @@ func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time
 		e.parts = []*erasePart{{spans: spans}}
 	}
 	return e
+}
+
+// ClearedErase prepares a delete that uses no ticket until Clear. What the caller reads in between is what that ticket will remove.
+func (r *Router) ClearedErase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := r.Erase(net, request, patience)
+	e.steps = bothStepsOnceCleared
+	return e
+}
+
+// Uncleared reports whether a ticket waits for Clear.
+func (e *Erase) Uncleared() bool {
+	return !e.done && slices.ContainsFunc(e.parts, func(p *erasePart) bool { return p.uncleared })
+}
+
+// Clear lets it use the tickets that it has got so far.
+func (e *Erase) Clear() {
+	for _, p := range e.parts {
+		p.uncleared = false
+	}
+	e.stepAgain()
 }
 
 // GetTickets prepares an Erase that removes nothing, and ends with the Tickets for a delete.
@@ -155,6 +178,9 @@ func (e *Erase) advance(p *erasePart) error {
 	if e.steps == onlyUseTickets && p.ticket == 0 {
 		return ErrOvertaken
 	}
+	if p.uncleared {
+		return nil
+	}
 	if at.route == nil {
 		p.route = nil
 		p.locate(&e.env)
@@ -226,8 +252,8 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 		e.router.heardFromLeader(a.route, leader, result.Index)
 		e.found.add(&result)
 		e.hangUp(p)
-		if call.Method == protocol.MethodTicket && e.steps == bothSteps {
-			p.ticket, p.tried = result.Ticket, nil
+		if call.Method == protocol.MethodTicket && e.steps <= bothStepsOnceCleared {
+			p.ticket, p.tried, p.uncleared = result.Ticket, nil, e.steps == bothStepsOnceCleared
 			return nil
 		}
 		if e.steps == onlyGetTickets {

@@ -88,9 +88,9 @@ type scanCall struct {
 	used  bool
 }
 
-// outages are the ranges, and the holes in the cache, that a query has waited for in vain.
+// Outages are the ranges, and the holes in the cache, that a query has waited for in vain.
 // A list of meters would otherwise wait for the same one again and again.
-type outages map[keys.Span]outage
+type Outages map[keys.Span]outage
 
 type outage struct {
 	route  *cluster.Route

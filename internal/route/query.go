@@ -19,7 +19,10 @@ type Request struct {
 	Meters []string
 	// Spans are the keys to read, in any order. With Meters they only narrow
 	// the answer, must be whole feeders, and may be left out.
-	Spans    []keys.Span
+	Spans []keys.Span
+	// Without are keys to leave out, in any order. So are those of Skipped, which a partial answer names as gaps.
+	Without  []keys.Span
+	Skipped  []Gap
 	Channels []string
 	// From and To bound the times, From <= t < To.
 	From, To int64
@@ -31,6 +34,8 @@ type Request struct {
 	Recent bool
 	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
 	Partial bool
+	// Outages, if set, is shared by partial queries that run one after another.
+	Outages Outages
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
@@ -48,6 +53,7 @@ type Query struct {
 	env
 	selection keys.Selection
 	spans     []keys.Span
+	holes     []keys.Span
 	short     bool
 	partial   bool
 	digest    *digest.Spec
@@ -78,6 +84,8 @@ func (r *Router) Query(net Network, request Request) *Query {
 		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast, near: request.Near},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
+		holes:     request.holes(),
+		gaps:      slices.Clone(request.Skipped),
 		short:     request.Short,
 		partial:   request.Partial,
 		digest:    request.Digest,
@@ -85,7 +93,9 @@ func (r *Router) Query(net Network, request Request) *Query {
 		followed:  newFollowed(r, net, &request),
 	}
 	if q.partial {
-		q.outages = outages{}
+		if q.outages = request.Outages; q.outages == nil {
+			q.outages = Outages{}
+		}
 	}
 	if q.digest != nil {
 		q.reduce(len(request.Meters) > 0, request.EveryValue)
@@ -101,13 +111,21 @@ func (r *Router) Query(net Network, request Request) *Query {
 	return q
 }
 
+func (r *Request) holes() []keys.Span {
+	holes := slices.Clone(r.Without)
+	for _, gap := range r.Skipped {
+		holes = append(holes, gap.Span)
+	}
+	return union(holes)
+}
+
 func (q *Query) readMeters(meters []string) {
 	slices.SortFunc(meters, keys.CompareIDs)
 	q.meters = slices.Compact(meters)
 }
 
 func (q *Query) readSpans(spans []keys.Span) {
-	q.all = &cursor{scan: newScan(q, q.selection, q.digest, spans...)}
+	q.all = &cursor{scan: newScan(q, q.selection, q.digest, without(spans, q.holes)...)}
 }
 
 // union returns the same keys as ascending, disjoint spans.

@@ -40,17 +40,15 @@ type scan struct {
 
 // newScan applies selection's window and channels to each of the spans. A nil spec asks for blocks.
 func newScan(query *Query, selection keys.Selection, spec *digest.Spec, spans ...keys.Span) *scan {
-	s := &scan{query: query, digest: spec, legs: make([]*leg, len(spans))}
+	return newMeterScan(query, selection, spec, false, spans...)
+}
+
+// newMeterScan is newScan for one meter's points or its directory entries, which may be brief.
+func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, brief bool, spans ...keys.Span) *scan {
+	s := &scan{query: query, digest: spec, brief: brief, legs: make([]*leg, len(spans))}
 	for i, span := range spans {
 		s.legs[i] = s.newLeg(selection, span)
 	}
-	return s
-}
-
-// newMeterScan is newScan for one meter's points, or its directory entries.
-func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, span keys.Span, brief bool) *scan {
-	s := &scan{query: query, digest: spec, brief: brief}
-	s.legs = []*leg{s.newLeg(selection, span)}
 	return s
 }
 

@@ -1,0 +1,196 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/route/routetest"
+)
+
+var newYear = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func minute(n int) time.Time { return newYear.Add(time.Duration(n) * time.Minute) }
+
+func (f *fake) put(feeder, meter, channel string, at int, value float64) {
+	f.Load(keys.Series{Feeder: feeder, Meter: meter, Channel: channel}, []int64{minute(at).UnixNano()}, []float64{value})
+}
+
+// everyAnswer puts in words all that can be asked about a selection.
+func everyAnswer(t *testing.T, c *client.Client, q client.Query) (answers []string) {
+	t.Helper()
+	for _, q.Latest = range []bool{true, false} {
+		rows, err := read(t.Context(), c, q)
+		must(t, err)
+		answers = append(answers, fmt.Sprint(rows))
+	}
+	count, err := c.Count(t.Context(), q)
+	must(t, err)
+	answers = append(answers, fmt.Sprint(count))
+	for _, s := range []client.SummaryQuery{{}, {Total: true}, {ByFeeder: len(q.Meters) == 0}, {Increase: true}} {
+		s.Query, s.Every = q, 10*time.Minute
+		summaries, text := c.Summarize(t.Context(), s), ""
+		for summaries.Next() {
+			run := summaries.Run()
+			for _, row := range run.Summaries {
+				text += fmt.Sprintf("%s/%s/%s at %d: %.9g by %d; ", run.Feeder, run.Meter, run.Channel, row.Time, row.Sum, row.Count)
+			}
+		}
+		must(t, summaries.Err())
+		answers = append(answers, text)
+	}
+	return answers
+}
+
+func TestAnswersAreAsIfAReplacedCopyHadNeverBeenSent(t *testing.T) {
+	for seed := range uint64(10) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		with, got := start(t, 5)
+		without, want := start(t, 5)
+		for meter := range 6 {
+			for _, channel := range []string{"a", "b"} {
+				for at, fate := 0, r.IntN(3); at < 40; at++ {
+					if r.IntN(6) == 0 && meter%3 > 0 {
+						fate = r.IntN(3)
+					}
+					feeder := []string{"", "9", "9"}[fate]
+					with.put(feeder, fmt.Sprint(meter), channel, at, float64(1000+at))
+					without.put(feeder, fmt.Sprint(meter), channel, at, float64(1000+at))
+					if fate == 2 {
+						with.put("", fmt.Sprint(meter), channel, at, -1)
+					}
+				}
+			}
+		}
+		with.Split(keys.Key{Series: keys.Series{Meter: "2", Channel: "a"}.Key(), Time: minute(r.IntN(40)).UnixNano()})
+		empty := []client.FeederSpan{client.Feeder("")}
+		for _, q := range []client.Query{
+			{All: true}, {Feeders: empty}, {Feeders: []client.FeederSpan{{Last: "5"}}, Channels: []string{"b"}}, {Feeders: []client.FeederSpan{{Last: "9"}}},
+			{Feeders: empty, Meters: []string{"4", "0", "2"}}, {Meters: []string{"1", "3"}},
+		} {
+			q.From, q.To = minute(r.IntN(15)), minute(20+r.IntN(25))
+			wanted := everyAnswer(t, want, q)
+			for i, answer := range everyAnswer(t, got, q) {
+				if answer != wanted[i] {
+					t.Fatalf("seed %d, answer %d to %+v:\n%s, want\n%s", seed, i, q, answer, wanted[i])
+				}
+			}
+		}
+	}
+}
+
+func TestReplacedCopiesAreFoundAmongManyMetersAndPoints(t *testing.T) {
+	f, c := start(t, 5)
+	const many = 9000
+	var points []client.Point
+	for _, feeder := range []string{"", "9"} {
+		for i := range many {
+			if feeder == "" || i%1000 > 0 {
+				points = append(points, client.Point{Feeder: feeder, Meter: fmt.Sprint(i), Time: newYear.UnixNano()}, client.Point{Feeder: feeder, Meter: "long", Time: minute(i).UnixNano()})
+			}
+		}
+		must(t, c.Write(t.Context(), points))
+		points = nil
+	}
+	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})
+	if stored := len(f.Rows()); err != nil || len(rows) != 2*many/1000 || stored < 3*many {
+		t.Errorf("%d of %d stored points are given, and %v", len(rows), stored, err)
+	}
+}
+
+func TestAnAnswerThatCannotRuleOutAReplacedCopyLeavesItOutAndSaysSo(t *testing.T) {
+	f := newFake(t, 10, plain)
+	f.put("", "1", "kw", 0, 1)
+	f.put("9", "1", "kw", 0, 2)
+	f.Split(keys.Feeders("9", "9").Start)
+	f.Move(keys.Feeders("9", "9").Start, 5, 6, 7, 8, 9)
+	f.kill(5, 6, 7)
+	c := f.client(t, client.Config{Timeout: time.Second})
+	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("")}}
+	_, err := read(t.Context(), c, q)
+	wantError(t, err, client.ErrUnavailable)
+	q.Partial = true
+	rows, err := read(t.Context(), c, q)
+	if partial, ok := errors.AsType[*client.PartialError](err); !ok || len(rows) > 0 || partial.Missing[0].From != `feeder "" meter "1"` {
+		t.Errorf("got %v and %v", rows, err)
+	}
+}
+
+func TestADeleteThatCannotLookForReplacedCopiesRemovesNothing(t *testing.T) {
+	f := newFake(t, 10, plain)
+	f.put("9", "1", "kw", 0, 2)
+	f.Split(keys.Feeders("9", "9").Start)
+	f.Move(keys.Feeders("9", "9").Start, 5, 6, 7, 8, 9)
+	f.kill(0, 1, 2)
+	c := f.client(t, client.Config{Addrs: f.addrs[3:], Timeout: time.Second})
+	wantError(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}), client.ErrRefused, client.ErrUnavailable)
+}
+
+// leftByDelete returns the values that a delete of feeder 9 leaves. meanwhile runs at its first call of a method.
+func leftByDelete(t *testing.T, f *fake, c *client.Client, at protocol.Method, meanwhile func()) (values []float64) {
+	var mu sync.Mutex
+	var deleted keys.Spans
+	meanwhile = sync.OnceFunc(meanwhile)
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == at {
+			meanwhile()
+		}
+		switch c.method {
+		case protocol.MethodTicket:
+			return answer(&protocol.WriteResult{Ticket: 1})
+		case protocol.MethodDelete:
+			mu.Lock()
+			defer mu.Unlock()
+			deleted = append(deleted, routetest.Decode[protocol.EraseRequest](c.request).Spans...)
+			return answer(&protocol.WriteResult{})
+		}
+		return f.honest(c)
+	})
+	must(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}))
+	mu.Lock()
+	defer mu.Unlock()
+	for _, row := range f.Rows() {
+		if key := (keys.Key{Series: row.Key(), Time: row.Time}); !deleted.Overlaps(keys.Span{Start: key, End: key.Next()}) {
+			values = append(values, row.Value)
+		}
+	}
+	return values
+}
+
+func TestADeleteSparesAReadingSavedBetweenTwoReplacedOnes(t *testing.T) {
+	f, c := start(t, 5)
+	for _, feeder := range []string{"", "9"} {
+		f.put(feeder, "1", "kw", 0, 1)
+		f.put(feeder, "1", "kw", 2, 1)
+	}
+	if left := leftByDelete(t, f, c, protocol.MethodTicket, func() { f.put("", "1", "kw", 1, 7) }); !slices.Equal(left, []float64{7}) {
+		t.Errorf("%v is left", left)
+	}
+}
+
+func TestAReadingReplacedDuringItsDeleteStaysReplaced(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("", "1", "kw", 0, 1)
+	if left := leftByDelete(t, f, c, protocol.MethodTicket, func() { f.put("9", "1", "kw", 0, 2) }); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+}
+
+// The write was in the leader's log before the ticket, so it does not void that, but it is committed only when the delete has looked.
+func TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("", "1", "kw", 0, 1)
+	var symptom error
+	if left := leftByDelete(t, f, c, protocol.MethodDelete, func() { f.put("9", "1", "kw", 0, 2) }); slices.Equal(left, []float64{1}) {
+		symptom = errors.New("the later value is deleted, and the earlier is back")
+	}
+	knownbug.Shows(t, symptom)
+}
