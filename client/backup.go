@@ -140,7 +140,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
-	m.Lineage = crew.lineage()
+	m.Lineage, m.Nodes = crew.lineage(), slices.Clone(crew.Machines)
 	if task.Base, err = archive.Begin(ctx, m, bounds); err != nil {
 		return report, err
 	}

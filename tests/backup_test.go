@@ -298,6 +298,21 @@ func TestCopyOfAClusterIsRefusedItsOriginalsPlace(t *testing.T) {
 	check(t, copied.c.command("backup", dest, "--keep", "1").is(1, "another copy"))
 }
 
+func TestCopyThatIsNewerThanTheLastBackupIsRefusedItsPlace(t *testing.T) {
+	live, dest := smallBackup(t)
+	for _, n := range live.nodes {
+		n.terminate()
+	}
+	copied := live.copyFolders()
+	start(copied.nodes...)
+	copied.awaitHealthy()
+	check(t, copied.command("backup", dest, "--keep", "1").is(1, "may be a copy"))
+	kill(copied.nodes...)
+	start(live.nodes...)
+	live.awaitHealthy()
+	live.backUp(dest)
+}
+
 // TestRestoreDrill runs the commands of docs/backup.md as they are written, but for the folders and ports.
 func TestRestoreDrill(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6})

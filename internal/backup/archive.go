@@ -47,8 +47,28 @@ func (e Entry) name() string {
 	return manifestsFolder + "/" + string(e.ID) + begunSuffix
 }
 
-// List returns the attempts, newest first.
-func (a *Archive) List(ctx context.Context) (entries []Entry, err error) {
+// List returns the attempts, newest first. It leaves out one that was overtaken, and killed before it could take its manifest back.
+func (a *Archive) List(ctx context.Context) ([]Entry, error) {
+	entries, err := a.listNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	finished := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return !e.Finished })
+	if len(finished) < 2 {
+		return entries, nil
+	}
+	last, err := a.lastReadable(ctx, finished)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrInvalid) {
+		return entries, nil // whoever needs that manifest reports it
+	} else if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool {
+		return e.Finished && e.ID < last.ID && last.Follows != nil && !slices.Contains(last.Follows, e.ID)
+	}), nil
+}
+
+func (a *Archive) listNames(ctx context.Context) (entries []Entry, err error) {
 	names, err := a.store.List(ctx, manifestsFolder)
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(names))) {
 		if id := idOf(name); id != "" && (name[idLength:] == begunSuffix || name[idLength:] == finishedSuffix) {
@@ -136,7 +156,14 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (ba
 	if err := a.store.Put(ctx, Entry{ID: m.ID}.name(), encode(m)); err != nil {
 		return "", err
 	}
+	// An earlier attempt that is not finished by now will find this one, and give way.
 	entries, err = a.List(ctx)
+	m.Follows = []ID{}
+	for _, e := range entries {
+		if e.Finished {
+			m.Follows = append(m.Follows, e.ID)
+		}
+	}
 	return LastFinished(entries), err
 }
 
@@ -156,10 +183,21 @@ func (a *Archive) admit(m, last *Manifest) error {
 	}
 	own, ownErr := lineage.Parse(m.Lineage)
 	stored, err := lineage.Parse(last.Lineage)
-	if err = errors.Join(ownErr, err); err == nil && own.Judge(stored.Mark()) != lineage.Kin {
-		err = invalidf("%s holds backups of another copy of this cluster, or of a history that this one was put back from; give this one a place of its own", a.Place.Path)
+	switch err = errors.Join(ownErr, err); {
+	case err != nil:
+		return err
+	case own.Judge(stored.Mark()) != lineage.Kin:
+		return invalidf("%s holds backups of another copy of this cluster, or of a history that this one was put back from; give this one a place of its own", a.Place.Path)
+	case own.Head() != stored.Head() && mostlyDiffer(m.Nodes, last.Nodes):
+		return invalidf("%s holds backups of this cluster from before it was started at other addresses, so this may be a copy; give this one a place of its own", a.Place.Path)
 	}
-	return err
+	return nil
+}
+
+// mostlyDiffer reports whether most of the shorter list is not in the other.
+func mostlyDiffer(a, b []string) bool {
+	shared := slices.DeleteFunc(slices.Clone(a), func(addr string) bool { return !slices.Contains(b, addr) })
+	return 2*len(shared) < min(len(a), len(b))
 }
 
 // maxPartRanges is how many ranges a part may grow to. Then it is cut, and stored afresh, which adds a constant share to what is copied.

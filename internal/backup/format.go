@@ -68,6 +68,10 @@ type Manifest struct {
 	Began   time.Time `json:"began"`
 	// Lineage tells the cluster from its copies, which have the same id.
 	Lineage string `json:"lineage,omitzero"`
+	// Nodes are the addresses that answered. They tell it from a copy that was taken later.
+	Nodes []string `json:"nodes,omitempty"`
+	// Follows lists the earlier backups that were finished when it began. It is nil only if that was not recorded.
+	Follows []ID `json:"follows,omitzero"`
 	// FeederTag and MeterTag are those of `meterline init`.
 	FeederTag string            `json:"feeder_tag"`
 	MeterTag  string            `json:"meter_tag"`

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"meterline/internal/knownbug"
 	"meterline/internal/lineage"
 	"meterline/internal/objects"
 )
@@ -105,6 +107,37 @@ func TestAPlaceRefusesAnotherHistory(t *testing.T) {
 	}
 }
 
+// admits reports whether a place takes a cluster at some addresses, after a backup from a, b and c.
+func admits(t *testing.T, blackout bool, nodes ...string) bool {
+	a, line := openArchive(t, t.TempDir()), lineage.Line{At: 100}
+	_, err := a.Begin(t.Context(), &Manifest{Lineage: line.String(), Nodes: []string{"a", "b", "c"}}, nil)
+	if check(t, err); blackout {
+		line = lineage.Line{Branches: []lineage.Branch{{ID: 5, From: 110}}, At: 120}
+	}
+	if _, err = a.Begin(t.Context(), &Manifest{Lineage: line.String(), Nodes: nodes}, nil); !errors.Is(err, ErrInvalid) {
+		check(t, err)
+	}
+	return err == nil
+}
+
+func TestAPlaceRefusesAClusterThatWasStartedElsewhere(t *testing.T) {
+	if admits(t, true, "x", "y", "z") || admits(t, true, "a", "y", "z") {
+		t.Error("a copy was let in")
+	}
+	if !admits(t, true, "a", "b", "v", "w", "x", "y", "z") || !admits(t, false, "x", "y", "z") {
+		t.Error("a cluster that has grown, or has moved while it ran, was refused")
+	}
+}
+
+// It sends what its original would after a blackout. See journal/bugs/copy-prunes-originals-backups.md.
+func TestAPlaceRefusesACopyAtItsOriginalsAddresses(t *testing.T) {
+	var err error
+	if admits(t, true, "a", "b", "c") {
+		err = errors.New("it was let in")
+	}
+	knownbug.Shows(t, err)
+}
+
 func TestAPlaceWithNoReadableManifestIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	a := openArchive(t, dir)
@@ -154,6 +187,25 @@ func TestABackupThatIsOvertakenIsNotListedAsFinished(t *testing.T) {
 	finishing := slow.Finish(t.Context(), first)
 	if _, err := quick.Choose(t.Context(), 1); finishing == nil || err == nil {
 		t.Errorf("finishing gave %v, and choosing %v", finishing, err)
+	}
+}
+
+func TestABackupThatIsKilledBesideAPruningIsNotListed(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	backUp(t, a, live)
+	killed, _, err := attempt(t.Context(), a, &Worker{Points: someReadings()})
+	check(t, err)
+	third, _ := backUp(t, a, live)
+	check(t, a.Prune(t.Context(), third.ID, 2))
+	check(t, a.store.Put(t.Context(), Entry{killed.ID, true}.name(), encode(killed)))
+	for range 2 {
+		entries, err := a.List(t.Context())
+		if check(t, err); slices.Contains(entries, Entry{killed.ID, true}) {
+			t.Fatalf("it is among %v", entries)
+		}
+		next, _ := backUp(t, a, live)
+		check(t, a.Prune(t.Context(), next.ID, 4))
+		mustRestore(t, a, 1, live)
 	}
 }
 

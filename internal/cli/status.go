@@ -73,8 +73,7 @@ func awaitHealth(ctx context.Context, status func(context.Context) (client.Statu
 		case err != nil:
 			reason, healthySince = err.Error(), time.Time{}
 		case !healthy(s):
-			reason, healthySince = fmt.Sprintf("%s under-replicated, %d unavailable, %s", count(s.RangesUnderReplicated, "range"),
-				s.RangesUnavailable, count(len(s.SilentNodes), "silent node")), time.Time{}
+			reason, healthySince = unhealthy(s), time.Time{}
 		case healthySince.IsZero():
 			healthySince = time.Now()
 		case time.Since(healthySince) >= steadyFor:
@@ -94,6 +93,15 @@ func awaitHealth(ctx context.Context, status func(context.Context) (client.Statu
 
 func healthy(s client.Status) bool {
 	return s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) == 0
+}
+
+// unhealthy names the gravest problem too, since it may be one that waits for an admin.
+func unhealthy(s client.Status) string {
+	text := fmt.Sprintf("%s under-replicated, %d unavailable, %s", count(s.RangesUnderReplicated, "range"), s.RangesUnavailable, count(len(s.SilentNodes), "silent node"))
+	if len(s.Problems) > 0 {
+		text += "; " + safetext.Line(s.Problems[0])
+	}
+	return text
 }
 
 // show prints a value as JSON, or aligns the tab-separated columns that describe writes.

@@ -47,6 +47,20 @@ func TestWaitEndsOnlyAfterUnbrokenHealth(t *testing.T) {
 	}
 }
 
+// After a long blackout, a retention waits for an admin, and nothing else is wrong.
+func TestAWaitForHealthNamesItsProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const problem = "set the same period again"
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var said strings.Builder
+		err := awaitHealth(ctx, func(context.Context) (client.Status, error) { return client.Status{Problems: []string{problem}}, nil }, &said)
+		if err == nil || strings.Count(said.String(), problem) != 1 {
+			t.Errorf("it said %q, and ended with %v", said.String(), err)
+		}
+	})
+}
+
 func TestAcceptingALossFirstNamesTheKeysAtRisk(t *testing.T) {
 	t.Parallel()
 	nodes, u := startCluster(t)
