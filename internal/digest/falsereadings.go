@@ -27,6 +27,9 @@ func (s step) falseAround(mostBehind int) (behind, ahead int) {
 	if departure.surely(used) {
 		return 0, 0
 	}
+	if frozen := s.frozenBehind(pace); 0 < frozen && frozen <= mostBehind {
+		return frozen, 0
+	}
 	behind, ahead = s.falseBehind(pace, mostBehind), s.falseAhead(pace, departure)
 	if behind > 0 && (ahead == 0 || behind < ahead) {
 		return behind, 0
@@ -60,7 +63,8 @@ func (s step) falseAhead(pace pace, departure verdict) int {
 		default:
 			returned = n <= lead || zeros || sudden || leap >= (from.value-first.value)/2 && leap > surePace*pace.expected(away, back)
 		}
-		if returned && (!sudden || !resumes(pace, risen, cut(s.after, n, len(s.after.Times)), rises)) {
+		later := cut(s.after, n, len(s.after.Times))
+		if returned && !begunAgain(departure, away, later) && (!sudden || !resumes(pace, risen, later, rises)) {
 			return n
 		}
 		if leap < 0 {
@@ -70,6 +74,11 @@ func (s step) falseAhead(pace pace, departure verdict) int {
 		}
 	}
 	return 0
+}
+
+// begunAgain reports whether a register that fell to near zero passes its old course at the pace at which it then goes on, and not by a leap.
+func begunAgain(departure verdict, away reading, later run.Points) bool {
+	return (departure.kind == newMeter || departure.kind == rolledOver) && step{cut(later, 0, 1), later}.pace().keptUp(away, readingAt(later, 0))
 }
 
 // resumes reports whether a course that has made some rises goes on after later readings have made fewer. Then those are the false ones.
@@ -87,6 +96,16 @@ func resumes(pace pace, course reading, later run.Points, rises int) bool {
 		}
 	}
 	return false
+}
+
+// frozenBehind returns for how many readings the register stuck, if the step takes it to where it would be by now.
+func (s step) frozenBehind(pace pace) int {
+	last := len(s.before.Values) - 1
+	since := stoodSince(s.before.Values, last)
+	if s.from().value == 0 || !pace.keptUp(readingAt(s.before, since), s.to()) {
+		return 0
+	}
+	return last - since
 }
 
 // falseBehind returns how many readings before a fall were too high, though their rise was not steep enough to show it.

@@ -56,7 +56,21 @@ type pace struct {
 	alone bool
 }
 
-type rise struct{ size, rate, base float64 }
+// rise is a step up from base, between the readings at two times.
+type rise struct {
+	size, rate, base float64
+	from, to         int64
+}
+
+func (r rise) adjoins(other rise) bool { return r.to == other.from || other.to == r.from }
+
+// stoodSince returns the first of the equal readings that end with reading i.
+func stoodSince(values []float64, i int) int {
+	for i > 0 && values[i-1] == values[i] {
+		i--
+	}
+	return i
+}
 
 // appendRises appends the nearest rises, from one end of p. A coarse register earns each over the time for which it stood.
 // A rise from zero shows nothing, since zero is what a faulty meter reads.
@@ -66,11 +80,8 @@ func appendRises(rises []rise, p run.Points, first, direction int) []rise {
 		case size < 0:
 			falls++
 		case size > 0 && base != 0:
-			stood := i
-			for stood > 0 && p.Values[stood-1] == base {
-				stood--
-			}
-			rises = append(rises, rise{size, size / between(p.Times[stood], p.Times[i+1]), math.Abs(base)})
+			rate := size / between(p.Times[stoodSince(p.Values, i)], p.Times[i+1])
+			rises = append(rises, rise{size, rate, math.Abs(base), p.Times[i], p.Times[i+1]})
 		}
 	}
 	return rises
@@ -91,13 +102,23 @@ func (s step) pace() pace {
 	slices.Sort(rates[:len(rises)])
 	middle := (len(rises) - 1) / 2
 	p.usual = sizes[middle]
+	from, to := s.from(), s.to()
+	own := rise{rate: (to.value - from.value) / between(from.time, to.time), base: from.value, from: from.time, to: to.time}
+	steep := func(r rise) bool { return r.rate > jumpPace*rates[middle] && r.base != 0 }
 	for _, r := range rises {
-		// One jump must not make the next look slow.
-		if r.rate <= jumpPace*rates[middle] || r.size*smallShare <= r.base {
+		// One jump must not make the next look slow. But steep rises in a row are a heavy load, unless a fall shows false readings.
+		goesOn := func(next rise) bool { return steep(next) && r.adjoins(next) }
+		if r.rate <= jumpPace*rates[middle] || r.size*smallShare <= r.base || (goesOn(own) || slices.ContainsFunc(rises, goesOn)) && s.climbs() {
 			p.rate = max(p.rate, r.rate)
 		}
 	}
 	return p
+}
+
+// climbs reports whether the register never falls near the step.
+func (s step) climbs() bool {
+	before, after := s.before.Values, s.after.Values
+	return slices.IsSorted(before[max(len(before)-context, 0):]) && s.from().value <= s.to().value && slices.IsSorted(after[:min(len(after), context)])
 }
 
 // expected returns the most that the register would usually grow between two readings.
@@ -141,7 +162,7 @@ func (p pace) judge(from, to reading) verdict {
 	case !finite(rise):
 		return unknownGrowth
 	case p.alone:
-		return verdict{used, rise, size == 0 && rise > 0}
+		return verdict{used, rise, rise > size}
 	case expected == 0 && rise > size, size == 0 && rise > likelyPace*expected:
 		return unknownGrowth
 	case expected == 0:

@@ -32,11 +32,34 @@ func (r *register) add(time int64, value float64) {
 // bookSome bounds the register's memory, by booking the steps that have sight readings after them.
 func (r *register) bookSome(s *shares, sight int) {
 	if len(r.readings.Times) > 4*sight {
+		r.thinStandstills(s)
 		r.book(s, sight)
 		spent := max(r.booked-sight, 0)
 		r.readings.Discard(spent)
 		r.booked -= spent
 	}
+}
+
+// thinStandstills leaves out readings that say nothing, so that both ends of a long run of false zeros stay in sight.
+// It keeps those near a change, and the first and last of each bucket.
+func (r *register) thinStandstills(s *shares) {
+	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
+	kept := r.booked + 1
+	for i, since := kept, r.booked; i < len(times); i++ {
+		if values[i] != values[kept-1] {
+			since = i
+		}
+		amid := i-since > context && i+context < len(times) && !slices.ContainsFunc(values[i:i+context+1], func(v float64) bool { return v != values[i] })
+		if amid {
+			before, after := times[kept-1], times[i+1]
+			if after < w.From || before >= w.To || before >= w.From && after < s.bucketOf(before).to {
+				continue
+			}
+		}
+		times[kept], values[kept] = times[i], values[i]
+		kept++
+	}
+	r.readings = cut(r.readings, 0, kept)
 }
 
 // book adds all but the last few steps to s.
@@ -73,9 +96,13 @@ func (r *register) judge(i int) verdict {
 		return verdict{growth: values[i+1] - values[i]}
 	}
 	step := stepAfter(r.readings, i)
-	v := step.pace().judge(step.from(), step.to())
-	// A fall to zero that nothing has followed yet may still turn out to be false.
-	v.doubtful = v.doubtful || v.kind == newMeter && values[i+1] == 0 && values[len(values)-1] == 0
+	pace := step.pace()
+	v := pace.judge(step.from(), step.to())
+	if v.kind == newMeter && step.to().value == 0 {
+		// The zeros may be false if nothing has followed them yet, or if what follows is also on the old course.
+		next := slices.IndexFunc(step.after.Values, func(value float64) bool { return value != 0 })
+		v.doubtful = v.doubtful || next < 0 || pace.judge(step.from(), readingAt(step.after, next)).kind != newMeter
+	}
 	return v
 }
 

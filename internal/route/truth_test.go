@@ -64,6 +64,10 @@ func (w *world) loadCustomer(meter string, feeders []string, register float64, e
 				fault = func(float64) float64 { return math.NaN() }
 			case 1:
 				faulty, fault = 1+r.IntN(min(int(8*hour/c.every), readings-k-8)), func(float64) float64 { return 0 }
+				// Zeros that end just where it wraps could be a new meter that stood idle.
+				for k+faulty < readings && math.Mod(register+c.used[k+faulty], top) < 5*c.used[1] {
+					faulty++
+				}
 			case 2:
 				fault = func(shown float64) float64 { return shown * 0.9 * r.Float64() }
 			case 3:

@@ -1,0 +1,132 @@
+package route_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/route/routetest"
+)
+
+const dayLength = 24 * hour
+
+// loadRegister stores readings that are so many seconds apart.
+func (w *world) loadRegister(every int64, values []float64) {
+	w.cluster.BlockPoints, w.cluster.FrameBytes = 1000, 1<<16
+	times := make([]int64, len(values))
+	for k := range times {
+		times[k] = int64(k) * every * second
+	}
+	w.cluster.Load(keys.Series{Feeder: "1", Meter: "7", Channel: "kwh"}, times, values)
+}
+
+func readingsOf(n int, value func(k int) float64) []float64 {
+	values := make([]float64, n)
+	for k := range values {
+		values[k] = value(k)
+	}
+	return values
+}
+
+func TestIncreaseOfRegistersThatStandOrLeap(t *testing.T) {
+	const tenSecondDay = dayLength / 10
+	replaced := func(old float64, idle int) []float64 {
+		return readingsOf(481+idle, func(h int) float64 {
+			if h <= 240 {
+				return old + float64(h-240)
+			}
+			return float64(max(h-240-idle, 0))
+		})
+	}
+	for name, c := range map[string]struct {
+		every  int64
+		values []float64
+		want   string
+	}{
+		"a new meter in an empty house":    {hour, replaced(5538, 240), "480 by 1"},
+		"the same, where a rollover fits":  {hour, replaced(9738, 240), "480 by 0"},
+		"the same, after idling for hours": {hour, replaced(985, 14), "480 by 0"},
+		"two readings, far apart":          {30 * dayLength, []float64{2700, 61_000}, "58300 by 0"},
+		"two readings, close":              {30 * dayLength, []float64{2700, 3000}, "300 by 1"},
+		"frozen for a day": {10, readingsOf(10*tenSecondDay+1, func(k int) float64 {
+			if k/tenSecondDay == 4 {
+				k = 4 * tenSecondDay
+			}
+			return 20_000 + float64(k)/256
+		}), "337.5 by 1"},
+		"zeros for more readings than are kept at hand": {10, readingsOf(31*tenSecondDay+1, func(k int) float64 {
+			if day := k / tenSecondDay; 10 <= day && day < 26 {
+				return 0
+			}
+			return 20_000 + float64(k)/256
+		}), "1046.25 by 1"},
+	} {
+		w := newWorld(t, 1, 5)
+		w.loadRegister(c.every, c.values)
+		rows := w.increase(digest.EachMeter, 40*dayLength, 0, 40*dayLength)
+		if len(rows) != 1 || fmt.Sprintf("%.9g by %d", rows[0].Sum, rows[0].Count) != c.want {
+			t.Errorf("%s: got %+v, want %s", name, rows, c.want)
+		}
+	}
+}
+
+func TestARegisterThatStandsForLongReportsInEveryBucket(t *testing.T) {
+	const days = 20
+	w := newWorld(t, 1, 5)
+	w.loadRegister(10, readingsOf(days*dayLength/10+1, func(int) float64 { return 5000 }))
+	rows := w.increase(digest.EachMeter, hour, 0, days*dayLength)
+	if len(rows) != days*24 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum != 0 || r.Count != 1 }) {
+		t.Errorf("got %+v", rows)
+	}
+}
+
+// Each register is sound, so every day's figure is its growth.
+func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
+	const days = 8
+	for seed := range uint64(*seeds) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		every := []int64{300, 900, hour}[seed%3]
+		perDay := int(dayLength / every)
+		charger, resetting, byDay := []float64{1 + 200*r.Float64()}, []float64{0}, make([]float64, days)
+		for k, burst, scale := 0, 0, 0.0; k < days*perDay; k++ {
+			if burst--; burst < -4 && r.IntN(perDay/2) == 0 {
+				burst = 2 + r.IntN(4)
+			}
+			kw := 0.003 + 0.002*r.Float64()
+			if burst > 0 {
+				kw = 11
+			}
+			charger = append(charger, charger[k]+kw*float64(every)/hour)
+
+			shown := resetting[k]
+			if k%perDay == 0 {
+				shown, scale = 0, 0.35+2*r.Float64()
+			}
+			use := scale * (0.8 + 0.4*r.Float64())
+			resetting, byDay[k/perDay] = append(resetting, shown+use), byDay[k/perDay]+use
+		}
+		for name, c := range map[string]struct {
+			values []float64
+			used   func(day int) float64
+		}{
+			"a car charger":              {charger, func(day int) float64 { return charger[(day+1)*perDay] - charger[day*perDay] }},
+			"a register reset every day": {resetting, func(day int) float64 { return byDay[day] }},
+		} {
+			w := newWorld(t, seed, 5)
+			w.loadRegister(every, c.values)
+			rows := w.increase(digest.EachMeter, dayLength, 0, (days-1)*dayLength)
+			if len(rows) != days-1 {
+				t.Fatalf("%s, seed %d: got %+v", name, seed, rows)
+			}
+			for day, row := range rows {
+				if math.Abs(row.Sum-c.used(day)) > 1e-6 {
+					t.Errorf("%s, seed %d: day %d has %+v, and %v was used", name, seed, day, row, c.used(day))
+				}
+			}
+		}
+	}
+}
