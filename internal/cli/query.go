@@ -104,6 +104,9 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	defer rows.Close()
 	var partial *client.PartialError
 	write := func(out io.Writer) error {
+		if o.format == export.CSV || o.format == export.Table {
+			out = midRow(out)
+		}
 		if _, err := copyTo(out); !errors.As(err, &partial) {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"meterline/client"
 	"meterline/internal/export"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 )
 
 const exportedValue = 12345.678
@@ -58,6 +59,10 @@ func TestACutExportIsRefused(t *testing.T) {
 			spoilt[fmt.Sprint("partial and joined, with ", points)] = partial + short
 			spoilt[fmt.Sprint("partial, and saved on Windows, with ", points)] = strings.ReplaceAll(short+partial, "\n", "\r\n")
 		}
+		for _, zeros := range []int{1, 4096, 500_000} {
+			spoilt[fmt.Sprint("cut before zeros: ", zeros)] = short + strings.Repeat("\x00", zeros)
+			spoilt[fmt.Sprint("cut past the head, before zeros: ", zeros)] = long + strings.Repeat("\x00", zeros)
+		}
 		for end := 1; end < len(short); end++ {
 			if short[end-1] != '\n' {
 				spoilt[fmt.Sprint("cut at ", end)] = short[:end]
@@ -70,6 +75,44 @@ func TestACutExportIsRefused(t *testing.T) {
 		}
 	}
 	checkFiles(t, []fileCase{{exportHeader + "\n14,7,kw,2026-01-01 00:00,1", Options{}, "14/7/kw 2026-01-01T00:00:00 1"}})
+}
+
+// What is left is, byte for byte, the whole export of fewer readings. See journal/bugs/killed-export-reads-as-whole.md.
+func TestAnExportThatIsCutAtALineEndIsRefused(t *testing.T) {
+	whole := exported(t, export.CSV, 2, finish, keys.Series{Feeder: "14", Meter: "7", Channel: "kw"})
+	_, err := readText(strings.NewReader(whole[:strings.LastIndexByte(whole[:len(whole)-1], '\n')+1]), Options{})
+	knownbug.Shows(t, imported(err))
+}
+
+// It is the whole export, by meter, of a meter on a feeder and of one on none.
+func TestAnExportWhoseFeedersWereMergedIsRefused(t *testing.T) {
+	_, err := readExport("14,1,kw,2026-01-01T00:00:00Z,1\n,2,kw,2026-01-01T00:00:00Z,2\n", Options{})
+	knownbug.Shows(t, imported(err))
+}
+
+func imported(refusal error) error {
+	if refusal == nil {
+		return errors.New("it was imported")
+	}
+	return nil
+}
+
+func TestAnExportWhoseIDsWereSpoiltIsRefused(t *testing.T) {
+	for _, ids := range []string{"14.0,7", "14,8.812E+03", `14,"8,812"`, ",8812.0", "NULL,7", "14,#N/A"} {
+		rows := ids + ",kw,2026-01-01T00:00:00Z,1\n"
+		if _, err := readExport(rows, Options{SkipBadRows: true}); err == nil || !strings.Contains(err.Error(), "--ids-as-written") {
+			t.Errorf("%s: %v", ids, err)
+		}
+		if report, err := readExport(rows, Options{IDsAsWritten: true}); err != nil || report.Points != 1 {
+			t.Errorf("%s, as written: %+v, %v", ids, report, err)
+		}
+	}
+	for _, format := range []export.Format{export.CSV, export.Table} {
+		own := exported(t, format, 20_000, finish, keys.Series{Feeder: "14", Meter: "null", Channel: "kw"}, keys.Series{Feeder: "14", Meter: "8,812", Channel: "kw"}, keys.Series{Feeder: "14.0", Meter: "8", Channel: "kw"})
+		if report, err := Read(strings.NewReader(own), Options{}, func(keys.Series, int64, float64) error { return nil }); err != nil || report.Points != 60_000 {
+			t.Errorf("%s of such ids: %+v, %v", format, report, err)
+		}
+	}
 }
 
 func TestATableGivesItsNamesExactlyOrIsRefused(t *testing.T) {

@@ -179,7 +179,7 @@ func (f *file) split(text io.Reader, separator rune) *rows {
 func (f *file) sample(separator rune) []row {
 	var sample []row
 	f.split(bytes.NewReader(f.head), separator).visit(func(r row) bool {
-		sample = append(sample, row{r.line, append([]string(nil), r.cells...)})
+		sample = append(sample, row{r.line, append([]string(nil), r.cells...), r.idsQuoted})
 		return true
 	})
 	return sample

@@ -209,7 +209,7 @@ func (r *reader) readAll(rows *rows) error {
 			continue
 		}
 		if err == nil {
-			err = r.parse(row.cells)
+			err = r.parse(row)
 		}
 		if err != nil {
 			err = r.reject(row, err)
@@ -296,7 +296,8 @@ func isTotal(cell string) bool {
 }
 
 // parse checks a whole row, and leaves its values in r.moments.
-func (r *reader) parse(cells []string) error {
+func (r *reader) parse(record row) error {
+	cells := record.cells
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
@@ -310,7 +311,7 @@ func (r *reader) parse(cells []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.describe(r.timeColumn), err)
 	}
-	if err := r.parseNames(cells); err != nil {
+	if err := r.parseNames(record); err != nil {
 		return err
 	}
 	if r.local && !r.slotted {

@@ -3,8 +3,6 @@ package csvimport
 import (
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strings"
 
 	"meterline/internal/keys"
@@ -18,8 +16,8 @@ type idWatch struct {
 	doubted, sawNoFeeder, sawNoChannel bool
 }
 
-func (r *reader) parseNames(cells []string) error {
-	series, first := r.sourceOf(cells), r.report.Rows == 0
+func (r *reader) parseNames(row row) error {
+	series, first := r.sourceOf(row.cells), r.report.Rows == 0
 	sameFeeder, sameChannel := series.Feeder == r.source.Feeder, series.Channel == r.source.Channel
 	r.ids.feederRepeats = r.ids.feederRepeats || sameFeeder && series.Feeder != ""
 	r.ids.channelRepeats = r.ids.channelRepeats || sameChannel && series.Channel != ""
@@ -31,7 +29,7 @@ func (r *reader) parseNames(cells []string) error {
 		if !r.hasExportHeader && !r.isTable && (r.feederColumn != none && isNoID(series.Feeder) || r.meterColumn != none && isNoID(series.Meter)) {
 			return fmt.Errorf("feeder %q, meter %q: one of these is no id", series.Feeder, series.Meter)
 		}
-		if err := r.doubtNames(series); err != nil {
+		if err := r.doubtNames(series, r.isTable || r.isExport && row.idsQuoted); err != nil {
 			return err
 		}
 	}
@@ -39,10 +37,10 @@ func (r *reader) parseNames(cells []string) error {
 	return nil
 }
 
-// doubtNames stops at what a spreadsheet or a data frame does to names. In an export, or by request, it only notes it.
-func (r *reader) doubtNames(s keys.Series) error {
+// doubtNames stops at what a spreadsheet or a data frame does to names. It only notes what an export has vouched for, or by request.
+func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 	doubt := func(noted *bool, sure bool, problem string) error {
-		if sure && !r.isExport && !r.options.IDsAsWritten {
+		if sure && !r.options.IDsAsWritten {
 			return ambiguity{fmt.Errorf("%s; mend the file, or pass --ids-as-written if it is right", problem)}
 		}
 		if !*noted {
@@ -52,12 +50,14 @@ func (r *reader) doubtNames(s keys.Series) error {
 		return nil
 	}
 	switch {
-	case r.feederColumn != none && isReformatted(s.Feeder):
-		return doubt(&r.ids.doubted, true, fmt.Sprintf("feeder %q looks like a reformatted number", s.Feeder))
-	case r.meterColumn != none && isReformatted(s.Meter):
-		return doubt(&r.ids.doubted, true, fmt.Sprintf("meter %q looks like a reformatted number", s.Meter))
+	case r.feederColumn != none && safetext.LooksReformatted(s.Feeder):
+		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q looks like a reformatted number", s.Feeder))
+	case r.meterColumn != none && safetext.LooksReformatted(s.Meter):
+		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("meter %q looks like a reformatted number", s.Meter))
+	case r.feederColumn != none && safetext.LooksMissing(s.Feeder), r.meterColumn != none && safetext.LooksMissing(s.Meter):
+		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q, meter %q: one of these looks like no id", s.Feeder, s.Meter))
 	case s.Feeder == "" && r.source.Feeder != "":
-		return doubt(&r.ids.sawNoFeeder, !r.ids.feederRepeats, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it", r.source.Feeder))
+		return doubt(&r.ids.sawNoFeeder, !r.ids.feederRepeats && !r.isExport, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it", r.source.Feeder))
 	case s.Channel == "" && r.isExport:
 		return doubt(&r.ids.sawNoChannel, false, fmt.Sprintf("meter %q has an empty channel", s.Meter))
 	case s.Channel == "" && r.source.Channel != "":
@@ -66,18 +66,7 @@ func (r *reader) doubtNames(s keys.Series) error {
 	return nil
 }
 
-// isNoID matches what a database or a spreadsheet puts where it has no id.
-func isNoID(cell string) bool {
-	return cell != "" && cell[len(cell)-1] > '9' && len(cell) <= 5 &&
-		slices.ContainsFunc([]string{"null", "nan", "n/a", "#n/a", `\N`, "total"}, func(word string) bool { return strings.EqualFold(cell, word) })
-}
-
-// reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.
-var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
-
-func isReformatted(id string) bool {
-	return strings.ContainsAny(id, ".,+' \u00a0\u202f") && reformattedID.MatchString(id)
-}
+func isNoID(cell string) bool { return safetext.LooksMissing(cell) || strings.EqualFold(cell, "total") }
 
 func nameIn(cells []string, column int, otherwise string) string {
 	if column == none {

@@ -15,6 +15,7 @@ const (
 	exportHeader = "feeder,meter,channel,time,value"
 	tableHeader  = "FEEDER METER CHANNEL TIME VALUE"
 	emptyTable   = "no points\n"
+	exportIDs    = 2
 	exportNames  = 3
 	failureMark  = "ERROR: this answer is cut short"
 	partialMark  = "PARTIAL ANSWER"

@@ -25,6 +25,8 @@ var errQuoting = errors.New("a quotation mark is misplaced or never closed")
 type row struct {
 	line  int
 	cells []string
+	// idsQuoted means that it is under an export's header, and has its first two cells in quotes.
+	idsQuoted bool
 }
 
 func (r row) blank() bool { return r.width() == 0 }
@@ -94,11 +96,13 @@ func (r *rows) next() (row, error) {
 	if r.line > r.passed+first && !r.marked && r.swallowsRows(cells) {
 		return row{line: r.passed + first}, ambiguity{fmt.Errorf("%w, and takes in what look like rows, up to line %d; remove it or, if the cell is right, its line ends", errQuoting, r.line)}
 	}
+	idsQuoted := r.marked
 	for i, cell := range cells {
 		quoted := false
 		if r.marked {
 			cell, quoted = unmark(cell)
 		}
+		idsQuoted = idsQuoted && (quoted || i >= exportIDs)
 		if !quoted || i >= exportNames {
 			cell = strings.TrimSpace(cell)
 		}
@@ -107,7 +111,7 @@ func (r *rows) next() (row, error) {
 		}
 		cells[i] = cell
 	}
-	return row{r.passed + first, cells}, nil
+	return row{r.passed + first, cells, idsQuoted}, nil
 }
 
 // swallowsRows reports whether a cell of several lines is likelier the rows between two stray quotation marks.
@@ -158,7 +162,7 @@ func (r *rows) fill(b *block) {
 		}
 		start := len(b.cells)
 		b.cells = append(b.cells, next.cells...)
-		b.rows = append(b.rows, row{next.line, b.cells[start:]})
+		b.rows = append(b.rows, row{next.line, b.cells[start:], next.idsQuoted})
 	}
 }
 
@@ -183,7 +187,7 @@ func (r *rows) fillPlain(b *block) bool {
 			b.cells, line = append(b.cells, trim(line[:end])), line[end+1:]
 		}
 		b.cells = append(b.cells, trim(line[:len(line)-1]))
-		b.rows = append(b.rows, row{r.line, b.cells[start:]})
+		b.rows = append(b.rows, row{line: r.line, cells: b.cells[start:]})
 	}
 	return true
 }

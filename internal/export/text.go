@@ -171,20 +171,29 @@ type csvSyntax struct{}
 
 func (csvSyntax) opening() string { return "feeder,meter,channel,time,value\n" }
 
+// appendPrefix quotes both ids if one looks spoilt. A program that had spoilt it would not, so import can tell.
 func (csvSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
-	for _, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
-		dst = append(appendCell(dst, name), ',')
+	appendID := appendCell
+	if looksSpoilt(s.Feeder) || looksSpoilt(s.Meter) {
+		appendID = appendQuotedCell
 	}
-	return dst
+	dst = append(appendID(dst, s.Feeder), ',')
+	dst = append(appendID(dst, s.Meter), ',')
+	return append(appendCell(dst, s.Channel), ',')
 }
+
+func looksSpoilt(id string) bool { return safetext.LooksReformatted(id) || safetext.LooksMissing(id) }
 
 // appendCell also quotes what some spreadsheets split at, what could pass for a mark of ours, and spaces that import would trim.
 func appendCell(dst []byte, text string) []byte {
-	text = safetext.Cell(text)
-	if !strings.ContainsAny(text, ",\"\r\n;\t#") && len(strings.TrimSpace(text)) == len(text) {
-		return append(dst, text...)
+	if cell := safetext.Cell(text); !strings.ContainsAny(cell, ",\"\r\n;\t#") && len(strings.TrimSpace(cell)) == len(cell) {
+		return append(dst, cell...)
 	}
-	return append(append(append(dst, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
+	return appendQuotedCell(dst, text)
+}
+
+func appendQuotedCell(dst []byte, text string) []byte {
+	return append(append(append(dst, '"'), strings.ReplaceAll(safetext.Cell(text), `"`, `""`)...), '"')
 }
 
 func (csvSyntax) punctuation() punctuation { return punctuation{beforeValue: ",", end: '\n'} }

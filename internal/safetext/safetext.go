@@ -4,6 +4,8 @@ package safetext
 
 import (
 	"io"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -31,6 +33,20 @@ func FromCell(cell string) string {
 func startsFormula(text string) bool {
 	text = strings.TrimLeft(text, " ")
 	return text != "" && strings.IndexByte("=+-@\t\r\n", text[0]) >= 0
+}
+
+// reformattedID matches 8812.0, 8.812E+03, and 8,812 with any mark between the thousands.
+var reformattedID = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+|\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+)$`)
+
+// LooksReformatted reports whether an id is what a spreadsheet or a data frame makes of a whole number.
+func LooksReformatted(id string) bool {
+	return strings.ContainsAny(id, ".,+' \u00a0\u202f") && reformattedID.MatchString(id)
+}
+
+// LooksMissing reports whether an id is what a database or a spreadsheet puts where it has none.
+func LooksMissing(id string) bool {
+	return id != "" && id[len(id)-1] > '9' && len(id) <= 4 &&
+		slices.ContainsFunc([]string{"null", "nan", "n/a", "#n/a", `\N`}, func(word string) bool { return strings.EqualFold(id, word) })
 }
 
 // Line spells out control characters, line ends, direction overrides and

@@ -6,6 +6,9 @@
 
 **Cause.** Any text may be an id.
 
-**Fix.** Both stop the import, unless `--ids-as-written` is given. In what looks like an export they get a note, as it must come back exactly.
+**Fix.** Both stop the import, unless `--ids-as-written` is given.
+An export must come back exactly, and pandas can turn its `14` into `14.0` and change nothing else. So an export quotes both ids of such a row, and only then is the id believed. Earlier exports of such ids need the flag.
 
-**Test.** `TestWhatSpreadsheetsDoToIDs`.
+**What remains.** An empty feeder in what looks like an export gets only a note. Quoting it would change every export of readings with no feeder, and a filter that compares the text would silently miss them.
+
+**Test.** `TestWhatSpreadsheetsDoToIDs`, `TestAnExportWhoseIDsWereSpoiltIsRefused`. `TestAnExportWhoseFeedersWereMergedIsRefused` is expected to fail.
