@@ -138,16 +138,12 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	if slices.ContainsFunc(rows.query.Gaps(), func(gap route.Gap) bool { return gap.Unfilled != nil }) {
 		return nil, rows.Err() // a restore has yet to bring the points
 	}
-	// Entries may be missing, so only the points can say where the meters are.
 	wanted := slices.Sorted(slices.Values(read.Meters))
-	meters := c.List(ctx, ListQuery{Level: Meters, Partial: true})
-	defer meters.Close()
-	for meters.Next() {
-		if _, found := slices.BinarySearch(wanted, meters.Name().Meter); found {
-			add(meters.Name().Feeder, meters.Name().Meter)
+	err = c.eachMeter(ctx, func(feeder, meter string) {
+		if _, found := slices.BinarySearch(wanted, meter); found {
+			add(feeder, meter)
 		}
-	}
-	_, err = lossOnly(meters.Err())
+	})
 	return spans, err
 }
 

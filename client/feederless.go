@@ -59,8 +59,8 @@ func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
 	}
 	ambiguous := map[Reading][]string{}
 	for r, feeders := range holders {
-		if named := slices.DeleteFunc(slices.Clone(feeders), func(f string) bool { return f == "" }); len(named) > 1 {
-			ambiguous[r] = named
+		if len(feeders) > 1 {
+			ambiguous[r] = feeders
 		}
 	}
 	if len(ambiguous) > 0 {
@@ -75,10 +75,8 @@ func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
 			placed.Add(series, r.Time, value)
 			continue
 		}
-		for _, holder := range holders[r] {
-			moved = keys.AppendSeries(moved[:0], holder, r.Meter, r.Channel)
-			placed.Add(moved, r.Time, value)
-		}
+		moved = keys.AppendSeries(moved[:0], holders[r][0], r.Meter, r.Channel)
+		placed.Add(moved, r.Time, value)
 	}
 	return placed, nil
 }
@@ -101,19 +99,14 @@ func (b *Batch) readings(yield func(string, Reading) bool) {
 
 // holdersIn returns the feeders that hold the readings, in the cluster or in the batch.
 func (c *Client) holdersIn(ctx context.Context, b *Batch, readings []Reading) (map[Reading][]string, error) {
-	holders, err := c.FeedersOf(ctx, readings)
+	holders, err := c.SettleFeedersOf(ctx, readings)
 	if err != nil || len(readings) == b.Len() {
 		return holders, err
 	}
-	own := b.ownFeeders(readings)
-	// Where the batch gives a reading its first feeder, a copy that is stored without one is corrected too.
-	first := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(r Reading) bool { return holders[r] != nil })
-	unnamed, err := c.EveryFeederOf(ctx, first)
-	maps.Copy(holders, unnamed)
-	for r, feeders := range own {
+	for r, feeders := range b.ownFeeders(readings) {
 		holders[r] = append(holders[r], slices.DeleteFunc(feeders, func(f string) bool { return slices.Contains(holders[r], f) })...)
 	}
-	return holders, err
+	return holders, nil
 }
 
 // ownFeeders returns the feeders that the batch itself gives for the readings.

@@ -134,6 +134,23 @@ func TestADeleteThatCannotLookForReplacedCopiesRemovesNothing(t *testing.T) {
 	wantError(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}), client.ErrRefused, client.ErrUnavailable)
 }
 
+func TestACorrectionFindsItsFeederThoughTheDirectoryHasLostIt(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("9", "1", "kw", 0, 1)
+	directory := keys.Space(keys.SpaceDirectory)
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		scan := routetest.Decode[protocol.ScanRequest](c.request)
+		if !directory.Contains(scan.Selection.Span.Start) {
+			return f.honest(c)
+		}
+		return answer(&protocol.ScanFrame{Covered: scan.Selection.Span, Lost: &directory, Last: true})
+	})
+	must(t, c.Write(t.Context(), []client.Point{{Meter: "1", Channel: "kw", Time: newYear.UnixNano(), Value: 2}}))
+	if rows := f.Rows(); len(rows) != 1 || rows[0].Value != 2 {
+		t.Errorf("%v is stored", rows)
+	}
+}
+
 // leftByDelete returns the values that a delete of feeder 9 leaves. meanwhile runs at its first call of a method.
 func leftByDelete(t *testing.T, f *fake, c *client.Client, at protocol.Method, meanwhile func()) (values []float64) {
 	var mu sync.Mutex
@@ -193,4 +210,23 @@ func TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced(t *testing.T) {
 		symptom = errors.New("the later value is deleted, and the earlier is back")
 	}
 	knownbug.Shows(t, symptom)
+}
+
+// The delete takes both copies in the right order, but between the query's two scans.
+func TestAQueryThatOverlapsADeleteGivesNoReplacedCopy(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("", "1", "kw", 0, 1)
+	f.put("9", "1", "kw", 0, 2)
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		if span := routetest.Decode[protocol.ScanRequest](c.request).Selection.Span; keys.Feeders("9", "9").Covers(span) {
+			return answer(&protocol.ScanFrame{Covered: span, Last: true})
+		}
+		return f.honest(c)
+	})
+	rows, err := read(t.Context(), c, client.Query{Meters: []string{"1"}})
+	must(t, err)
+	if len(rows) > 0 {
+		err = fmt.Errorf("it gives %v, which was replaced before it began", rows)
+	}
+	knownbug.Shows(t, err)
 }

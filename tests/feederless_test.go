@@ -4,10 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"meterline/client"
+	"meterline/internal/auth"
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
 )
 
 func (c *cluster) values(q client.Query) (values []float64) {
@@ -64,6 +71,54 @@ func TestReplacedReadingLeavesTheEmptyFeeder(t *testing.T) {
 		check(t, c.nodes[0].post(copyLines(meter, "@0=10")).is(http.StatusNoContent))
 		c.wantCopies(meter, "@0=10 @20=3 10@40=9")
 	}
+}
+
+// The call is that of a client which gave up, and it reaches the leader only after another client's correction.
+func TestALateWriteUndoesNoCorrectionWithNoFeeder(t *testing.T) {
+	c, _ := startSecured(t)
+	n := c.nodes[0]
+	correct := map[int64]func(){
+		10: func() { check(t, n.post(copyLines("m", "@10=2")).is(http.StatusNoContent)) },
+		20: func() {
+			path := filepath.Join(t.TempDir(), "lines")
+			check(t, os.WriteFile(path, []byte(copyLines("m", "@20=2")), 0o600))
+			check(t, meterline(t, "write", path, "--precision", "s", "--addr", n.addr, "--credentials", filepath.Join(c.secrets, "write")).is(0))
+		},
+	}
+	check(t, n.post(copyLines("m", "9@0=0")).is(http.StatusNoContent))
+	security, err := auth.ForClient(filepath.Join(c.secrets, "write"), "", nil)
+	check(t, err)
+	pool := transport.NewPool(security)
+	defer pool.Close()
+	var located protocol.LocateReply
+	check(t, pool.Ask(t.Context(), n.addr, protocol.MethodLocate, &protocol.LocateRequest{Key: keys.Feeders("9", "9").Start}, &located))
+	leaderSays := func(piece protocol.WritePiece, writer uint64) (result protocol.WriteResult) {
+		piece.Range, piece.End = located.Routes[0].ID, located.Routes[0].Span.End
+		eventually(t, "the leader's answer", func() error {
+			for _, n := range c.nodes {
+				var reply protocol.WriteReply
+				if pool.Ask(t.Context(), n.addr, protocol.MethodWrite, &protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{piece}}, &reply) != nil {
+					continue
+				}
+				if result = reply.Results[0]; slices.Contains([]protocol.Code{protocol.OK, protocol.Forgotten, protocol.Overtaken}, result.Fault.Code) {
+					return nil
+				}
+			}
+			return fmt.Errorf("the last is %+v", result.Fault)
+		})
+		return result
+	}
+	for at, write := range correct {
+		seen := leaderSays(protocol.WritePiece{Asks: true}, 1).Index
+		var late batch.Builder
+		late.Add(keys.AppendSeries(nil, "9", "m", "p.kw"), (epoch+at)*1e9, 1)
+		encoded, _ := late.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+		write()
+		leaderSays(protocol.WritePiece{Since: seen, Seen: seen, Registered: seen, Batch: encoded}, uint64(at))
+	}
+	c.wantCopies("m", "@10=2 @20=2 9@0=0")
+	check(t, n.post(copyLines("m", "9@10=3")).is(http.StatusNoContent))
+	c.wantCopies("m", "@20=2 9@0=0 9@10=3")
 }
 
 // The look-up's cost must follow the batch, and not the history between its readings or the meters on the empty feeder.

@@ -17,8 +17,8 @@ type Reading struct {
 // may not read can send a correction to the right one.
 type HoldersRequest struct {
 	Readings []Reading
-	// EveryCopy asks also for the readings that only the empty feeder holds.
-	EveryCopy bool
+	// Settle asks that no earlier write may yet bring a reading that is not found.
+	Settle bool
 }
 
 // HoldersReply lists the readings that were found.

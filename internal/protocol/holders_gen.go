@@ -206,9 +206,9 @@ func (z *HoldersRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Readings[za0001].Channel)
 		o = msgp.AppendInt64(o, z.Readings[za0001].Time)
 	}
-	// string "EveryCopy"
-	o = append(o, 0xa9, 0x45, 0x76, 0x65, 0x72, 0x79, 0x43, 0x6f, 0x70, 0x79)
-	o = msgp.AppendBool(o, z.EveryCopy)
+	// string "Settle"
+	o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.Settle)
 	return
 }
 
@@ -273,10 +273,10 @@ func (z *HoldersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "EveryCopy":
-			z.EveryCopy, bts, err = msgp.ReadBoolBytes(bts)
+		case "Settle":
+			z.Settle, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "EveryCopy")
+				err = msgp.WrapError(err, "Settle")
 				return
 			}
 		default:
@@ -297,7 +297,7 @@ func (z *HoldersRequest) Msgsize() (s int) {
 	for za0001 := range z.Readings {
 		s += 1 + msgp.StringPrefixSize + len(z.Readings[za0001].Meter) + msgp.StringPrefixSize + len(z.Readings[za0001].Channel) + msgp.Int64Size
 	}
-	s += 10 + msgp.BoolSize
+	s += 7 + msgp.BoolSize
 	return
 }
 

@@ -16,7 +16,9 @@ import (
 // proposed or never, and so the check needs neither a clock nor a word in the log.
 
 // ordered reports whether it matters which of two writes to a key comes last. Entries of the directory and of settings are only ever added.
-func (w *Write) ordered() bool { return w.Kind == whereabouts.Points && w.Readings }
+func (w *Write) ordered() bool {
+	return (w.Kind == whereabouts.Points || w.Kind == whereabouts.ShutOut) && w.Readings
+}
 
 // commitToProposeOn returns the commit index, if the seat has applied all that earlier leaders committed and is not handing over.
 func (s *seat) commitToProposeOn() (commit uint64, ok bool) {
@@ -48,7 +50,7 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 	}
 	footprint := table.footprintOf(recent, w.Batch)
 	w.times, w.own = timesOf(footprint), w.Batch
-	if table.mayHaveWritten(recent, footprint, seen) {
+	if w.Kind == whereabouts.Points && table.mayHaveWritten(recent, footprint, seen) {
 		if seen < recent.keptFrom {
 			return turnedBack
 		}
@@ -110,7 +112,7 @@ func (s *seat) keepSaved(w *Write) {
 	}
 	if stored := s.unexpired(s.state.Applied.Index, w.own); stored != nil {
 		saved := keptBatch{index: s.state.Applied.Index, at: s.host.now, times: w.times, points: slices.Clone(stored)}
-		if w.Restore == 0 {
+		if w.Restore == 0 && w.Kind == whereabouts.Points {
 			saved.wantedAfter = s.indexOf(w.Seen)
 		}
 		s.host.recent.keep(&s.leader.recent, saved)

@@ -75,7 +75,7 @@ type keptBatch struct {
 	at     time.Duration
 	times  timeSpan
 	points batch.Batch
-	// wantedAfter is the entry that its sender had seen. It is zero for a restore, which no write may give way to.
+	// wantedAfter is the entry that its sender had seen. It is zero for a restore or a ShutOut, which no write may give way to.
 	wantedAfter uint64
 }
 

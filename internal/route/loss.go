@@ -47,12 +47,15 @@ func (g *Gap) spares(times keys.Selection) bool {
 	return g.timed && times.From < times.To && (times.To <= g.Unfilled.From || g.Unfilled.To <= times.From)
 }
 
+// WrittenOff reports whether keys may be missing for good, and not only until a restore has written them.
+func (g *Gap) WrittenOff() bool { return g.Lost && !g.timed }
+
 // extend joins the next frame's part of the same loss to a gap.
 func (g *Gap) extend(next Gap) bool {
 	if !g.Lost || g.loss != next.loss || g.Span.End != next.Span.Start {
 		return false
 	}
-	if g.Span.End = next.Span.End; g.Unfilled == nil {
+	if g.Span.End, g.timed = next.Span.End, g.timed && next.timed; g.Unfilled == nil {
 		g.Unfilled = next.Unfilled
 	} else if next.Unfilled != nil {
 		g.Unfilled = &keys.Selection{Span: g.Span, From: min(g.Unfilled.From, next.Unfilled.From), To: max(g.Unfilled.To, next.Unfilled.To)}

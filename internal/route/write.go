@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/whereabouts"
 )
 
 // verdictTime is how long a stopped write waits for its open attempts to show
@@ -42,6 +43,9 @@ func (r *Router) Write(net Network, points *batch.Builder, timeout time.Duration
 
 // OnlyWhile is for a write that is made for someone else. wanted returns an error once they have given it up.
 func (w *Write) OnlyWhile(wanted func() error) { w.wanted = wanted }
+
+// AsShutOut makes the write store nothing, and only shut out earlier writes of its keys. It is for before the first Step.
+func (w *Write) AsShutOut() { w.rounds.kind, w.rounds.repeatable = whereabouts.ShutOut, true }
 
 // Step takes in replies and makes the calls that are due.
 func (w *Write) Step(now time.Duration) {

@@ -21,8 +21,8 @@ func (s *server) holders(ctx context.Context, data []byte, reply *transport.Repl
 	}
 	var answer protocol.HoldersReply
 	lookUp := s.gateway.FeedersOf
-	if request.EveryCopy {
-		lookUp = s.gateway.EveryFeederOf
+	if request.Settle {
+		lookUp = s.gateway.SettleFeedersOf
 	}
 	found, err := lookUp(ctx, readings)
 	switch {

@@ -27,6 +27,8 @@ const (
 	Notice
 	// Doubt takes back the record's proof, since the directory has lost entries. Its keys only lead it to the range.
 	Doubt
+	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back.
+	ShutOut
 )
 
 // Stamp is a place in a range's log. Stamps rise even where a loss has rewound the log.

@@ -9,3 +9,5 @@
 **Fix.** A reading to which the batch gives its first feeder is looked for under the empty one too.
 
 **Test.** `TestReadingSentWithAndWithoutAFeederIsOne`.
+
+**Later.** Once [no answer gave a replaced copy](reading-stored-twice.md), there was no need to correct it, and that look-up went.

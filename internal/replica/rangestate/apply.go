@@ -54,7 +54,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	for i := range command.Writes {
 		w := &command.Writes[i]
 		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
-			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind != whereabouts.Points {
+			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
 				s.note(w)
 			}
 			s.noteClaims(w)
