@@ -48,23 +48,17 @@ func (sc *Scan) digest(d Digester) (size int, err error) {
 // nextFrom returns the next run whose series is not before the given one.
 func (r *reader) nextFrom(series []byte) (*run.Run, error) {
 	for range runsPerSeek {
-		if next := r.runs.Next(); next == nil || bytes.Compare(next.Series, series) >= 0 {
+		next := r.next()
+		if end := r.leash.End(); next == nil && end != nil && bytes.Compare(end, series) < 0 {
+			break
+		}
+		if next == nil || bytes.Compare(next.Series, series) >= 0 {
 			return next, nil
 		}
 	}
-	r.sel.Span.Start = keys.First(string(series))
-	if r.sel.Span.Empty() {
-		return nil, nil
-	}
-	// Opening the cursors again borrows each file a second time.
-	borrowed := len(r.borrowed)
-	r.skipping = true
-	err := r.start()
-	for _, f := range r.borrowed[borrowed:] {
-		f.giveBack()
-	}
-	if r.borrowed = r.borrowed[:borrowed]; err != nil {
+	if err := r.runs.Err(); err != nil {
 		return nil, err
 	}
-	return r.runs.Next(), nil
+	r.skipping = true
+	return r.restartAt(series)
 }

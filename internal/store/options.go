@@ -17,6 +17,9 @@ type Options struct {
 	PageBytes int
 	// PieceBytes is the size at which a scan ends a piece.
 	PieceBytes int
+	// ReachBytes is how much it looks through before it ends one anyway, perhaps empty.
+	// Only between pieces can a scan yield its core, answer, or be cancelled.
+	ReachBytes int
 	// FillBytes is how much a Filler holds in memory before it makes it durable.
 	FillBytes int64
 	// StepPoints bounds the work of one call to Compact or Scrub.
@@ -64,6 +67,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.BlockPoints = cmp.Or(o.BlockPoints, block.MaxPoints)
 	o.PageBytes = cmp.Or(o.PageBytes, 4<<10)
 	o.PieceBytes = cmp.Or(o.PieceBytes, 256<<10)
+	o.ReachBytes = cmp.Or(o.ReachBytes, 8<<20)
 	o.FillBytes = cmp.Or(o.FillBytes, 32<<20)
 	o.StepPoints = cmp.Or(o.StepPoints, 4<<20)
 	o.OpenFiles = cmp.Or(o.OpenFiles, 4096)
@@ -77,7 +81,7 @@ func (o Options) withDefaults() (Options, error) {
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}
-	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
+	if min(o.BlockPoints, o.PageBytes, o.PieceBytes, o.ReachBytes, int(o.FillBytes), o.StepPoints, o.OpenFiles, o.ShareAfter, int(o.ExcerptBytes), int(o.InheritedBytes), int(o.ChangeBytes), o.SlicePoints, o.TilePoints) < 0 {
 		return o, errors.New("store options must not be negative")
 	}
 	if o.BlockPoints > block.MaxPoints {

@@ -54,7 +54,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.options = Options{
 		BlockPoints: 2 << rng.IntN(8), PageBytes: 1 << rng.IntN(12), PieceBytes: 1 << rng.IntN(12),
 		FillBytes: 1 << rng.IntN(18), StepPoints: 1 << (8 + rng.IntN(10)), OpenFiles: 1 + rng.IntN(20),
-		ShareAfter: 1 + int(seed%2)*100, SlicePoints: 1, TilePoints: 3, TiledSeries: 1,
+		ShareAfter: 1 + int(seed%2)*100, SlicePoints: 1, TilePoints: 3, TiledSeries: 1, ReachBytes: 1 << (seed % 21),
 	}
 	for range 3 {
 		k := &keeper{disk: vfs.NewMemory()}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -35,7 +36,10 @@ type reader struct {
 	newestOnly bool
 	// namesOnly says that any one point of each series will do, with any value.
 	namesOnly bool
-	borrowed  []*file
+	// reach, unless zero, is how many bytes the cursors may look through for one piece.
+	reach    int
+	leash    run.Leash
+	borrowed []*file
 	// files has the cursors in segments, tiles and names, which own their memory.
 	files    []fileCursor
 	segments []segment.Cursor
@@ -121,6 +125,10 @@ func (r *reader) start() error {
 	if r.namesOnly && !r.skipping {
 		r.names = append(r.names, make([]segment.NameCursor, n)...)
 	}
+	if r.reach > 0 {
+		r.leash.Reset(n, r.sel.Span.Start.Series)
+		r.leash.Allow(r.reach)
+	}
 	var total float64
 	for _, l := range r.layers {
 		total += l.bytesBetween(r.sel.From, r.sel.To)
@@ -153,6 +161,33 @@ func (r *reader) start() error {
 	return nil
 }
 
+// next is r.runs.Next for a reader with a reach. It returns nil also where the leash ends.
+func (r *reader) next() *run.Run {
+	next := r.runs.Next()
+	if end := r.leash.End(); next != nil && end != nil && bytes.Compare(next.Series, end) >= 0 {
+		return nil
+	}
+	return next
+}
+
+// restartAt opens the cursors again at a later series, and returns the first run.
+func (r *reader) restartAt(series []byte) (*run.Run, error) {
+	r.sel.Span.Start = keys.First(string(series))
+	if r.leash.Reset(0, ""); r.sel.Span.Empty() {
+		return nil, nil
+	}
+	// That borrows each file a second time.
+	borrowed := len(r.borrowed)
+	err := r.start()
+	for _, f := range r.borrowed[borrowed:] {
+		f.giveBack()
+	}
+	if r.borrowed = r.borrowed[:borrowed]; err != nil {
+		return nil, err
+	}
+	return r.next(), nil
+}
+
 func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, error) {
 	l := r.layers[rank]
 	if l.rollCall != nil {
@@ -167,6 +202,7 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 		cursor.Reset(l.head, sel)
 		// The newest point may be a deleted one.
 		cursor.Newest, cursor.Encode = r.newestOnly && len(hidden(r.deletions, l, &sel)) == 0, !r.newestOnly
+		cursor.Lead = r.leash.Lead(rank)
 		return cursor, nil
 	}
 	data, handle, err := r.borrow(l.file)
@@ -198,12 +234,13 @@ func (r *reader) open(rank int, sel keys.Selection, ahead int64) (run.Cursor, er
 		} else {
 			cursor.Reset(l.file.index, mapping, sel)
 		}
+		cursor.Lead = r.leash.Lead(rank)
 		return cursor, nil
 	}
 	r.segments = r.segments[:len(r.segments)+1]
 	cursor := &r.segments[len(r.segments)-1]
 	cursor.Reset(l.file.index, mapping, sel)
-	cursor.HoursFirst, r.files = r.hoursFirst, append(r.files, cursor)
+	cursor.HoursFirst, cursor.Lead, r.files = r.hoursFirst, r.leash.Lead(rank), append(r.files, cursor)
 	return cursor, nil
 }
 
@@ -247,9 +284,10 @@ func (r *reader) close() {
 	}
 	r.files, r.tiles, r.names, r.namesOnly = emptied(r.files), r.tiles[:0], emptied(r.names), false
 	r.merger.Reset(nil, 0, 0)
+	r.leash.Reset(0, "")
 	r.layers, r.borrowed, r.segments, r.inputs = emptied(r.layers), emptied(r.borrowed), emptied(r.segments), emptied(r.inputs)
 	r.pagers, r.fetcher = emptied(r.pagers), fetcher{missing: emptied(r.fetcher.missing)}
-	r.engine, r.live, r.deletions, r.runs, r.nHeads = nil, layer{}, nil, nil, 0
+	r.engine, r.live, r.deletions, r.runs, r.nHeads, r.reach = nil, layer{}, nil, nil, 0, 0
 	r.started, r.skipping, r.unpaused, r.hoursFirst, r.newestOnly = false, false, false, false, false
 }
 

@@ -175,6 +175,7 @@ func (sc *Scan) nextPiece(d Digester) (Piece, error) {
 		return Piece{}, sc.err
 	}
 	var piece Piece
+	sc.reader.reach = sc.reader.engine.options.ReachBytes
 	if sc.err = sc.reader.guard(func() error { return sc.fill(&piece, d) }); sc.err != nil {
 		return Piece{}, sc.err
 	}
@@ -195,8 +196,8 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	if sc.store != nil {
 		sampleAt = 0
 	}
-	if sc.next == nil {
-		sc.next = r.runs.Next()
+	if err := sc.resume(); err != nil {
+		return err
 	}
 	var returned tally
 	i := 0
@@ -209,7 +210,7 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 				return err
 			}
 			returned.add(sc.next, sc.next.Count(), &r.sel)
-			size, sc.next = b.bytes, r.runs.Next()
+			size, sc.next = b.bytes, r.next()
 			continue
 		}
 		b.points += sc.next.Count()
@@ -226,6 +227,8 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 	end := sc.span.End
 	if sc.next != nil {
 		end = sc.next.Key()
+	} else if series := r.leash.End(); series != nil && keys.First(string(series)).Less(end) {
+		end = keys.First(string(series))
 	}
 	if d != nil {
 		body, err := d.End(end)
@@ -234,9 +237,23 @@ func (sc *Scan) fill(piece *Piece, d Digester) (err error) {
 		}
 		b.parts = append(b.parts, body)
 	}
-	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned.points, Runs: i, Last: sc.next == nil}
+	*piece = Piece{Parts: b.finish(), Covered: keys.Span{Start: sc.covered, End: end}, Points: b.points, Returned: returned.points, Runs: i, Last: sc.next == nil && end == sc.span.End}
 	sc.covered = end
 	return nil
+}
+
+// resume reads the first run of a piece, unless the last piece left it.
+func (sc *Scan) resume() (err error) {
+	r := &sc.reader
+	switch {
+	case sc.covered == sc.span.Start && sc.next == nil:
+		sc.next = r.next()
+	case sc.next == nil:
+		sc.next, err = r.restartAt(r.leash.End())
+	default:
+		r.leash.Allow(r.reach)
+	}
+	return err
 }
 
 // Close releases the scan's files and its last piece. It may be called again.

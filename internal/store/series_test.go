@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 )
 
 // sweep has one reading of each meter on a channel.
@@ -65,30 +63,51 @@ func TestALongListOfChannelsCostsAScanNoMoreThanAShortOne(t *testing.T) {
 
 // Only between pieces can a scan yield its core, answer, or be cancelled.
 func TestAScanThatPassesOverEverythingEndsItsPieces(t *testing.T) {
-	r := newRig(t, Options{PieceBytes: 1 << 10})
-	r.write(sweep(100_000, "kw")...)
-	sel := keys.All(keys.Everything)
-	sel.Channels = []string{"other"}
-	sc, err := r.store.Scan(sel)
-	must(t, err)
-	defer sc.Close()
-	piece, err := sc.Next()
-	must(t, err)
-	var symptom error
-	if piece.Last {
-		symptom = errors.New("one piece of at most 1 KiB passed over 100,000 series")
+	wanted := at(seriesKey(14, 77_777, "other"), 0, 2)
+	other := keys.All(keys.Everything)
+	other.Channels = []string{"other"}
+	for name, c := range map[string]struct {
+		prepare func(*rig)
+		sel     keys.Selection
+	}{
+		"other channels in memory": {func(*rig) {}, other},
+		"other channels in a file": {(*rig).flush, other},
+		"deleted points": {func(r *rig) {
+			r.flush()
+			deleted := keys.All(keys.Everything)
+			deleted.Channels = []string{"kw"}
+			r.delete(Deletion{Selection: deleted})
+		}, keys.All(keys.Everything)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Options{ReachBytes: 32 << 10})
+			r.write(append(sweep(100_000, "kw"), wanted)...)
+			c.prepare(r)
+			sc, err := r.store.Scan(c.sel)
+			must(t, err)
+			defer sc.Close()
+			pieces := 0
+			for last := false; !last; pieces++ {
+				piece, err := sc.Next()
+				must(t, err)
+				last = piece.Last
+			}
+			if pieces < 20 {
+				t.Errorf("%d pieces passed over 100,000 series", pieces)
+			}
+			got, err := scan(r.store, c.sel)
+			must(t, err)
+			expectPoints(t, got, []point{wanted})
+		})
 	}
-	knownbug.Shows(t, symptom)
 }
 
-// A node admits writes by their bytes.
-func TestAWriteTakesMemoryInProportionToItsBytes(t *testing.T) {
+// A node admits writes by their weight.
+func TestAWriteTakesMemoryInProportionToItsWeight(t *testing.T) {
 	r := newRig(t, Options{})
 	piece := encode(sweep(10_000, strings.Repeat("c", 500)))
 	r.store.Apply(r.next(), piece)
-	var symptom error
-	if heads := r.engine.HeadBytes(); heads > 20*int64(len(piece)) {
-		symptom = fmt.Errorf("a write of %d bytes took %d of memory", len(piece), heads)
+	if heads := r.engine.HeadBytes(); heads > 20*int64(piece.Weight()) {
+		t.Errorf("a write that weighs %d bytes took %d of memory", piece.Weight(), heads)
 	}
-	knownbug.Shows(t, symptom)
 }

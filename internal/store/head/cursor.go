@@ -2,6 +2,7 @@ package head
 
 import (
 	"slices"
+	"unsafe"
 
 	"meterline/internal/block"
 	"meterline/internal/keys"
@@ -18,6 +19,8 @@ type Cursor struct {
 	Encode bool
 	// Newest lets it leave out any point but a series' last.
 	Newest bool
+	// Lead, set after Reset, may end it early.
+	Lead *run.Lead
 
 	head *Head
 	sel  keys.Selection
@@ -52,7 +55,7 @@ func (c *Cursor) Reset(h *Head, sel keys.Selection) {
 	clear(c.runs[:cap(c.runs)])
 	clear(c.chains[:cap(c.chains)])
 	c.merger.Reset(nil, 0, 0)
-	c.tail = run.Run{}
+	c.tail, c.Lead = run.Run{}, nil
 	c.head, c.sel, c.done, c.series, c.arena = h, sel, h == nil, nil, arena{}
 	c.resume, c.copied, c.next = append(c.resume[:0], sel.Span.Start.Series...), c.copied[:0], 0
 }
@@ -77,6 +80,8 @@ func (c *Cursor) Next() *run.Run {
 			}
 		case c.done:
 			return nil
+		case c.Lead.Ends(c.resume, lockedSeries*int(unsafe.Sizeof(copiedStream{}))):
+			c.done = true
 		default:
 			c.copyStreams()
 			c.warm()

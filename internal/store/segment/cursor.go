@@ -13,6 +13,8 @@ import (
 type Cursor struct {
 	// HoursFirst, set after Reset, leaves a page unread until a run is asked for its block, if stored hours describe all of it.
 	HoursFirst bool
+	// Lead, set after Reset, may end it early.
+	Lead *run.Lead
 
 	index *Index
 	file  Mapping
@@ -110,6 +112,10 @@ func (c *Cursor) nextRun() *run.Run {
 				c.from, c.to = c.sel.Window(c.run.Series)
 				c.done = c.from == c.to && string(c.run.Series) > c.sel.Span.End.Series
 			}
+		}
+		if c.Lead.Ends(c.run.Series, len(record)) {
+			c.done = true
+			break
 		}
 		if c.from == c.to || c.suspect && b.Verify() != nil {
 			continue

@@ -12,6 +12,9 @@ import (
 
 // TileCursor is Cursor for a tiled file. It reads one band at a time, and in that every selected slice side by side.
 type TileCursor struct {
+	// Lead is as for Cursor.
+	Lead *run.Lead
+
 	index *Index
 	file  Mapping
 	sel   keys.Selection
@@ -96,6 +99,9 @@ func (c *TileCursor) nextRun() *run.Run {
 				continue
 			}
 			b, record := l.records.Block(), l.record
+			if c.done = c.Lead.Ends(c.run.Series, len(record)); c.done {
+				return nil
+			}
 			if l.advance(); c.from == c.to {
 				continue
 			}

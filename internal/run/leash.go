@@ -1,0 +1,66 @@
+package run
+
+import "bytes"
+
+// Leash ends some cursors early, so that one which finds nothing does not go on looking for as long
+// as there is data. Each may look through so many bytes, and is then ended between two series.
+// Together they have given all that they hold before the least such series, and nothing after it counts.
+type Leash struct {
+	// from is the series in which they start, and are never ended.
+	from  string
+	leads []Lead
+	end   []byte
+}
+
+// Lead is one cursor's part of a Leash.
+type Lead struct {
+	leash *Leash
+	left  int
+	// spentIn is the series in which the bytes ran out.
+	spentIn []byte
+}
+
+// Reset is for so many cursors that start in the series from. Allow must follow.
+func (l *Leash) Reset(cursors int, from string) {
+	l.from, l.end, l.leads = from, nil, append(l.leads[:0], make([]Lead, cursors)...)
+}
+
+// Allow shares out the bytes that the cursors may look through from now on.
+func (l *Leash) Allow(bytes int) {
+	for i := range l.leads {
+		l.leads[i] = Lead{leash: l, left: bytes / len(l.leads)}
+	}
+}
+
+// Lead returns that of cursor i, or nil if the Leash has none.
+func (l *Leash) Lead(i int) *Lead {
+	if len(l.leads) == 0 {
+		return nil
+	}
+	return &l.leads[i]
+}
+
+// End returns the least series before which a cursor was ended, or nil.
+func (l *Leash) End() []byte { return l.end }
+
+// Ends is asked before the cursor looks at so many bytes of a series. A nil Lead never ends.
+func (l *Lead) Ends(series []byte, bytes int) bool {
+	if l == nil {
+		return false
+	}
+	l.left -= bytes
+	return l.left < 0 && l.endsBefore(series)
+}
+
+func (l *Lead) endsBefore(series []byte) bool {
+	if l.spentIn == nil {
+		l.spentIn = append([]byte{}, series...)
+	}
+	if string(series) <= l.leash.from || bytes.Compare(series, l.spentIn) <= 0 {
+		return false
+	}
+	if end := &l.leash.end; *end == nil || bytes.Compare(series, *end) < 0 {
+		*end = bytes.Clone(series)
+	}
+	return true
+}
