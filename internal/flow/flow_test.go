@@ -53,8 +53,10 @@ func TestAStuckRangeDoesNotMakeItsNodeBusy(t *testing.T) {
 	b.Begin(10 * minBacklog)
 	b.Begin(100)
 	b.End(time.Second, time.Second-ms, 100, true)
-	if b.Load(time.Second+ms).Congested || b.Load(2*time.Second).RetryAfter == 0 {
-		t.Error("want it busy only once no write is prompt")
+	b.Begin(100)
+	b.End(time.Second+ms, 0, 100, true)
+	if b.Load(time.Second+2*ms).Congested || b.Load(time.Second+2*Late).RetryAfter == 0 {
+		t.Error("want it busy only once writes are late and none is prompt")
 	}
 }
 

@@ -88,14 +88,16 @@ func (q *Queue[T]) Len() int { return q.size }
 // Backlog is the writes that a node has taken on and not yet answered. Most of a write's
 // cost comes after the Queue, on five machines, so only the time to its answer shows overload.
 type Backlog struct {
-	bytes    int
-	done     meter
-	promptAt time.Duration
+	bytes int
+	done  meter
+	// These are when a write was last saved promptly, and when one was last saved late.
+	promptAt, lateAt time.Duration
 }
 
 // Load returns how far behind writes are. While any is prompt, the slow ones wait for a range of their own and not for this node.
+// So they do while none is saved at all. To shut the door then would keep out the very writes that could open it.
 func (b *Backlog) Load(now time.Duration) Load {
-	if b.bytes <= minBacklog || now-b.promptAt <= Late {
+	if b.bytes <= minBacklog || now-b.promptAt <= Late || b.lateAt == 0 || now-b.lateAt > MaxPause {
 		return Load{}
 	}
 	return loadOf(b.done.timeFor(float64(b.bytes)), Late)
@@ -110,6 +112,8 @@ func (b *Backlog) End(now, began time.Duration, bytes int, saved bool) {
 		b.done.add(now, float64(bytes))
 		if now-began < Late {
 			b.promptAt = now
+		} else {
+			b.lateAt = now
 		}
 	}
 }
