@@ -18,6 +18,9 @@ import (
 // can hold thousands of points in a few bytes.
 const MaxPoints = 1 << 20
 
+// keyBytesPerByte is how many bytes of series keys weigh as much as one of a batch. Usual keys come to less.
+const keyBytesPerByte = 8
+
 // ErrMalformed reports bytes that are not a sound batch.
 var ErrMalformed = errors.New("malformed batch")
 
@@ -174,3 +177,12 @@ func appendLow(dst []byte, number uint64, size int) []byte {
 }
 
 func lowBytes(size int) uint64 { return 1<<(8*size&63) - 1 }
+// Weight is the size by which a batch is limited: its bytes, or a share of its series keys' if that is more.
+// A record of three bytes can repeat a key of a thousand, which a store then holds in full.
+func (b Batch) Weight() int {
+	keyBytes := 0
+	for r := b.Reader(); r.Next(); {
+		keyBytes += len(r.Series())
+	}
+	return max(len(b), keyBytes/keyBytesPerByte)
+}

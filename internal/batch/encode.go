@@ -19,7 +19,7 @@ const minBlock = 32
 const usualPointBytes, usualOverhead, maxFirstRoom = 8, 96, 64 << 10
 
 // Encode appends points [from, next) as one Batch, after Sort. next is `to`
-// unless that would pass maxBytes or MaxPoints; the first point is taken
+// unless that would pass a Weight of maxBytes, or MaxPoints; the first point is taken
 // whatever its size. Encode only reads b, so calls may run at once.
 func (b *Builder) Encode(dst []byte, from, to, maxBytes int) (out []byte, next int) {
 	if b.unsorted {
@@ -30,8 +30,12 @@ func (b *Builder) Encode(dst []byte, from, to, maxBytes int) (out []byte, next i
 	dst = slices.Grow(dst, min(usualPointBytes*(to-from)+usualOverhead, maxFirstRoom))
 	w.out = binary.AppendVarint(append(dst, version), w.base/second)
 	var last trailer
+	keyBytes := 0
 	for next = from; next < to; {
 		series, end := b.series(next), next+1
+		if keyBytes += len(series); keyBytes/keyBytesPerByte > maxBytes && next > from {
+			break
+		}
 		for end < to && b.sameSeries(b.points[end].series, b.points[next].series) {
 			end++
 		}

@@ -3,9 +3,11 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,7 +102,9 @@ func TestBadLinesEndWithTheirSender(t *testing.T) {
 		a.save = func(context.Context, *client.Batch) error { parts++; cancel(); return nil }
 	})
 	parser := new(lineproto.Parser)
-	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), 1<<20, time.Now().Add(time.Second)); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
+	lease := g.writes.lease()
+	defer lease.release()
+	if err := g.saveInParts(ctx, parser, []byte(strings.Repeat("x\n", 1e6)), lease, 1<<20, time.Now().Add(time.Second)); err == nil || parts != 1 || parser.LinesRead() > 1e5 {
 		t.Errorf("%d lines were read in %d parts: %v", parser.LinesRead(), parts, err)
 	}
 }
@@ -113,5 +117,20 @@ func TestClassOf(t *testing.T) {
 		if p, err := new(API).points(query, nil); err != nil || p.class != want {
 			t.Errorf("%s is of class %v, not %v: %v", query, p.class, want, err)
 		}
+	}
+}
+
+func TestALineOfManyLongChannelsIsChargedForItsPoints(t *testing.T) {
+	var line strings.Builder
+	line.WriteString(strings.Repeat("m", 500) + ",meter=1 f=1")
+	for field := range 7000 {
+		fmt.Fprintf(&line, ",f%d=1", field)
+	}
+	var charged atomic.Int64
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.save = func(context.Context, *client.Batch) error { charged.Store(a.writes.bytes.Load()); return nil }
+	})
+	if r := g.do("POST", "/write", "", line.String()+" 1767225600000000000\n"); r.status != 204 || charged.Load() < 7000*500 {
+		t.Errorf("%d bytes were charged: %d %s", charged.Load(), r.status, r.body)
 	}
 }

@@ -97,13 +97,15 @@ func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []by
 	}
 	a.inTurn(ctx, lease.class, func(ctx context.Context, turn *admission.Turn) {
 		parser.Yield = turn.Yield
-		err = a.saveInParts(ctx, parser, text, batchBytes, deadline)
+		err = a.saveInParts(ctx, parser, text, lease, batchBytes, deadline)
 	})
 	return err
 }
 
 // saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
-func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, batchBytes int, deadline time.Time) error {
+// The lease has batchBytes for a part.
+func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease, batchBytes int, deadline time.Time) error {
+	leased := batchBytes
 	batch := spareBatches.Get().(*client.Batch)
 	defer spareBatches.Put(batch)
 	var sink lineproto.Sink = batch
@@ -114,6 +116,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, true, sink, batchBytes)
+		if parser.PartBytes > leased {
+			if err := lease.grow(parser.PartBytes - leased); err != nil {
+				return err
+			}
+			leased = parser.PartBytes
+		}
 		part, cancel := context.WithDeadline(ctx, deadline)
 		err := a.save(part, batch)
 		cancel()

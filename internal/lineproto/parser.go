@@ -37,6 +37,8 @@ type Parser struct {
 
 	// Points counts the points given to sinks so far.
 	Points int
+	// PartBytes is about the memory of the points that the last Parse gave its sink. One line can take megabytes.
+	PartBytes int
 	// Stamped counts the lines that were given the time Now.
 	Stamped int
 	// Refused lists the lines that were refused, in whole or in part.
@@ -76,6 +78,7 @@ const pointOverhead = 40
 // Unless text is the final piece, it leaves a last line that may be unfinished.
 func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest []byte) {
 	const yieldBytes = 4 << 10
+	p.PartBytes = 0
 	for yieldAt := len(text) - yieldBytes; len(text) > 0 && maxBytes > 0; {
 		if len(text) < yieldAt && p.Yield != nil {
 			p.Yield()
@@ -94,7 +97,7 @@ func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest [
 			}
 			size, lines, added, err = p.parseAny(text[:size], sink)
 		}
-		maxBytes -= added
+		maxBytes, p.PartBytes = maxBytes-added, p.PartBytes+added
 		if err != nil {
 			p.Refused.add(p.linesRead+1, err)
 			maxBytes -= pointOverhead

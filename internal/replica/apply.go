@@ -115,7 +115,7 @@ func (s *seat) descriptorChanged() {
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
 	// The store must split now: the right half's seat would otherwise make an empty one.
-	s.feedAll()
+	s.feedAll(regardless)
 	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}
 	h.Index.Split(cluster.Route{Descriptor: s.state.Descriptor, Floor: s.state.Floor}, route)
 

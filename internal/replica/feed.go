@@ -84,24 +84,38 @@ func (s *seat) feed() bool {
 	if !s.attachStore() || s.fed >= s.state.Applied.Index {
 		return false
 	}
-	entries := s.fetch(s.fed+1, s.state.Applied.Index+1, func() { s.feed() })
-	s.feedEntries(entries)
-	return len(entries) > 0
+	return s.feedEntries(s.fetch(s.fed+1, s.state.Applied.Index+1, func() { s.feed() }), whileRoom)
 }
 
 // feedAll gives it all of them, even if that means waiting for the disk.
-func (s *seat) feedAll() {
-	for s.attachStore() && s.fed < s.state.Applied.Index {
-		s.feedEntries(s.entries(s.fed+1, s.state.Applied.Index+1, s.host.Tuning.MessageBytes))
+func (s *seat) feedAll(how feeding) {
+	for more := true; more && s.attachStore() && s.fed < s.state.Applied.Index; {
+		more = s.feedEntries(s.entries(s.fed+1, s.state.Applied.Index+1, s.host.Tuning.MessageBytes), how)
 	}
 }
 
-func (s *seat) feedEntries(entries []wal.Entry) {
+// feeding says whether points may be left in the log until a flush has made room for them.
+type feeding bool
+
+const whileRoom, regardless feeding = true, false
+
+// feedEntries reports whether it fed any.
+func (s *seat) feedEntries(entries []wal.Entry, how feeding) (fed bool) {
 	for _, e := range entries {
+		if how == whileRoom && s.host.headsOverflow() && holdsPoints(e) {
+			break
+		}
 		s.feedEntry(e)
-		s.fed = e.Index
+		s.fed, fed = e.Index, true
 		s.host.turn.fed += len(e.Data)
 	}
+	return fed
+}
+
+// headsOverflow reports whether entries that were taken in time have put the heads far past their
+// bound, as new series can. On a full disk no flush would end the wait, and reads must go on.
+func (h *Host) headsOverflow() bool {
+	return !h.diskFull && h.Stores.HeadBytes() > h.Tuning.MaxHeadBytes+h.Tuning.MaxHeadBytes/4
 }
 
 // attachStore makes sure that a keeper has a store and a witness has none, and reports which the seat is.

@@ -23,6 +23,8 @@ type Write struct {
 	End keys.Key
 	// Write.Since is set from SinceStamp.
 	rangestate.Write
+	// Weight is the batch's. Queues and entries are limited by it.
+	Weight int
 	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
 	SinceStamp, Seen, BeganBy whereabouts.Stamp
 	Asks                      bool
@@ -81,7 +83,7 @@ func (h *Host) Write(now time.Duration, w Write) {
 	for w.BeganBy != 0 && at > 0 && q.queued[at-1].BeganBy == 0 {
 		at--
 	}
-	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+len(w.Batch)
+	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+w.Weight
 	h.waveFor(&w).note(now, &w)
 	s.touch()
 }
@@ -213,7 +215,7 @@ func (s *seat) proposeWrites() {
 		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
 		bytes := 0
 		for _, w := range entry {
-			command.Writes, bytes = append(command.Writes, w.Write), bytes+len(w.Batch)
+			command.Writes, bytes = append(command.Writes, w.Write), bytes+w.Weight
 		}
 		if s.raft.Propose(command.Encode()) != nil {
 			for _, w := range entry {
@@ -234,7 +236,7 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 	q, bytes := &s.leader.writeQueue, 0
 	waiting := q.queued[:0]
 	for _, w := range q.queued {
-		size, order := len(w.Batch), inALaterEntry
+		size, order := w.Weight, inALaterEntry
 		if bytes < limit && !s.waitsForDelete(&w) {
 			order = s.orderOf(&w, entry, commit)
 		}
@@ -261,7 +263,7 @@ func (s *seat) dropLateWrites() {
 	q.queued = slices.DeleteFunc(q.queued, func(w Write) bool {
 		late := s.host.now >= w.Deadline
 		if late {
-			q.queuedBytes -= len(w.Batch)
+			q.queuedBytes -= w.Weight
 			w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "the write waited past its deadline")})
 		}
 		return late
@@ -277,7 +279,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
-		q.proposedBytes -= len(w.Batch)
+		q.proposedBytes -= w.Weight
 		if verdicts[i] == rangestate.Saved && w.ordered() {
 			s.keepSaved(&w)
 		}
