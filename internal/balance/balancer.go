@@ -135,15 +135,15 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	b.forget()
 	b.noteSilences()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
-	repairs := 0
+	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {
 		r := &ranges[i]
 		b.observe(r)
-		if r.Descriptor.Moving() || repairs == maxRepairsAtOnce {
+		if r.Descriptor.Moving() || repairs <= 0 {
 			continue
 		}
 		if b.repair(r) {
-			repairs++
+			repairs--
 			continue
 		}
 		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) {
@@ -156,9 +156,19 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	}
 }
 
-// maxRepairsAtOnce spreads out the moves that follow a loss, worst-off ranges first,
-// since they come just when the survivors have least to spare.
-const maxRepairsAtOnce = 2
+// The moves that follow a loss come just when the survivors have least to spare. So a plan begins at most
+// maxRepairsAtOnce, worst-off ranges first, and nothing while maxMoving are under way: slow machines are given fewer.
+const maxRepairsAtOnce, maxMoving = 2, 4
+
+// moving counts the moves under way. One that stands still is waiting for something other than a core.
+func moving(ranges []Range) (n int) {
+	for i := range ranges {
+		if r := &ranges[i]; r.Descriptor.Moving() && r.Unchanged < reportLag {
+			n++
+		}
+	}
+	return n
+}
 
 func (b *Balancer) forget() {
 	maps.DeleteFunc(b.asked, func(_ attempt, at time.Duration) bool { return b.now-at > askAgainAfter })

@@ -385,3 +385,29 @@ func TestLumpyFeedersAreCutUntilBytesAreEven(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowMovesAreNotPiledUp(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := settled(seed, 9, 0)
+		lost := w.machines[5]
+		for _, r := range w.ranges { // as many as may be have one leader
+			if at := slices.IndexFunc(r.seats, func(s *seat) bool { return s.on == w.machines[0] && s.whole() }); at >= 0 {
+				r.leader = r.seats[at]
+			}
+		}
+		lost.downAt = w.now - w.policy.RepairAfter
+		for range 3 * time.Second / PlanEvery {
+			w.run(PlanEvery)
+			moves := map[*machine]int{}
+			for _, r := range w.ranges {
+				if r.replaces != nil {
+					r.busyUntil = w.now + time.Second
+					moves[r.leader.on]++
+					w.require(t, moves[r.leader.on] <= maxMoving, "few moves under way")
+				}
+			}
+		}
+		w.run(time.Minute)
+		w.require(t, w.allRanges((*modelRange).sound), "repaired")
+	})
+}

@@ -59,9 +59,11 @@ func (x *index) hold(held *replica.Held) {
 }
 
 // Locate is one hop of a client's search.
-func (n *Node) Locate(key keys.Key) protocol.LocateReply {
+func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	n.index.publish()
-	return n.index.Locate(key)
+	reply := n.index.Locate(request.Key)
+	reply.Between = n.index.Between(request.Key, request.Until)
+	return reply
 }
 
 // Ready reports whether the node can route requests.

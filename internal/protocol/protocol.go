@@ -96,6 +96,8 @@ type HelloReply struct {
 // LocateRequest is one hop of a search for the range that holds Key.
 type LocateRequest struct {
 	Key keys.Key
+	// Until, if it is past Key, is as far as the caller will read on.
+	Until keys.Key
 }
 
 // LocateReply brings a search closer.
@@ -106,4 +108,6 @@ type LocateReply struct {
 	Routes []cluster.Route
 	// Peers are addresses to ask when the node knows no range yet.
 	Peers []string
+	// Between are the first ranges that the node knows to begin between Key and Until.
+	Between []cluster.Route
 }

@@ -219,8 +219,8 @@ func (z *HelloReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Owner)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
 	for za0001 := range z.Routes {
@@ -234,6 +234,14 @@ func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Peers {
 		o = msgp.AppendString(o, z.Peers[za0002])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Between)))
+	for za0003 := range z.Between {
+		o, err = z.Between[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Between", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -245,8 +253,8 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Owner, bts, err = msgp.ReadBoolBytes(bts)
@@ -298,6 +306,28 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Between")
+		return
+	}
+	if zb0004 > za60609bdlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Between) >= int(zb0004) {
+		z.Between = (z.Between)[:zb0004]
+	} else {
+		z.Between = make([]cluster.Route, zb0004)
+	}
+	for za0003 := range z.Between {
+		bts, err = z.Between[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Between", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -312,17 +342,26 @@ func (z *LocateReply) Msgsize() (s int) {
 	for za0002 := range z.Peers {
 		s += msgp.StringPrefixSize + len(z.Peers[za0002])
 	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Between {
+		s += z.Between[za0003].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
 		return
 	}
 	return
@@ -336,13 +375,18 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
+		return
+	}
+	bts, err = z.Until.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
 		return
 	}
 	o = bts
@@ -351,6 +395,6 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize()
+	s = 1 + z.Key.Msgsize() + z.Until.Msgsize()
 	return
 }

@@ -134,7 +134,7 @@ func (s *seat) drawTurn() int {
 		turn = cluster.Copies + h.Rand.IntN(cluster.Copies)
 	}
 	for _, other := range s.known().Seats {
-		if other.Keeper && other.ID < s.id && other.ID != s.lead && h.Peers.Alive(other.Node.Name) {
+		if other.Keeper && s.precedes(other.ID, s.id) && other.ID != s.lead && h.Peers.Alive(other.Node.Name) {
 			turn++
 		}
 	}

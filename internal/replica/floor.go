@@ -86,8 +86,9 @@ func (s *seat) checkpointIfDue() {
 	if u.sinceCheckpoint == 0 && !long && s.log.Last().Index < s.state.Checkpoint+maxIdleEntries {
 		return
 	}
+	rested := u.sinceCheckpoint >= tuning.CheckpointBytes/pressedShare || s.host.now-u.checkpointedAt >= pressedEvery
 	// While the floor is stuck, a checkpoint frees no log, so only the head's size calls for one.
-	pressed := s.log.Base().Index >= s.state.Checkpoint && (long || slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
+	pressed := s.log.Base().Index >= s.state.Checkpoint && (long || rested && slices.ContainsFunc(s.state.Descriptor.Seats, func(other cluster.Seat) bool {
 		report := s.reportOf(other)
 		return report != nil && report.Pressed && (report.Backlogged || s.worthFlushing())
 	}))
@@ -99,6 +100,10 @@ func (s *seat) checkpointIfDue() {
 		s.proposeChange(&rangestate.Change{Action: rangestate.Checkpoint})
 	}
 }
+
+// A seat that is short of space gets a checkpoint for each pressedShare-th of the usual bytes, or after
+// pressedEvery. One after each write would free next to nothing, and have every keeper write a file for it.
+const pressedShare, pressedEvery = 64, 30 * time.Second
 
 // outrunsLearner reports whether a new seat would do better to copy files than to replay the
 // log. Replaying is no faster than writing was, so in a range at its limit it would never end.

@@ -1,6 +1,10 @@
 package replica
 
-import "meterline/internal/cluster"
+import (
+	"math/rand/v2"
+
+	"meterline/internal/cluster"
+)
 
 // fitness ranks seats as leaders. What is wrong now ranks below what was wrong lately,
 // since that may be long over, and a leader that can take no writes is of no use at all.
@@ -58,11 +62,19 @@ func (s *seat) successor() (best cluster.Seat) {
 			s.host.now-s.leader.linksChangedAt > linksSettle*7/4+s.roundTrip() {
 			fitness += wholeKeeper
 		}
-		if fitness > bestFitness && s.keepsUp(other.ID) && !s.isJammed(other) {
+		tied := best.ID != 0 && fitness == bestFitness && s.precedes(other.ID, best.ID)
+		if (fitness > bestFitness || tied) && s.keepsUp(other.ID) && !s.isJammed(other) {
 			best, bestFitness = other, fitness
 		}
 	}
 	return best
+}
+
+// precedes orders equally fit seats, differently in each range. The halves of a split
+// have the same seats, so in any one order all of a machine's leads would fall to one other.
+func (s *seat) precedes(a, b cluster.SeatID) bool {
+	rank := func(id cluster.SeatID) uint64 { return rand.NewPCG(uint64(s.rangeID), uint64(id)).Uint64() }
+	return rank(a) < rank(b)
 }
 
 // keepsUp reports whether a seat was close behind the leader at the last check.

@@ -45,6 +45,8 @@ type leg struct {
 	brief bool
 	// long says that a reply of the usual size has not been enough.
 	long bool
+	// slight says that it took one small frame, for which the node's window had room at once.
+	slight bool
 	// follows is set for the directory.
 	follows bool
 	// word, if set, takes what the range can say of the meter's other feeders.
@@ -232,7 +234,9 @@ func (l *leg) call(at place) {
 	}
 	if len(l.calls) > 0 {
 		if !l.hedgeDue() {
-			return
+			if keepers = l.relief(keepers); len(keepers) == 0 {
+				return
+			}
 		}
 		l.env.trace.Hedges++
 		if len(l.calls) == maxOpenScans {
@@ -311,6 +315,19 @@ func (l *leg) hedgeDue() bool {
 	return sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }
 
+// relief returns the keepers to turn to when one busy node would otherwise use up the query's patience.
+// Only those with no line count, so an overload of all is not multiplied.
+func (l *leg) relief(keepers []string) []string {
+	r := l.env.router
+	if !l.env.due(l.owedSince() + r.patience/3) {
+		return nil
+	}
+	if keepers = r.withRoom(keepers, l.class()); len(keepers) > 0 && l.suited && !r.afford() {
+		return nil
+	}
+	return keepers
+}
+
 // unheard reports whether the newest call's node has said nothing since it was made.
 func (l *leg) unheard() bool {
 	_, heardAt := l.env.router.progress(l.calls[len(l.calls)-1].Call)
@@ -319,7 +336,9 @@ func (l *leg) unheard() bool {
 
 func (l *leg) locate() {
 	if l.search == nil {
-		l.search = newSearch(l.env, l.selection.Span.Start)
+		if l.search = newSearch(l.env, l.selection.Span.Start); l.route == nil {
+			l.search.until = l.selection.Span.End
+		}
 	}
 	l.search.ask()
 }
@@ -391,6 +410,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		l.env.trace.Bytes += int64(len(f.raw))
 		l.win(i)
 		i = 0
+		l.slight = span.Start == l.start && len(f.raw) <= protocol.SmallReplyBytes && !l.env.router.heldBack(l.calls[0].Call)
 	}
 	if head.Route != nil {
 		l.env.router.learn(l.calls[i].Addr, *head.Route)

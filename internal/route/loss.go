@@ -55,12 +55,17 @@ func (g *Gap) extend(next Gap) bool {
 	if !g.Lost || g.loss != next.loss || g.Span.End != next.Span.Start {
 		return false
 	}
-	if g.Span.End, g.timed = next.Span.End, g.timed && next.timed; g.Unfilled == nil {
-		g.Unfilled = next.Unfilled
-	} else if next.Unfilled != nil {
-		g.Unfilled = &keys.Selection{Span: g.Span, From: min(g.Unfilled.From, next.Unfilled.From), To: max(g.Unfilled.To, next.Unfilled.To)}
-	}
+	g.cover(next)
 	return true
+}
+
+// cover widens a gap to hold another.
+func (g *Gap) cover(other Gap) {
+	if g.Span, g.timed = g.Span.Hull(other.Span), g.timed && other.timed; g.Unfilled == nil {
+		g.Unfilled = other.Unfilled
+	} else if other.Unfilled != nil {
+		g.Unfilled = &keys.Selection{Span: g.Span, From: min(g.Unfilled.From, other.Unfilled.From), To: max(g.Unfilled.To, other.Unfilled.To)}
+	}
 }
 
 // putOff leaves a piece for a later round, and so another sequence number, if an accepted loss may have taken back the bound at its floor.

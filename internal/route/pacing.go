@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"meterline/internal/flow"
@@ -195,6 +196,20 @@ func (r *Router) progress(call *Call) (sentAt, heardAt time.Duration) {
 	defer r.unlock(call.env.now)
 	call.window().Advance(call.env.now)
 	return call.sentAt, call.node.heardAt
+}
+
+// heldBack reports whether a call has had to wait in line, or been refused.
+func (r *Router) heldBack(call *Call) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return call.sentAt != call.started
+}
+
+// withRoom cuts addrs down to the nodes for which no call of a class is waiting.
+func (r *Router) withRoom(addrs []string, class flow.Class) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Waiting() > 0 })
 }
 
 // afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.

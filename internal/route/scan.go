@@ -6,10 +6,16 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 )
 
-// legsAhead is how many ranges a scan fetches from at once.
-const legsAhead = 8
+// A scan fetches from legsAhead ranges at once. While each has little to give, its time goes on
+// round trips, so it takes on more, up to as many as queryBytes has room for.
+const (
+	legsAhead, mostAhead = 8, queryBytes / protocol.SmallReplyBytes
+	// widenBy for each such range is fourfold in a round trip.
+	widenBy = 3
+)
 
 var directory = keys.Space(keys.SpaceDirectory)
 
@@ -26,8 +32,10 @@ const (
 // the records of their digest.
 // Every kind of query reads through it.
 type scan struct {
-	query  *Query
-	legs   []*leg
+	query *Query
+	legs  []*leg
+	// Only the first legsAhead+wider legs have calls or frames.
+	wider  int
 	digest *digest.Spec
 	brief  bool
 	// blocks, or records for a digest, is in the first frame of the first leg, if reading is set.
@@ -61,7 +69,10 @@ func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 }
 
 func (s *scan) step() {
-	for i := 0; i < min(len(s.legs), legsAhead); i++ {
+	if s.wider > 0 && len(s.legs) > 0 && s.legs[0].long {
+		s.narrow() // or the long one would have only a small share of queryBytes
+	}
+	for i := 0; i < len(s.begun()); i++ {
 		l := s.legs[i]
 		rest, err := l.step()
 		if err != nil {
@@ -70,11 +81,20 @@ func (s *scan) step() {
 		}
 		if !rest.Empty() {
 			s.legs = slices.Insert(s.legs, i+1, s.newLeg(l.selection, rest))
-			if len(s.legs) > legsAhead {
-				s.legs[legsAhead].reset()
+			if ahead := len(s.begun()); len(s.legs) > ahead {
+				s.legs[ahead].reset()
 			}
 		}
 	}
+}
+
+func (s *scan) begun() []*leg { return s.legs[:min(len(s.legs), legsAhead+s.wider)] }
+
+func (s *scan) narrow() {
+	for _, l := range s.begun()[min(len(s.legs), legsAhead):] {
+		l.reset()
+	}
+	s.wider = 0
 }
 
 // next moves to the next block or record, which is in s.blocks or s.records until the next call.
@@ -99,7 +119,11 @@ func (s *scan) next() progress {
 		if !l.fetched() || l.gap != nil && !s.query.skip(*l.gap) {
 			return waiting
 		}
-		s.legs[0], s.legs = nil, s.legs[1:]
+		if s.legs[0], s.legs = nil, s.legs[1:]; l.slight {
+			s.wider = min(s.wider+widenBy, mostAhead-legsAhead)
+		} else if s.wider > 0 {
+			s.wider--
+		}
 		l.env.stepAgain()
 	}
 	return finished
@@ -124,7 +148,7 @@ func (s *scan) advance() bool {
 }
 
 func (s *scan) close() {
-	for _, l := range s.legs[:min(len(s.legs), legsAhead)] {
+	for _, l := range s.begun() {
 		l.reset()
 	}
 	s.legs, s.reading = nil, false
@@ -139,12 +163,28 @@ func (q *Query) skip(gap Gap) bool {
 		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
 		return false
 	}
-	if n := len(q.gaps) - 1; n >= 0 && q.gaps[n].extend(gap) {
-		return true
-	}
+	switch n := len(q.gaps); {
+	case n >= MaxGaps:
+		q.lumpGap(gap)
+	case n > 0 && q.gaps[n-1].extend(gap):
 	// A census meets the same gaps as the read after it.
-	if q.reduction == nil || !slices.ContainsFunc(q.gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) }) {
+	case q.reduction == nil || !slices.ContainsFunc(q.gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) }):
 		q.gaps = append(q.gaps, gap)
 	}
 	return true
+}
+
+// MaxGaps is how many gaps a query names one by one. A list of meters may meet one for each.
+const MaxGaps = 1000
+
+// lumpGap has the gaps beyond MaxGaps covered by one for each kind.
+func (q *Query) lumpGap(gap Gap) {
+	for i := MaxGaps; i < len(q.gaps); i++ {
+		if lump := &q.gaps[i]; lump.Lost == gap.Lost && directory.Contains(lump.Span.Start) == directory.Contains(gap.Span.Start) {
+			lump.cover(gap)
+			return
+		}
+	}
+	gap.Reason = fmt.Sprintf("this covers all gaps after the first %d, and the keys between them; the first of them: %s", MaxGaps, gap.Reason)
+	q.gaps = append(q.gaps, gap)
 }

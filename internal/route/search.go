@@ -26,8 +26,10 @@ const (
 // by itself: its owner calls collect, looks at the cache, and calls ask if that
 // is not yet good enough. Usually a parent's hint is, which saves the last hop.
 type search struct {
-	env   *env
-	key   keys.Key
+	env *env
+	key keys.Key
+	// until, if it is past key, is as far as the owner will go on.
+	until keys.Key
 	began time.Duration
 	calls []*Call
 	// leads are groups of addresses to ask, best first. Each group is one range's seats.
@@ -89,6 +91,8 @@ func (s *search) collect() error {
 
 func (s *search) follow(addr string, reply *protocol.LocateReply) {
 	s.env.router.learn(addr, reply.Routes...)
+	// More would push out of a small cache the very route that is sought.
+	s.env.router.learn(addr, reply.Between[:min(len(reply.Between), s.env.router.cache.limit/8)]...)
 	s.env.router.noteNodes(reply.Peers)
 	if len(reply.Routes) == 0 {
 		s.complaints.note(addr, "knows no range yet (`meterline status` says why)")
@@ -147,7 +151,7 @@ func (s *search) ask() {
 	s.env.due(s.nextAt)
 	s.env.trace.Hops++
 	s.asked = append(s.asked, addr)
-	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key}))
+	s.calls = append(s.calls, s.env.send(&Call{Addr: addr, Method: protocol.MethodLocate, Class: flow.Small}, &protocol.LocateRequest{Key: s.key, Until: s.until}))
 }
 
 // choose prefers a sound node of a worse lead to a suspect of a better one,

@@ -138,7 +138,7 @@ func newSearch(r *runner, reply *transport.Reply) (*search, error) {
 
 func (s *search) begin(time.Duration) {
 	s.runner.metrics.searches.Inc()
-	found := s.runner.node.Locate(s.request.Key)
+	found := s.runner.node.Locate(&s.request)
 	frame, _ := found.MarshalMsg(nil) // cannot fail: all fields are plain
 	s.runner.followUps.answer(s.reply, frame)
 }

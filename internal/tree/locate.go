@@ -11,6 +11,8 @@ import (
 const (
 	maxLocateRoutes = 8
 	maxLocatePeers  = 4
+	// maxBetween routes fit a small reply.
+	maxBetween = 128
 )
 
 // Locate is one hop of a search, answered from what this machine knows.
@@ -21,6 +23,18 @@ func (t *Tree) Locate(key keys.Key) protocol.LocateReply {
 		reply.Routes[i] = *r
 	}
 	return reply
+}
+
+// Between returns the first ranges that this machine knows to begin after key and before until.
+// Without them, a client that reads on through many ranges would learn only a few in each round trip.
+func (t *Tree) Between(key, until keys.Key) (routes []cluster.Route) {
+	for _, row := range firstN(t.table.rows[t.table.floor(key)+1:], maxBetween) {
+		if !row.route.Span.Start.Less(until) {
+			break
+		}
+		routes = append(routes, *row.route)
+	}
+	return routes
 }
 
 // RangeAt returns the range that this machine believes to hold key, or nil. It must not be changed.

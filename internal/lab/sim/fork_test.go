@@ -89,7 +89,7 @@ func (w *world) requireOneCluster() {
 			w.failf("%s is on another branch", m)
 		}
 		for _, r := range w.newestRoutes() {
-			if known := m.node.Locate(r.Span.End).Routes; r.Epoch > 0 && slices.ContainsFunc(known, func(other cluster.Route) bool { return r.Overrules(&other.Descriptor) }) {
+			if known := m.node.Locate(&protocol.LocateRequest{Key: r.Span.End}).Routes; r.Epoch > 0 && slices.ContainsFunc(known, func(other cluster.Route) bool { return r.Overrules(&other.Descriptor) }) {
 				w.failf("%s still routes to a range that %s has written off", m, r.ID)
 			}
 		}

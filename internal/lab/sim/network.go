@@ -187,7 +187,7 @@ func (m *machine) serve(x *exchange) {
 	case protocol.MethodLocate:
 		var request protocol.LocateRequest
 		m.decode(x, &request)
-		m.post(node.Control, 0, func() { x.answer(new(n.Locate(request.Key))) })
+		m.post(node.Control, 0, func() { x.answer(new(n.Locate(&request))) })
 	case protocol.MethodScan, protocol.MethodLookUp:
 		var request protocol.ScanRequest
 		m.decode(x, &request)

@@ -174,7 +174,10 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		settings := cluster.Settings{ID: "model", FeederTag: "feeder", MeterTag: "meter"}
 		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings})}
 	case protocol.MethodLocate:
-		return [][]byte{Encode(c.locate(addr, Decode[protocol.LocateRequest](request).Key))}
+		locate := Decode[protocol.LocateRequest](request)
+		reply := c.locate(addr, locate.Key)
+		reply.Between = c.between(addr, locate)
+		return [][]byte{Encode(reply)}
 	case protocol.MethodRoster:
 		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
@@ -268,6 +271,17 @@ func (c *Cluster) locate(addr string, key keys.Key) *protocol.LocateReply {
 		}
 	}
 	return reply
+}
+
+// between has the ranges that a node knows for lying just after its own.
+func (c *Cluster) between(addr string, request *protocol.LocateRequest) (routes []cluster.Route) {
+	for i, s := range c.shards {
+		near := slices.ContainsFunc(c.shards[max(i-3, 0):i+1], func(own *shard) bool { _, ok := own.seatAt(addr); return ok })
+		if start := s.route.Span.Start; near && request.Key.Less(start) && start.Less(request.Until) && len(routes) < 128 {
+			routes = append(routes, s.route)
+		}
+	}
+	return routes
 }
 
 // serving returns the range if the node has a seat in it, and otherwise the node's Moved.

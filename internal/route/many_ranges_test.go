@@ -1,0 +1,77 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+const manyRanges, slowTrip = 500, 100 * ms
+
+func smallRanges(t *testing.T) *world {
+	w := newWorld(t, 1, 9)
+	w.cluster.BlockPoints, w.cluster.FrameBytes = 4096, 200<<10
+	w.load(manyRanges)
+	w.delay = func(string) time.Duration { return slowTrip / 2 }
+	return w
+}
+
+func TestManySmallRangesTakeFewRoundTrips(t *testing.T) {
+	w := smallRanges(t)
+	if k := w.expect(feeders(0, manyRanges)); k.took > 20*slowTrip {
+		t.Errorf("with an empty cache it took %d round trips", k.took/slowTrip)
+	}
+	if k := w.expect(feeders(0, manyRanges)); k.took > 12*slowTrip {
+		t.Errorf("took %d round trips", k.took/slowTrip)
+	}
+}
+
+func TestALargeRangeAmongSmallOnesGetsLargeReplies(t *testing.T) {
+	w := smallRanges(t)
+	times, values := make([]int64, 500_000), make([]float64, 500_000)
+	for i := range times {
+		times[i], values[i] = int64(i), w.rand.Float64()
+	}
+	large := keys.Series{Feeder: "200", Meter: "large"}
+	w.cluster.Load(large, times, values)
+	w.cluster.FrameBytes = 50 << 10
+	w.expect(feeders(0, manyRanges))
+	w.calls, w.mostHeld = nil, 0
+	w.expect(feeders(0, manyRanges))
+	calls := 0
+	for _, call := range w.calls {
+		if call.Method == protocol.MethodScan && routetest.Decode[protocol.ScanRequest](call.Request).Selection.Span.Start.Series == large.Key() {
+			calls++
+		}
+	}
+	if calls == 0 || calls > 10 || w.mostHeld > 4<<20 {
+		t.Errorf("its 4 MB took %d more calls, and %d bytes were held", calls, w.mostHeld)
+	}
+}
+
+func TestOneBusyKeeperFailsNoQuery(t *testing.T) {
+	w := warmWorld(t)
+	busy := w.cluster.Route(feederKey(2)).Seats[0].Node.Addr
+	// It answers often enough never to seem silent, and far too seldom for its share.
+	var freeAt time.Duration
+	w.serve = func(call *route.Call) reply {
+		if call.Addr == busy && w.now < freeAt {
+			return reply{busy: 20 * ms}
+		} else if call.Addr == busy {
+			freeAt = w.now + 150*ms
+		}
+		return w.honest(call)
+	}
+	var queries []*task
+	for range 600 {
+		queries = append(queries, w.startQuery(feeders(2, 2)))
+	}
+	w.run()
+	for _, k := range queries {
+		k.check(routetest.Answer(w.cluster.Rows(), feeders(2, 2)))
+	}
+}
