@@ -177,6 +177,7 @@ func appendLow(dst []byte, number uint64, size int) []byte {
 }
 
 func lowBytes(size int) uint64 { return 1<<(8*size&63) - 1 }
+
 // Weight is the size by which a batch is limited: its bytes, or a share of its series keys' if that is more.
 // A record of three bytes can repeat a key of a thousand, which a store then holds in full.
 func (b Batch) Weight() int {
