@@ -18,8 +18,11 @@ type Window struct {
 	out, express, line list
 	// pace is that of the line.
 	pace meter
-	// oldUntil is a while after the line was last seen to have used a third of its time, or to be hopeless.
+	// oldUntil is a while after the line was last seen to be flooded or hopeless.
 	oldUntil time.Duration
+	// The line last outgrew its earlier length at grewAt, to grewTo.
+	grewTo int
+	grewAt time.Duration
 
 	heardAt, narrowedAt, congestedUntil time.Duration
 	// Calls that left before overtakenFrom have been passed by a prompt answer.
@@ -68,7 +71,7 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 	w.Advance(now)
 	t.since = now
 	hopeless := !silent && w.line.size > Few && now+w.pace.timeFor(float64(w.line.size)) > t.Deadline
-	if oldest := w.line.first; oldest != nil && (now-oldest.since > (oldest.Deadline-oldest.since)/3 || hopeless && now-oldest.since > MaxPause) {
+	if w.flooded(now) || hopeless && now-w.line.first.since > MaxPause {
 		w.oldUntil = now + Memory
 	}
 	switch {
@@ -86,6 +89,22 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 		w.line.push(t)
 	}
 	return true
+}
+
+// flooded reports whether the line is old and still growing, or nearly out of time.
+// One that is only long is a closed loop, all of which can be served in turn.
+func (w *Window) flooded(now time.Duration) bool {
+	if size := w.line.size; size > w.grewTo+w.grewTo/32 {
+		w.grewTo, w.grewAt = size, now
+	} else if size < w.grewTo/2 {
+		w.grewTo = size
+	}
+	oldest := w.line.first
+	if oldest == nil {
+		return false
+	}
+	waited, allowed := now-oldest.since, oldest.Deadline-oldest.since
+	return waited > allowed-allowed/6 || waited > allowed/3 && (now-w.grewAt < MaxPause || now < w.oldUntil)
 }
 
 // Silent reports whether nothing has been heard for long. It is for a window that is in use.

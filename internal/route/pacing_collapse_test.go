@@ -26,9 +26,30 @@ func TestALongClosedLoopIsNotTakenForAFlood(t *testing.T) {
 		}
 	}
 	w.run()
+	if failed > 0 {
+		t.Errorf("%d queries failed", failed)
+	}
+}
+
+// Nine queries in ten go to one range, at twice what its keepers serve.
+func TestAnOverloadedRangeFailsNoQueryOfASoundOne(t *testing.T) {
+	w, byFeeder := spreadWorld(t)
+	w.queues(true)
+	sound := func(i int) bool { return i%10 == 0 }
+	failed := 0
+	for i, k := range w.offer(6600, 6*time.Second, func(i int) route.Request {
+		if sound(i) {
+			return byFeeder(40)
+		}
+		return byFeeder(1)
+	}) {
+		if sound(i) && k.op.Err() != nil {
+			failed++
+		}
+	}
 	var symptom error
 	if failed > 0 {
-		symptom = fmt.Errorf("%d queries failed", failed)
+		symptom = fmt.Errorf("%d queries of an idle range failed", failed)
 	}
 	knownbug.Shows(t, symptom)
 }
