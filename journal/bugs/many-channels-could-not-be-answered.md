@@ -6,6 +6,6 @@
 
 **Cause.** The list was searched from its start for every series, and a piece ends only by the bytes that it holds.
 
-**Fix.** A scan keeps a long list as a set. What it passes over still does not end a piece, which is open.
+**Fix.** A scan keeps a long list as a set. What it passes over [ends a piece too](scan-that-selects-nothing.md).
 
-**Test.** `TestALongListOfChannelsCostsAScanNoMoreThanAShortOne`; `TestAScanThatPassesOverEverythingEndsItsPieces` for what is left.
+**Test.** `TestALongListOfChannelsCostsAScanNoMoreThanAShortOne`.
