@@ -139,8 +139,10 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 			return false
 		}
 	}
-	// The right half can elect no leader until a majority has applied the split.
-	prompt := func(other cluster.Seat) bool { return s.keepsUp(other.ID) && !s.member(other).Replaying }
+	// The right half can elect no leader until a majority has applied the split. In a flood, a seat that merely keeps up may be half a second behind.
+	prompt := func(other cluster.Seat) bool {
+		return s.keepsUp(other.ID) && s.leader.progressOf(other.ID).match+maxInflight/4 >= s.leader.lastAtCheck && !s.member(other).Replaying
+	}
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}

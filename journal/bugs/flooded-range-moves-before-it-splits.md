@@ -9,3 +9,5 @@
 **Fix.** A range that fills a leader just given it counts as filling any machine, and a new leader moves no keeper for a second. 2 of 48 other seeds still end with four keepers where the test wants five.
 
 **Test.** `TestAnOverloadedRangeKeepsItsLeaderAndSpreads`, whose first seed fails without it.
+
+Later its second seed left a right half with no leader for 0.7 s: a seat that was counted on for the split was twenty entries behind. A split now waits for a majority within sixteen. Of 32 runs, 1 failed before and after these changes, and 2 in between.
