@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"meterline/client"
 	"meterline/internal/admission"
+	"meterline/internal/knownbug"
 )
 
 func (n *node) putBuckets(body string) outcome {
@@ -68,17 +70,18 @@ func TestARestoreThatIsGivenUpSetsNoSetting(t *testing.T) {
 	}
 }
 
+// shorten is what a gateway does with a request for a retention that has consent.
+func shorten(ctx context.Context, db *client.Client) error {
+	prepared, err := db.PrepareRetention(ctx, time.Hour, time.Now())
+	if err != nil {
+		return err
+	}
+	return prepared.Do(ctx)
+}
+
 func TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange(t *testing.T) {
 	c := startCluster(t, setup{})
 	u := customer{c, "u", 1000}
-	// This is what a gateway does with a request that has consent.
-	shorten := func(ctx context.Context, db *client.Client) error {
-		prepared, err := db.PrepareRetention(ctx, time.Hour, time.Now())
-		if err != nil {
-			return err
-		}
-		return prepared.Do(ctx)
-	}
 	for _, look := range []func() error{
 		func() error { return c.command("retention").is(0, "retention: off") },
 		func() error { return c.nodes[1].get("/v1/retention").is(http.StatusOK, "off") },
@@ -97,6 +100,26 @@ func TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange(t *testing.T) {
 		check(t, c.command("retention").is(0, "retention: off"))
 	}))
 	check(t, u.has(c.db))
+}
+
+// No node knows of the request when the setting is read. See journal/bugs/read-setting-changes-later.md.
+func TestARetentionThatWasReadIsSafeFromARequestInAProxy(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.settle()
+	n := c.nodes[0]
+	heldUp := n.agree(http.MethodPut, "/v1/retention?period=1h")
+	check(t, c.command("retention").is(0, "retention: off"))
+	n.send(http.MethodPut, heldUp, "")
+	// A change of leader voids the consent by chance.
+	knownbug.MayShow(t, n.get("/v1/retention").is(http.StatusOK, "off"))
+}
+
+func TestAReaderThatMayNotWriteLeavesAChangeAlone(t *testing.T) {
+	c, _ := startSecured(t)
+	check(t, c.stalled(true, shorten, func() {
+		check(t, meterline(t, "retention", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, "read")).is(0, "retention: off"))
+	}))
+	check(t, c.command("retention").is(0, "retention: 1h"))
 }
 
 func TestAListOfBucketsThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
