@@ -16,6 +16,8 @@ const (
 	clashShare = 3
 	// enoughClashes spares comparing the rest of two lanes.
 	enoughClashes = 32
+	// maxRepeats bounds the search for the ends of a standstill, which would be repeated at each of its readings.
+	maxRepeats = 1024
 )
 
 // identify finds the meter of each feeder whose first reading comes before limit. Zeros show nothing.
@@ -128,8 +130,16 @@ func (s step) goesOn() bool {
 	return v.surely(used) || v.kind == rolledOver
 }
 
+// fitsIn judges the steps to and from a reading's value, since a false one may be repeated.
 func fitsIn(p run.Points, i int) bool {
-	return (i == 0 || stepAfter(p, i-1).goesOn()) && (i+1 == len(p.Times) || stepAfter(p, i).goesOn())
+	first, last := i, i
+	for first > 0 && p.Values[first-1] == p.Values[i] && i-first < maxRepeats {
+		first--
+	}
+	for last+1 < len(p.Times) && p.Values[last+1] == p.Values[i] && last-i < maxRepeats {
+		last++
+	}
+	return (first == 0 || stepAfter(p, first-1).goesOn()) && (last+1 == len(p.Times) || stepAfter(p, last).goesOn())
 }
 
 func (l *Lanes) giveStep(r *laneReading) {

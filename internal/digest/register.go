@@ -16,9 +16,10 @@ type register struct {
 	readings run.Points
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
-	// absences are the steps that were set aside, if it keeps them.
-	keepsAbsences bool
-	absences      []Absence
+	// absences are the steps that were set aside, if it keeps them. Those that it has no room for are in doubt.
+	keepsAbsences   bool
+	roomForAbsences int
+	absences        []Absence
 }
 
 // add takes the next reading, unless it is not finite or is no later than the last.
@@ -80,7 +81,7 @@ func (r *register) book(s *shares, but int) {
 		} else if times[i+1] > w.From && times[i] < w.To {
 			v := r.judge(i)
 			absent := v.growth > 0 && silent(i)
-			if absent && len(r.absences) < maxAbsences {
+			if absent && len(r.absences) < r.roomForAbsences {
 				r.absences = append(r.absences, newAbsence(r.readings, i, v))
 				continue
 			}
@@ -126,7 +127,7 @@ type storedRegister struct {
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	r.booked, r.absences, r.keepsAbsences = 0, nil, spec.Absences
+	r.booked, r.absences, r.keepsAbsences, r.roomForAbsences = 0, nil, spec.Absences, maxAbsences
 }
 
 func (r *storedRegister) dropBlocks() {

@@ -18,8 +18,13 @@ const (
 // absentee is a finished series of an increase, whose absences have yet to be booked.
 type absentee struct {
 	keys.Series
-	shares   []digest.Share
-	absences []digest.Absence
+	digest.Unbooked
+	// merged says that it was put together from all of the query's feeders.
+	merged bool
+}
+
+func (a *absentee) includes(q *Query, feeder string) bool {
+	return feeder == a.Feeder || a.merged && q.admits(keys.Meter(feeder, a.Meter))
 }
 
 // absenceSearch finds out whether meters were on other feeders while they were silent on their own.
@@ -84,14 +89,14 @@ func (s *absenceSearch) readOtherFeeders() {
 	var spans []keys.Span
 	for meter, absentees := range s.absentees {
 		for _, a := range absentees {
-			others := slices.DeleteFunc(slices.Clone(s.feeders[meter]), func(feeder string) bool { return feeder == a.Feeder })
+			others := slices.DeleteFunc(slices.Clone(s.feeders[meter]), func(feeder string) bool { return a.includes(s.parent, feeder) })
 			if len(others) > maxOtherFeeders {
 				a.doubt()
 				continue
 			}
 			for _, feeder := range others {
 				series := keys.Series{Feeder: feeder, Meter: meter, Channel: a.Channel}.Key()
-				for _, absence := range a.absences {
+				for _, absence := range a.Absences {
 					from, to := absence.Times()
 					spans = append(spans, keys.Span{Start: keys.Key{Series: series, Time: from}, End: keys.Key{Series: series, Time: to}})
 				}
@@ -105,14 +110,14 @@ func (s *absenceSearch) readOtherFeeders() {
 // compare takes the cursor's points as evidence.
 func (s *absenceSearch) compare() {
 	for _, a := range s.absentees[s.Meter] {
-		for i := 0; i < len(a.absences) && a.Channel == s.Channel && a.Feeder != s.Feeder; i++ {
-			a.absences[i].Compare(s.Feeder, run.Points{Times: s.Times, Values: s.Values})
+		for i := 0; i < len(a.Absences) && a.Channel == s.Channel && !a.includes(s.parent, s.Feeder); i++ {
+			a.Absences[i].Compare(s.Feeder, run.Points{Times: s.Times, Values: s.Values})
 		}
 	}
 }
 
 func (a *absentee) doubt() {
-	for i := range a.absences {
-		a.absences[i].Unsure = true
+	for i := range a.Absences {
+		a.Absences[i].Unsure = true
 	}
 }

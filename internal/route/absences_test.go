@@ -75,18 +75,21 @@ func TestFeederKeepsAnOutageThatAMirrorCovers(t *testing.T) {
 	}
 }
 
-func TestFeedersIncreasesNeverOverlap(t *testing.T) {
+func TestStayBetweenTwoFeedersCountsOnNeither(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadHours("14", "1", 0, 7, steadily)
 	w.loadHours("15", "1", 7, 18, steadily)
 	w.loadHours("16", "1", 18, 25, steadily)
-	var symptom error
-	if got := w.daysIncrease(digest.AllTogether, "14", "16"); got != "/: 12 by 1; " {
-		symptom = fmt.Errorf("feeders 14 and 16 are given the stay on 15: %s", got)
+	w.loadHours("14", "dark", 0, 7, steadily)
+	w.loadHours("16", "dark", 18, 25, steadily)
+	if got := w.daysIncrease(digest.AllTogether, "14", "16"); got != "/: 36 by 2; " {
+		t.Errorf("feeders 14 and 16 have %s, where one meter used 12 on them and the other 24", got)
 	}
-	knownbug.Shows(t, symptom)
+}
 
-	w, symptom = newWorld(t, 1, 5), nil
+func TestFeedersIncreasesNeverOverlap(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	var symptom error
 	for h := range int64(25) {
 		w.loadHours(fmt.Sprint(14+h%2), "1", h, h+1, steadily)
 	}

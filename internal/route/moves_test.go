@@ -1,12 +1,14 @@
 package route_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -156,4 +158,44 @@ func TestTotalOfOneIDOnManyFeedersIsBounded(t *testing.T) {
 	if err != nil || len(rows) != 24*hour || rows[0].Sum != feeders*(feeders-1)/2 || rows[0].Count != feeders || mib > 500 {
 		t.Fatalf("%d rows and %v, after %d MiB", len(rows), err, mib)
 	}
+}
+
+// The meter is replaced, has one reading too low, and repeats one far too high, each at a move.
+func TestFalseReadingsAtMovesDoNotMakeTwoMeters(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	misread := map[int64]float64{56: 15, 67: 1e9, 68: 1e9, 69: 1e9}
+	shown := func(h int64) float64 {
+		if h < 14 {
+			return 75_946 + float64(h)
+		}
+		return cmp.Or(misread[h], float64(h)-13.99)
+	}
+	for _, stay := range []struct {
+		feeder   string
+		from, to int64
+	}{{"3", 0, 12}, {"1", 12, 15}, {"2", 15, 23}, {"3", 23, 56}, {"1", 56, 70}, {"2", 70, 81}, {"3", 81, 97}} {
+		w.loadHours(stay.feeder, "1", stay.from, stay.to, shown)
+	}
+	rows := w.increase(digest.AllTogether, 24*hour, 24*hour, 96*hour)
+	if len(rows) != 3 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return fmt.Sprintf("%.6f by %d", r.Sum, r.Count) != "24.000000 by 1" }) {
+		t.Errorf("three days of 24 come as %+v", rows)
+	}
+}
+
+// The same readings would come from one meter that is filed under the two feeders in turn.
+func TestTwoLikeMetersWithOneIDHalfAnIntervalApartAreTwo(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for k := range int64(40) {
+		w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k % 2), Meter: "7", Channel: "kw"}, []int64{k * 450 * second}, []float64{5})
+	}
+	var rows []routetest.Summary
+	k := w.startDigest(totalOfAll(hour, hour, 2*hour), &rows)
+	if w.run(); k.op.Err() != nil || len(rows) != 1 {
+		t.Fatal(rows, k.op.Err())
+	}
+	var symptom error
+	if rows[0].Sum != 10 {
+		symptom = fmt.Errorf("two loads of 5 total %v", rows[0].Sum)
+	}
+	knownbug.Shows(t, symptom)
 }

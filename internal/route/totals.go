@@ -114,7 +114,7 @@ func (t *totals) bookAbsences() bool {
 		if t.searchFailed {
 			a.doubt()
 		}
-		t.total.AddShares(t.query.digest, []byte(a.Channel), digest.WithAbsences(t.query.digest, a.shares, a.absences))
+		t.total.AddShares(t.query.digest, []byte(a.Channel), digest.WithAbsences(t.query.digest, a.Shares, a.Absences))
 		t.checkSize()
 	}
 	t.absentees, t.absences, t.shares, t.search = nil, 0, 0, nil
@@ -146,15 +146,18 @@ func (t *totals) add(p *part) {
 }
 
 func (t *totals) endSeries() {
-	if stays := t.lanes.Finish(); len(stays) > 0 && t.query.digest.Group == digest.EachMeter {
+	stays, absent := t.lanes.Finish()
+	for _, m := range absent {
+		t.postpone(&absentee{Series: t.series, Unbooked: m, merged: true})
+	}
+	if len(stays) > 0 && t.query.digest.Group == digest.EachMeter {
 		if t.stays == nil {
 			t.stays = map[string][]digest.Stay{}
 		}
 		t.stays[t.series.Channel] = stays
 	}
 	if shares, absences := t.integrator.Finish(), t.integrator.Absences(); len(absences) > 0 {
-		t.absentees = append(t.absentees, &absentee{t.series, slices.Clone(shares), absences})
-		t.absences, t.shares = t.absences+len(absences), t.shares+len(shares)
+		t.postpone(&absentee{Series: t.series, Unbooked: digest.Unbooked{Shares: slices.Clone(shares), Absences: absences}})
 	} else {
 		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
 	}
@@ -163,6 +166,10 @@ func (t *totals) endSeries() {
 	}
 	t.checkSize()
 	t.integrator.Reset()
+}
+
+func (t *totals) postpone(a *absentee) {
+	t.absentees, t.absences, t.shares = append(t.absentees, a), t.absences+len(a.Absences), t.shares+len(a.Shares)
 }
 
 func (t *totals) checkSize() {

@@ -9,3 +9,5 @@
 **Fix.** It is the median of five nodes' clocks, asked at most every 10 s, which can delay one total by 1 s if most are silent. Letting later readings move the present would have let one meter's fast clock do so.
 
 **Test.** `TestTotalTakesThePresentFromMostNodes`.
+
+**The same elsewhere.** `latest` with no `to` ended at the gateway's own clock, and now takes the same median. `TestLatestTakesThePresentFromMostNodes`.
