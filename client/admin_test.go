@@ -140,7 +140,12 @@ func TestForget(t *testing.T) {
 	var mu sync.Mutex
 	var told []int
 	f.on(protocol.MethodForget, func(c call) ([][]byte, error) {
-		if request := routetest.Decode[protocol.ForgetRequest](c.request); !request.AcceptLoss || !slices.Equal(request.Seats, want) {
+		want := want
+		if c.node < 3 {
+			want = nil // it shares no range with the node, as far as it knows
+		}
+		request := routetest.Decode[protocol.ForgetRequest](c.request)
+		if !request.AcceptLoss || !slices.Equal(request.Seats, want) || !slices.Equal(request.Nodes, []string{"n7"}) {
 			t.Errorf("got %+v, want %+v", request, want)
 		}
 		mu.Lock()
@@ -154,7 +159,7 @@ func TestForget(t *testing.T) {
 	must(t, c.Forget(t.Context(), "n7", true))
 	mu.Lock()
 	defer mu.Unlock()
-	if slices.Sort(told); !slices.Equal(told, []int{3, 4, 5}) {
+	if slices.Sort(told); !slices.Equal(told, []int{0, 1, 2, 3, 4, 5}) {
 		t.Errorf("told nodes %v", told)
 	}
 }

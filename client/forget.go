@@ -94,8 +94,10 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 		o.running[reply.Node.Name] = true
 	}
 	living := protocol.Nested(nodes.extents())
+	gone := slices.DeleteFunc(slices.Clone(o.names), func(name string) bool { return o.running[name] })
 	requests := map[string]*protocol.ForgetRequest{}
 	for addr, reply := range nodes {
+		request := &protocol.ForgetRequest{Nodes: gone, AcceptLoss: o.acceptLoss, Living: living}
 		for _, seat := range reply.Seats {
 			if _, named := slices.BinarySearch(o.names, seat.Node.Name); !named {
 				continue
@@ -103,10 +105,10 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 			if o.running[seat.Node.Name] {
 				seat.Seat = 0
 			}
-			if requests[addr] == nil {
-				requests[addr] = &protocol.ForgetRequest{AcceptLoss: o.acceptLoss, Living: living}
-			}
-			requests[addr].Seats = append(requests[addr].Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+		}
+		if len(request.Nodes)+len(request.Seats) > 0 {
+			requests[addr] = request
 		}
 	}
 	return requests

@@ -90,7 +90,7 @@ func TestForgettingWithoutALossWritesNothing(t *testing.T) {
 	w, _ := watchLoss(f)
 	f.kill(7)
 	must(t, c.Forget(t.Context(), "n7", false))
-	if w.wantEntries(t, nil); len(w.told) != 4 || w.told[3].AcceptLoss {
+	if w.wantEntries(t, nil); len(w.told) != 7 || w.told[3].AcceptLoss {
 		t.Errorf("told %+v", w.told)
 	}
 }

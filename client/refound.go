@@ -1,17 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meterline/internal/cluster"
 	"meterline/internal/protocol"
 )
 
-// refoundLostRanges has new ranges take the keys of those that have no log left, if the order gives up all their seats.
+// refoundLostRanges has new ranges take the keys of those that have no log left, if the order names one of their seats.
 // It fails while there are any, so the caller repeats it.
-func (c *Client) refoundLostRanges(ctx context.Context, names []string) error {
+//
+// Every seat's node must answer. No survivor is left to tell a silent one of the loss, so those could later serve the range among themselves.
+func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinished error) {
 	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
 	if err != nil {
 		return err
@@ -19,7 +23,12 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) error {
 	for _, gap := range protocol.Gaps(nodes.extents()) {
 		hosts := nodes.hosting(gap.Sponsor.Range)
 		lost := c.lastRouteAt(ctx, gap, hosts)
-		if lost == nil || !nodes.givesUp(names, lost) {
+		if lost == nil || !slices.ContainsFunc(lost.Seats, func(seat cluster.Seat) bool { return slices.Contains(names, seat.Node.Name) }) {
+			continue
+		}
+		if silent := nodes.silentIn(lost); len(silent) > 0 {
+			unfinished = unavailable(fmt.Sprintf("range %s cannot be given up while %s may still hold it; start them with their data, "+
+				"or wipe their disks and start nodes of those names with empty folders, on any machines", lost.ID, strings.Join(silent, ", ")))
 			continue
 		}
 		request := &protocol.ForgetRequest{Refound: new(gap.Refounding(&lost.Descriptor))}
@@ -27,12 +36,12 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) error {
 		for _, addr := range hosts {
 			requests[addr] = request
 		}
-		if err = tell(ctx, c, protocol.MethodForget, requests); err != nil {
+		if err := tell(ctx, c, protocol.MethodForget, requests); err != nil {
 			return err
 		}
-		err = unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, gap.Sponsor.Range))
+		unfinished = cmp.Or[error](unfinished, unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, gap.Sponsor.Range)))
 	}
-	return err
+	return unfinished
 }
 
 func (r roster) extents() (all []protocol.Extent) {
@@ -52,20 +61,18 @@ func (r roster) hosting(id cluster.RangeID) (addrs []string) {
 	return addrs
 }
 
-// givesUp reports whether one of a range's seats is named, and every other is named or has answered.
-func (r roster) givesUp(names []string, lost *cluster.Route) (someNamed bool) {
+// silentIn names the nodes of a range that have not answered.
+func (r roster) silentIn(lost *cluster.Route) (names []string) {
 	answered := map[string]bool{}
 	for _, reply := range r {
 		answered[reply.Node.Name] = true
 	}
 	for _, seat := range lost.Seats {
-		named := slices.Contains(names, seat.Node.Name)
-		if !named && !answered[seat.Node.Name] {
-			return false
+		if !answered[seat.Node.Name] {
+			names = append(names, seat.Node.Name)
 		}
-		someNamed = someNamed || named
 	}
-	return someNamed
+	return names
 }
 
 // lastRouteAt returns the newest route that the given nodes have to the range at the start of a gap, or nil.

@@ -2,7 +2,12 @@ package tests
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"meterline/client"
 )
 
 func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
@@ -21,6 +26,50 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	check(t, c.command("query", "--meter", "0").is(1, "meterline loss resent"))
 	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 	c.fill(2).verify()
+}
+
+// killFirstRange kills all the seats of the first range of points. It tries again if one had just moved.
+func (c *cluster) killFirstRange() span {
+	for range 5 {
+		r := c.settle()[0]
+		kill(r.seats...)
+		lost := func(problem string) bool {
+			return strings.HasPrefix(problem, "range "+r.id+" ") && strings.Contains(problem, "none of its seats answers")
+		}
+		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(pollEvery) {
+			if status, err := c.status(c.running()[0]); err == nil && slices.ContainsFunc(status.Problems, lost) {
+				return r
+			}
+		}
+		start(r.seats...)
+	}
+	c.t.Fatal("status never called the range lost")
+	return span{}
+}
+
+// Five machines that are only switched off could later serve their range among themselves, and so it is not given up.
+func TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone(t *testing.T) {
+	c := startCluster(t, setup{nodes: 12, splitBytes: smallRanges})
+	c.fill(2)
+	r := c.killFirstRange()
+	rest := without(c.nodes, r.seats...)
+	forget := []string{"node", "forget", "--accept-loss", "--timeout", "20s"}
+	for _, n := range r.seats {
+		forget = append(forget, n.name)
+	}
+	refusal := c.command(forget...).is(1, "cannot be given up", "empty folders")
+
+	kill(rest...)
+	start(r.seats...)
+	five := c.connect(r.seats...)
+	eventually(t, "a write to the five", func() error {
+		return five.Write(t.Context(), []client.Point{{Feeder: "0", Meter: "0", Channel: "late", Time: slotTime(0), Value: 4711}})
+	})
+	start(rest...)
+	c.awaitHealthy()
+	answer := c.command("query", "--feeder", "0", "--meter", "0", "--channel", "late", "--partial")
+	check(t, expect(answer.is(0, "4711") == nil || answer.is(3, "4711") == nil, "the write is gone: %+v", answer))
+	check(t, refusal)
 }
 
 func TestDeleteByMeterWorksWhileALossIsMarked(t *testing.T) {

@@ -25,7 +25,7 @@ type Branch struct {
 	ID uint64
 	// From is the index of its first entry.
 	From uint64
-	// Rewound means that a loss was accepted, which wrote off all that went on from an earlier point of the line.
+	// Rewound means that only an accepted loss committed its first entry, and so wrote off all that went on from the branch before.
 	Rewound bool
 }
 
@@ -40,6 +40,15 @@ type Line struct {
 // Extend returns branches with one more.
 func Extend(branches []Branch, next Branch) []Branch {
 	return append(slices.Clone(branches[max(0, len(branches)+1-maxBranches):]), next)
+}
+
+// Rewind returns branches in which the given ones are Rewound.
+func Rewind(branches, these []Branch) []Branch {
+	branches = slices.Clone(branches)
+	for i, b := range branches {
+		branches[i].Rewound = b.Rewound || slices.ContainsFunc(these, func(other Branch) bool { return other.ID == b.ID })
+	}
+	return branches
 }
 
 // Head returns the id of the line's last branch.
@@ -103,8 +112,9 @@ func (l Line) leadsThrough(branch, at uint64) bool {
 	return at < l.Branches[next].From
 }
 
-// WritesOff reports whether a mark has left the line, and only the line has accepted a loss since they parted.
-// The survivors of a loss may have missed any number of entries and branches.
+// WritesOff reports whether the line left a mark's history by accepting a loss, and the mark has accepted none since.
+// The survivors of a loss may have missed any number of entries and branches. A line that left by a
+// recovery is a copy, whatever it accepts later: no other entry of its own history was committed there.
 func (l Line) WritesOff(m Mark) bool {
 	if l.leadsThrough(m.Head, m.At) {
 		return false
@@ -115,7 +125,7 @@ func (l Line) WritesOff(m Mark) bool {
 	}
 	for _, branch := range slices.Backward(theirs) {
 		if shared := slices.IndexFunc(l.Branches, func(b Branch) bool { return b.ID == branch.ID }); shared >= 0 || branch.ID == 0 {
-			return slices.ContainsFunc(l.Branches[shared+1:], func(b Branch) bool { return b.Rewound })
+			return shared+1 < len(l.Branches) && l.Branches[shared+1].Rewound
 		}
 		if branch.Rewound {
 			break

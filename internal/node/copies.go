@@ -101,6 +101,11 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 	return stored.Cluster, true, stored.save(disk)
 }
 
+func isSeparated(disk vfs.FS) bool {
+	stored, err := readIdentity(disk)
+	return err == nil && stored.SeparatedAs != ""
+}
+
 // IdentityFiles names all that Separate may make in a folder for a cluster.
 func IdentityFiles(cluster string) []string {
 	names := []string{identityFile}

@@ -58,6 +58,8 @@ type LeaveReply struct {
 // ForgetRequest tells a node that seats of its ranges are gone for good.
 type ForgetRequest struct {
 	Seats []ForgottenSeat
+	// Nodes are those whose seats they are. The order also holds for their seats that the receiver is about to learn of.
+	Nodes []string
 	// AcceptLoss lets those ranges restart from what is left, even if more
 	// than two of their seats are gone or empty.
 	AcceptLoss bool

@@ -218,9 +218,9 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Seats"
-	o = append(o, 0x84, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = append(o, 0x85, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		// map header, size 2
@@ -239,16 +239,22 @@ func (z *ForgetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Nodes"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0002 := range z.Nodes {
+		o = msgp.AppendString(o, z.Nodes[za0002])
+	}
 	// string "AcceptLoss"
 	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x4c, 0x6f, 0x73, 0x73)
 	o = msgp.AppendBool(o, z.AcceptLoss)
 	// string "Living"
 	o = append(o, 0xa6, 0x4c, 0x69, 0x76, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Living)))
-	for za0002 := range z.Living {
-		o, err = z.Living[za0002].MarshalMsg(o)
+	for za0003 := range z.Living {
+		o, err = z.Living[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Living", za0002)
+			err = msgp.WrapError(err, "Living", za0003)
 			return
 		}
 	}
@@ -336,6 +342,29 @@ func (z *ForgetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Nodes":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes")
+				return
+			}
+			if zb0004 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Nodes) >= int(zb0004) {
+				z.Nodes = (z.Nodes)[:zb0004]
+			} else {
+				z.Nodes = make([]string, zb0004)
+			}
+			for za0002 := range z.Nodes {
+				z.Nodes[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0002)
+					return
+				}
+			}
 		case "AcceptLoss":
 			z.AcceptLoss, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -343,25 +372,25 @@ func (z *ForgetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Living":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Living")
 				return
 			}
-			if zb0004 > zb6b23df6limitArrays {
+			if zb0005 > zb6b23df6limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Living) >= int(zb0004) {
-				z.Living = (z.Living)[:zb0004]
+			if cap(z.Living) >= int(zb0005) {
+				z.Living = (z.Living)[:zb0005]
 			} else {
-				z.Living = make([]Extent, zb0004)
+				z.Living = make([]Extent, zb0005)
 			}
-			for za0002 := range z.Living {
-				bts, err = z.Living[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Living {
+				bts, err = z.Living[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Living", za0002)
+					err = msgp.WrapError(err, "Living", za0003)
 					return
 				}
 			}
@@ -400,9 +429,13 @@ func (z *ForgetRequest) Msgsize() (s int) {
 	for za0001 := range z.Seats {
 		s += 1 + 6 + z.Seats[za0001].Range.Msgsize() + 5 + z.Seats[za0001].Seat.Msgsize()
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Nodes {
+		s += msgp.StringPrefixSize + len(z.Nodes[za0002])
+	}
 	s += 11 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0002 := range z.Living {
-		s += z.Living[za0002].Msgsize()
+	for za0003 := range z.Living {
+		s += z.Living[za0003].Msgsize()
 	}
 	s += 8
 	if z.Refound == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 	if request.Refound != nil {
 		h.refound(request.Refound)
 	}
+	for _, name := range request.Nodes {
+		h.ordersUntil[name] = now + orderSpreads
+	}
 	var consent time.Duration
 	if request.AcceptLoss {
 		consent = consentLasts
@@ -24,6 +28,23 @@ func (h *Host) Forget(now time.Duration, request *protocol.ForgetRequest) {
 		if s := h.seats[gone.Range]; s != nil {
 			s.forget(gone.Seat)
 			s.takeConsent(consent, s.livingWithin(request.Living))
+		}
+	}
+}
+
+// orderSpreads is how long an order goes on reaching the seats that recovery brings to light, unless the node is heard from.
+// A machine that lags learns of splits and moves only as it catches up, which is after the order that lets it.
+const orderSpreads = time.Minute
+
+func (h *Host) expireOrders() {
+	maps.DeleteFunc(h.ordersUntil, func(name string, until time.Duration) bool { return h.now >= until || h.Peers.Alive(name) })
+}
+
+// obeyOrders forgets the seats that a survey waits for in vain, if their nodes have just been forgotten.
+func (s *seat) obeyOrders() {
+	for _, other := range s.unheard() {
+		if _, ordered := s.host.ordersUntil[other.Node.Name]; ordered && s.host.Peers.Silence(other.Node.Name) >= reportGrace {
+			s.forget(other.ID)
 		}
 	}
 }

@@ -117,6 +117,11 @@ func (s *seat) forkEntries(change *rangestate.Change, term uint64) (entries []wa
 	h := s.host
 	change.Epoch = cluster.ForkEpoch(s.known().Epoch)
 	change.Span, change.Number = s.state.Descriptor.Span, h.Rand.Uint64()|1
+	for _, unapplied := range s.unappliedChanges(s.log.Last().Index) {
+		if unapplied.StartsBranch() {
+			change.Branches = append(change.Branches, lineage.Branch{ID: unapplied.Number})
+		}
+	}
 	changes := []*rangestate.Change{change}
 	if s.spared != nil {
 		change.Span.End = s.spared.Start

@@ -117,7 +117,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	leaving, _ := s.state.Descriptor.InStanding(cluster.Outgoing)
 	whole := s.wholeKeepers(leaving.ID)
 	// A seat that was lately recovering may still count as a lost disk, so it is not taken on trust.
-	if s.host.now-s.leader.since < reportGrace && s.host.now >= s.recoveriesEndBy && running+len(silent) < len(s.state.Descriptor.Seats) {
+	if s.host.now-s.leader.since < reportGrace && s.host.now >= s.recoveriesEndBy && running+len(silent) < len(s.state.Descriptor.Seats) && s.mayHaveAllCopies() {
 		return ""
 	}
 	// A forgotten node counts as a lost disk for as long as any seat would recover without asking it.
@@ -154,6 +154,17 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		return "a seat is catching up after a restart; nothing need be done"
 	}
 	return s.clockProblem()
+}
+
+// mayHaveAllCopies gives the keepers that have yet to report the benefit of the doubt, unless a salvage has left one copy.
+func (s *seat) mayHaveAllCopies() bool {
+	copies := 0
+	for _, other := range s.state.Descriptor.Seats {
+		if report := s.reportOf(other); other.Keeper && (report == nil || report.Whole) {
+			copies++
+		}
+	}
+	return copies >= cluster.Copies && s.state.Salvager == 0
 }
 
 // reportHasExpired is for a seat with no current report, and tells whether the same start of it has given one before.

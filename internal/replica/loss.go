@@ -31,6 +31,9 @@ func (s *seat) shareConsent(m *Message) {
 }
 
 func (s *seat) takeConsent(consent time.Duration, spared *keys.Span) {
+	if s.awaitsRoot() {
+		return // it may be a copy, and would bring the consent to its original; the command repeats it
+	}
 	if s.consent() == 0 {
 		s.spared = nil
 	}

@@ -98,7 +98,7 @@ func (t *Tree) completeStats(s *seat) cluster.RangeStats {
 
 func lostRange(r *cluster.Route) Problem {
 	return Problem{Range: r.ID, Severity: Lost, Text: fmt.Sprintf(
-		"range %s %s is unavailable: none of its seats answers; bring back %s with their data, or name them all to `meterline node forget --accept-loss`", r.ID, r.Span, strings.Join(nodeNames(r), ", "))}
+		"range %s %s is unavailable: none of its seats answers; bring back %s with their data, or else with empty folders, and name them to `meterline node forget --accept-loss`", r.ID, r.Span, strings.Join(nodeNames(r), ", "))}
 }
 
 func nodeNames(r *cluster.Route) []string {

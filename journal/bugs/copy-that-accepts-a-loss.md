@@ -8,6 +8,14 @@
 
 **Fix.** The same rule of [known addresses](original-takes-its-copys-history.md), which is applied to the envelope before any seat sees it.
 Bounding the write-off by the highest index heard was not taken: a machine that returns after a real loss may have gone further than any survivor knows.
-For the same reason a client must follow such a branch, so one that is given a copy's address still takes it.
 
-**Test.** `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal`.
+**Again.** Addresses were the only guard, and seats had since learnt to drop what is written off. With the copy in one original's `--join`, every original took its history, in 8 of 8 seeds, and in some no disk kept the original's points.
+
+**Second fix.** A line writes off only a history that it left by the accepted loss itself. A copy that has run left earlier, by a recovery, and so is turned away. A branch that only the fork commits counts as part of the fork.
+A copy that has never run has no such branch, so it may accept no loss: some voter must report from its recorded address, or the node must have been admitted in some range, or be separated.
+A seat that waits for the root range takes no consent, which it would otherwise bring to its original.
+The cost is that a cluster which moves and loses three of a range at once must be separated first.
+
+**What is left.** A copy that cannot be told from the cluster itself: one at the same addresses, or one that `--join` links to an original which has not run since. A copy of folders that were once separated has only the first fix until it has run.
+
+**Test.** `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal`, `TestASeparatedCopyAcceptsALoss`, `TestALossIsAcceptedThoughTheSurvivorBeganABranchAlone`.

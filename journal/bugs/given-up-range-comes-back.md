@@ -6,6 +6,11 @@
 
 **Cause.** From reading: founding the range again fences none of its old seats, so they recover among themselves. No release could accept such a loss.
 
-**Fix.** Not tried. A range that recovers from a blackout could first confirm its epoch with a neighbour.
+**Fix.** A range with no log left is given up only once all five of its nodes have answered, with no log. Five machines that are only switched off or cut off thus keep their range.
+The cost is that five nodes must be started under the lost names.
 
-**Test.** None yet.
+**What is left.** If other machines take those names, and the old disks are then all started again, they serve the range. So they may if survivors that missed a split forked over a right half that had left them.
+The five hold and hear just what they would after a blackout that the other nodes have yet to return from. To stop them, every recovery would need a word from outside its range, passed along runs of
+ranges on the same machines. One dead range would then keep its neighbours down after a blackout. That was not built.
+
+**Test.** `TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone`. `TestFiveOldDisksServeNoRangeThatWasGivenUp` is expected to fail.

@@ -12,5 +12,6 @@ A record in another range only moves the limit: in a cluster of five it is on th
 
 **The nearest thing.** Until `loss resent`, every answer from those keys is refused or partial. `loss list` and `loss resent --help` now say that deletes must be run again first, which only the manual did.
 A delete by meter used to fail while the directory was marked. It now finds the meter's feeders by listing the points.
+`purge` passes only when no seat is without the delete, so after that no loss can undo it.
 
-**Test.** `TestADeleteThatALossUndoesIsNeverUnmarked`, `TestDeleteByMeterWorksWhileALossIsMarked`.
+**Test.** `TestAnAcceptedLossUndoesNoDelete`, which is expected to fail, and `TestAnAcceptedLossUndoesNoDeleteThatWasPurged`, `TestADeleteThatALossUndoesIsNeverUnmarked`, `TestDeleteByMeterWorksWhileALossIsMarked`.

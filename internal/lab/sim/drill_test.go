@@ -3,11 +3,13 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/lineage"
+	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/vfs"
 )
@@ -84,32 +86,90 @@ func TestAnOriginalNeverJoinsACopyThatStartedFirst(t *testing.T) {
 	})
 }
 
+// consentInCopy leaves a copy two of its nodes and three new ones, and gives up the rest. It reports whether the copy goes on.
+func (w *world) consentInCopy(copies []*machine) (accepted bool) {
+	startAll(copies[:2])
+	for i, m := range copies[2:] {
+		m.vanish()
+		m.self.Name, m.disk = fmt.Sprint("spare", i), vfs.NewMemory()
+		m.start()
+	}
+	w.runFor(5 * time.Second)
+	return w.runUntil(20*time.Second, func() bool {
+		for _, m := range copies[:2] {
+			request := protocol.ForgetRequest{AcceptLoss: true}
+			for _, gone := range w.machines[2:] {
+				for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
+					request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+				}
+			}
+			m.node.Seats.Forget(m.clock(), &request)
+		}
+		return slices.ContainsFunc(copies[0].node.Lineage().Branches, func(b lineage.Branch) bool { return b.Rewound }) && copies[0].serves(pointsRange)
+	})
+}
+
+// introduce restarts an original with the copy in its --join, so that their addresses protect no one.
+func (w *world) introduce(original *machine, copies []*machine) {
+	original.stop(false)
+	original.seeds, w.weather.cut = copies[0].seeds, links{}
+	original.start()
+}
+
 func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
+	t.Parallel()
+	ranWhole := func(w *world) (copies []*machine) {
+		copies = w.copyOf(w.machines)
+		w.runFor(20 * time.Second)
+		if w.awaitFork(copies); !w.consentInCopy(copies) {
+			w.failf("the story is stuck before the copy has accepted the loss")
+		}
+		return copies
+	}
+	t.Run("in place of nodes that are down", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := ranWhole(w)
+			for _, m := range w.machines[:2] {
+				m.stop(false)
+			}
+			w.requireUntouchedBy(copies)
+		})
+	})
+	t.Run("though an original is told of it", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := ranWhole(w)
+			w.introduce(w.machines[2], copies)
+			w.requireUntouchedBy(copies)
+		})
+	})
+	t.Run("that has never run", func(t *testing.T) {
+		script(t, func(w *world) {
+			copies := w.copyOf(w.machines)
+			w.runFor(20 * time.Second)
+			w.consentInCopy(copies)
+			held, _ := copies[0].node.Seats.Held(cluster.RootRange)
+			w.introduce(w.machines[2], copies)
+			w.runFor(15 * time.Second) // in which its nodes may take their originals' places, as old disks
+			if slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Epoch > 0 }) {
+				w.failf("the original has taken the copy's loss")
+			}
+			if !strings.Contains(held.Stats.Problem, "meterline node separate") {
+				w.failf("the copy says %q", held.Stats.Problem)
+			}
+		})
+	})
+}
+
+func TestASeparatedCopyAcceptsALoss(t *testing.T) {
 	script(t, func(w *world) {
 		copies := w.copyOf(w.machines)
-		w.runFor(20 * time.Second)
-		startAll(copies[:2])
-		for i, m := range copies[2:] {
-			m.self.Name, m.disk = fmt.Sprint("spare", i), vfs.NewMemory()
-			m.start()
+		for _, m := range copies[:2] {
+			_, _, err := node.Separate(m.disk, "drill")
+			w.complain(err)
 		}
-		w.runFor(5 * time.Second)
-		w.until("the copy has accepted the loss", func() bool {
-			for _, m := range copies[:2] {
-				request := protocol.ForgetRequest{AcceptLoss: true}
-				for _, gone := range w.machines[2:] {
-					for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
-						request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
-					}
-				}
-				m.node.Seats.Forget(m.clock(), &request)
-			}
-			return w.machines[0].node.Lineage().Judge(copies[0].node.Lineage().Mark()) == lineage.Newer
-		})
-		for _, m := range w.machines[:2] {
-			m.stop(false)
+		if !w.consentInCopy(copies) {
+			w.failf("the copy does not go on")
 		}
-		w.requireUntouchedBy(copies)
 	})
 }
 

@@ -328,7 +328,7 @@ func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
 	}
 	living := protocol.Nested(extents)
 	for _, m := range w.running() {
-		request := protocol.ForgetRequest{AcceptLoss: acceptLoss, Living: living}
+		request := protocol.ForgetRequest{Nodes: []string{gone.self.Name}, AcceptLoss: acceptLoss, Living: living}
 		for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
 			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
 		}

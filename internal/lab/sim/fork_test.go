@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
@@ -263,6 +265,36 @@ func TestALossIsAcceptedThoughTheSurvivorsMissedABranch(t *testing.T) {
 	})
 }
 
+// The survivor led for a moment after a blackout. Its log ends in a branch that the others overwrote, and the fork commits it.
+func TestALossIsAcceptedThoughTheSurvivorBeganABranchAlone(t *testing.T) {
+	script(t, func(w *world) {
+		five := slices.Clone(w.machines)
+		w.spare()
+		w.holdDice(true)
+		for _, m := range five {
+			m.stop(true)
+		}
+		w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool { return carries(e, replica.KindAppend) }
+		startAll(five)
+		w.holdDice(true)
+		var survivor *machine
+		w.insist(cluster.RootRange, "a leader is elected", func(r *target) bool { survivor = r.leader; return true })
+		w.runFor(300 * time.Millisecond)
+		survivor.stop(false)
+		w.weather.withhold = nil
+		w.runFor(15 * time.Second)
+		lost := slices.DeleteFunc(five, func(m *machine) bool { return m == survivor })
+		w.lossAccepted = true
+		for _, m := range lost {
+			m.stop(true)
+		}
+		survivor.start()
+		w.startEmptied(lost...)
+		w.goOnWithout(lost...)
+		w.requireOneCluster()
+	})
+}
+
 func TestASecondLossForksTheLogThoughTheFirstIsStillMarked(t *testing.T) {
 	script(t, func(w *world) {
 		w.emptyMajority()
@@ -377,6 +409,73 @@ func TestADeleteThatALossUndoesIsNeverUnmarked(t *testing.T) {
 	})
 }
 
+func TestAnAcceptedLossUndoesNoDelete(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.writeTimes(1)
+		w.hireAdmin()
+		r := w.settled(pointsRange)
+		w.emptyMajorityOf(r, w.deleteAll)
+		w.heal()
+		w.sayResent()
+		return w.pointsLeft()
+	}))
+}
+
+// purge passes only when no seat's disk is without the delete.
+func TestAnAcceptedLossUndoesNoDeleteThatWasPurged(t *testing.T) {
+	script(t, func(w *world) {
+		w.writeTimes(1)
+		w.hireAdmin()
+		r := w.settled(pointsRange)
+		majority := append(r.witnesses, r.leader)
+		w.deleteAll()
+		w.requirePurge(2*time.Minute, true)
+		w.wipe(majority)
+		w.sayResent()
+		w.complain(w.pointsLeft())
+	})
+}
+
+// pointsLeft reads a keeper past the ledger, and fails if it has any point.
+func (w *world) pointsLeft() error {
+	r := w.settled(pointsRange)
+	frames, _ := r.leader.openScan(r)
+	if points := w.drain(frames, r.Span); len(points) > 0 {
+		return fmt.Errorf("%d deleted points are back", len(points))
+	}
+	return nil
+}
+
+// The keeper that is salvaged from is then alone in having the keys that are not marked.
+func TestASalvagedRangeIsNotHealthyUntilItHasThreeCopies(t *testing.T) {
+	script(t, func(w *world) {
+		w.runFor(3 * time.Second)
+		r := w.settled(pointsRange)
+		w.lossAccepted, w.weather.intercept = true, blockCopies
+		salvaged := r.leader
+		w.until("some of the range is lost", func() bool {
+			salvaged.loseSegments(1)
+			return len(salvaged.node.Stores.Store(pointsRange).Status().Holes) > 0
+		})
+		w.until("the keeper is cleared", func() bool { return salvaged.serves(pointsRange) && salvaged.serves(cluster.RootRange) })
+		for _, m := range r.keepers {
+			m.loseSegments(100)
+		}
+		w.until("the range is salvaged", func() bool {
+			w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: pointsRange}}})
+			return len(w.losses()) > 0
+		})
+		for range 200 {
+			w.runFor(100 * time.Millisecond)
+			if r := w.aimAt(pointsRange); r != nil && r.order(func(led *replica.LedRange) bool { return !led.Stats.UnderReplicated }) {
+				w.failf("the range counts as healthy, though nothing has been copied")
+			}
+		}
+		w.heal()
+		w.settled(pointsRange)
+	})
+}
+
 // refoundOnce does the command's part for the range at the start of each gap.
 func (w *world) refoundOnce(lost *cluster.Descriptor) (order protocol.ForgetRequest) {
 	var extents []protocol.Extent
@@ -404,12 +503,25 @@ func TestTheRootRangeIsFoundedAgain(t *testing.T) {
 	script(t, func(w *world) { w.loseEverySeat(cluster.RootRange, byMeter("0")) })
 }
 
-// loseEverySeat gives a range five machines of its own, accepts their loss, and has them return with their data.
-func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
+// The command gives up a range only once nodes with its five names have answered with no log. These are their earlier disks.
+func TestFiveOldDisksServeNoRangeThatWasGivenUp(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		id := w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		five, _ := w.giveUpEverySeat(id)
+		w.blackout()
+		startAll(five)
+		if w.runUntil(20*time.Second, func() bool { return five[0].serves(id) }) {
+			return fmt.Errorf("%s serves range %s", five[0], id)
+		}
+		return nil
+	}))
+}
+
+// giveUpEverySeat gives a range five machines of its own, and accepts their loss. It returns them and the first order.
+func (w *world) giveUpEverySeat(id cluster.RangeID) (five []*machine, first protocol.ForgetRequest) {
 	for _, m := range w.machines {
 		m.unlucky = true
 	}
-	var five []*machine
 	for _, from := range slices.Clone(w.machines) {
 		to := w.spare()
 		to.unlucky, five = true, append(five, to)
@@ -425,12 +537,17 @@ func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
 		m.stop(true)
 		m.lost = true
 	}
-	var first protocol.ForgetRequest
 	w.until("the keys have a range", func() bool {
 		order := w.refoundOnce(&lost)
 		first.Refound = cmp.Or(first.Refound, order.Refound)
 		return w.trouble() == ""
 	})
+	return five, first
+}
+
+// loseEverySeat has the machines of a range that was given up return with their data.
+func (w *world) loseEverySeat(id cluster.RangeID, marked route.Request) {
+	_, first := w.giveUpEverySeat(id)
 	if err := w.await(func(then func(error)) { w.newClient().query(marked, then) }); !says(err, "meterline loss resent") {
 		w.failf("the new range's keys are not marked: %v", err)
 	}

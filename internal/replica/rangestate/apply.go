@@ -104,7 +104,7 @@ func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
 func (s *State) change(c *Change) {
 	seat, seated := s.Descriptor.Seat(c.Seat.ID)
 	if c.StartsBranch() {
-		s.Branches = lineage.Extend(s.Branches, lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
+		s.Branches = lineage.Extend(lineage.Rewind(s.Branches, c.Branches), lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
 	}
 	switch c.Action {
 	case Checkpoint:

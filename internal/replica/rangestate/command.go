@@ -104,7 +104,7 @@ type Change struct {
 	Epoch uint64
 	// Order is absent before format 3.
 	Order *restoring.Order
-	// Branches is absent before format 3.
+	// Branches is absent before format 3. On a Reseat or a Rewind, it names those that were not known to be committed before it.
 	Branches []lineage.Branch
 }
 
