@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,30 +64,17 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	if err != nil {
 		return nil, false, err
 	}
-	var mu sync.Mutex
 	replies := map[string]*protocol.PurgeReply{}
-	var group errgroup.Group
-	group.SetLimit(nodesAtOnce)
-	for _, node := range nodes {
-		if node.State == NodeSilent {
-			continue
-		}
-		group.Go(func() error {
-			reply := new(protocol.PurgeReply)
-			err := c.ask(ctx, node.Addr, quickAnswer, protocol.MethodPurge, nil, reply)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				replies[node.Name] = reply
-			} else if !errors.Is(err, ErrUnavailable) {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := c.askToPurge(ctx, nodes, replies); err != nil {
 		return nil, false, err
 	}
+	// One that was replaced and does not run is beyond reach, and is left out.
+	replaced := replacedNodes(nodes, replies)
+	if err := c.askToPurge(ctx, replaced, replies); err != nil {
+		return nil, false, err
+	}
+	nodes = append(nodes, slices.DeleteFunc(replaced, func(node NodeStatus) bool { return replies[node.Name] == nil })...)
+	slices.SortFunc(nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	deletes := protocol.LatestDeletes(slices.Collect(maps.Values(replies)))
 	left = []Unpurged{}
 	for _, node := range nodes {
@@ -108,4 +96,45 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 		return nil, false, fmt.Errorf("%w: no node with a seat in the range of %s has answered", ErrUnavailable, key)
 	}
 	return left, spreading, nil
+}
+
+// askToPurge adds the replies of the nodes that answer, by name.
+func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map[string]*protocol.PurgeReply) error {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(nodesAtOnce)
+	for _, node := range nodes {
+		if node.State == NodeSilent {
+			continue
+		}
+		group.Go(func() error {
+			reply := new(protocol.PurgeReply)
+			err := c.ask(ctx, node.Addr, quickAnswer, protocol.MethodPurge, nil, reply)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				replies[node.Name] = reply
+			} else if !errors.Is(err, ErrUnavailable) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// replacedNodes returns those that the replies name, and whose names and addresses no listed node has.
+func replacedNodes(listed []NodeStatus, replies map[string]*protocol.PurgeReply) (replaced []NodeStatus) {
+	names, addrs := map[string]bool{}, map[string]bool{}
+	for _, node := range listed {
+		names[node.Name], addrs[node.Addr] = true, true
+	}
+	for _, reply := range replies {
+		for _, node := range reply.Replaced {
+			if !names[node.Name] && !addrs[node.Addr] {
+				names[node.Name], replaced = true, append(replaced, NodeStatus{Node: Node(node)})
+			}
+		}
+	}
+	return replaced
 }

@@ -1,11 +1,8 @@
 package tests
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"meterline/internal/knownbug"
 )
 
 func TestStatusCountsEachRangeOnceJustAfterAKill(t *testing.T) {
@@ -21,9 +18,7 @@ func TestStatusCountsEachRangeOnceJustAfterAKill(t *testing.T) {
 			}
 		}
 	}
-	var symptom error
 	if directory, points := c.allRanges(); most > len(directory)+len(points) {
-		symptom = fmt.Errorf("status counted %d ranges of %d", most, len(directory)+len(points))
+		t.Errorf("status counted %d ranges of %d", most, len(directory)+len(points))
 	}
-	knownbug.MayShow(t, symptom)
 }

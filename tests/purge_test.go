@@ -1,6 +1,14 @@
 package tests
 
-import "testing"
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
 
 func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {
 	c := startCluster(t, setup{})
@@ -16,4 +24,41 @@ func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {
 		}
 		return answer.is(1, "no node with a seat")
 	})
+}
+
+func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
+	customer{c, "u", 1000}.write(0, 4)
+	failing := c.settle()[0].keepers[0]
+	failing.setDisk(syncFails)
+	failing.awaitMetric("meterline_disk_failures_total", positive)
+	c.awaitProblem("DEGRADED", failing.name)
+	eventually(t, "the order to be taken", func() error { return c.command("node", "forget", failing.name).is(0) })
+	eventually(t, "its seats to be replaced", func() error {
+		directory, points := c.allRanges()
+		seated := slices.ContainsFunc(append(directory, points...), func(s span) bool { return slices.Contains(s.seats, failing) })
+		return expect(!seated, "%s has a seat", failing)
+	})
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	eventually(t, "the others to purge", func() error {
+		left, err := c.db.Unpurged(t.Context())
+		if err == nil && len(left) == 0 {
+			t.Fatalf("purge passed, though %s has the points", failing)
+		}
+		return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, "has failed"), "%+v are left", left))
+	})
+	kill(failing)
+	eventually(t, "purge to pass", func() error { return c.command("purge").is(0) })
+}
+
+func TestFilesSetAsideGoOnlyOnceEveryRangeHasBeenWhole(t *testing.T) {
+	c := startCluster(t, setup{splitBytes: smallRanges})
+	c.fill(2)
+	kill(c.nodes[1])
+	aside := filepath.Join(c.nodes[0].dir, "log", "old.aside")
+	check(t, os.WriteFile(aside, []byte("points"), 0o600))
+	stays := func() error { _, err := os.Stat(aside); return err }
+	throughout(t, 35*time.Second, stays)
+	c.nodes[1].start()
+	eventually(t, "the file to go", func() error { return expect(stays() != nil, "it is there") })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meterline/internal/keys"
@@ -18,6 +19,13 @@ func (n *Node) Erase(now time.Duration, method protocol.Method, request *protoco
 		return
 	}
 	n.Seats.Erase(now, request, done)
+}
+
+// Purge hurries the node, and says what may still hold deleted points.
+func (n *Node) Purge(now time.Duration) protocol.PurgeReply {
+	reply := n.Seats.Purge(now)
+	reply.Replaced = slices.Clone(n.replaced)
+	return reply
 }
 
 func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"meterline/internal/protocol"
 	"meterline/internal/vfs"
 	"meterline/internal/wal"
 )
@@ -40,10 +39,4 @@ func (n *Node) FilesAside() ([]string, error) {
 	logs, logErr := vfs.ListAside(n.disk, logDir)
 	points, err := vfs.ListAside(n.disk, storeDir)
 	return slices.Concat(logs, points), errors.Join(logErr, err)
-}
-
-// AllCopiesSound reports whether every range is said to have three whole copies. The word lags by some seconds.
-func (n *Node) AllCopiesSound() bool {
-	reply := n.Status()
-	return reply.Fault.Code == protocol.OK && reply.Status.RangesUnavailable == 0 && reply.Status.RangesUnderReplicated == 0
 }

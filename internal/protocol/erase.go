@@ -84,6 +84,8 @@ type PurgeReply struct {
 	Custody []Custody
 	// Remnants names, in words, what else may hold such points: bytes that no range uses any more.
 	Remnants []string
+	// Replaced are the latest nodes to have lost their seats beside this one while silent. One whose disk has failed may still run.
+	Replaced []cluster.Node
 }
 
 // Custody is a log or a store that has, or has had, the points of Span.

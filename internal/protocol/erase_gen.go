@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/restoring"
 	"meterline/internal/whereabouts"
@@ -377,9 +378,9 @@ func (z *EraseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Custody"
-	o = append(o, 0x82, 0xa7, 0x43, 0x75, 0x73, 0x74, 0x6f, 0x64, 0x79)
+	o = append(o, 0x83, 0xa7, 0x43, 0x75, 0x73, 0x74, 0x6f, 0x64, 0x79)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Custody)))
 	for za0001 := range z.Custody {
 		o, err = z.Custody[za0001].MarshalMsg(o)
@@ -393,6 +394,16 @@ func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remnants)))
 	for za0002 := range z.Remnants {
 		o = msgp.AppendString(o, z.Remnants[za0002])
+	}
+	// string "Replaced"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced)))
+	for za0003 := range z.Replaced {
+		o, err = z.Replaced[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced", za0003)
+			return
+		}
 	}
 	return
 }
@@ -461,6 +472,29 @@ func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Replaced":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaced")
+				return
+			}
+			if zb0004 > z8d4f3c36limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Replaced) >= int(zb0004) {
+				z.Replaced = (z.Replaced)[:zb0004]
+			} else {
+				z.Replaced = make([]cluster.Node, zb0004)
+			}
+			for za0003 := range z.Replaced {
+				bts, err = z.Replaced[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaced", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -482,6 +516,10 @@ func (z *PurgeReply) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Remnants {
 		s += msgp.StringPrefixSize + len(z.Remnants[za0002])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Replaced {
+		s += z.Replaced[za0003].Msgsize()
 	}
 	return
 }

@@ -23,6 +23,9 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 		return errUpgrading
 	}
 	r := s.current.Load()
+	if r == nil && method == protocol.MethodPurge {
+		return finish(reply, &protocol.PurgeReply{Remnants: []string{"a disk that has failed; wipe it, and stop the node"}})
+	}
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped
 	}

@@ -36,9 +36,9 @@ func (r *runner) followRetention(ctx context.Context) error {
 }
 
 func (r *runner) purge(ctx context.Context) (*protocol.PurgeReply, error) {
-	reply, err := await(ctx, r, func(now time.Duration, deliver func(protocol.PurgeReply)) { deliver(r.node.Seats.Purge(now)) })
+	reply, err := await(ctx, r, func(now time.Duration, deliver func(protocol.PurgeReply)) { deliver(r.node.Purge(now)) })
 	if aside, listErr := r.node.FilesAside(); len(aside) > 0 || listErr != nil {
-		reply.Remnants = append(reply.Remnants, "files that an error set aside, until every range has three sound copies")
+		reply.Remnants = append(reply.Remnants, "files that an error set aside, until every range has had three sound copies")
 	}
 	return &reply, err
 }

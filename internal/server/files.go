@@ -3,39 +3,66 @@ package server
 import (
 	"context"
 	"time"
+
+	"meterline/client"
 )
 
 const (
 	auditEvery = 2 * time.Second
-	// soundFor outlasts the lag of the cluster's status.
-	soundFor = 30 * time.Second
+	// reportsLagBy outlasts the time that a keeper takes to notice an error, and its leader to hear of it.
+	reportsLagBy = 15 * time.Second
+	// sweepWidth is how many ranges are asked at once.
+	sweepWidth = 32
 )
 
-// guardFiles mends deletions from outside, and deletes the files that were set aside once no range can need them.
+// guardFiles mends deletions from outside.
 func (r *runner) guardFiles(ctx context.Context) error {
-	var aside []string
-	var soundSince time.Duration
 	return r.every(ctx, auditEvery, func() error {
-		return r.persist(ctx, "checking the files", func() (err error) {
+		return r.persist(ctx, "checking the files", func() error {
 			if r.node.CheckFolder() != nil {
 				return nil // an emptied folder is not to be filled again
 			}
-			if err := r.node.AuditFiles(); err != nil {
-				return err
-			}
-			if len(aside) == 0 {
-				aside, err = r.node.FilesAside()
-				soundSince = r.clock()
-			} else if sound, _ := ask(ctx, r, r.node.AllCopiesSound); !sound {
-				soundSince = r.clock()
-			} else if r.clock()-soundSince >= soundFor {
-				r.Logger.Info("every range has three sound copies; deleting the files that were set aside", "files", len(aside))
-				for _, name := range aside {
-					_ = r.disk.Remove(name) // If it stays, it is listed again.
-				}
-				aside = nil
-			}
-			return err
+			return r.node.AuditFiles()
 		})
 	})
+}
+
+// clearAside deletes the files that were set aside, once every range has since been seen to have three sound copies.
+// They need not all have them at once, which a large cluster never does.
+func (r *runner) clearAside(ctx context.Context) error {
+	return r.every(ctx, auditEvery, func() error {
+		aside, err := r.node.FilesAside()
+		if err != nil || len(aside) == 0 {
+			return nil // purge reports a folder that cannot be listed
+		}
+		// Twice, since a new leader takes its keepers on trust for a moment.
+		for range 2 {
+			if !sleep(ctx, reportsLagBy) || !awaitEachSound(ctx, r.gateway.Survey, auditEvery) {
+				return nil
+			}
+		}
+		r.Logger.Info("every range has had three sound copies; deleting the files that were set aside", "files", len(aside))
+		for _, name := range aside {
+			_ = r.disk.Remove(name) // If it stays, it is listed again.
+		}
+		return nil
+	})
+}
+
+// awaitEachSound goes through the ranges in key order, and waits at each until its leader calls it whole. It is false if ctx ends first.
+func awaitEachSound(ctx context.Context, survey func(context.Context, client.SurveyQuery) (client.Survey, error), pause time.Duration) bool {
+	for at := (client.Place{}); ; {
+		found, err := survey(ctx, client.SurveyQuery{Around: at, Count: sweepWidth})
+		sound := err == nil
+		for i := found.Centre; sound && i < len(found.Ranges); i++ {
+			report := &found.Ranges[i]
+			at, sound = report.Start, report.Load != nil && !report.UnderReplicated && !report.Unavailable
+		}
+		if sound && !found.After {
+			return true
+		}
+		if !sound && !sleep(ctx, pause) {
+			return false
+		}
+	}
 }

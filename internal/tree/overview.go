@@ -44,6 +44,10 @@ type audit struct {
 	torn    uint32
 	missing int
 
+	// least is the lowest count of ranges since leastSince, and lasting that of the stretch before.
+	least, lasting int
+	leastSince     time.Duration
+
 	nodes                  int
 	nodesSince, lastSteady time.Duration
 }
@@ -51,6 +55,7 @@ type audit struct {
 func (a *audit) restart(now time.Duration) {
 	a.seams, a.torn, a.missing = Seams{}, 0, 0
 	a.nodes, a.lastSteady = 0, now
+	a.least, a.lasting, a.leastSince = 0, 0, now
 	for i := range a.since {
 		a.since[i] = now
 	}
@@ -74,7 +79,7 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 	}
 	a.seams = seams
 	if seams == (Seams{}) {
-		a.census = sum.Totals.Ranges
+		a.census, a.lasting = sum.Totals.Ranges, 0
 	}
 	if a.torn == 0 {
 		return 0
@@ -82,6 +87,18 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 	// A split elsewhere raises the count and leaves the seams as they were.
 	a.missing = max(a.missing, a.census-sum.Totals.Ranges)
 	return max(a.missing, len(sum.Lost))
+}
+
+// ranges returns how many there are. A dead machine's last summary stands for a while beside those of its ranges' new
+// leaders. So while the seams are open, a count above the census is believed only once it has held for a whole stretch.
+func (a *audit) ranges(counted int, now, stretch time.Duration) int {
+	if a.least = min(a.least, counted); now-a.leastSince >= stretch {
+		a.least, a.lasting, a.leastSince = counted, a.least, now
+	}
+	if a.census == 0 {
+		return counted
+	}
+	return max(a.census, a.lasting)
 }
 
 // steady reports whether a count of machines can be believed. One that changes
@@ -102,6 +119,7 @@ func (a *audit) steady(nodes int, now, settle time.Duration) bool {
 func (t *Tree) conclude(sum *Summary, sure bool) {
 	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
 	missing := t.audit.watch(sum, t.now, settle)
+	ranges := t.audit.ranges(sum.Totals.Ranges+missing, t.now, 2*downlinkBeats*t.beat()+settle)
 	if steady := t.audit.steady(sum.Totals.Nodes, t.now, settle); !sure || !steady {
 		return
 	}
@@ -110,7 +128,6 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 		Totals: sum.Totals, Census: t.audit.census, Torn: t.audit.torn,
 		Silent: sum.Silent, Problems: sum.Problems, Zones: sum.Zones, Leavers: sum.Leavers, Heavy: sum.Heavy,
 	}
-	o.Totals.Ranges = max(o.Totals.Ranges+missing, o.Census)
 	if missing > 0 {
 		o.Totals.Unavailable += missing
 		o.Totals.UnderReplicated += missing
@@ -120,6 +137,11 @@ func (t *Tree) conclude(sum *Summary, sure bool) {
 			o.Problems = append(o.Problems, Problem{Severity: Lost, Text: fmt.Sprintf(
 				"no seat reports for %d of the ranges; bring back the nodes that are down or cut off", missing)})
 		}
+	}
+	totals := &o.Totals
+	totals.Ranges = ranges
+	for _, part := range []*int{&totals.Unavailable, &totals.UnderReplicated, &totals.Partial, &totals.ZoneBound} {
+		*part = min(*part, ranges)
 	}
 	t.adopt(o)
 }

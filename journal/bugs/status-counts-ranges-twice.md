@@ -6,6 +6,7 @@
 
 **Cause.** From reading: a new leader speaks for its range at once, while the dead node's last summary stands until that node is called silent. Summaries carry totals and no names, so nothing can tell the two apart.
 
-**Fix.** Not tried. No answer depends on it.
+**Fix.** A range that is counted twice leaves the seams open. While they are, a count above the last exact one is believed only when it has held for longer than a summary lives.
+Bytes and rates may still be counted twice for that moment.
 
-**Test.** `TestStatusCountsEachRangeOnceJustAfterAKill`, which is expected to fail.
+**Test.** `TestStatusCountsEachRangeOnceJustAfterAKill`.

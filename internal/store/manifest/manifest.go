@@ -113,7 +113,7 @@ func (m *Manifest) Damaged() bool { return m.damaged }
 // Commit makes an edit durable, and keeps it. After an error the edit may or
 // may not survive a crash, and Commit may be called again with any edit.
 func (m *Manifest) Commit(edit *Edit) error {
-	if m.file == nil || m.size >= m.limit {
+	if m.file == nil || m.size >= m.limit || m.endsADelete(edit) {
 		return m.rewrite(edit)
 	}
 	frames, err := encode(m.sequence, edit)
@@ -136,6 +136,17 @@ func (m *Manifest) Commit(edit *Edit) error {
 	m.sequence++
 	apply(m.stores, edit)
 	return nil
+}
+
+// endsADelete reports whether an edit takes out a deletion that may name what was deleted. Earlier edits would keep the names.
+func (m *Manifest) endsADelete(edit *Edit) bool {
+	ends := func(id cluster.RangeID, kept []Deletion) bool {
+		return slices.ContainsFunc(m.stores[id].Deletions, func(d Deletion) bool {
+			return !d.Lazy && !slices.ContainsFunc(kept, func(other Deletion) bool { return other.Index == d.Index })
+		})
+	}
+	return slices.ContainsFunc(edit.Dropped, func(id cluster.RangeID) bool { return ends(id, nil) }) ||
+		slices.ContainsFunc(edit.Stores, func(s Store) bool { return ends(s.ID, s.Deletions) })
 }
 
 // Detached reports whether the open file has been deleted or replaced from outside.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
@@ -51,6 +52,20 @@ func sample(t testing.TB) ([]byte, []Store) {
 	file, err := vfs.ReadFile(disk, Name)
 	must(t, err)
 	return file, m.Stores()
+}
+
+func TestAFinishedDeleteLeavesNoNameInTheFile(t *testing.T) {
+	deleting := Store{ID: 1, Deletions: []Deletion{{Selection: keys.Selection{Channels: []string{"dialysis"}}, Index: 7}}}
+	for name, last := range map[string]*Edit{"retired": {Stores: []Store{{ID: 1, Retired: 7}}}, "dropped": {Dropped: []cluster.RangeID{1}}} {
+		disk := vfs.NewMemory()
+		m := open(t, disk)
+		must(t, m.Commit(&Edit{Stores: []Store{deleting}}))
+		must(t, m.Commit(last))
+		file, err := vfs.ReadFile(disk, Name)
+		if must(t, err); bytes.Contains(file, []byte("dialysis")) || len(open(t, disk).Stores()) != len(last.Stores) {
+			t.Errorf("%s: the file has %q", name, bytes.Trim(file, "\x00"))
+		}
+	}
 }
 
 func diskWith(t testing.TB, file []byte) *vfs.Memory {

@@ -1,0 +1,11 @@
+# A deleted channel's name stayed in the manifest
+
+**Found by** the project, which had listed it among the known issues.
+
+**How it showed.** The name was still in the file when the delete was over.
+
+**Cause.** The manifest is a list of edits, and an earlier one held the delete's selection until the file had grown enough to be written anew.
+
+**Fix.** The edit that ends a delete writes the file anew.
+
+**Test.** `TestAFinishedDeleteLeavesNoNameInTheFile`.
