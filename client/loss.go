@@ -101,8 +101,13 @@ const lossPatience = 45 * time.Second
 
 // persist repeats an attempt until it succeeds, or lossPatience is over.
 func persist(ctx context.Context, attempt func() error) error {
+	var last error
 	for began := time.Now(); ; {
 		err := attempt()
+		if err != nil && last != nil && ctx.Err() != nil {
+			return interrupted(ctx, last) // an attempt that was cut short names no cause
+		}
+		last = err
 		if err == nil || errors.Is(err, ErrDenied) || time.Since(began) > lossPatience || pause(ctx, err) != nil {
 			return err
 		}
