@@ -167,6 +167,7 @@ func (s *State) acceptLoss(c *Change) {
 	}
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
+	s.Claims = nil // no change could outbid one whose entry is lost
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {

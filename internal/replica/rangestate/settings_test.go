@@ -31,6 +31,9 @@ func TestASettingsValueIsRefusedOnceALaterVersionIsClaimed(t *testing.T) {
 	add(Saved, "buckets", 10)
 	add(Saved, "retention", 20)
 
-	l.Lost = keys.Everything
-	add(Saved, "retention", 9)
+	l.apply(Command{Change: &Change{Action: Rewind, Span: keys.Everything}})
+	add(Saved, "buckets", -30)
+	add(Saved, "buckets", 9)
+	l.Lost = keys.Span{}
+	add(Saved, "retention", 15)
 }
