@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 )
 
 // fleet gives each of enough meters to fill the head a row at each time. The values count the times.
@@ -202,4 +203,58 @@ func TestWhatSpreadsheetsDoToIDs(t *testing.T) {
 		{"time,reg,w\n2026-01-01,a,1\n2026-01-02,,2\n", Options{ChannelColumns: []string{"reg"}}, "!merged cells"},
 		{"meter;time;w\n999;2026-01-01;1\n1,000;2026-01-01;1\n", Options{SkipBadRows: true}, "!--ids-as-written"},
 	})
+}
+
+func TestATitleThatNamesAZoneIsHeeded(t *testing.T) {
+	const table, asUTC = "\ntime,w\n2026-01-01 13:00,1\n", "/1/w 2026-01-01T13:00:00 1"
+	berlin := Options{Zone: zone(t, "Europe/Berlin")}
+	for _, title := range []string{"Timezone: +01:00", "Timezone: local", "All times are local", "Time zone: Eastern Time", "Times in Central European Time", "Zeitzone: Berlin", "Timezone: UTC+1"} {
+		checkFiles(t, []fileCase{{title + table, Options{}, "!--tz"}, {title + table, berlin, "/1/w 2026-01-01T12:00:00 1"}})
+	}
+	for _, title := range []string{"Timezone: UTC", "All times are in UTC", "Time zone: GMT", "Local network, Central depot"} {
+		checkFiles(t, []fileCase{{title + table, Options{}, asUTC}})
+	}
+	checkFiles(t, []fileCase{{"Timezone: UTC" + table, berlin, "!drop the flag"}, {"Made at noon UTC" + table, berlin, "/1/w 2026-01-01T12:00:00 1"}})
+}
+
+func TestTheOrderOfRowsShowsWhatMidnightMeans(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{"t,w\n" + numbered("2026-01-%02[1]d 12:00,1\n2026-01-%02[1]d 00:00,2\n", 1, 3), Options{}, "!--midnight"},
+		{"t,w\n2026-01-02 00:00,1\n2026-01-02 18:00,1\n2026-01-02 12:00,1\n2026-01-02 06:00,1\n2026-01-01 00:00,1\n", Options{}, "!--midnight"},
+		// Readings 24 hours apart, when the clocks go back.
+		{"date,time,w\n2026-10-24,00:00,1\n2026-10-25,00:00,2\n2026-10-25,23:00,3\n", Options{Zone: zone(t, "Europe/Berlin")},
+			"/1/w 2026-10-23T22:00:00 1; /1/w 2026-10-24T22:00:00 2; /1/w 2026-10-25T22:00:00 3"},
+	})
+}
+
+func TestSeriesThatATextColumnNamesAreNotMerged(t *testing.T) {
+	const text = "entity_id,state,last_changed\nsensor.a,1,2026-01-01T00:00:01Z\nsensor.b,2,2026-01-01T00:00:02Z\n"
+	checkFiles(t, []fileCase{
+		{text, Options{}, "!--channel-column"},
+		{text, Options{ChannelColumns: []string{"entity_id"}}, "/1/state.sensor.a 2026-01-01T00:00:01 1; /1/state.sensor.b 2026-01-01T00:00:02 2"},
+		{strings.ReplaceAll(text, ".b", ".a"), Options{}, "/1/state 2026-01-01T00:00:01 1; /1/state 2026-01-01T00:00:02 2"},
+	})
+}
+
+func TestALastValueThatIsCutShortIsNotSaved(t *testing.T) {
+	for _, rows := range []int{10, 30_000} {
+		whole := "t,w\n" + numbered("17672%05d,12345.678\n", 1, rows)
+		for cut := 1; cut <= len("12345.678\n"); cut++ {
+			_, err := Read(strings.NewReader(whole[:len(whole)-cut]), Options{Meter: "1", SkipBadRows: true}, func(_ keys.Series, _ int64, value float64) error {
+				if value != 12345.678 {
+					t.Errorf("%v was saved", value)
+				}
+				return nil
+			})
+			if (err == nil) != (cut == 1) {
+				t.Errorf("%d rows, less %d bytes: %v", rows, cut, err)
+			}
+		}
+	}
+}
+
+// It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
+func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
+	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 9)+"1767225610,12"), Options{Meter: "1"})
+	knownbug.Shows(t, imported(err))
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding"
@@ -105,7 +106,7 @@ func (f *file) close() {
 
 func (f *file) decode(in io.Reader) io.Reader {
 	if f.isExport {
-		in = &wholeRows{Reader: in}
+		in = &wholeRows{endWatch{Reader: in}}
 	}
 	steps := []transform.Transformer{unicode.BOMOverride(f.encoding.NewDecoder())}
 	switch {
@@ -179,7 +180,8 @@ func (f *file) split(text io.Reader, separator rune) *rows {
 func (f *file) sample(separator rune) []row {
 	var sample []row
 	f.split(bytes.NewReader(f.head), separator).visit(func(r row) bool {
-		sample = append(sample, row{r.line, append([]string(nil), r.cells...), r.idsQuoted})
+		r.cells = slices.Clone(r.cells)
+		sample = append(sample, r)
 		return true
 	})
 	return sample

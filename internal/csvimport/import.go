@@ -220,7 +220,7 @@ func (r *reader) readAll(rows *rows) error {
 			return err
 		}
 	}
-	return cmp.Or(r.clock.finish(), r.times.finish())
+	return cmp.Or(r.midnights.finish(), r.clock.finish(), r.times.finish())
 }
 
 func (r *reader) deliver(line int) error {
@@ -341,6 +341,9 @@ func (r *reader) parse(record row) error {
 		if err := r.checkSide(side, cell); err != nil {
 			return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
 		}
+	}
+	if record.unended {
+		return r.doubtLastValue(cells)
 	}
 	return nil
 }

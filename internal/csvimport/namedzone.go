@@ -13,6 +13,8 @@ const (
 	zoneRegions       = `Africa|America|Asia|Atlantic|Australia|Europe|Pacific`
 	zoneOffset        = `(UTC|GMT) ?([-+−]|_?(plus|minus)_?) ?\d[\d:]*`
 	zoneSpellings     = zoneAbbreviations + `|` + zoneOffset + `|(` + zoneRegions + `|US|Canada|Etc)/[\w/+-]+`
+	zonePhrases       = `local[ _-]?(times?|timestamps?|clock)|(times?|timestamps?)\W+((are|is|in|given) )*local|ortszeit|lokalzeit|lokale zeit|(sommer|winter|normal)zeit|` +
+		`(standard|daylight|savings?|summer|winter|prevailing|eastern|central|western|mountain|pacific|atlantic|european) time`
 )
 
 var (
@@ -21,10 +23,13 @@ var (
 	zoneName = regexp.MustCompile(`^(tz|timezone|zeitzone|(is)?dst|summertime|sommerzeit|(utc|gmt|tz|timezone|time)?offset(hours|minutes)?)$`)
 	zoneCell = regexp.MustCompile(`^(?i:` + zoneSpellings + `|[\w. ]+ (standard|daylight|summer) time|local( time)?|[-+]0\d(00|30|45)?|\+1[0-4](00|30))$`)
 	// zoneInTitle heeds case, as a title has all kinds of words.
-	zoneInTitle = regexp.MustCompile(`\b(` + zoneSpellings + `|(?i:local time|ortszeit|(standard|daylight|summer) time))\b`)
-	zoneWord    = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
-	saysLocal   = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
-	saysUTC     = regexp.MustCompile(`(?i)utc|gmt`)
+	zoneInTitle = regexp.MustCompile(`\b(` + zoneSpellings + `|(?i:` + zonePhrases + `))\b`)
+	// zoneLabel announces a zone, whatever follows it, and utcInTitle one that is UTC.
+	zoneLabel  = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|utc[ _-]?offset)\b.{0,30}`)
+	utcInTitle = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|times|timestamps|zeiten)\W+((are|in|is|sind|given) )*(utc|gmt|z|coordinated universal time)\b`)
+	zoneWord   = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
+	saysLocal  = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
+	saysUTC    = regexp.MustCompile(`(?i)utc|gmt`)
 )
 
 // namesZone reports whether the name of a column of times has a zone in it, other than UTC.
@@ -91,8 +96,20 @@ func (l *layout) findZone(o *Options) error {
 			return fmt.Errorf("%s is in UTC, but --tz names %s; drop the flag, or rename the column", l.describe(i), o.Zone)
 		}
 	}
-	if named := zoneInTitle.FindString(strings.Join(slices.Concat(l.titles...), " ")); named != "" && o.Zone == nil {
+	return checkTitlesZone(strings.Join(slices.Concat(l.titles...), " "), o.Zone)
+}
+
+func checkTitlesZone(titles string, given *time.Location) error {
+	named, utc := zoneInTitle.FindString(titles), utcInTitle.FindString(titles)
+	if named == "" && utc == "" {
+		named = zoneLabel.FindString(titles)
+	}
+	switch {
+	case named != "" && given == nil:
 		return fmt.Errorf("a line above the table says %.40q, so the times may be local; name their zone with --tz", named)
+	// People say GMT for Britain's time all year.
+	case named == "" && strings.HasSuffix(strings.ToUpper(utc), "UTC") && given != nil && given != time.UTC:
+		return fmt.Errorf("a line above the table says %.40q, but --tz names %s; drop the flag, or delete that line", utc, given)
 	}
 	return nil
 }

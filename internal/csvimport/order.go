@@ -56,6 +56,9 @@ func (s *steps) add(from, to int64) {
 // direction is 1 for oldest first, -1 for newest first, and 0 if the steps do not say.
 func (s steps) direction() int { return cmp.Compare(s.forward, s.backward) }
 
+// against counts those that go against the direction.
+func (s steps) against() int { return int(min(s.forward, s.backward)) }
+
 func (s steps) mixed() bool { return s.forward > 0 && s.backward > 0 }
 
 // order is how each series runs through each hour that comes twice.
@@ -147,7 +150,7 @@ func (o *order) direction(key passKey) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case c == nil || c.broken || c.edges.mixed() || 10*min(s.forward, s.backward) > s.forward+s.backward:
+	case c == nil || c.broken || c.edges.mixed() || 10*s.against() > int(s.forward+s.backward):
 		return 0, errNoOrder
 	case o.all.mixed():
 		return cmp.Or(c.edges.direction(), c.within.direction()), nil

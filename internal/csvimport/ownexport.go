@@ -3,7 +3,6 @@ package csvimport
 import (
 	"bytes"
 	"errors"
-	"io"
 	"regexp"
 	"strings"
 
@@ -83,17 +82,11 @@ func markIn(cells []string) error {
 }
 
 // wholeRows fails at its end, unless that is a line end. So the last row of a cut export is never taken.
-type wholeRows struct {
-	io.Reader
-	last byte
-}
+type wholeRows struct{ endWatch }
 
 func (w *wholeRows) Read(p []byte) (int, error) {
-	n, err := w.Reader.Read(p)
-	if n > 0 {
-		w.last = p[n-1]
-	}
-	if errors.Is(err, io.EOF) && w.last != '\n' {
+	n, err := w.endWatch.Read(p)
+	if w.inMidLine() {
 		err = errCutExport
 	}
 	return n, err

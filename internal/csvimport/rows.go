@@ -27,6 +27,8 @@ type row struct {
 	cells []string
 	// idsQuoted means that it is under an export's header, and has its first two cells in quotes.
 	idsQuoted bool
+	// unended means that it is the last, and has no line end.
+	unended bool
 }
 
 func (r row) blank() bool { return r.width() == 0 }
@@ -45,14 +47,33 @@ type rows struct {
 	csv   *csv.Reader
 	text  *bufio.Reader
 	limit io.LimitedReader
+	end   *endWatch
 	// line is the last that was read, and passed counts those that csv has not seen.
 	line, passed int
 	// marked means that the text has been through a quoteMarker.
 	marked bool
 }
 
+// endWatch notes how a text ends.
+type endWatch struct {
+	io.Reader
+	last  byte
+	ended bool
+}
+
+func (w *endWatch) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if w.ended = errors.Is(err, io.EOF); n > 0 {
+		w.last = p[n-1]
+	}
+	return n, err
+}
+
+func (w *endWatch) inMidLine() bool { return w.ended && w.last != '\n' }
+
 func newRows(text io.Reader, separator rune) *rows {
-	r := &rows{limit: io.LimitedReader{R: text}}
+	end := &endWatch{Reader: text}
+	r := &rows{limit: io.LimitedReader{R: end}, end: end}
 	r.text = bufio.NewReaderSize(&r.limit, blockBytes)
 	r.csv = csv.NewReader(r.text)
 	r.csv.Comma, r.csv.FieldsPerRecord, r.csv.ReuseRecord = separator, -1, true
@@ -111,7 +132,7 @@ func (r *rows) next() (row, error) {
 		}
 		cells[i] = cell
 	}
-	return row{r.passed + first, cells, idsQuoted}, nil
+	return row{r.passed + first, cells, idsQuoted, r.end.inMidLine() && r.text.Buffered() == 0}, nil
 }
 
 // swallowsRows reports whether a cell of several lines is likelier the rows between two stray quotation marks.
@@ -162,7 +183,8 @@ func (r *rows) fill(b *block) {
 		}
 		start := len(b.cells)
 		b.cells = append(b.cells, next.cells...)
-		b.rows = append(b.rows, row{next.line, b.cells[start:], next.idsQuoted})
+		next.cells = b.cells[start:]
+		b.rows = append(b.rows, next)
 	}
 }
 

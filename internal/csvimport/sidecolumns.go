@@ -18,6 +18,8 @@ var (
 	ownerName = regexp.MustCompile(`^(line|site|device|sensor|household|zähler|zaehler)$`)
 	partName  = regexp.MustCompile(`^((settlement|trading|time)?(period|interval|slot)(no|nr|num|number|id|index)?|sp|he|hh|halfhour|quarter|quarterhour|hour|hourending|hr|stunde|minute|second|hhmm|clock|timeofday|uhrzeit)$`)
 	kindName  = regexp.MustCompile(`^((register|reg|obis|phase|tariff|tarif|channel|kanal)(id|no|nr|num|number|code|name|type)|(reading|value|energy)?type|register|reg|obis|phase|tariff|tarif|kanal|direction|kind|flow)$`)
+	// Text under these names says which series a row belongs to.
+	seriesName = regexp.MustCompile(`^((entity|sensor|statistic|series|metric|measurement|measurand|field|variable|parameter|quantity|signal|topic|tag|item|datapoint|circuit)(id|name|key|type)?|friendlyname)$`)
 
 	qualityName = regexp.MustCompile(`quality|qualität|estimated$|^(is)?valid(ity)?$`)
 	statusName  = regexp.MustCompile(`status|flags?$`)
@@ -131,7 +133,8 @@ func (l *layout) sideOf(column int) (side sideColumn, ok bool) {
 	wordsOrNothing := text || len(l.cellsOf(column)) == 0
 	side = sideColumn{index: column}
 	side.quality = qualityName.MatchString(name) && (wordsOrNothing || l.nearlyAll(column, isDigits)) || wordsOrNothing && statusName.MatchString(name)
-	side.byMeter = text && (kindName.MatchString(name) || l.mostly(column, flowText.MatchString) || l.meterColumn == none && (idName.MatchString(name) || ownerName.MatchString(name)))
+	side.byMeter = text && (kindName.MatchString(name) || seriesName.MatchString(name) || l.mostly(column, flowText.MatchString) ||
+		l.meterColumn == none && (name == "name" || idName.MatchString(name) || ownerName.MatchString(name)))
 	switch {
 	case scaleName.MatchString(name):
 		side.role = multiplier

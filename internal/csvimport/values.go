@@ -136,3 +136,32 @@ func (l *layout) findDecimalMark(f *file, o *Options) {
 		return l.numbers.mark == 0 && (inDoubt || r.line < lastSampled)
 	})
 }
+
+// steadyValues is how many values with as many decimals show that a program wrote them so.
+const steadyValues = 8
+
+// doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
+func (r *reader) doubtLastValue(cells []string) error {
+	column := len(cells) - 1
+	if !slices.ContainsFunc(r.values, func(v valueColumn) bool { return v.index == column }) {
+		return nil
+	}
+	var decimals []int
+	for _, above := range r.sample {
+		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
+			decimals = append(decimals, decimalsOf(above.cells[column]))
+		}
+	}
+	if len(decimals) >= steadyValues && slices.Min(decimals) == slices.Max(decimals) && decimalsOf(cells[column]) < decimals[0] {
+		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer decimals than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
+	}
+	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
+	return nil
+}
+
+func decimalsOf(number string) int {
+	if mark := strings.LastIndexAny(number, ".,"); mark >= 0 {
+		return len(number) - mark - 1
+	}
+	return 0
+}

@@ -18,22 +18,37 @@ const (
 	DayEnd   Midnight = "end"
 )
 
-var errMidnight = ambiguity{errors.New("00:00 is next to the late evening of the same date; pass --midnight end if it ends that day, or else --midnight start")}
+const midnightAdvice = "; pass --midnight end if it ends that day, or else --midnight start"
+
+var (
+	errMidnight      = ambiguity{errors.New("00:00 is next to the late evening of the same date" + midnightAdvice)}
+	errMidnightOrder = ambiguity{errors.New("the rows are in order only if 00:00 comes after the other times of its date" + midnightAdvice)}
+)
 
 // midnightWatch catches a file whose days run from 00:15 to 00:00 under one date, oldest or newest first.
-type midnightWatch struct {
-	// series has the last two times of each, as they were written.
-	series bySeries[[2]int64]
+type midnightWatch struct{ series bySeries[midnights] }
+
+// midnights follows one series.
+type midnights struct {
+	// last has its last two times, as they were written.
+	last [2]int64
+	// asStart and asEnd are its steps, by each meaning of 00:00.
+	asStart, asEnd steps
+	// suspect means that some midnight has stood where it would if it ended its day.
+	suspect bool
 }
 
 // check needs less to go on where the date stands apart from the time of day, since such files often count so.
 func (m *midnightWatch) check(wall int64, source keys.Series, dateStandsApart bool) error {
-	last, err := m.series.of(source)
-	if err != nil || wall == last[1] {
+	s, err := m.series.of(source)
+	if err != nil || wall == s.last[1] {
 		return err
 	}
-	a, b, c := last[0], last[1], wall
-	*last = [2]int64{b, c}
+	a, b, c := s.last[0], s.last[1], wall
+	if s.last = [2]int64{b, c}; b != 0 {
+		s.asStart.add(b, c)
+		s.asEnd.add(asDayEnd(b), asDayEnd(c))
+	}
 	// Each is a midnight, the row next to it, and the one beyond that.
 	for _, times := range [][3]int64{{c, b, a}, {a, b, c}, {b, c, 0}} {
 		midnight, near, beyond := times[0], times[1]-times[0], times[2]-times[0]
@@ -41,9 +56,33 @@ func (m *midnightWatch) check(wall int64, source keys.Series, dateStandsApart bo
 			continue
 		}
 		late, leadsUp := near >= 22*int64(time.Hour), beyond > 0 && beyond < near
-		if late && leadsUp || dateStandsApart && (late || leadsUp) {
+		s.suspect = s.suspect || late && leadsUp || dateStandsApart && (late || leadsUp)
+	}
+	if s.suspect && s.asStart.mixed() {
+		return errMidnight
+	}
+	return nil
+}
+
+func asDayEnd(wall int64) int64 {
+	if wall%day == 0 {
+		return wall + day
+	}
+	return wall
+}
+
+// finish goes by which meaning puts the rows in order. That also tells for readings that are many hours apart.
+func (m *midnightWatch) finish() error {
+	var asStart, asEnd int
+	for _, s := range m.series.all {
+		if s.suspect && !s.asEnd.mixed() {
 			return errMidnight
 		}
+		asStart, asEnd = asStart+s.asStart.against(), asEnd+s.asEnd.against()
+	}
+	// Rows in no order are about as bad by either.
+	if asStart > 3*asEnd {
+		return errMidnightOrder
 	}
 	return nil
 }
