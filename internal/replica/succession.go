@@ -51,7 +51,8 @@ func (s *seat) fitness(other cluster.Seat) fitness {
 // successor returns a caught-up seat that is fitter to lead than this one, or zero.
 func (s *seat) successor() (best cluster.Seat) {
 	self, _ := s.state.Descriptor.Seat(s.id)
-	if s.reportOf(self) == nil {
+	// Its own report is about to come, unless it cannot sync what it recovered.
+	if s.reportOf(self) == nil && s.host.Durable(s.clearedTicket) {
 		return best
 	}
 	bestFitness := s.fitness(self)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/replica"
 )
 
 func (m *machine) fillDisk() {
@@ -62,5 +64,29 @@ func TestAKeeperWhoseDiskStaysStalledIsReplacedBeforeTheLogFills(t *testing.T) {
 		if others := slices.DeleteFunc(append(r.keepers, r.leader), func(m *machine) bool { return m == stalled }); len(others) < cluster.Copies {
 			w.failf("beside %s, the keepers are %v", stalled, others)
 		}
+	})
+}
+
+// Three other seats elect it, though it cannot sync what it recovered, and so has no report of its own.
+func TestASeatThatIsElectedBeforeItHasSyncedItsRecoveryPassesTheLeadOn(t *testing.T) {
+	script(t, func(w *world) {
+		r := w.settled(pointsRange)
+		full := r.witnesses[0]
+		full.stop(false)
+		full.start()
+		full.fillDisk()
+		w.until("it is cleared", func() bool { return full.serves(pointsRange) })
+		w.runFor(time.Second)
+		led := false
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			if led = led || full.leads(r); !led && from != full && to != full {
+				e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange })
+			}
+			return false
+		}
+		r.leader.stop(true)
+		w.until("it leads", func() bool { return led })
+		w.runFor(failoverLimit)
+		w.requireService("beside a full disk")
 	})
 }
