@@ -180,3 +180,32 @@ func TestClonedMachineStopsWhileItsOriginalServes(t *testing.T) {
 	c.awaitHealthy()
 	f.finish()
 }
+
+func TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated(t *testing.T) {
+	_, copied := backUp(t)
+	c := copied.c
+	kept, emptied := c.nodes[:2], c.nodes[2:]
+	forget := []string{"node", "forget", "--accept-loss"}
+	startWithThreeEmpty := func() {
+		for _, n := range emptied {
+			check(t, os.RemoveAll(n.dir))
+		}
+		start(c.nodes...)
+	}
+	for _, n := range emptied {
+		forget = append(forget, n.name)
+	}
+	startWithThreeEmpty()
+	c.awaitProblem("UNAVAILABLE", separateAdvice)
+	check(t, c.command(append(forget, "--timeout", "5s")...).is(1))
+	c.awaitProblem("UNAVAILABLE", separateAdvice)
+
+	kill(c.nodes...)
+	for _, n := range kept {
+		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0))
+	}
+	startWithThreeEmpty()
+	c.db = c.connect(c.nodes...)
+	c.awaitProblem("UNAVAILABLE", "--accept-loss")
+	check(t, c.command(forget...).is(0))
+}
