@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/route"
 )
 
@@ -65,15 +64,14 @@ func (c *Client) Ranges(ctx context.Context) ([]Range, error) {
 func (c *Client) walk(ctx context.Context, visit func(route.Found) bool) error {
 	d := c.newDriver(ctx)
 	defer d.end()
-	for key := keys.Everything.Start; key.Less(keys.Everything.End); {
-		find := c.router.Find(d, key)
-		for !find.Done() {
-			d.advance(find)
+	walk := c.router.Walk(d)
+	defer walk.Close(nil)
+	for !walk.Done() {
+		if found, ok := walk.Next(); !ok {
+			d.advance(walk)
+		} else if !visit(found) {
+			break
 		}
-		if find.Err() != nil || !visit(find.Found()) {
-			return find.Err()
-		}
-		key = find.Found().Route.Span.End
 	}
-	return nil
+	return walk.Err()
 }

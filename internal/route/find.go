@@ -13,7 +13,9 @@ import (
 // Find looks up the range that holds a key, and has one of its seats confirm it.
 type Find struct {
 	env
-	key    keys.Key
+	key keys.Key
+	// onward says that the ranges after it are wanted too.
+	onward bool
 	search *search
 	found  Found
 	done   bool
@@ -48,6 +50,9 @@ func (f *Find) Step(now time.Duration) {
 	at, owner := f.router.lookup(f.key), f.search.owner
 	confirmed := at.route != nil && owner != nil && owner.ID == at.route.ID && owner.Generation() == at.route.Generation()
 	if !confirmed && !f.impatient(0) {
+		if f.onward && at.route == nil {
+			f.search.until = at.span.End
+		}
 		f.search.ask()
 		return
 	}

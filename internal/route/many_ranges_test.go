@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,5 +74,29 @@ func TestOneBusyKeeperFailsNoQuery(t *testing.T) {
 	w.run()
 	for _, k := range queries {
 		k.check(routetest.Answer(w.cluster.Rows(), feeders(2, 2)))
+	}
+}
+
+func TestAWalkListsEveryRangeInFewRoundTrips(t *testing.T) {
+	w := smallRanges(t)
+	for _, splits := range []int{0, 50} {
+		for f := range splits {
+			w.cluster.Split(keys.Meter(fmt.Sprint(10*f), fmt.Sprint(100*f+1)).Start)
+		}
+		k := &task{world: w}
+		walk, next, count := w.router.Walk(k), keys.Everything.Start, 0
+		k.read = func() bool {
+			for found, ok := walk.Next(); ok; found, ok = walk.Next() {
+				if want := w.cluster.Route(next); !found.Confirmed || found.Route.ID != want.ID || found.Route.Span != want.Span {
+					t.Fatalf("found %+v, want %+v", found, want)
+				}
+				next, count = found.Route.Span.End, count+1
+			}
+			return true
+		}
+		k.begin(walk)
+		if w.run(); walk.Err() != nil || count != 1+manyRanges+splits || k.took > 30*slowTrip {
+			t.Errorf("listed %d ranges in %d round trips: %v", count, k.took/slowTrip, walk.Err())
+		}
 	}
 }
