@@ -51,9 +51,10 @@ type API struct {
 	// unread holds the last bytes of answers whose readers have stalled.
 	unread *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
-	info     atomic.Pointer[client.Info]
-	buckets  *setting.Cache[client.Buckets]
-	refusals *refusals
+	info       atomic.Pointer[client.Info]
+	buckets    *setting.Cache[client.Buckets]
+	refusals   *refusals
+	turnstiles [flow.Classes]turnstile
 
 	// These are the client's, except in tests.
 	clusterBusy func(flow.Class) bool
@@ -113,6 +114,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("/metrics", "GET", auth.Read, metricsPage.ServeHTTP)
 	console.Register(config.Client, a.route)
 	a.route("/debug/pprof/", "GET", auth.Admin, pprof.Index)
+	a.route("/debug/pprof/goroutine", "GET", auth.Admin, goroutineProfile)
 	a.route("/debug/pprof/profile", "GET", auth.Admin, pprof.Profile)
 	a.route("/debug/pprof/trace", "GET", auth.Admin, pprof.Trace)
 	a.mux.Handle("/", a.metrics.observe("other", inLine(http.HandlerFunc(notFound))))

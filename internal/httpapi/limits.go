@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,30 @@ func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int
 	default:
 		return true
 	}
+	time.Sleep(a.turnstiles[class].wait())
 	refuse(w, http.StatusServiceUnavailable, "this node is busy: "+why+"; try again, or try another node")
 	return false
+}
+
+// A refusal costs about as much as a small read, and senders who try again at once would spend the cores on nothing
+// else. So beyond one in each refusalGap, refusals wait, though not for as long as a collector does.
+const refusalGap, longestRefusal = 2 * time.Millisecond, 3 * time.Second
+
+// turnstile spaces out one class's refusals.
+type turnstile struct {
+	mu   sync.Mutex
+	pace flow.Pace
+}
+
+var clockStart = time.Now().Add(-time.Second)
+
+// wait returns how long the next must be held back, which may be less than zero.
+func (t *turnstile) wait() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Since(clockStart)
+	t.pace.Spend(now, refusalGap, longestRefusal)
+	return t.pace.Next() - now
 }
 
 // inTurn runs work that needs a core. It must wait for nothing but the client, unless it sets the turn aside.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,5 +133,25 @@ func TestALineOfManyLongChannelsIsChargedForItsPoints(t *testing.T) {
 	})
 	if r := g.do("POST", "/write", "", line.String()+" 1767225600000000000\n"); r.status != 204 || charged.Load() < 7000*500 {
 		t.Errorf("%d bytes were charged: %d %s", charged.Load(), r.status, r.body)
+	}
+}
+
+func TestSendersWhoTryAgainAtOnceAreRefusedSeldom(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) { a.clusterBusy = func(flow.Class) bool { return true } })
+	var refused atomic.Int64
+	var senders sync.WaitGroup
+	began := time.Now()
+	for range 16 {
+		senders.Go(func() {
+			for time.Since(began) < time.Second {
+				if g.do("GET", "/v1/points?meter=1", "", "").status == 503 {
+					refused.Add(1)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	if most := int64((time.Since(began) + flow.Silence) / refusalGap); refused.Load() == 0 || refused.Load() > most {
+		t.Errorf("%d refusals, where there was time for %d", refused.Load(), most)
 	}
 }
