@@ -1,11 +1,13 @@
 package route_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -99,4 +101,15 @@ func TestAWalkListsEveryRangeInFewRoundTrips(t *testing.T) {
 			t.Errorf("listed %d ranges in %d round trips: %v", count, k.took/slowTrip, walk.Err())
 		}
 	}
+}
+
+// So it is on starved nodes. The caller would wait longer, and every keeper is about to answer.
+func TestAQueryWaitsForKeepersThatAreOnlySlow(t *testing.T) {
+	w := warmWorld(t)
+	w.delay = func(string) time.Duration { return 1600 * ms }
+	k := w.startQuery(feeders(2, 2))
+	if w.run(); k.op.Err() != nil && !errors.Is(k.op.Err(), route.ErrUnavailable) {
+		t.Fatal(k.op.Err())
+	}
+	knownbug.Shows(t, k.op.Err())
 }
