@@ -56,6 +56,9 @@ type Placement struct {
 // Placement returns the node's.
 func (n *Node) Placement() Placement {
 	p := Placement{Name: n.Self.Name, Cluster: n.settings.ID, Former: n.formerAddresses()}
+	if len(n.Seats.Ranges()) == 0 && n.index.Home != "" && !n.isLinked() {
+		p.Former = append(p.Former, n.index.Home)
+	}
 	for _, partner := range n.Seats.Partners() {
 		if partner.Name != n.Self.Name && !slices.Contains(p.Partners, partner.Addr) {
 			p.Partners = append(p.Partners, partner.Addr)

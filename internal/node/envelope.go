@@ -26,7 +26,9 @@ type Envelope struct {
 	Cluster string
 	Lineage lineage.Mark
 	// Rooted passes on replica.Host.Rooted.
-	Rooted   bool
+	Rooted bool
+	// Linked says that the sender has not moved, or that --join leads from it to a node that has not, or that its cluster has run since.
+	Linked   bool
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting

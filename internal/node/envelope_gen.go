@@ -135,8 +135,8 @@ func (z *Charter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -149,6 +149,7 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Rooted)
+	o = msgp.AppendBool(o, z.Linked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		o, err = z.Seats[za0001].MarshalMsg(o)
@@ -189,8 +190,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Header.UnmarshalMsg(bts)
@@ -211,6 +212,11 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Rooted, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Rooted")
+		return
+	}
+	z.Linked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Linked")
 		return
 	}
 	var zb0002 uint32
@@ -290,7 +296,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}

@@ -245,6 +245,9 @@ func (n *Node) tickJoining() {
 			}
 		}
 	}
+	if n.astray && n.now-n.startedAt > 2*seekEvery {
+		n.warnRarely("waiting for --join to lead to the cluster, as this node has no seat and has moved or been upgraded; name a live node there")
+	}
 	for i, addr := range n.seeds.addrs {
 		g.Knock = n.seeds.knock(i)
 		n.greet(cluster.Node{Addr: addr}, g)

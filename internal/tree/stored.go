@@ -11,4 +11,5 @@ type storedHints struct {
 	Top    []TopEntry       `msg:"top"`
 	Peers  []string         `msg:"peers"`
 	Census int              `msg:"census"`
+	Home   string           `msg:"home"`
 }

@@ -16,9 +16,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *storedHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "routes"
-	o = append(o, 0x84, 0xa6, 0x72, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = append(o, 0x85, 0xa6, 0x72, 0x6f, 0x75, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
 	for za0001 := range z.Routes {
 		if z.Routes[za0001] == nil {
@@ -50,6 +50,9 @@ func (z *storedHints) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "census"
 	o = append(o, 0xa6, 0x63, 0x65, 0x6e, 0x73, 0x75, 0x73)
 	o = msgp.AppendInt(o, z.Census)
+	// string "home"
+	o = append(o, 0xa4, 0x68, 0x6f, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Home)
 	return
 }
 
@@ -157,6 +160,12 @@ func (z *storedHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Census")
 				return
 			}
+		case "home":
+			z.Home, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Home")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -187,6 +196,6 @@ func (z *storedHints) Msgsize() (s int) {
 	for za0003 := range z.Peers {
 		s += msgp.StringPrefixSize + len(z.Peers[za0003])
 	}
-	s += 7 + msgp.IntSize
+	s += 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.Home)
 	return
 }

@@ -59,6 +59,9 @@ type Outgoing struct {
 
 // Tree is one machine's state.
 type Tree struct {
+	// Home is kept with the hints: the address at which the machine was last known to be in its cluster.
+	Home string
+
 	self    cluster.Node
 	rand    *rand.Rand
 	now     time.Duration
