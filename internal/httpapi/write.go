@@ -116,11 +116,12 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, true, sink, batchBytes)
-		if parser.PartBytes > leased {
-			if err := lease.grow(parser.PartBytes - leased); err != nil {
+		// The parser keeps the names of a line too, and the batch has room to spare.
+		if needed := batchBytes + 3*(parser.PartBytes-batchBytes); needed > leased {
+			if err := lease.grow(needed - leased); err != nil {
 				return err
 			}
-			leased = parser.PartBytes
+			leased = needed
 		}
 		part, cancel := context.WithDeadline(ctx, deadline)
 		err := a.save(part, batch)

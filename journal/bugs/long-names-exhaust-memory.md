@@ -10,4 +10,7 @@ Heads were checked when an entry arrived, and not when it was fed, so a new keep
 **Fix.** Pieces, entries and queues go by a batch's weight, which counts an eighth of its keys' bytes. A store is fed no points while the heads are a quarter over their bound, unless the disk is full and no flush could help.
 A write over HTTP is charged for the points that it has parsed. A split that is replayed at a start still feeds all entries before it at once.
 
+**What is left.** In 21 runs the peak was 226 to 582 MiB, and twice over the budget. A profile at the worst had 393 MB live, over half of it heads, which leaves the collector too little room.
+A wide line is since charged for the parser's copy of its names too, and 12 more runs peaked at 476 MiB. The test requires one and a half times the budget, and reports any more than the budget as a known bug.
+
 **Test.** `TestANodeStaysWithinItsMemoryWithAllLimitsReachedAtOnce`, `TestANewKeeperOfManySeriesStaysNearItsBound`, `TestLongKeysEndABatchByTheirWeight`, `TestALineOfManyLongChannelsIsChargedForItsPoints`.
