@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxAbsences bounds those of one series. Any more are booked, and are in doubt.
+	// maxAbsences bounds those of one series. Any more are booked, and are looked into as one.
 	maxAbsences = 4096
-	// A feeder that has a copyShare-th of the absenceReach readings on each side of a silence only mirrors the meter.
+	// A feeder that reports alongside a copyShare-th of the absenceReach readings on each side of a silence has a mirror or a namesake.
 	absenceReach, copyShare = 32, 8
 )
 
@@ -22,19 +22,31 @@ type Absence struct {
 	// beside is the times of the readings around it.
 	beside []int64
 	seen   map[string]sighting
+	// booked says that it spans many silences, whose growth is booked already. All that is left to do is to doubt it.
+	booked bool
 	// Unsure says that the other feeders could not be read.
 	Unsure bool
 }
 
 // sighting is what another feeder has of an absent meter.
 type sighting struct {
-	during bool
-	copies int
+	// during counts its readings in the silence that could be the meter's, and alongside those while the meter was reporting.
+	during, alongside int
 }
 
 func newAbsence(p run.Points, i int, v verdict) Absence {
 	beside := p.Times[max(i+1-absenceReach, 0):min(i+1+absenceReach, len(p.Times))]
 	return Absence{from: readingAt(p, i), to: readingAt(p, i+1), verdict: v, beside: slices.Clone(beside), seen: map[string]sighting{}}
+}
+
+// extendBooked adds a booked step to the absence that stands for all those past the limit.
+func extendBooked(absences []Absence, from, to reading) []Absence {
+	if !absences[len(absences)-1].booked {
+		absences = append(absences, Absence{from: from, seen: map[string]sighting{}, booked: true})
+	}
+	rest := &absences[len(absences)-1]
+	rest.to, rest.beside = to, append(rest.beside[:0], rest.from.time, to.time)
+	return absences
 }
 
 // Times returns the times from <= t < to for which the other feeders' points are wanted.
@@ -45,23 +57,44 @@ func (a *Absence) Compare(feeder string, points run.Points) {
 	s := a.seen[feeder]
 	points = points.Between(a.Times())
 	for i, t := range points.Times {
-		if _, copied := slices.BinarySearch(a.beside, t); copied {
-			s.copies++
-		}
 		above, below := points.Values[i] >= a.from.value, points.Values[i] <= a.to.value && points.Values[i] != 0
-		s.during = s.during || a.from.time < t && t < a.to.time && (above && below || a.verdict.kind != used && (above || below))
+		if t <= a.from.time || t >= a.to.time {
+			if next, copied := slices.BinarySearch(a.beside, t); copied || !silenceAfter(a.beside, next-1) {
+				s.alongside++
+			}
+		} else if a.booked || above && below || a.verdict.kind != used && (above || below) {
+			s.during++
+		}
 	}
 	a.seen[feeder] = s
 }
 
-func (a *Absence) elsewhere() bool {
+// elsewhere returns how many readings the meter seems to have had on other feeders.
+func (a *Absence) elsewhere() (readings int) {
 	for _, s := range a.seen {
 		// The readings at a changeover are often filed under both feeders.
-		if s.during && (s.copies <= 2 || s.copies*copyShare < len(a.beside)) {
-			return true
+		if s.alongside <= 2 || s.alongside*copyShare < len(a.beside) {
+			readings += s.during
 		}
 	}
-	return false
+	return readings
+}
+
+// settle returns what is left to book of the step, if anything.
+func (a *Absence) settle() (v verdict, left bool) {
+	away := a.elsewhere()
+	switch {
+	case a.booked:
+		return unknownGrowth, away > 0 || a.Unsure
+	case away == 0:
+		v = a.verdict
+		v.doubtful = v.doubtful || a.Unsure
+		return v, true
+	}
+	// Far fewer than the meter would have sent may be a namesake's that reports too seldom to be seen alongside.
+	silence := between(a.from.time, a.to.time)
+	interval := (between(a.beside[0], a.beside[len(a.beside)-1]) - silence) / float64(len(a.beside)-2)
+	return unknownGrowth, float64((away+1)*copyShare/2)*interval < silence
 }
 
 // silenceAfter reports whether reading i would stop holding before the next one comes.
@@ -77,8 +110,8 @@ func silenceAfter(times []int64, i int) bool {
 func WithAbsences(spec *Spec, booked []Share, absences []Absence) []Share {
 	rest := shares{spec: spec}
 	for _, a := range absences {
-		if a.verdict.doubtful = a.verdict.doubtful || a.Unsure; !a.elsewhere() {
-			rest.spread(a.from.time, a.to.time, a.verdict)
+		if v, left := a.settle(); left {
+			rest.spread(a.from.time, a.to.time, v)
 		}
 	}
 	sorted := append(rest.list, booked...)

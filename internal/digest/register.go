@@ -16,7 +16,7 @@ type register struct {
 	readings run.Points
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
-	// absences are the steps that were set aside, if it keeps them. Those that it has no room for are in doubt.
+	// absences are the steps that were set aside, if it keeps them. With no room at all, they are booked, and in doubt.
 	keepsAbsences   bool
 	roomForAbsences int
 	absences        []Absence
@@ -85,7 +85,11 @@ func (r *register) book(s *shares, but int) {
 				r.absences = append(r.absences, newAbsence(r.readings, i, v))
 				continue
 			}
-			v.doubtful = v.doubtful || absent
+			if absent && r.roomForAbsences > 0 {
+				r.absences = extendBooked(r.absences, readingAt(r.readings, i), readingAt(r.readings, i+1))
+			} else if absent {
+				v.doubtful = true
+			}
 			s.spread(times[i], times[i+1], v)
 		}
 	}

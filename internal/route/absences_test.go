@@ -98,3 +98,40 @@ func TestFeedersIncreasesNeverOverlap(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// The namesake's register passes through the values of the outage, which lasts from 06:00 to 18:00.
+func TestANamesakeOnAnotherFeederTakesNoOutage(t *testing.T) {
+	for every, want := range map[int64]string{1: "14/: 24 by 1; ", 4: "14/: 24 by 1; ", 36: "14/: 12 by 0; "} {
+		w := newWorld(t, 1, 5)
+		for k := int64(-400); k < 800; k++ {
+			if hours := float64(k) / 12; hours <= 6 || hours >= 18 {
+				w.cluster.Load(keys.Series{Feeder: "14", Meter: "main", Channel: "kwh"}, []int64{k * 300 * second}, []float64{1000 + hours})
+			}
+			if k%every == 0 {
+				w.cluster.Load(keys.Series{Feeder: "15", Meter: "main", Channel: "kwh"}, []int64{(k*300 + 7) * second}, []float64{988 + float64(k)/6})
+			}
+		}
+		if got := w.daysIncrease(digest.EachFeeder, "14"); got != want {
+			t.Errorf("with a namesake that reports every %d intervals, got %s, want %s", every, got, want)
+		}
+	}
+}
+
+func TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	var times []int64
+	var values []float64
+	for k := int64(0); k <= 24*hour; k++ {
+		if k%16 < 6 || k%16 > 7 {
+			times, values = append(times, k*second), append(values, 1000+float64(k)/hour)
+		}
+	}
+	w.cluster.Load(keys.Series{Feeder: "14", Meter: "1", Channel: "kwh"}, times, values)
+	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 1; " {
+		t.Error(got)
+	}
+	w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(23*hour + 6) * second}, []float64{1023})
+	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 0; " {
+		t.Errorf("with a reading elsewhere, got %s", got)
+	}
+}

@@ -9,6 +9,6 @@
 **Fix.** False readings are dropped first, with up to four days in sight, and one function judges what remains. A step with two meanings takes its meter out of `count`.
 A frame that cuts a register now sends its blocks, so long increases move more bytes, and the margins are decoded where their extremes show a fall.
 The first version let a false reading that happened to land on the old course undo a real replacement, in 164 of 1,500 generated histories. A running register is now believed unless the old one
-comes back and stays. One history of 8,000 still came out wrong, by 0.2 kWh in the first hour that differed: a new meter, a move and a false reading at once. Its cause was not traced.
+comes back and stays. One history of 8,000 still came out wrong, by 0.2 kWh in the first hour that differed: a new meter, a move and a false reading at once. [Its cause](false-readings-at-moves-make-two-meters.md) lay elsewhere.
 
 **Test.** `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter`, `TestRegisterThatMisreads`, `TestLongRegisterIsJudgedAsAShortOne`.
