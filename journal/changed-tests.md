@@ -82,3 +82,19 @@ Three tests required that a reading's older copy show under the empty feeder, wh
 
 `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated` stopped whichever ranges were fewest. A delete now refuses to begin without the empty feeder's range, and the test failed once when it chose that one.
 It now spares it, and requires all that it did. `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` has the other case.
+
+## The independent history checker
+
+It expected both copies of a reading sent with no feeder and then with one, and held each feeder's readings by their own interval. Both rules had changed.
+Now the later write erases the older key, one of the two is still owed by meter, and showing the older is a violation of its own, `unreplaced`.
+In one record the rows of totals that it judges exactly went from 5,220 to 5,187 of 10,429.
+
+| code, load | old checker | adapted checker |
+|---|---|---|
+| 12ed7ac, 2 min | missing 1,932, flicker 775, unseen 4, wrong-total 3 | flicker 2,140, unreplaced 128, wrong-summary 389: the copy still showed by feeder |
+| The first fix, 4 min | | flicker 3 and unreplaced 1 from one race, and no-service 3; both [were mended](bugs/reading-stored-twice.md). Its 31 wrong totals were the old rule for holds. |
+| The second, 4 min | | unreplaced 2 and wrong-summary 1, from reads that overlapped a delete, which is open; no-service 4 |
+| With late writes shut out, 4 min | | clean |
+
+Of those four failed calls, three were HTTP deletes whose consent lapsed under live writes, and one was a total of twelve feeders that took over 10 s. The machine was several times overloaded.
+An earlier run's 1,199 failed calls and 73 points missing outside a gap did not come again, and its record was gone, so they were not traced.
