@@ -25,8 +25,9 @@ type Call struct {
 	Receiver  Receiver
 
 	session atomic.Pointer[session]
+	// id may be read for a session that the call is just leaving.
+	id atomic.Uint32
 	// The session's lock guards the rest.
-	id               uint32
 	queuedAt, sentAt time.Duration
 	// mayRepeat is set while a broken connection would only show that it was old.
 	mayRepeat, repeated bool

@@ -107,6 +107,49 @@ func startWaiting(ctx context.Context, t *testing.T, pool *Pool, addr string) *S
 	return stream
 }
 
+func TestASessionThatNeverAnswersIsReplaced(t *testing.T) {
+	n := startNode(t, ServerConfig{Calls: func(_ context.Context, _ uint8, request []byte, reply *Reply) error {
+		if string(request) == "ignore" {
+			_ = reply.Send()
+			<-t.Context().Done()
+		}
+		return reply.Finish(request)
+	}})
+	pool := newPool(t, Security{})
+	ignored := func(ctx context.Context) *Stream {
+		stream, err := pool.Call(ctx, n.addr, write, []byte("ignore"))
+		must(t, err)
+		t.Cleanup(stream.Close)
+		_, err = stream.Recv()
+		must(t, err)
+		return stream
+	}
+	pingOften := func() {
+		for i := range 2 * maxPings {
+			pool.watch(now() + time.Duration(i+1)*watchEvery)
+		}
+	}
+	endless := ignored(t.Context())
+	pingOften()
+	if mustEcho(t, pool, n.addr, write); len(n.conns()) != 1 {
+		t.Fatal("a session was given up for a call that has no deadline")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	ignored(ctx)
+	<-ctx.Done()
+	time.Sleep(watchEvery + 10*time.Millisecond)
+	pingOften()
+	ended := make(chan error, 1)
+	go func() { _, err := endless.Recv(); ended <- err }()
+	if err := receive(t, ended); err == nil {
+		t.Fatal("the call was answered")
+	}
+	if mustEcho(t, pool, n.addr, write); len(n.conns()) != 2 {
+		t.Errorf("%d connections were made", len(n.conns()))
+	}
+}
+
 func TestCancellingReachesTheHandlerAndKeepsTheConnection(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		n, ended := waitingNode(t, security)
@@ -116,7 +159,6 @@ func TestCancellingReachesTheHandlerAndKeepsTheConnection(t *testing.T) {
 			stream := startWaiting(ctx, t, pool, n.addr)
 			if byContext {
 				cancel()
-				_, _ = stream.Recv()
 			} else {
 				stream.Close()
 			}

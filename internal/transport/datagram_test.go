@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"meterline/internal/testport"
 )
 
 // datagramPath is a node whose UDP port is a relay that the test controls.
@@ -23,11 +25,9 @@ type datagramPath struct {
 
 func newDatagramPath(t *testing.T, security Security) *datagramPath {
 	config, messages := inbox(t, security)
-	p := &datagramPath{node: startNode(t, config), messages: messages, seen: make(chan []byte, 1000)}
+	p := &datagramPath{node: startNodeAt(t, testport.Reserve(t), config), messages: messages, seen: make(chan []byte, 1000)}
 	outer, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(p.addr)))
-	if err != nil {
-		t.Skip("the UDP port is taken: ", err)
-	}
+	must(t, err)
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	p.ServeDatagrams(socket)

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http/httptest"
@@ -82,6 +83,7 @@ func startNodeAt(t testing.TB, addr string, config ServerConfig) *node {
 
 func newPool(t testing.TB, security Security) *Pool {
 	pool := NewPool(security)
+	pool.newsAt = math.MaxInt64 // or a slow test would count a connection too many
 	t.Cleanup(pool.Close)
 	return pool
 }

@@ -101,6 +101,9 @@ func TestAClientWithAnOldSessionRefusesALaterCopy(t *testing.T) {
 	mustEcho(t, pool, original, write)
 	past := lineage.Line{Branches: lineOf(1).Branches, At: lineOf(1, 2).At}
 	member.Set("ours", past)
+	pool.mu.Lock()
+	pool.newsAt = now() + newsEvery
+	pool.mu.Unlock()
 	pool.watch(now() + newsEvery)
 	for deadline := time.Now().Add(5 * time.Second); pool.security.Member.Line().At != past.At && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)

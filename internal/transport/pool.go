@@ -16,6 +16,7 @@ const (
 	callSilence = 3 * time.Second
 	// watchEvery is how often sessions are looked at. One that owes an answer and has been quiet that long is pinged.
 	watchEvery = time.Second
+	maxPings   = 10
 	// newsEvery is how often a client shakes hands only to hear how far its cluster has come. It cannot tell a copy that was taken since.
 	newsEvery = 10 * time.Second
 )

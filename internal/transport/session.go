@@ -34,6 +34,8 @@ type session struct {
 	holdTimer   *time.Timer
 	// usedAt is the start of the latest call, and quietFrom when an answer or a ping last passed or began to be owed.
 	usedAt, quietFrom time.Duration
+	// pings counts those since the latest answer.
+	pings int
 	// retired means that it takes no more calls, and ends with those that it has.
 	retired bool
 }
@@ -112,13 +114,14 @@ func (s *session) start(c *Call) bool {
 
 func (s *session) send(c *Call) {
 	s.lastID++
-	if c.id, c.sentAt = s.lastID, now(); len(s.pending) == 0 {
-		s.quietFrom = c.sentAt
+	c.id.Store(s.lastID)
+	if c.sentAt = now(); len(s.pending) == 0 {
+		s.quietFrom, s.pings = c.sentAt, 0
 	}
-	if s.pending[c.id] = c; c.Unhurried {
+	if s.pending[s.lastID] = c; c.Unhurried {
 		s.unhurried, s.unhurriedAt = s.unhurried+1, c.sentAt
 	}
-	h := header{kind: kindCall, method: c.Method, class: c.Class, unhurried: c.Unhurried, id: c.id}
+	h := header{kind: kindCall, method: c.Method, class: c.Class, unhurried: c.Unhurried, id: s.lastID}
 	if !c.Deadline.IsZero() {
 		h.clock = s.clock.translate(c.Deadline, c.sentAt)
 	}
@@ -154,9 +157,9 @@ func (s *session) withdraw(c *Call, cancel bool) (unsent bool) {
 		}
 		return !c.mayHaveRun.Load()
 	}
-	if cancel && s.pending[c.id] == c {
+	if id := c.id.Load(); cancel && s.pending[id] == c {
 		c.mayRepeat = false
-		_ = s.out.add(header{kind: kindCancel, id: c.id})
+		_ = s.out.add(header{kind: kindCancel, id: id})
 	}
 	return false
 }
@@ -198,7 +201,7 @@ func (s *session) match(h header) (c *Call) {
 		s.mu.Unlock()
 		return nil
 	}
-	s.quietFrom, c.mayRepeat = now(), false
+	s.quietFrom, s.pings, c.mayRepeat = now(), 0, false
 	if h.kind == kindData {
 		s.mu.Unlock()
 		return c
@@ -228,12 +231,16 @@ func (s *session) closeIfDone() {
 
 // watch closes an idle session, and pings a quiet one. The ping needs no answer: if
 // the machine is gone, nothing acknowledges it, and the kernel breaks the connection.
+// A far end that acknowledges all and answers nothing, not even at a deadline, is given up after maxPings.
 func (s *session) watch(at time.Duration) {
 	s.mu.Lock()
 	ping := s.connected.Load() && len(s.pending) > 0 && at-s.quietFrom >= watchEvery
 	if ping {
 		s.quietFrom = at
 		_ = s.out.add(header{kind: kindPing})
+		if s.pings++; s.pings >= maxPings && s.hasOverdueCall() {
+			_ = s.out.wire.Close()
+		}
 	} else if at-s.usedAt >= idleTimeout {
 		s.retired = true
 		s.closeIfDone()
@@ -242,4 +249,13 @@ func (s *session) watch(at time.Duration) {
 	if ping {
 		s.Flush()
 	}
+}
+
+func (s *session) hasOverdueCall() bool {
+	for _, c := range s.pending {
+		if !c.Deadline.IsZero() && time.Since(c.Deadline) > watchEvery {
+			return true
+		}
+	}
+	return false
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"meterline/internal/knownbug"
 )
 
 // deafen has the node's own sockets drop every packet, as in a partition, or stop doing so.
@@ -73,6 +75,25 @@ func TestCallWithNoDeadlineOutlivesNoMachine(t *testing.T) {
 	}
 }
 
+func loseConnection(t *testing.T, n *node, pool *Pool) {
+	conns := n.conns()
+	old, stale := conns[len(conns)-1], pool.hosts[n.addr].main.out.wire
+	// The client misses the reset that closing sends.
+	drop := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	stale.socket.control(func(fd int) { must(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, drop)) })
+	must(t, errors.Join(old.(*net.TCPConn).SetLinger(0), old.Close()))
+	time.Sleep(250 * time.Millisecond)
+	stale.socket.control(func(fd int) { must(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) })
+}
+
+func TestAWriteIsNotSentOnAConnectionThatAPowerLossEnded(t *testing.T) {
+	n, pool := startNode(t, ServerConfig{Calls: echo}), newPool(t, Security{})
+	mustEcho(t, pool, n.addr, write)
+	loseConnection(t, n, pool)
+	_, err := call(t.Context(), pool, n.addr, write, nil)
+	knownbug.Shows(t, err)
+}
+
 // A machine that loses power closes nothing. When it is back, or another has
 // its address, the first packet on an old connection is answered by a reset.
 func TestPooledConnectionsSurviveAPowerLoss(t *testing.T) {
@@ -82,13 +103,7 @@ func TestPooledConnectionsSurviveAPowerLoss(t *testing.T) {
 			pool := newPool(t, security)
 			mustEcho(t, pool, n.addr, method)
 			conns := n.conns()
-			old, stale := conns[len(conns)-1], pool.hosts[n.addr].main.out.wire
-			// The client misses the reset that closing sends.
-			drop := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-			stale.socket.control(func(fd int) { must(t, unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, drop)) })
-			must(t, errors.Join(old.(*net.TCPConn).SetLinger(0), old.Close()))
-			time.Sleep(250 * time.Millisecond)
-			stale.socket.control(func(fd int) { must(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) })
+			loseConnection(t, n, pool)
 			// Nobody can tell whether the write ran, so it is left to its caller, who has the retry table.
 			if method == write {
 				if _, err := call(t.Context(), pool, n.addr, method, nil); err == nil || errors.Is(err, ErrNotSent) {
