@@ -13,6 +13,7 @@ import (
 	"meterline/client"
 	"meterline/internal/batch"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 )
@@ -118,6 +119,31 @@ func TestWriteThatEndsBeforeItsCallsLeaveIsRefused(t *testing.T) {
 		// This process was held up for so long that the calls had left.
 	}
 	t.Error("no write was refused")
+}
+
+func TestACancelledWritesCallEndsAtItsNode(t *testing.T) {
+	f, c := startWide(t)
+	calls := make(chan context.Context, 1)
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		select {
+		case calls <- c.ctx:
+		default:
+		}
+		return nil, errStall
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	outcome := make(chan error)
+	go func() { outcome <- c.Write(ctx, widePoints(1)) }()
+	atNode := <-calls
+	cancel()
+	wantError(t, <-outcome, client.ErrUnknown, context.Canceled)
+	var symptom error
+	select {
+	case <-atNode.Done():
+	case <-time.After(time.Second):
+		symptom = errors.New("the call runs on")
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func TestEachWideWriteKeepsItsDeadline(t *testing.T) {

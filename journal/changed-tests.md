@@ -68,7 +68,7 @@ The author of flow control reviewed the change, found it wider than before, and 
 ## A retry that is applied twice
 
 Random storms stopped catching this planted bug at 02a117d, probably because the leader now turns back most late pieces before the retry table is asked.
-`TestAfterASplitARetryReachesBothHalves` must catch it instead, and does by a stale value. Nobody else has checked this change.
+`TestAfterASplitARetryReachesBothHalves` must catch it instead, and does by a stale value.
 
 ## A fixture that aged
 
@@ -98,3 +98,44 @@ In one record the rows of totals that it judges exactly went from 5,220 to 5,187
 
 Of those four failed calls, three were HTTP deletes whose consent lapsed under live writes, and one was a total of twelve feeders that took over 10 s. The machine was several times overloaded.
 An earlier run's 1,199 failed calls and 73 points missing outside a gap did not come again, and its record was gone, so they were not traced.
+## Since 5a2adf5
+
+A reviewer who wrote none of the changes read every test and rule of the simulator and the checker that lost a line. Those not named followed a new name, signature or format number, or gained cases.
+
+| change | verdict |
+|---|---|
+| The adapted scripts of a late HTTP delete (`storage`) and a late retention (`leads`) | **Looser, and mended.** They passed with the fence removed, since the node also refuses a request that comes with its close or has waited at its door. They now also hold it where neither shows. Both fail without the fence, and their controls pass. |
+| Files in `import`'s tests that gained a flag or a row | **Looser, and mended.** Nothing said what becomes of the first ones. `TestFilesThatAllowTwoReadingsAreRefused` does. |
+| `TestFoldersOfEveryReleaseOpenWhole` left out a second bucket | **Looser, and mended.** A folder of 5a2adf5 must refuse it. |
+| Storms' clients did not ask for an index first, as the product's do | **Mended.** They do, after a time that shrinks with the retry table. |
+| `TestFoldersOfEveryReleaseOpenWhole`, its eventful twin, `TestLastCopyIsRepairedFirstWithoutWaiting` | Slightly looser: they allow a copy that the balancer has logged as for balance, which no promise forbids. Any other fails them. |
+| The planted retry that is applied twice | Looser: one story catches it, where random storms did. It was run, and does. |
+| The two stories of an order to forget | They require the opposite, as an order is no longer recalled. The cost is in the changelog, and `TestAnOldOrderToForgetLosesNoWrite` is the reason. |
+| The settings' cache in an outage | Callers may not wait at all while it is kept current. One who wants a newer value now waits for the read, on purpose. |
+| `TestRetiringNodeKeepsItsCopyWhenTheTargetDies` | Its set-up no longer waits for files to be checked at 1 KiB a second. Its assertions are as they were. |
+| `TestUnfinishedRestoreGivesNoWholeAnswer` | Stricter: all the data again, and some must have been written. It asks for a meter of the backup, since no other is marked. |
+| `TestIncreaseOfARegister`, `TestSummaries`, the corpus's years | They follow the manual's new rules, and are still exact. The new `max` was worked out by hand: 305 / 70. |
+| `TestIdleConnectionsMakeRoomAndBusyOnesAreLimited`, `TestBackupHoldsEveryPointThroughKillsSplitsAndMoves`, `TestScrubFindsACorruptBlockBeforeAQueryDoes` | As strict. Their set-ups no longer race a clock or the balancer. The second uses the Go client, and the third must now name the file. |
+| `TestWriteErrors`, `TestDelayedCallsDoNotCrossADelete`, `TestASeatRelaysAWriteOnlyIfAsked`, the story of deadlines, the checker's HTTP delete | As strict. They first get the index, ticket or consent that a call now needs. |
+| The transport's tests that count connections | As strict. Their pools no longer dial for news after 10 s, which failed them on a slow machine. |
+| The log's tests | As strict. Blocks shrink with the files. |
+| The simulator's ledger, `TestRestoreDrill`, `TestOneBucketCannotOverwriteAnother`, the lineage of an accepted loss | Stricter. A delete that was given up excuses no later write. |
+
+### What had been loosened before
+
+| was | now |
+|---|---|
+| The stranded client | Narrowed: an emptied node counts as away only if it is cut off, or has no live member in its `--join`. The rest is `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown`, expected to fail, which also shows what `seeds()` hides. |
+| The evicted writer's second try | Removed. None of 1,600 seeds needed it, against 4 of 600 before. |
+| A voter after a clean stop | Only a process that has resumed owes less. One that a leader cleared owes everything. |
+| Three of a move's six seats; a full log | The excuses stay, each with a test that is expected to fail. |
+| A disk error during the check; fewer third losses | They stay. Both keep a run within the faults that the promises allow. |
+| `TestABurstSharesItsCalls` | It has a twin with the tiny frames and the same bounds, whose clock starts after 200 ms. |
+| `TestCancellingReachesTheHandlerAndKeepsTheConnection`; the silent session | Restored, and [the product mended](bugs/session-that-never-answers.md). |
+| A write on a dead session; a cancelled write's calls; a refusal within 1 ms | Restored as three tests that are expected to fail. Each is a choice of design, and we tried no fix. |
+| The door's 512; writes that share packets; the second best keeper | Not restored. They guard speed, and no promise. |
+| The `lineage` exception | Gone. Two empty files of owners have one until the next archive. |
+| Set-ups of the jam stories and the late rejoin; clean stops in two storms of three | As strict. The liveness blip excuses only a move that the balancer logged. |
+| The checker | Unchanged, with [its weak points](fault-checks.md#what-is-weak). It cannot see `/ready` come too soon; tests/restart_test.go requires a 503 there. |
+| Blind spots | Tests on processes use datagrams. Still missing: backups in the simulator and the checker, zones and skewed clocks in fault runs, real power loss, and one planted routing bug. |
+| Skips | A taken UDP port skips nothing. The rest are for a missing tool or file. CI installs the browser, SeaweedFS and Python's readers, and fails without them. |

@@ -192,11 +192,12 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			c.mustHaveCopiedOnlyForBalance()
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
 			sources := []string{"one", "one&org=any", "", "another"}
-			if filepath.Base(path) != "0.1.0.zip" { // later releases take only the first name
-				sources = sources[:3]
-			}
 			for _, source := range sources {
-				check(t, c.nodes[0].postTo(source, "power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
+				want := http.StatusNoContent
+				if source == "another" && filepath.Base(path) != "0.1.0.zip" { // later releases take only the first name
+					want = http.StatusServiceUnavailable
+				}
+				check(t, c.nodes[0].postTo(source, "power,feeder=1,meter=new kw=1 1767225600").is(want))
 			}
 
 			c.add() // on the folder of a node that had left

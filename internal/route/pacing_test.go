@@ -3,10 +3,12 @@ package route_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/flow"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -88,6 +90,23 @@ func TestOverloadWaitsInTheClientAndTheNodesServeAllTheyCan(t *testing.T) {
 			t.Errorf("at %d times capacity, %d were served in 8 s, and %d promptly in the last 4 s", times, served, prompt)
 		}
 	}
+}
+
+func TestOverloadIsRefusedAtOnce(t *testing.T) {
+	w, byMeter := overloadedWorld(t)
+	w.queues(true)
+	var refusals []time.Duration
+	for _, k := range w.offer(6*1500, 3*time.Second, byMeter) {
+		if errors.Is(k.op.Err(), route.ErrUnavailable) {
+			refusals = append(refusals, k.took)
+		}
+	}
+	slices.Sort(refusals)
+	var symptom error
+	if took := refusals[len(refusals)*9/10]; took > ms {
+		symptom = fmt.Errorf("a tenth of the refusals took over %v", took)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func TestWindowsEndWithTheOverload(t *testing.T) {

@@ -8,4 +8,4 @@
 
 **Fix.** With `--cluster`, it follows a caller of that id, once its seeds have had 2 s to answer. Without an id it still waits, and says what to do.
 
-**Test.** `TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed`.
+**Test.** `TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed`. `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown` is expected to fail.

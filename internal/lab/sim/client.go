@@ -14,6 +14,7 @@ import (
 	"meterline/internal/flow"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 	"meterline/internal/route"
 )
 
@@ -63,10 +64,25 @@ func (w *world) newClient() *client {
 	return &client{w: w, number: len(w.clients), router: router, heardOf: seeds}
 }
 
+// scaleIndexLife shrinks the client's two minutes as the retry table has been shrunk.
+func (w *world) scaleIndexLife() {
+	w.indexLife = 2 * time.Minute * time.Duration(w.shape.tuning.RetryWriters) / time.Duration(replica.DefaultTuning().RetryWriters)
+}
+
 func (m *machine) answers() bool { return m.process != nil && !m.paused }
 
-// guides leaves out a node that has lost its disk and has yet to find the cluster again.
-func (m *machine) guides() bool { return m.answers() && (!m.lost || m.node.Ready()) }
+func (m *machine) isMember() bool { return m.answers() && m.node.Settings().ID != "" }
+
+// guides leaves out a node that has lost its disk and cannot find the cluster again:
+// it is cut off, or it is blank and its --join names no live member.
+func (m *machine) guides() bool {
+	if !m.answers() || !m.lost || m.node.Ready() {
+		return m.answers()
+	}
+	w := m.w
+	return !slices.ContainsFunc(w.machines, func(other *machine) bool { return !w.linked(m, other) }) &&
+		(m.isMember() || slices.ContainsFunc(m.joins, func(addr string) bool { return w.byAddr[addr].isMember() }))
+}
 
 func (w *world) anyGuides(addrs []string) bool {
 	return slices.ContainsFunc(addrs, func(addr string) bool { return w.byAddr[addr].guides() })

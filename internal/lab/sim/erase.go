@@ -63,7 +63,7 @@ type secret struct {
 // RunErasing is Run with an admin at work, who deletes points and changes the retention.
 func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
-		w.indexLife = time.Second
+		w.scaleIndexLife()
 		w.found()
 		a := w.hireAdmin()
 		for range 2 {

@@ -1,13 +1,15 @@
 package sim
 
 import (
+	"context"
+	"log/slog"
 	"time"
 
 	"meterline/internal/cluster"
 )
 
 // parting is a seat's clean stop. The first later process to be cleared may resume from
-// there, so it owes only what the seat held then. Any other owes all that was committed.
+// there, and then owes only what the seat held. Any other owes all that was committed.
 type parting struct {
 	by, heir *process
 	held     cluster.Position
@@ -40,10 +42,36 @@ func (w *world) noteHeir(s *seatView) {
 
 // owedBy returns the latest entry that a seat must hold if it votes.
 func (w *world) owedBy(s *seatView) cluster.Position {
-	if p := w.partings[place{s.on, s.route.ID}]; p != nil && p.heir == s.on.process {
+	if p := w.partings[place{s.on, s.route.ID}]; p != nil && p.heir == s.on.process && s.on.resumed[s.route.ID.String()] {
 		return p.held
 	}
 	return s.on.owed[s.route.ID]
+}
+
+// resumptions is a process's log, from which it learns in which ranges that has resumed.
+type resumptions struct {
+	slog.Handler
+	ranges map[string]bool
+	in     string
+}
+
+func (resumptions) Enabled(context.Context, slog.Level) bool { return true }
+
+func (r resumptions) Handle(ctx context.Context, line slog.Record) error {
+	if line.Message == "resuming on the word of its peers" {
+		r.ranges[r.in] = true
+	}
+	return r.Handler.Handle(ctx, line)
+}
+
+func (r resumptions) WithAttrs(attrs []slog.Attr) slog.Handler {
+	for _, attr := range attrs {
+		if attr.Key == "range" {
+			r.in = attr.Value.String()
+		}
+	}
+	r.Handler = r.Handler.WithAttrs(attrs)
+	return r
 }
 
 // restartCleanly stops some machines together. Each leaves an image, which is the one that could pass for current.

@@ -162,25 +162,31 @@ func (w *world) countCalls() map[protocol.Method]int {
 }
 
 func TestABurstSharesItsCalls(t *testing.T) {
-	// With tiny frames, each of which the simulator delays, the first scans alone would take the time allowed.
-	tellShaped(t, func(w *world) { calm(w); w.shape.store.PieceBytes = 4096 }, func(w *world) {
-		const queries = 2000
-		v := w.newWatcher(route.Following{Bytes: 16 << 20})
-		calls, answered, slowest := w.countCalls(), 0, time.Duration(0)
-		for range queries {
-			w.after(w.upTo(2*time.Second), func() {
-				began, c := w.now, &client{w: w, router: v.driver.router}
-				c.query(feederRequest(w.rand.IntN(feeders)), func(err error) {
-					w.complain(err)
-					answered, slowest = answered+1, max(slowest, w.now-began)
-				})
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.PieceBytes = 4096 }, func(w *world) { w.requireSharedBurst(0) })
+}
+
+// The simulator delays each frame, so the first scans alone may take the time allowed.
+func TestABurstSharesItsCallsThoughFramesAreTiny(t *testing.T) {
+	script(t, func(w *world) { w.requireSharedBurst(200 * time.Millisecond) })
+}
+
+func (w *world) requireSharedBurst(timedAfter time.Duration) {
+	const queries = 2000
+	v := w.newWatcher(route.Following{Bytes: 16 << 20})
+	calls, answered, slowest, timedFrom := w.countCalls(), 0, time.Duration(0), w.now+timedAfter
+	for range queries {
+		w.after(w.upTo(2*time.Second), func() {
+			began, c := w.now, &client{w: w, router: v.driver.router}
+			c.query(feederRequest(w.rand.IntN(feeders)), func(err error) {
+				w.complain(err)
+				answered, slowest = answered+1, max(slowest, w.now-max(began, timedFrom))
 			})
-		}
-		w.until("all are answered", func() bool { return answered == queries })
-		if made := calls[protocol.MethodScan] + calls[protocol.MethodFollow]; made > queries/4 || slowest > 60*time.Millisecond {
-			w.failf("%d queries made %d calls, and the slowest took %v", queries, made, slowest)
-		}
-	})
+		})
+	}
+	w.until("all are answered", func() bool { return answered == queries })
+	if made := calls[protocol.MethodScan] + calls[protocol.MethodFollow]; made > queries/4 || slowest > 60*time.Millisecond {
+		w.failf("%d queries made %d calls, and the slowest took %v", queries, made, slowest)
+	}
 }
 
 func TestALineOfQueriesByMeterDrainsThroughCopies(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -54,6 +55,10 @@ type machine struct {
 
 // process is one start of a machine. It is nil while the machine is down.
 type process struct {
+	// joins is its --join.
+	joins []string
+	// resumed has the ranges in which it went on from a clean stop.
+	resumed   map[string]bool
 	node      *node.Node
 	began     time.Duration
 	clockRate float64
@@ -142,10 +147,11 @@ func (m *machine) start() {
 	if seeds == nil {
 		seeds = w.seeds()
 	}
+	m.joins, m.resumed = seeds, map[string]bool{}
 	var err error
 	m.node, err = node.Open(node.Config{
 		Self: m.self, Seeds: seeds, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
-		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: w.logger(m.self.Name),
+		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
 		WallClock: m.wallClock,
 	}, m.clock())
 	if err != nil {

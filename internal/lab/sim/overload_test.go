@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 )
@@ -108,6 +109,28 @@ func (w *world) floodedMachines() (leaders, keepers int) {
 		}
 	}
 	return leaders, keepers
+}
+
+// No split can be made while a new keeper catches up.
+func TestAFloodThatMeetsAMoveIsServedAtCapacity(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		f := w.foundStrained(9)
+		r, began := w.settled(pointsRange), w.now
+		f.setRate(5 * rangeCapacity)
+		w.runLed(300 * time.Millisecond)
+		w.insist(pointsRange, "a move begins", func(now *target) bool { return now.move(r.witnesses[0], r.outsiders[0], true) })
+		w.runLed(began + 10*time.Second - w.now)
+		leaders, keepers := w.floodedMachines()
+		if saved := f.finished(began, w.now); saved < 9*rangeCapacity || leaders < 2 || keepers < cluster.Copies+2 {
+			symptom = fmt.Errorf("%d writes were saved; %d machines lead the keys and %d keep them", saved, leaders, keepers)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.MayShow(t, symptom)
 }
 
 func TestAnOverloadedRangeKeepsItsLeaderAndSpreads(t *testing.T) {

@@ -16,6 +16,7 @@ const healLimit = 90 * time.Second
 // Run simulates the cluster and the faults that a seed draws. trace may be nil.
 func Run(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
+		w.scaleIndexLife()
 		w.found()
 		for range pick(w, 0, 1, 1, 2) {
 			w.addWatcher()

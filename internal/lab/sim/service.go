@@ -54,11 +54,7 @@ func (w *world) tryService(when string) error {
 	write := func(then func(error)) { writer.write(points, then) }
 	short := w.shortOfKeepers()
 	saved := call(write)
-	// The tiny limits of some runs reach two stated refusals, neither of which may last.
-	if errors.Is(saved, route.ErrUnknown) && says(saved, "not in the retry table") && w.shape.tuning.RetryWriters <= len(w.clients) {
-		w.counts["evicted writers"]++
-		saved = call(write)
-	}
+	// The tiny log of some runs reaches a stated refusal, which may not last.
 	logFull := w.shape.tuning.MaxLogBytes < 1<<20 && slices.ContainsFunc(short, func(id cluster.RangeID) bool { return refusedAsFull(id, saved) })
 	if saved != nil && !logFull {
 		return failure("write", saved)
