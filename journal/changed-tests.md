@@ -139,3 +139,15 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 | The checker | Unchanged, with [its weak points](fault-checks.md#what-is-weak). It cannot see `/ready` come too soon; tests/restart_test.go requires a 503 there. |
 | Blind spots | Tests on processes use datagrams. Still missing: backups in the simulator and the checker, zones and skewed clocks in fault runs, real power loss, and one planted routing bug. |
 | Skips | A taken UDP port skips nothing. The rest are for a missing tool or file. CI installs the browser, SeaweedFS and Python's readers, and fails without them. |
+
+### The last changes
+
+| change | verdict |
+|---|---|
+| `TestANodeStaysWithinItsMemoryWithAllLimitsReachedAtOnce` | **Loosened after it failed** 2 of 21 runs. Its hard bound is 768 MiB, and the budget of 512 is expected to fail now and then. |
+| The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | **Narrowed after it failed.** Zeros no longer end just past a rollover, where an idle new meter gives the same readings. With that put back, the first bucket to fail is too low and has a `count` of 0, so it is marked. `TestIncreaseOfRegistersThatStandOrLeap` pins the case. |
+| `TestAStuckRangeDoesNotMakeItsNodeBusy` | It required the bug. It and its neighbour now pin when the door shuts, and when it opens. |
+| `TestAWriteTakesMemoryInProportionToItsWeight` | It follows what a node now admits by. Against a write's bytes it would still fail. |
+| `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal` | The first story's copy is now refused the loss, which one case requires. Two others keep all its checks, with a copy that has run. |
+| `TestForget`, the spans of feeders, the buckets' `yes`, the three tests of replaced copies, the half-failed delete | As strict. They follow the mended rules. |
+| The scan that passes over everything; ranges counted after a kill; the long closed loop | Stricter, and no longer expected to fail. |
