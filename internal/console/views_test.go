@@ -246,6 +246,7 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	b.run("registers and voltages are not added up", func(b tab) {
 		visit(b, "feeder=live&measure=total")
 		b.see("#measures [aria-pressed=true]", "Total")
+		b.see("#figures", "Lowest total") // a click goes to a place, so the page must have stopped moving
 		b.do(chromedp.Click("#channels button:last-child"))
 		b.see("#figures", "Lowest average 230 Overall average 230 Highest average 230")
 		visit(b, "feeder=live&channel=power.kwh")
