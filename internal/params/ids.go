@@ -116,7 +116,8 @@ func turnsOnANumber(span client.FeederSpan) bool {
 	hasNumber := func(text string) bool { return strings.ContainsAny(text, digits) }
 	first, last := span.First, span.Last
 	if first == last || isNumber(first) {
-		return first != last && !isNumber(last) && hasNumber(last)
+		// From a number to a name can only mean the stored order.
+		return first != last && !isNumber(last) && (first == "" && hasNumber(last) || hasNumber(last[:1]))
 	}
 	n := 0
 	for n < min(len(first), len(last)) && first[n] == last[n] {

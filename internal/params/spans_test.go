@@ -19,6 +19,7 @@ func TestASpanOfNumberedNamesTakesNoOtherNumbers(t *testing.T) {
 		"F1a..F1c":   "F1a",
 		"F1-a..F1-c": "F1-a",
 		"1..F":       "1 F",
+		"1..F1":      "1 F F0 F1 F007 F099 F0070",
 		"G..H":       "G1",
 	} {
 		spans, err := Feeders(span)

@@ -13,3 +13,4 @@
 **The rest of its kind.** A model reading the fix saw that it covered only ids that end in their number: `F1-1..F3-1` took `F20-1`, and `F9..G1` missed `F10`.
 Such a span has several meanings (is `F2-7` in it?), so every span whose ends have a number where they differ is now refused, unless it is the plain kind above.
 `TestASpanWithTextAfterItsNumberTakesNoOtherNumbers` has them. The first test used to require that `F9..G1` leave out `F10`.
+The fault run failed on the first form of this rule, which also refused its spans from a number to a name. Those have one meaning, and are served again.
