@@ -155,3 +155,5 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 
 With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two had to pick another target: a name that a delete may now remove, and a point whose write had been refused.
 The independent model of summaries still gives a total of two feeders a meter's stay on a third, so it differs from the product where a meter has moved twice (`-seed 4`).
+
+`TestStayOnAnotherFeederCountsOnlyThere` required a figure in doubt when the directory is down. It now requires an error and no figure.

@@ -24,7 +24,7 @@ type Absence struct {
 	seen   map[string]sighting
 	// booked says that it spans many silences, whose growth is booked already. All that is left to do is to doubt it.
 	booked bool
-	// Unsure says that the other feeders could not be read.
+	// Unsure says that the other feeders are too many to read.
 	Unsure bool
 }
 

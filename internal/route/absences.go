@@ -28,11 +28,9 @@ func (a *absentee) includes(q *Query, feeder string) bool {
 }
 
 // absenceSearch finds out whether meters were on other feeders while they were silent on their own.
-// It reads their directory entries, and then those feeders. A partial answer names what it cannot
-// read. Any other leaves that unsure, since a query by feeder is owed an answer without the directory.
+// It reads their directory entries, and then those feeders.
 type absenceSearch struct {
-	// query serves the scans. It is the parent if that is partial, and otherwise is never let in by itself.
-	query, parent *Query
+	query *Query
 	cursor
 	absentees map[string][]*absentee
 	// feeders is set while the directory is being read.
@@ -40,11 +38,8 @@ type absenceSearch struct {
 	ended   bool
 }
 
-func newAbsenceSearch(parent *Query, absentees []*absentee) *absenceSearch {
-	s := &absenceSearch{query: parent, parent: parent, absentees: map[string][]*absentee{}, feeders: map[string][]string{}}
-	if !parent.partial {
-		s.query = &Query{env: env{router: parent.router, net: parent.net, background: parent.background}}
-	}
+func newAbsenceSearch(q *Query, absentees []*absentee) *absenceSearch {
+	s := &absenceSearch{query: q, absentees: map[string][]*absentee{}, feeders: map[string][]string{}}
 	var spans []keys.Span
 	for _, a := range absentees {
 		s.absentees[a.Meter], spans = append(s.absentees[a.Meter], a), append(spans, keys.Directory(a.Meter))
@@ -57,13 +52,7 @@ func (s *absenceSearch) read(spans []keys.Span) {
 	s.cursor = cursor{scan: newScan(s.query, keys.All(keys.Span{}), nil, union(spans)...)}
 }
 
-func (s *absenceSearch) failed() bool { return s.query.err != nil }
-
 func (s *absenceSearch) step() {
-	parent := s.parent
-	if s.query != parent {
-		s.query.begin(parent.now)
-	}
 	s.scan.step()
 	state := s.fill()
 	for ; state == ready; state = s.fill() {
@@ -74,13 +63,12 @@ func (s *absenceSearch) step() {
 		}
 		s.drop(len(s.Times))
 	}
-	parent.wake = min(parent.wake, s.query.wake)
-	if state != finished && !s.failed() {
+	if state != finished {
 		return
 	}
-	parent.stepAgain()
+	s.query.stepAgain()
 	s.close()
-	if s.ended = s.failed() || s.feeders == nil; !s.ended {
+	if s.ended = s.feeders == nil; !s.ended {
 		s.readOtherFeeders()
 	}
 }
@@ -89,7 +77,7 @@ func (s *absenceSearch) readOtherFeeders() {
 	var spans []keys.Span
 	for meter, absentees := range s.absentees {
 		for _, a := range absentees {
-			others := slices.DeleteFunc(slices.Clone(s.feeders[meter]), func(feeder string) bool { return a.includes(s.parent, feeder) })
+			others := slices.DeleteFunc(slices.Clone(s.feeders[meter]), func(feeder string) bool { return a.includes(s.query, feeder) })
 			if len(others) > maxOtherFeeders {
 				a.doubt()
 				continue
@@ -110,7 +98,7 @@ func (s *absenceSearch) readOtherFeeders() {
 // compare takes the cursor's points as evidence.
 func (s *absenceSearch) compare() {
 	for _, a := range s.absentees[s.Meter] {
-		for i := 0; i < len(a.Absences) && a.Channel == s.Channel && !a.includes(s.parent, s.Feeder); i++ {
+		for i := 0; i < len(a.Absences) && a.Channel == s.Channel && !a.includes(s.query, s.Feeder); i++ {
 			a.Absences[i].Compare(s.Feeder, run.Points{Times: s.Times, Values: s.Values})
 		}
 	}

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -13,7 +14,15 @@ import (
 )
 
 // daysIncrease describes the first day's growth on some feeders.
-func (w *world) daysIncrease(group digest.Group, feeders ...string) (text string) {
+func (w *world) daysIncrease(group digest.Group, feeders ...string) string {
+	text, err := w.tryDaysIncrease(group, feeders...)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return text
+}
+
+func (w *world) tryDaysIncrease(group digest.Group, feeders ...string) (text string, err error) {
 	request := totalOfAll(24*hour, 0, 24*hour)
 	request.Spans, request.Digest.Group, request.Digest.Increase, request.Digest.Absences = nil, group, true, true
 	for _, feeder := range feeders {
@@ -21,13 +30,11 @@ func (w *world) daysIncrease(group digest.Group, feeders ...string) (text string
 	}
 	var rows []routetest.Summary
 	k := w.startDigest(request, &rows)
-	if w.run(); k.op.Err() != nil {
-		w.t.Fatal(k.op.Err())
-	}
+	w.run()
 	for _, row := range rows {
 		text += fmt.Sprintf("%s/%s: %.9g by %d; ", row.Feeder, row.Meter, row.Sum, row.Count)
 	}
-	return text
+	return text, k.op.Err()
 }
 
 // Three meters use 24 a day, and are silent on feeder 14 from 06:00 to 18:00. Only the first is on 15 meanwhile.
@@ -59,8 +66,8 @@ func TestStayOnAnotherFeederCountsOnlyThere(t *testing.T) {
 			}
 			return w.honest(call)
 		}
-		if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 72 by 0; " {
-			t.Errorf("seed %d: with no directory, got %s", seed, got)
+		if got, err := w.tryDaysIncrease(digest.EachFeeder, "14"); got != "" || !errors.Is(err, route.ErrUnavailable) {
+			t.Errorf("seed %d: with no directory, got %s and %v", seed, got, err)
 		}
 	}
 }

@@ -22,11 +22,10 @@ type totals struct {
 	integrator *digest.Integrator
 	lanes      *digest.Lanes
 
-	// absentees wait for a search, with so many absences and shares. Once one search has failed, no more are waited for.
+	// absentees wait for a search, with so many absences and shares.
 	absentees        []*absentee
 	absences, shares int
 	search           *absenceSearch
-	searchFailed     bool
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -101,19 +100,15 @@ func (t *totals) leaves(group keys.Series) bool {
 
 // bookAbsences adds the absentees to the total, and reports false while they wait for their search.
 func (t *totals) bookAbsences() bool {
-	if t.search == nil && len(t.absentees) > 0 && !t.searchFailed && t.query.err == nil {
+	if t.search == nil && len(t.absentees) > 0 && t.query.err == nil {
 		t.search = newAbsenceSearch(t.query, t.absentees)
 		t.query.stepAgain()
 	}
 	if t.searching() {
 		return false
 	}
-	t.searchFailed = t.searchFailed || t.search != nil && t.search.failed()
 	for i := 0; i < len(t.absentees) && t.query.err == nil; i++ {
 		a := t.absentees[i]
-		if t.searchFailed {
-			a.doubt()
-		}
 		t.total.AddShares(t.query.digest, []byte(a.Channel), digest.WithAbsences(t.query.digest, a.Shares, a.Absences))
 		t.checkSize()
 	}
