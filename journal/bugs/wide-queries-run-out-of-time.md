@@ -19,6 +19,3 @@ Of 1,030 writes among them, 636 had been turned back for a later write to their 
 
 The checker also named 33 increases as `wrong-total`. Each took 3 s or more, and has a row with the right sum and too low a count. That is how the manual marks a step in doubt
 when the directory cannot be read, and the checker makes no allowance for it.
-
-One round of the same seed with all fixes took 16 minutes on those cores. Of 344,374 owed calls, 9 ran out of time, all queries during `cut-minority`, for a cause that we did not find. Three increases were named, and were just like those above.
-Another 769 calls got 400, since the load asked for spans such as `35..north46`, which HTTP now refuses. The load now writes those as two spans.

@@ -121,7 +121,7 @@ func parameters(q history.Query) url.Values {
 	bounds := clientQuery(q)
 	set("meter", strings.Join(q.Meters, ","), len(q.Meters) > 0)
 	set("feeder", q.FirstFeeder, q.FirstFeeder != "")
-	set("feeder", feederSpans(q.FirstFeeder, q.LastFeeder), q.FirstFeeder != q.LastFeeder)
+	set("feeder", q.FirstFeeder+".."+q.LastFeeder, q.FirstFeeder != q.LastFeeder)
 	set("channel", q.Channel, q.Channel != "")
 	set("from", bounds.From.UTC().Format(time.RFC3339Nano), !bounds.From.IsZero())
 	set("to", bounds.To.UTC().Format(time.RFC3339Nano), !bounds.To.IsZero())

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -52,20 +51,10 @@ func (w *workload) feederName(i int) string {
 	if w.prefix != "" {
 		return fmt.Sprintf("%s%02d", w.prefix, i)
 	}
-	if i < numberedFeeders {
+	if i < feeders-4 {
 		return strconv.Itoa(i + 1)
 	}
-	return textFeeder + strconv.Itoa(i)
-}
-
-const numberedFeeders, textFeeder = feeders - 4, "north"
-
-// feederSpans writes a span for HTTP, which refuses one that runs from a number to a text with digits.
-func feederSpans(first, last string) string {
-	if _, err := strconv.Atoi(first); err == nil && strings.HasPrefix(last, textFeeder) {
-		return fmt.Sprintf("%s..%d,%s%[2]d..%[4]s", first, numberedFeeders, textFeeder, last)
-	}
-	return first + ".." + last
+	return "north" + strconv.Itoa(i)
 }
 
 func (w *workload) meterName(i int) string { return w.prefix + strconv.Itoa(i+1) }
