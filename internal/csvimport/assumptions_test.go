@@ -208,12 +208,14 @@ func TestWhatSpreadsheetsDoToIDs(t *testing.T) {
 func TestATitleThatNamesAZoneIsHeeded(t *testing.T) {
 	const table, asUTC = "\ntime,w\n2026-01-01 13:00,1\n", "/1/w 2026-01-01T13:00:00 1"
 	berlin := Options{Zone: zone(t, "Europe/Berlin")}
-	for _, title := range []string{"Timezone: +01:00", "Timezone: local", "All times are local", "Time zone: Eastern Time", "Times in Central European Time", "Zeitzone: Berlin", "Timezone: UTC+1"} {
+	for _, title := range []string{"Timezone: +01:00", "Timezone: local", "All times are local", "Time zone: Eastern Time", "Times in Central European Time", "Zeitzone: Berlin", "Timezone: UTC+1",
+		"Zeitzone: Zürich", "Timezone: UTC–5", "Timezone: UTC (+1)"} {
 		checkFiles(t, []fileCase{{title + table, Options{}, "!--tz"}, {title + table, berlin, "/1/w 2026-01-01T12:00:00 1"}})
 	}
 	for _, title := range []string{"Timezone: UTC", "All times are in UTC", "Time zone: GMT", "Local network, Central depot"} {
 		checkFiles(t, []fileCase{{title + table, Options{}, asUTC}})
 	}
+	checkFiles(t, []fileCase{{"Timezone: UTC" + table, Options{Zone: zone(t, "Etc/UTC")}, asUTC}, {"Timezone: UTC" + table, Options{Zone: zone(t, "Europe/London")}, "!drop the flag"}})
 	checkFiles(t, []fileCase{{"Timezone: UTC" + table, berlin, "!drop the flag"}, {"Made at noon UTC" + table, berlin, "/1/w 2026-01-01T12:00:00 1"}})
 }
 
@@ -254,6 +256,12 @@ func TestALastValueThatIsCutShortIsNotSaved(t *testing.T) {
 }
 
 // It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
+func TestAWordWithNoLineEndIsNoCutValue(t *testing.T) {
+	if _, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,1.2%[1]d\n", 0, 9)+"1767225610,NaN"), Options{Meter: "1"}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
 	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 9)+"1767225610,12"), Options{Meter: "1"})
 	knownbug.Shows(t, imported(err))

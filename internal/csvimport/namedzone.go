@@ -24,12 +24,13 @@ var (
 	zoneCell = regexp.MustCompile(`^(?i:` + zoneSpellings + `|[\w. ]+ (standard|daylight|summer) time|local( time)?|[-+]0\d(00|30|45)?|\+1[0-4](00|30))$`)
 	// zoneInTitle heeds case, as a title has all kinds of words.
 	zoneInTitle = regexp.MustCompile(`\b(` + zoneSpellings + `|(?i:` + zonePhrases + `))\b`)
-	// zoneLabel announces a zone, whatever follows it, and utcInTitle one that is UTC.
+	// zoneLabel announces a zone, whatever follows it, and utcInTitle one that is UTC, unless it has more.
 	zoneLabel  = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|utc[ _-]?offset)\b.{0,30}`)
-	utcInTitle = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|times|timestamps|zeiten)\W+((are|in|is|sind|given) )*(utc|gmt|z|coordinated universal time)\b`)
-	zoneWord   = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
-	saysLocal  = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
-	saysUTC    = regexp.MustCompile(`(?i)utc|gmt`)
+	utcInTitle = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|times|timestamps|zeiten)\W+((are|in|is|sind|given) )*(utc|gmt|z|coordinated universal time)` +
+		`(?P<more>[\pL\pN_]|[ (]*[+\p{Pd}−] ?\d)?`)
+	zoneWord  = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
+	saysLocal = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
+	saysUTC   = regexp.MustCompile(`(?i)utc|gmt`)
 )
 
 // namesZone reports whether the name of a column of times has a zone in it, other than UTC.
@@ -100,7 +101,10 @@ func (l *layout) findZone(o *Options) error {
 }
 
 func checkTitlesZone(titles string, given *time.Location) error {
-	named, utc := zoneInTitle.FindString(titles), utcInTitle.FindString(titles)
+	named, utc := zoneInTitle.FindString(titles), ""
+	if found := utcInTitle.FindStringSubmatch(titles); found != nil && found[utcInTitle.SubexpIndex("more")] == "" {
+		utc = found[0]
+	}
 	if named == "" && utc == "" {
 		named = zoneLabel.FindString(titles)
 	}
@@ -108,10 +112,18 @@ func checkTitlesZone(titles string, given *time.Location) error {
 	case named != "" && given == nil:
 		return fmt.Errorf("a line above the table says %.40q, so the times may be local; name their zone with --tz", named)
 	// People say GMT for Britain's time all year.
-	case named == "" && strings.HasSuffix(strings.ToUpper(utc), "UTC") && given != nil && given != time.UTC:
+	case named == "" && strings.HasSuffix(strings.ToUpper(utc), "UTC") && given != nil && !staysAtUTC(given):
 		return fmt.Errorf("a line above the table says %.40q, but --tz names %s; drop the flag, or delete that line", utc, given)
 	}
 	return nil
+}
+
+// staysAtUTC reports whether a zone is UTC by any name.
+func staysAtUTC(zone *time.Location) bool {
+	now := time.Now().In(zone)
+	_, offset := now.Zone()
+	_, nextChange := now.ZoneBounds()
+	return offset == 0 && nextChange.IsZero()
 }
 
 func (l *layout) findZoneColumns(o *Options) error {

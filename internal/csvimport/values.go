@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"meterline/internal/keys"
 	"meterline/internal/safetext"
@@ -146,13 +147,14 @@ func (r *reader) doubtLastValue(cells []string) error {
 	if !slices.ContainsFunc(r.values, func(v valueColumn) bool { return v.index == column }) {
 		return nil
 	}
+	isWord := strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
 	var decimals []int
 	for _, above := range r.sample {
 		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
 			decimals = append(decimals, decimalsOf(above.cells[column]))
 		}
 	}
-	if len(decimals) >= steadyValues && slices.Min(decimals) == slices.Max(decimals) && decimalsOf(cells[column]) < decimals[0] {
+	if !isWord && len(decimals) >= steadyValues && slices.Min(decimals) == slices.Max(decimals) && decimalsOf(cells[column]) < decimals[0] {
 		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer decimals than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
 	}
 	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
