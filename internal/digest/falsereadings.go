@@ -64,8 +64,12 @@ func (s step) falseAhead(pace pace, departure verdict) int {
 			returned = n <= lead || zeros || sudden || leap >= (from.value-first.value)/2 && leap > surePace*pace.expected(away, back)
 		}
 		later := cut(s.after, n, len(s.after.Times))
-		if returned && !begunAgain(departure, away, later) && (!sudden || !resumes(pace, risen, later, rises)) {
+		restarted := departure.kind == newMeter || departure.kind == rolledOver
+		if returned && !(restarted && s.passesAtItsPace(n, running)) && (!sudden || !resumes(pace, risen, later, rises)) {
 			return n
+		}
+		if restarted && running && back.value < away.value/2 && back.value <= surePace*pace.expected(away, back) {
+			break // it is reset time and again
 		}
 		if leap < 0 {
 			falls++
@@ -76,9 +80,15 @@ func (s step) falseAhead(pace pace, departure verdict) int {
 	return 0
 }
 
-// begunAgain reports whether a register that fell to near zero passes its old course at the pace at which it then goes on, and not by a leap.
-func begunAgain(departure verdict, away reading, later run.Points) bool {
-	return (departure.kind == newMeter || departure.kind == rolledOver) && step{cut(later, 0, 1), later}.pace().keptUp(away, readingAt(later, 0))
+// passesAtItsPace reports whether reading n after the step is reached by use, and not by a leap.
+// The steps before it set no pace unless they have run as a register does.
+func (s step) passesAtItsPace(n int, running bool) bool {
+	passing := stepAfter(s.after, n-1)
+	away := passing.from()
+	if !running {
+		passing.before = cut(passing.after, 0, 1)
+	}
+	return passing.pace().keptUp(away, passing.to())
 }
 
 // resumes reports whether a course that has made some rises goes on after later readings have made fewer. Then those are the false ones.
@@ -102,7 +112,7 @@ func resumes(pace pace, course reading, later run.Points, rises int) bool {
 func (s step) frozenBehind(pace pace) int {
 	last := len(s.before.Values) - 1
 	since := stoodSince(s.before.Values, last)
-	if s.from().value == 0 || !pace.keptUp(readingAt(s.before, since), s.to()) {
+	if s.from().value == 0 || between(s.before.Times[since], s.from().time) > longestFalse || !pace.keptUp(readingAt(s.before, since), s.to()) {
 		return 0
 	}
 	return last - since

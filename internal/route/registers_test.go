@@ -58,6 +58,12 @@ func TestIncreaseOfRegistersThatStandOrLeap(t *testing.T) {
 			}
 			return 20_000 + float64(k)/256
 		}), "337.5 by 1"},
+		"a used meter after an idle month": {hour, readingsOf(35*24+1, func(h int) float64 {
+			if h <= 32*24 {
+				return 4000 + float64(min(h, 48))
+			}
+			return 5000 + float64(h-32*24-1)
+		}), "119 by 0"},
 		"zeros for more readings than are kept at hand": {10, readingsOf(31*tenSecondDay+1, func(k int) float64 {
 			if day := k / tenSecondDay; 10 <= day && day < 26 {
 				return 0
@@ -92,6 +98,7 @@ func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 		every := []int64{300, 900, hour}[seed%3]
 		perDay := int(dayLength / every)
 		charger, resetting, byDay := []float64{1 + 200*r.Float64()}, []float64{0}, make([]float64, days)
+		solar, sun := []float64{0}, 0.0
 		for k, burst, scale := 0, 0, 0.0; k < days*perDay; k++ {
 			if burst--; burst < -4 && r.IntN(perDay/2) == 0 {
 				burst = 2 + r.IntN(4)
@@ -104,8 +111,10 @@ func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 
 			shown := resetting[k]
 			if k%perDay == 0 {
-				shown, scale = 0, 0.35+2*r.Float64()
+				shown, scale, sun = 0, 0.35+2*r.Float64(), 0.05+r.Float64()
 			}
+			// The yield so far today, which rises from 7:00 to 17:00.
+			solar = append(solar, 15*sun*(1-math.Cos(math.Pi*min(max(float64(k%perDay+1)*24/float64(perDay)-7, 0)/10, 1))))
 			use := scale * (0.8 + 0.4*r.Float64())
 			resetting, byDay[k/perDay] = append(resetting, shown+use), byDay[k/perDay]+use
 		}
@@ -113,8 +122,9 @@ func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 			values []float64
 			used   func(day int) float64
 		}{
-			"a car charger":              {charger, func(day int) float64 { return charger[(day+1)*perDay] - charger[day*perDay] }},
-			"a register reset every day": {resetting, func(day int) float64 { return byDay[day] }},
+			"a car charger":               {charger, func(day int) float64 { return charger[(day+1)*perDay] - charger[day*perDay] }},
+			"a solar panel's daily yield": {solar, func(day int) float64 { return solar[(day+1)*perDay] }},
+			"a register reset every day":  {resetting, func(day int) float64 { return byDay[day] }},
 		} {
 			w := newWorld(t, seed, 5)
 			w.loadRegister(every, c.values)

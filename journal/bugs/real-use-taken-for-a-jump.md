@@ -10,3 +10,6 @@
 Readings at which a register sticks are false if its leap ends where it would be by then. A burst of one reading on a young register still looks like a used meter, and is in doubt.
 
 **Test.** `TestIncreaseOfUnevenLoadsIsWhatWasUsed`, `TestIncreaseOfRegistersThatStandOrLeap`.
+
+**What the fix broke.** A model testing it swapped the meter of a site that had been idle for 60 days, and the used meter's 1,200 kWh passed for catching up.
+A register now counts as stuck for four days at most, like other false readings.

@@ -11,3 +11,6 @@ A register that is reset daily lost a day whenever it soon passed the day before
 Where zeros could be false too, the step is in doubt. A reset to a first reading of over half the last one is still taken for something else.
 
 **Test.** `TestIncreaseOfRegistersThatStandOrLeap`, `TestIncreaseOfUnevenLoadsIsWhatWasUsed`.
+
+**What it missed.** A model testing the fix found 7 of 520 days wrong for solar counters. From a dull day's end, the search went on past two more resets, and took a sunny hour for the leap back.
+The search now ends at a second reset, and the steps of a running register set the pace on both sides.
