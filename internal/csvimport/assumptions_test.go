@@ -255,13 +255,13 @@ func TestALastValueThatIsCutShortIsNotSaved(t *testing.T) {
 	}
 }
 
-// It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
 func TestAWordWithNoLineEndIsNoCutValue(t *testing.T) {
 	if _, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,1.2%[1]d\n", 0, 9)+"1767225610,NaN"), Options{Meter: "1"}); err != nil {
 		t.Error(err)
 	}
 }
 
+// It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
 	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 9)+"1767225610,12"), Options{Meter: "1"})
 	knownbug.Shows(t, imported(err))

@@ -65,7 +65,7 @@ func (s step) falseAhead(pace pace, departure verdict) int {
 		}
 		later := cut(s.after, n, len(s.after.Times))
 		restarted := departure.kind == newMeter || departure.kind == rolledOver
-		if returned && !(restarted && s.passesAtItsPace(n, running)) && (!sudden || !resumes(pace, risen, later, rises)) {
+		if returned && (!restarted || !s.passesAtItsPace(n, running)) && (!sudden || !resumes(pace, risen, later, rises)) {
 			return n
 		}
 		if restarted && running && back.value < away.value/2 && back.value <= surePace*pace.expected(away, back) {
