@@ -3,7 +3,6 @@ package route
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -74,17 +73,24 @@ func (r *rounds) putOff(p *piece, at place) bool {
 		return false
 	}
 	p.search.close()
-	p.search, p.settled = nil, true
+	p.search, p.settled, r.singly = nil, true, true
 	r.later = append(r.later, &piece{from: p.from, to: p.to, first: p.first, floor: p.floor})
 	r.env.stepAgain()
 	return true
 }
 
-// freeFirstPiece takes the floor from the piece that has none to its left in the new round.
-func (r *rounds) freeFirstPiece() {
-	if len(r.pieces) > 0 {
-		slices.MinFunc(r.pieces, func(a, b *piece) int { return a.from - b.from }).floor = keys.Everything.Start
+// reach returns how far a range that saves a piece may extend. If an accepted loss has taken back a bound, the range
+// may hold the keys of another piece of the round. After a new split, that one would pass for a repeat of this one.
+func (r *rounds) reach(p *piece, at place) keys.Key {
+	if p.ceiling.Less(at.span.End) {
+		p.ceiling = keys.Everything.End
+		for _, other := range r.pieces {
+			if !other.settled && other.from > p.from && other.first.Less(p.ceiling) {
+				p.ceiling = other.first
+			}
+		}
 	}
+	return keys.Span{Start: p.first, End: p.ceiling}.Intersect(at.span).End
 }
 
 // Doubt tells every range of points that the directory has lost entries. From then on, none takes a meter's first

@@ -18,6 +18,8 @@ type piece struct {
 	// route that starts below it is stale, and must not be used: two pieces with
 	// one sequence number would look to that range like a write and its repeat.
 	floor keys.Key
+	// ceiling is at or before the first key of the next piece to its right. See rounds.reach.
+	ceiling keys.Key
 	// batch is nil until the piece is first sent.
 	batch []byte
 	// sized means that this piece, or one it was cut from, has left what did not fit to the next round.
@@ -188,7 +190,7 @@ func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protoc
 		p.since = known
 	}
 	next := protocol.WritePiece{
-		Range: at.route.ID, Generation: at.route.Generation(), End: at.span.End, Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
+		Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
 	}
 	if p.overtakenIn == at.route.ID {
 		next.Seen, next.BeganBy = p.overtakenAt, p.beganBy

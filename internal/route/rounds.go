@@ -37,6 +37,8 @@ type rounds struct {
 	// pieces are this round's and later the next round's.
 	pieces, later []*piece
 	attempts      []*attempt
+	// singly means that the floors of later pieces no longer part them, so each has a round to itself.
+	singly bool
 	// repeatable means that saving a piece twice does no harm, as with directory entries.
 	repeatable bool
 	kind       whereabouts.Kind
@@ -99,13 +101,22 @@ func (r *rounds) step(maySend bool) {
 	r.pieces = slices.DeleteFunc(r.pieces, func(p *piece) bool { return p.settled })
 	if len(r.pieces) == 0 {
 		r.hangUp()
-		r.pieces, r.later = r.later, nil
-		r.writer.sequence++
-		r.freeFirstPiece()
+		r.beginRound()
 	}
 	if maySend && r.failure == nil {
 		r.register()
 		r.send()
+	}
+}
+
+func (r *rounds) beginRound() {
+	r.pieces, r.later = r.later, nil
+	if r.writer.sequence++; len(r.pieces) == 0 {
+		return
+	}
+	slices.SortFunc(r.pieces, func(a, b *piece) int { return a.from - b.from })
+	if r.pieces[0].floor = keys.Everything.Start; r.singly {
+		r.pieces, r.later = r.pieces[:1:1], r.pieces[1:]
 	}
 }
 
@@ -143,7 +154,7 @@ func (r *rounds) send() {
 		}
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.repeatable, r.kind)
-		next.Restore = r.restore
+		next.End, next.Restore = r.reach(p, at), r.restore
 		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
 			next.Batch = nil
 		}
@@ -218,6 +229,7 @@ func (r *rounds) cut(i int, at place) {
 	left, right := half, half
 	left.from, left.to, left.first, left.floor = p.from, bound, p.first, p.floor
 	right.from, right.to, right.first, right.floor = bound, p.to, r.points.Key(bound), at.span.End
+	left.ceiling, right.ceiling = at.span.End, p.ceiling
 	left.search, p.search, p.settled = p.search, nil, true
 	r.pieces[i] = &left
 	r.pieces = append(r.pieces, &right)
