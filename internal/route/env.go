@@ -30,8 +30,11 @@ type env struct {
 	// deadline is the last time for a write to send. A query has patience in its place.
 	deadline time.Duration
 	// wanted, if set, returns an error once the write is to send no more.
-	wanted   func() error
-	entrance entrance
+	wanted func() error
+	// overload is the latest refusal for load that any stage of a write has met, at overloadAt.
+	overload   string
+	overloadAt time.Duration
+	entrance   entrance
 	// passed means that it is known to hold no place at the gate.
 	admitted, passed bool
 	// legs counts those stepped in this step, and legsBefore in the last.

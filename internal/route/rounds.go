@@ -374,6 +374,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		r.fail(refusalByRestore(fault))
 	case protocol.Overloaded:
 		p.complaints.note(addr, FaultText(fault))
+		r.env.overload, r.env.overloadAt = FaultText(fault), r.env.now
 		p.pause(r.env, flow.MaxPause)
 	case protocol.NotLeader:
 		r.env.router.heardFromLeader(route, "", result.Index)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"meterline/internal/batch"
@@ -108,9 +109,18 @@ func (w *Write) Close(cause error) {
 		if w.rounds.maybeSaved() {
 			outcome = ErrUnknown
 		}
-		w.err = fmt.Errorf("%w: %w", outcome, w.rounds.explain(cause))
+		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))
 	} else if expired := w.rounds.expired; expired != nil {
 		w.err = expired
 	}
 	w.rounds.close()
+}
+
+// explain says why the write is not complete. The stage that ran out of time may have had little, after another was refused for most of it.
+func (w *Write) explain(cause error) error {
+	err := w.rounds.explain(cause)
+	if errors.Is(err, ErrTimeout) && w.overloadAt > w.deadline-w.timeout/2 && !strings.Contains(err.Error(), w.overload) {
+		return fmt.Errorf("%w; until shortly before, %s", err, w.overload)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -247,6 +248,19 @@ func TestRefusedIsToldFromUnknown(t *testing.T) {
 				t.Errorf("took %s", k.took)
 			}
 		})
+	}
+}
+
+func TestAWriteNamesTheRefusalThatUsedUpItsTime(t *testing.T) {
+	for refusedFor, named := range map[time.Duration]bool{3 * time.Second: true, time.Second: false} {
+		w := warmWorld(t)
+		until := w.now + refusedFor
+		w.refuseWrites(protocol.Overloaded, func(call *route.Call) bool { return call.Addr < "host5" && w.now < until })
+		w.after(refusedFor, func() { w.kill(5, 6, 7, 8, 9) })
+		err := w.write(row(2, 999, 1, 101)).op.Err()
+		if wantError(t, err, route.ErrTimeout); strings.Contains(err.Error(), "the disk is full") != named {
+			t.Errorf("after the directory refused for %s: %v", refusedFor, err)
+		}
 	}
 }
 
