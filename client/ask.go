@@ -43,6 +43,8 @@ func (c *Client) ask(ctx context.Context, addr string, wait time.Duration, metho
 		return fmt.Errorf("waiting for node %s: %w", addr, ctx.Err())
 	case callCtx.Err() != nil:
 		err = unavailable(fmt.Sprintf("node %s: no answer within %s", addr, wait))
+	case errors.Is(err, transport.ErrBehind):
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	default:
 		err = unavailable(err.Error())
 	}

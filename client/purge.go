@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meterline/internal/protocol"
+	"meterline/internal/transport"
 )
 
 // Unpurged is a node whose disk may still hold the bytes of deleted points.
@@ -65,12 +66,12 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 		return nil, false, err
 	}
 	replies := map[string]*protocol.PurgeReply{}
-	if err := c.askToPurge(ctx, nodes, replies); err != nil {
+	if err := c.askToPurge(ctx, nodes, replies, false); err != nil {
 		return nil, false, err
 	}
-	// One that was replaced and does not run is beyond reach, and is left out.
+	// One that was replaced and does not run is beyond reach, and is left out. A stranger may have its address by now.
 	replaced := replacedNodes(nodes, replies)
-	if err := c.askToPurge(ctx, replaced, replies); err != nil {
+	if err := c.askToPurge(ctx, replaced, replies, true); err != nil {
 		return nil, false, err
 	}
 	nodes = append(nodes, slices.DeleteFunc(replaced, func(node NodeStatus) bool { return replies[node.Name] == nil })...)
@@ -99,7 +100,7 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 }
 
 // askToPurge adds the replies of the nodes that answer, by name.
-func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map[string]*protocol.PurgeReply) error {
+func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map[string]*protocol.PurgeReply, mayBeStrangers bool) error {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(nodesAtOnce)
@@ -110,11 +111,14 @@ func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map
 		group.Go(func() error {
 			reply := new(protocol.PurgeReply)
 			err := c.ask(ctx, node.Addr, quickAnswer, protocol.MethodPurge, nil, reply)
+			if errors.Is(err, transport.ErrBehind) {
+				err, reply.Remnants = nil, []string{"it runs, but is out of touch; if its disk has failed, wipe it, and stop the node"}
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
 				replies[node.Name] = reply
-			} else if !errors.Is(err, ErrUnavailable) {
+			} else if stranger := mayBeStrangers && errors.Is(err, ErrDenied); !stranger && !errors.Is(err, ErrUnavailable) {
 				return err
 			}
 			return nil

@@ -40,13 +40,21 @@ func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
 		return expect(!seated, "%s has a seat", failing)
 	})
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	eventually(t, "the others to purge", func() error {
+	onlyItIsLeft := func() error {
 		left, err := c.db.Unpurged(t.Context())
 		if err == nil && len(left) == 0 {
 			t.Fatalf("purge passed, though %s has the points", failing)
 		}
 		return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, "has failed"), "%+v are left", left))
-	})
+	}
+	eventually(t, "the others to purge", onlyItIsLeft)
+	for _, n := range c.nodes {
+		if n != failing {
+			n.terminate()
+			n.start()
+		}
+	}
+	eventually(t, "the others to name it after a restart", onlyItIsLeft)
 	kill(failing)
 	eventually(t, "purge to pass", func() error { return c.command("purge").is(0) })
 }

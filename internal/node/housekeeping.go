@@ -16,8 +16,6 @@ const (
 	seatsShowIn = 3 * time.Second
 
 	describeEvery = 500 * time.Millisecond
-
-	maxReplaced = 16
 )
 
 // Gauges are the measurements that only the node's driver can make.
@@ -45,8 +43,7 @@ type housekeeping struct {
 	room          int64 // free bytes beyond the reserve
 	load          balance.LoadFilter
 	pressure      balance.Pressure
-	silent        []string       // partners whose silence has been logged
-	replaced      []cluster.Node // former partners that were still silent, latest last
+	silent        []string // partners whose silence has been logged
 
 	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
 }
@@ -98,6 +95,7 @@ func (n *Node) keepHouse() {
 		}
 		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
 		n.logSilences()
+		n.rememberSilent()
 		n.dismissTwins()
 		if led := n.Seats.Led(n.now); len(led) > 0 {
 			ranges := make([]balance.Range, len(led))
@@ -121,8 +119,6 @@ func (n *Node) logSilences() {
 	for _, name := range n.silent {
 		if n.peers.Alive(name) {
 			n.logger.Info("a partner answers again", "name", name)
-		} else if node, known := n.peers.Heard(name); known && !n.peers.Watched(name) && !slices.Contains(n.replaced, node) {
-			n.replaced = append(n.replaced[max(0, len(n.replaced)+1-maxReplaced):], node)
 		}
 	}
 	n.silent = silent

@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/knownbug"
 )
 
 // surveyOf serves a hundred ranges, of which short tells which lack copies at the nth call.
@@ -39,6 +41,25 @@ func TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies(t *testing.T) {
 	if !awaitEachSound(ctx, surveyOf(t, func(call, at int) bool { return at%7 == call%7 }), time.Millisecond) {
 		t.Error("the ranges were never all passed")
 	}
+}
+
+// A damaged file cannot tell whose last copy it is, so any range keeps it, and the deleted points in it.
+func TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	survey := surveyOf(t, func(_, at int) bool { return at == 50 })
+	elsewhere := func(ctx context.Context, q client.SurveyQuery) (client.Survey, error) {
+		found, err := survey(ctx, q)
+		for i := range found.Ranges {
+			found.Ranges[i].Seats = []client.Seat{{Node: client.Node{Name: "another"}}}
+		}
+		return found, err
+	}
+	var symptom error
+	if !awaitEachSound(ctx, elsewhere, time.Millisecond) {
+		symptom = errors.New("the files wait for a range that has no seat on this node")
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func TestFilesAsideStayWhileOneRangeStaysShortOfCopies(t *testing.T) {

@@ -18,7 +18,8 @@ const (
 // ErrForeign marks a node of another cluster, or of a copy of this one, at the address that was dialled. It implies ErrNotSent.
 var ErrForeign = errors.New("a node of another cluster is at this address")
 
-var errBehind = errors.New("the node has yet to hear of the cluster's latest recovery; if the cluster was restored, start this client again")
+// ErrBehind is from a node of the cluster that runs, but takes no calls.
+var ErrBehind = errors.New("the node has yet to hear of the cluster's latest recovery; if the cluster was restored, start this client again")
 
 // identity is what each side says of itself when a connection opens, since an address proves nothing.
 // Its parts are empty until they are known.

@@ -12,4 +12,5 @@ type storedHints struct {
 	Peers  []string         `msg:"peers"`
 	Census int              `msg:"census"`
 	Home   string           `msg:"home"`
+	Silent []cluster.Node   `msg:"silent"`
 }

@@ -8,5 +8,7 @@
 
 **Fix.** The node goes through the ranges in key order, twice, and waits at each until its leader calls it whole. That costs about four calls a range, on a node that has such files.
 One range that stays short still keeps them, and `purge` says so: a damaged file cannot tell whose last copy it is.
+A range whose leader names the node neither as a seat nor as a former keeper could be passed over. That was not built, and would not help with one that has no leader.
 
 **Test.** `TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies`, `TestFilesAsideStayWhileOneRangeStaysShortOfCopies`, `TestFilesSetAsideGoOnlyOnceEveryRangeHasBeenWhole`.
+`TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` is expected to fail.

@@ -7,6 +7,10 @@
 **Cause.** A node with a failed disk takes no part in the cluster, so once its seats were replaced nothing named it.
 
 **Fix.** Each node remembers the last 16 partners that lost their seats while silent, and `purge` asks those too. A node with a failed disk answers that it has one.
-The list is only in memory. A stored one would have to hold every machine that ever died.
 
-**Test.** `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`.
+**Again.** The list was only in memory, so `purge` passed once the partners had restarted. With the list stored it still did: the restarts had begun a new branch, which the failed node never heard of, so the client would not call it.
+
+**Second fix.** The list has the last 32, and is kept with the hints. A partner enters it when it falls silent, so a restart before its replacement loses nothing. A node that is behind in that way is listed.
+Hints are saved every 10 s and at a clean stop. So a node is still forgotten if it fails and is replaced, and all its partners crash, within that time. So it is once each has outlived 32 more.
+
+**Test.** `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`, which now restarts the partners.
