@@ -14,7 +14,8 @@ type ForgetOptions struct {
 	// Missing adds every node with a seat that answers neither this client nor any other node.
 	Missing bool
 	// AcceptLoss restarts their ranges from what is left, even if acknowledged points
-	// may be lost. A named node may then be one that runs with an empty disk.
+	// may be lost. A named node may then be one that runs with an empty disk. Any other must be
+	// switched off: three seats that are only cut off go on serving, and the writes that they take are lost.
 	AcceptLoss bool
 }
 
@@ -28,22 +29,21 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // count them as empty disks, and returns their names in order. It refuses if a named node answers.
 //
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
-// What may have been lost stays marked until Resent.
+// What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing, Extents: options.AcceptLoss, Settings: options.AcceptLoss})
+	var nodes roster
+	if options.AcceptLoss {
+		nodes, err = c.undividedRoster(ctx, options.Names)
+	} else {
+		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+	}
 	if err != nil {
 		return nil, err
 	}
-	running, heard := map[string]bool{}, map[string]bool{}
-	for _, reply := range nodes {
-		running[reply.Node.Name] = true
-		for _, partner := range reply.Heard {
-			heard[partner.Name] = true
-		}
-	}
+	running, heard := nodes.answered(), nodes.hearers()
 	for _, reply := range nodes {
 		for _, seat := range reply.Seats {
-			if name := seat.Node.Name; slices.Contains(options.Names, name) || !running[name] && !heard[name] {
+			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
 				forgotten = append(forgotten, name)
 			}
 		}
@@ -117,7 +117,7 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 // repeatOrder reaches the seats that have appeared since, such as those that the survivors' last entries split off.
 // Its own failure adds nothing to that of the attempt before it.
 func (c *Client) repeatOrder(ctx context.Context, order forgetOrder) {
-	if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Extents: true}); err == nil {
+	if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Silent: true, Extents: true}); err == nil && nodes.divided(order.names) == nil {
 		_ = tell(ctx, c, protocol.MethodForget, order.requests(nodes))
 	}
 }

@@ -113,3 +113,64 @@ func TestAnUnfinishedRebuildIsAnError(t *testing.T) {
 	}
 	wantMention(t, err.Error(), "not yet rebuilt")
 }
+
+// divide has each node hear only those that hears allows, and hold a log wherever it has a seat.
+func divide(f *fake, hears func(node, other int) bool) (told *atomic.Int32) {
+	told = new(atomic.Int32)
+	spread(f)
+	f.handle(func(c call) ([][]byte, error) {
+		switch c.method {
+		case protocol.MethodForget:
+			told.Add(1)
+			return answer(&protocol.Fault{})
+		case protocol.MethodStatus:
+			return answer(&protocol.StatusReply{})
+		case protocol.MethodRoster:
+			reply := routetest.Decode[protocol.RosterReply](f.Handle(f.addrs[c.node], c.method, c.request)[0])
+			for other, node := range reply.Linked {
+				if hears(c.node, other) {
+					reply.Heard = append(reply.Heard, node)
+				}
+			}
+			for _, seat := range reply.Seats {
+				reply.Extents = append(reply.Extents, protocol.Extent{Range: seat.Range, Span: keys.Everything})
+			}
+			return answer(reply)
+		}
+		return f.honest(c)
+	})
+	return told
+}
+
+func TestNoLossIsAcceptedOfNodesThatAreSeenToBeCutOff(t *testing.T) {
+	for _, test := range []struct {
+		evidence string
+		hidden   []int
+		hears    func(node, other int) bool
+	}{
+		{"node n0 still hears n7", []int{5, 6, 7}, func(node, other int) bool { return other < 5 || node == 0 && other == 7 }},
+		{"out of reach of node", nil, func(node, other int) bool { return node < 5 == (other < 5) }},
+	} {
+		t.Run(test.evidence, func(t *testing.T) {
+			t.Parallel()
+			f, c := start(t, 8)
+			told := divide(f, test.hears)
+			f.kill(test.hidden...)
+			_, err := c.ForgetNodes(t.Context(), client.ForgetOptions{Names: []string{"n5", "n6", "n7"}, AcceptLoss: true})
+			wantError(t, err, client.ErrInvalid)
+			if wantMention(t, err.Error(), test.evidence); told.Load() > 0 {
+				t.Error("consent was given")
+			}
+		})
+	}
+}
+
+func TestALossIsAcceptedOnceItsNodesAreMissed(t *testing.T) {
+	f, c := start(t, 8)
+	var asked atomic.Int32
+	told := divide(f, func(_, other int) bool { return other < 7 || asked.Add(1) < 10 })
+	f.kill(7)
+	if must(t, c.Forget(t.Context(), "n7", true)); told.Load() == 0 {
+		t.Error("no consent was given")
+	}
+}

@@ -63,10 +63,7 @@ func (r roster) hosting(id cluster.RangeID) (addrs []string) {
 
 // silentIn names the nodes of a range that have not answered.
 func (r roster) silentIn(lost *cluster.Route) (names []string) {
-	answered := map[string]bool{}
-	for _, reply := range r {
-		answered[reply.Node.Name] = true
-	}
+	answered := r.answered()
 	for _, seat := range lost.Seats {
 		if !answered[seat.Node.Name] {
 			names = append(names, seat.Node.Name)

@@ -69,6 +69,26 @@ func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (ro
 	return replies, nil
 }
 
+// answered returns the names of the nodes.
+func (r roster) answered() map[string]bool {
+	names := map[string]bool{}
+	for _, reply := range r {
+		names[reply.Node.Name] = true
+	}
+	return names
+}
+
+// hearers returns, for each node that some other hears, the name of one that does.
+func (r roster) hearers() map[string]string {
+	hearers := map[string]string{}
+	for _, reply := range r {
+		for _, partner := range reply.Heard {
+			hearers[partner.Name] = reply.Node.Name
+		}
+	}
+	return hearers
+}
+
 // tell sends each node its request. It fails if none takes it; that some do not is usual.
 func tell[T msgp.Marshaler](ctx context.Context, c *Client, method protocol.Method, requests map[string]T) error {
 	var mu sync.Mutex

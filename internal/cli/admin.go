@@ -61,12 +61,15 @@ func leaveCommand() *cobra.Command {
 	})
 }
 
+const cutOffWarning = "the lost nodes must be switched off, or run with empty disks. If they are only cut off, they go on serving\n" +
+	"whoever reaches them: their answers look whole but are stale, and the writes that they acknowledge are lost."
+
 func forgetCommand() *cobra.Command {
 	var options client.ForgetOptions
 	cmd := &cobra.Command{
 		Use:   "forget {NAME... | --missing}",
 		Short: "Declare nodes gone for good",
-		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers.",
+		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers.\n\nWith --accept-loss: " + cutOffWarning,
 		Args: func(_ *cobra.Command, names []string) error {
 			if options.Names = names; len(names) == 0 && !options.Missing {
 				return errors.New("name a node, or give --missing")
@@ -78,6 +81,7 @@ func forgetCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "restart their ranges from what is left, and mark what may be lost as partial")
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
 		if options.AcceptLoss {
+			sayf(cmd.ErrOrStderr(), "warning: %s", cutOffWarning)
 			printAtRisk(ctx, cmd.OutOrStdout(), c)
 		}
 		names, err := c.ForgetNodes(ctx, options)

@@ -71,10 +71,10 @@ func (w *world) cutOffAndDeclareLost(seats int, withSpares bool) (old []*machine
 	if withSpares {
 		w.among(old, func() {
 			for i, from := range founders[seats:] {
-				seat, _ := old[0].node.Seats.Route(pointsRange)
-				own, _ := seat.SeatOn(from.self.Name)
+				points, _ := old[0].node.Seats.Route(pointsRange)
+				seat, _ := points.SeatOn(from.self.Name)
 				w.replace(cluster.RootRange, from, old[seats+i], true)
-				w.replace(pointsRange, from, old[seats+i], own.Keeper)
+				w.replace(pointsRange, from, old[seats+i], seat.Keeper)
 			}
 			w.splitUnseen(pointsRange, "2")
 		})
@@ -101,9 +101,9 @@ func TestNodesThatWereOnlyCutOffStopServingWhenTheyMeetTheRest(t *testing.T) {
 					old := w.cutOffAndDeclareLost(seats, withSpares)
 					w.runFor(pick(w, time.Second, 3*time.Minute))
 					clear(w.weather.cut)
-					healed := w.now
-					w.until("the old history has no leader", func() bool { return !slices.ContainsFunc(old, (*machine).leadsFirstEpoch) })
-					fmt.Println("TOOK", seats, withSpares, w.now-healed)
+					if !w.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(old, (*machine).leadsFirstEpoch) }) {
+						w.failf("the old history is still led")
+					}
 					w.requireOneCluster()
 				})
 			})
