@@ -16,8 +16,10 @@ import (
 // That copy is replaced: no answer has it, and it is deleted before the point that replaced it is.
 
 const (
-	// maxReplacedRuns bounds the stretches of replaced points that one call goes round. Each takes a scan.
-	maxReplacedRuns = 50_000
+	// maxReplacedRuns bounds the stretches of replaced points that a query goes round. Each takes a scan, and some 200 bytes.
+	maxReplacedRuns = 500_000
+	// runsPerDrop share a round of tickets.
+	runsPerDrop = 16 * protocol.MaxEraseSpans
 	// A search holds so many meters, and about so many points, at a time.
 	metersPerLook, pointsPerLook = 4096, 8192
 	// dropTries is how often writes may overtake the deleting of replaced points.
@@ -41,7 +43,7 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 	if s.partial {
 		ctx = context.WithValue(ctx, outagesKey{}, route.Outages{})
 	}
-	if err := s.run(ctx); err != nil {
+	if err := s.run(ctx, func() error { return nil }); err != nil {
 		return &Rows{err: err}
 	}
 	request.Without, request.Skipped = s.runs, s.gaps
@@ -59,29 +61,44 @@ func (c *Client) dropReplaced(ctx context.Context, q Query) error {
 	s := c.newReplacedSearch(&read, func(feeder string) bool {
 		return len(read.Spans) == 0 || keys.Spans(read.Spans).Overlaps(keys.Feeders(feeder, feeder))
 	})
-	err := s.run(ctx)
-	for try := 1; err == nil && len(s.runs) > 0; try++ {
-		request := protocol.EraseRequest{Note: "copies with no feeder", Spans: s.runs, From: read.From, To: read.To, Channels: q.Channels}
-		if err = s.drop(ctx, request); err == nil {
-			break
-		} else if errors.Is(err, ErrOvertaken) && try < dropTries {
-			err = nil
+	err := s.run(ctx, func() error {
+		found := s.runs
+		for runs := range slices.Chunk(found, runsPerDrop) {
+			if err := s.drop(ctx, runs); err != nil {
+				return err
+			}
 		}
-	}
+		s.runs = nil
+		return nil
+	})
 	if err != nil {
 		return fmt.Errorf("removing older copies that have no feeder: %w", err)
 	}
 	return nil
 }
 
-// drop looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
-func (s *replacedSearch) drop(ctx context.Context, request protocol.EraseRequest) error {
+func (s *replacedSearch) drop(ctx context.Context, runs []keys.Span) (err error) {
+	s.runs = runs
+	for try := 0; try < dropTries && len(s.runs) > 0; try++ {
+		if err = s.tryToDrop(ctx); !errors.Is(err, ErrOvertaken) {
+			return err
+		}
+	}
+	if len(s.runs) == 0 {
+		return nil
+	}
+	return err
+}
+
+// tryToDrop looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
+func (s *replacedSearch) tryToDrop(ctx context.Context) error {
+	request := protocol.EraseRequest{Note: "copies with no feeder", Spans: s.runs, From: s.times.from, To: s.times.to, Channels: s.channels}
 	tickets, err := s.client.tickets(ctx, request)
 	if err != nil {
 		return err
 	}
 	s.runs = nil
-	if err := s.inSpans(ctx, request.Spans); err != nil {
+	if err := s.inSpans(ctx, request.Spans, s.times); err != nil {
 		return err
 	}
 	if !slices.Equal(s.runs, request.Spans) {
@@ -92,11 +109,11 @@ func (s *replacedSearch) drop(ctx context.Context, request protocol.EraseRequest
 
 // replacedSearch finds the replaced points among a request's meters, channels and times.
 type replacedSearch struct {
-	client *Client
-	// window has the channels and times.
-	window  route.Request
-	meters  []string
-	partial bool
+	client   *Client
+	channels []string
+	times    stretch
+	meters   []string
+	partial  bool
 	// by says which feeders' points count as replacing.
 	by func(feeder string) bool
 	// runs ascend. Of the channels and times, they hold only replaced points.
@@ -107,23 +124,26 @@ type replacedSearch struct {
 
 func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool) *replacedSearch {
 	s := &replacedSearch{
-		client: c, window: route.Request{Channels: r.Channels, From: r.From, To: r.To}, partial: r.Partial,
+		client: c, channels: r.Channels, times: stretch{r.From, r.To}, partial: r.Partial,
 		meters: slices.Compact(slices.SortedFunc(slices.Values(r.Meters), keys.CompareIDs)),
 		by:     func(feeder string) bool { return feeder != "" && by(feeder) },
 	}
 	if r.Digest != nil && r.Digest.Kind == digest.Totals {
-		s.window.From, s.window.To = r.Digest.Margins()
+		s.times.from, s.times.to = r.Digest.Margins()
 	}
 	return s
 }
 
-func (s *replacedSearch) run(ctx context.Context) error {
+// run calls afterEach when it has searched some meters.
+func (s *replacedSearch) run(ctx context.Context, afterEach func() error) error {
 	for rest := emptyFeeder; ; {
 		meters, err := s.nextMeters(ctx, rest)
 		if err != nil || len(meters) == 0 {
 			return err
 		}
-		err = s.inMeters(ctx, meters)
+		if err = s.inMeters(ctx, meters); err == nil {
+			err = afterEach()
+		}
 		if rest.Start = keys.Meter("", meters[0]).Start; s.partial && errors.Is(err, ErrUnavailable) {
 			s.gaps = slices.DeleteFunc(s.gaps, func(gap route.Gap) bool { return rest.Covers(gap.Span) })
 			s.gaps = append(s.gaps, route.Gap{Span: rest, Reason: "these readings may since have been sent with a feeder: " + err.Error()})
@@ -141,8 +161,8 @@ func (s *replacedSearch) nextMeters(ctx context.Context, rest keys.Span) (meters
 		first, _ := slices.BinarySearchFunc(s.meters, rest.Start, func(meter string, start keys.Key) int { return keys.Meter("", meter).Start.Compare(start) })
 		return s.meters[first:min(first+metersPerLook, len(s.meters))], nil
 	}
-	request := s.window
-	request.Spans, request.Digest = []keys.Span{rest}, &digest.Spec{Kind: digest.Meters}
+	request := s.request([]keys.Span{rest}, s.times)
+	request.Digest = &digest.Spec{Kind: digest.Meters}
 	rows := s.client.readWhatIsLeft(ctx, request)
 	for len(meters) < metersPerLook && rows.Next() {
 		meters = append(meters, rows.query.Digested().Meter)
@@ -169,16 +189,28 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 		return err
 	}
 	var spans []keys.Span
-	joins := false
+	named, joins := map[string][]keys.Span{}, false
 	for _, meter := range meters {
 		onBoth := slices.Contains(feeders[meter], "") && slices.ContainsFunc(feeders[meter], s.by)
 		if onBoth {
 			spans = extendRuns(spans, keys.Meter("", meter), joins)
+			for _, feeder := range feeders[meter] {
+				if s.by(feeder) {
+					named[feeder] = append(named[feeder], keys.Meter(feeder, meter))
+				}
+			}
 		}
 		// Between the meters of a list lie others.
 		joins = onBoth && len(s.meters) == 0
 	}
-	return s.inSpans(ctx, spans)
+	if len(spans) == 0 {
+		return nil
+	}
+	times, err := s.overlap(ctx, spans, fewScans(named))
+	if err != nil || times.empty() {
+		return err
+	}
+	return s.inSpans(ctx, spans, times)
 }
 
 func extendRuns(runs []keys.Span, next keys.Span, joins bool) []keys.Span {
@@ -189,11 +221,12 @@ func extendRuns(runs []keys.Span, next keys.Span, joins bool) []keys.Span {
 	return runs
 }
 
-// inSpans searches ascending spans. No run that it finds goes from one to the next.
-func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span) error {
+// inSpans searches ascending spans. No run that it finds goes from one to the next, or over times that it did not read.
+func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times stretch) error {
+	var key keys.Key
 	joins := false
 	for rest := keys.Spans(spans); len(rest) > 0; {
-		readings, err := s.firstReadings(ctx, rest)
+		readings, err := s.firstReadings(ctx, s.request(rest, times))
 		if err != nil || len(readings) == 0 {
 			return err
 		}
@@ -201,9 +234,12 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span) error {
 		if err != nil {
 			return err
 		}
-		var key keys.Key
-		for _, r := range readings {
-			key = keys.Key{Series: keys.Series{Meter: r.Meter, Channel: r.Channel}.Key(), Time: r.Time}
+		for i, r := range readings {
+			if i == 0 || r.Meter != readings[i-1].Meter || r.Channel != readings[i-1].Channel {
+				series := keys.Series{Meter: r.Meter, Channel: r.Channel}.Key()
+				key.Series, joins = series, joins && (series == key.Series || times == s.times)
+			}
+			key.Time = r.Time
 			for !spans[0].Contains(key) {
 				spans, joins = spans[1:], false
 			}
@@ -224,9 +260,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span) error {
 	return nil
 }
 
-func (s *replacedSearch) firstReadings(ctx context.Context, spans []keys.Span) (readings []Reading, err error) {
-	request := s.window
-	request.Spans = spans
+func (s *replacedSearch) firstReadings(ctx context.Context, request route.Request) (readings []Reading, err error) {
 	rows := s.client.readWhatIsLeft(ctx, request)
 	for len(readings) < pointsPerLook && rows.Next() {
 		run := rows.Columns()

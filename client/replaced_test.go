@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,6 +105,73 @@ func TestReplacedCopiesAreFoundAmongManyMetersAndPoints(t *testing.T) {
 	if stored := len(f.Rows()); err != nil || len(rows) != 2*many/1000 || stored < 3*many {
 		t.Errorf("%d of %d stored points are given, and %v", len(rows), stored, err)
 	}
+}
+
+// quarterHours loads a series' readings from the one numbered from to the one before to.
+func (f *fake) quarterHours(feeder, meter string, from, to int) {
+	var times []int64
+	var values []float64
+	for k := from; k < to; k++ {
+		times, values = append(times, minute(15*k).UnixNano()), append(values, float64(k))
+	}
+	f.Load(keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, times, values)
+}
+
+// rawBytesOfLatest returns the last readings of all feeders, and the bytes of stored points that were fetched for them.
+func rawBytesOfLatest(t *testing.T, f *fake, c *client.Client) (last string, fetched int64) {
+	var bytes atomic.Int64
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		frames, err := f.honest(c)
+		if routetest.Decode[protocol.ScanRequest](c.request).Digest == nil {
+			bytes.Add(int64(len(slices.Concat(frames...))))
+		}
+		return frames, err
+	})
+	rows, err := read(t.Context(), c, client.Query{All: true, Latest: true, To: minute(1_000_000)})
+	must(t, err)
+	for _, row := range rows {
+		last += fmt.Sprintf("%s/%s=%v ", row.Feeder, row.Meter, row.Value)
+	}
+	return last, bytes.Load()
+}
+
+const aYear, fewBytes = 35_040, 20_000
+
+func TestOnlyTheOverlapOfTwoHistoriesIsSearched(t *testing.T) {
+	f, c := start(t, 5)
+	f.BlockPoints = 100
+	for meter, overlap := range []int{0, 2, 50} {
+		f.quarterHours("", fmt.Sprint(meter), 0, aYear)
+		f.quarterHours("9", fmt.Sprint(meter), aYear-overlap, aYear+10)
+	}
+	last, fetched := rawBytesOfLatest(t, f, c)
+	if last != "/0=35039 /1=35037 /2=34989 9/0=35049 9/1=35049 9/2=35049 " || fetched > fewBytes {
+		t.Errorf("got %s, from %d bytes of points", last, fetched)
+	}
+	// Every point that is searched is now replaced, and those before them are not.
+	f.quarterHours("9", "0", aYear-5000, aYear)
+	f.quarterHours("9", "1", aYear-5000, aYear)
+	f.quarterHours("9", "2", aYear-5000, aYear)
+	if count, err := c.Count(t.Context(), client.Query{All: true}); err != nil || count != 3*(aYear+10) {
+		t.Errorf("%d points are counted, and %v", count, err)
+	}
+}
+
+func TestAHistoryThatWasSentAgainWithItsFeederIsNotSearchedEveryTime(t *testing.T) {
+	f, c := start(t, 5)
+	f.BlockPoints = 100
+	f.quarterHours("", "1", 0, aYear)
+	f.quarterHours("9", "1", 0, aYear)
+	rawBytesOfLatest(t, f, c)
+	last, fetched := rawBytesOfLatest(t, f, c)
+	if last != "9/1=35039 " {
+		t.Fatal(last)
+	}
+	var symptom error
+	if fetched > fewBytes {
+		symptom = fmt.Errorf("one last reading takes %d bytes of points", fetched)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func TestAnAnswerThatCannotRuleOutAReplacedCopyLeavesItOutAndSaysSo(t *testing.T) {

@@ -73,6 +73,20 @@ func TestReplacedReadingLeavesTheEmptyFeeder(t *testing.T) {
 	}
 }
 
+func TestABackfillOfManySeriesStopsNoQuery(t *testing.T) {
+	c := startCluster(t, setup{})
+	const meters, channels = 510, 100
+	for slot, feeder := range []string{"", "", "9"} {
+		var points []client.Point
+		for i := range meters * channels {
+			points = append(points, client.Point{Feeder: feeder, Meter: fmt.Sprint(i / channels), Channel: fmt.Sprint(i % channels), Time: slotTime(int64(min(slot, 1))), Value: float64(slot)})
+		}
+		check(t, c.db.Write(t.Context(), points))
+	}
+	values := c.values(client.Query{All: true, Latest: true})
+	check(t, expect(len(values) == 2*meters*channels && !slices.Contains(values, 1), "%d last readings, or a replaced one", len(values)))
+}
+
 // The call is that of a client which gave up, and it reaches the leader only after another client's correction.
 func TestALateWriteUndoesNoCorrectionWithNoFeeder(t *testing.T) {
 	c, _ := startSecured(t)

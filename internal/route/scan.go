@@ -34,6 +34,9 @@ const (
 type scan struct {
 	query *Query
 	legs  []*leg
+	// later are the spans that have no leg yet, which takes far more memory.
+	later     []keys.Span
+	selection keys.Selection
 	// Only the first legsAhead+wider legs have calls or frames.
 	wider  int
 	digest *digest.Spec
@@ -53,11 +56,15 @@ func newScan(query *Query, selection keys.Selection, spec *digest.Spec, spans ..
 
 // newMeterScan is newScan for one meter's points or its directory entries, which may be brief.
 func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, brief bool, spans ...keys.Span) *scan {
-	s := &scan{query: query, digest: spec, brief: brief, legs: make([]*leg, len(spans))}
-	for i, span := range spans {
-		s.legs[i] = s.newLeg(selection, span)
-	}
+	s := &scan{query: query, digest: spec, brief: brief, later: spans, selection: selection}
+	s.addLegs()
 	return s
+}
+
+func (s *scan) addLegs() {
+	for ; len(s.later) > 0 && len(s.legs) <= mostAhead; s.later = s.later[1:] {
+		s.legs = append(s.legs, s.newLeg(s.selection, s.later[0]))
+	}
 }
 
 func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
@@ -124,6 +131,7 @@ func (s *scan) next() progress {
 		} else if s.wider > 0 {
 			s.wider--
 		}
+		s.addLegs()
 		l.env.stepAgain()
 	}
 	return finished
@@ -151,7 +159,7 @@ func (s *scan) close() {
 	for _, l := range s.begun() {
 		l.reset()
 	}
-	s.legs, s.reading = nil, false
+	s.legs, s.later, s.reading = nil, nil, false
 }
 
 // skip reports whether the query may go on past a gap. If not, it fails.
