@@ -68,8 +68,12 @@ func (s *seat) applyCommitted() {
 func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
+	wasOnTime := command.Change != nil && command.Change.Action == rangestate.Retain && s.raft != nil && !s.stepIsOverdue()
 	effect := s.state.Apply(at, &command)
 
+	if wasOnTime && s.stepIsOverdue() {
+		s.reads.heldUntil = s.host.now // a clock is wrong and there was no outage, so waiting would bring no step
+	}
 	if len(command.Writes) > 0 {
 		s.lastWritten = at.Index
 	}
@@ -135,6 +139,7 @@ func (s *seat) applySplit(right *rangestate.State) {
 		Intact: h.intactSpan(s.id, &right.Descriptor),
 	})
 	half.install(right)
+	half.reads.heldUntil = s.reads.heldUntil // or all its keepers would wait again, together
 	if half.gone = s.gone; len(half.meta.Fenced) > 0 {
 		half.raiseFence()
 	}
