@@ -50,11 +50,14 @@ type audit struct {
 
 	nodes                  int
 	nodesSince, lastSteady time.Duration
+	// covered is the count of ranges in the latest summary that hid no outage, which was made at lastCovered.
+	covered     int
+	lastCovered time.Duration
 }
 
 func (a *audit) restart(now time.Duration) {
 	a.seams, a.torn, a.missing = Seams{}, 0, 0
-	a.nodes, a.lastSteady = 0, now
+	a.nodes, a.lastSteady, a.lastCovered = 0, now, now
 	a.least, a.lasting, a.leastSince = 0, 0, now
 	for i := range a.since {
 		a.since[i] = now
@@ -115,12 +118,25 @@ func (a *audit) steady(nodes int, now, settle time.Duration) bool {
 	return steady
 }
 
+// hidesOutage reports whether fewer ranges may be unavailable only because some are left out. One with
+// no leader has no speaker while its seats settle on another, and counts as missing only after settle.
+func (a *audit) hidesOutage(totals *Totals, missing int, now, settle time.Duration) bool {
+	counted := totals.Ranges + missing
+	// A dead machine's last summary may make up the census.
+	hides := a.overview != nil && counted < max(a.census, a.covered) && totals.Unavailable+missing < a.overview.Totals.Unavailable && now-a.lastCovered <= settle
+	if !hides {
+		a.covered, a.lastCovered = counted, now
+	}
+	return hides
+}
+
 // conclude is a summit's beat. Until it is sure that it is one, it only watches.
 func (t *Tree) conclude(sum *Summary, sure bool) {
 	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
 	missing := t.audit.watch(sum, t.now, settle)
 	ranges := t.audit.ranges(sum.Totals.Ranges+missing, t.now, 2*downlinkBeats*t.beat()+settle)
-	if steady := t.audit.steady(sum.Totals.Nodes, t.now, settle); !sure || !steady {
+	hides := t.audit.hidesOutage(&sum.Totals, missing, t.now, settle)
+	if steady := t.audit.steady(sum.Totals.Nodes, t.now, settle); !sure || !steady || hides {
 		return
 	}
 	t.electTop(sum.Nominees)

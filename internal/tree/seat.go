@@ -211,7 +211,11 @@ func (t *Tree) onClaim(from cluster.Node, s *seat, n *Note) {
 	theirs, ours := n.Route.Generation(), s.route.Generation()
 	if s.leading || t.current(s) && (ours > theirs || ours == theirs && t.self.Name < from.Name) {
 		t.sendNote(from, Note{Kind: Hush, From: n.To, To: n.To})
-	} else {
+		if n.Speaker && s.leaderless && !s.speaking {
+			s.claimed, s.nextClaim = true, t.now // or none would speak for a while
+			t.wake(s)
+		}
+	} else if n.Speaker || !s.speaking {
 		t.hush(s)
 	}
 }
