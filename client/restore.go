@@ -112,6 +112,9 @@ func (r *restore) plan(ctx context.Context) error {
 	if err := r.meetCluster(ctx); err != nil {
 		return err
 	}
+	if err := r.requireReplacements(ctx); err != nil {
+		return err
+	}
 	extents, _ := r.manifest.Extents()
 	r.order.Name.Backup, r.order.Holds, r.order.Lacking = string(r.manifest.ID), r.holds(extents), r.lacking()
 	if err := marks.Yield(r.order.Name, r.order.Holds); err != nil {
@@ -124,6 +127,20 @@ func (r *restore) plan(ctx context.Context) error {
 		return nil
 	}
 	return r.client.requireEmpty(ctx, route.Request{Spans: r.scope(), From: keys.MinTime, To: keys.MaxTime})
+}
+
+// requireReplacements refuses to restore the empty feeder without the readings that hide its replaced copies.
+func (r *restore) requireReplacements(ctx context.Context) error {
+	const shown = 50
+	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
+	if err != nil || len(feeders) == 0 {
+		return err
+	}
+	list := strings.Join(feeders[:min(len(feeders), shown)], ",")
+	if len(feeders) > shown {
+		list += fmt.Sprintf(" and %d more, up to %s", len(feeders)-shown, feeders[len(feeders)-1])
+	}
+	return invalid(fmt.Errorf("readings with no feeder may have been replaced by ones that name one, and would come back; restore these feeders too: %s", list))
 }
 
 // leftOver reports whether a mark says nothing of its restore: the directory's may outlast one that was given up.

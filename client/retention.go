@@ -87,16 +87,45 @@ func (c *Client) changeRetention(ctx context.Context, period time.Duration, chan
 // spreadRetention has every range follow the setting.
 func (c *Client) spreadRetention(ctx context.Context) error {
 	latest, err := c.RetentionInForce(ctx)
+	var until int64
+	if err == nil {
+		until, err = c.ExpireEmptyFeeder(ctx, latest, latest.Version)
+	}
+	if errors.Is(err, errRetentionChanged) {
+		if newer, failure := c.RetentionInForce(ctx); failure == nil && newer.Version > latest.Version {
+			return c.spreadRetention(ctx)
+		}
+	}
 	if err == nil {
 		err = c.erase(ctx, protocol.EraseRequest{
 			Note: "keep " + latest.Period.String(), Spans: []keys.Span{keys.Space(keys.SpacePoints)},
-			Retention: &protocol.Retention{Version: latest.Version, Period: latest.Period},
+			Retention: &protocol.Retention{Version: latest.Version, Period: latest.Period, Until: until},
 		})
 	}
 	if err != nil {
 		return unfinished{ErrUnknown, "the retention is set, but some ranges go by the old one until they can be reached", err}
 	}
 	return nil
+}
+
+var errRetentionChanged = unavailable("the empty feeder's range goes by a later retention")
+
+// ExpireEmptyFeeder is for nodes, and no part of the public interface. It asks that feeder's ranges to step to a time at which
+// the setting stood, and returns the time that all have reached, or zero if nothing expires. A range that went further
+// could remove a reading and leave the copy that it replaced.
+func (c *Client) ExpireEmptyFeeder(ctx context.Context, r Retention, until int64) (reached int64, err error) {
+	if r.Period == 0 {
+		return 0, nil
+	}
+	request := protocol.EraseRequest{
+		Note: "step first, and keep " + r.Period.String(), Spans: []keys.Span{noFeeder},
+		Retention: &protocol.Retention{Version: r.Version, Period: r.Period, Until: until},
+	}
+	told := c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.StepInOrder(net, request, c.timeout) })
+	if reached, err = told.Reached(), told.Err(); err == nil && reached == 0 {
+		err = errRetentionChanged
+	}
+	return reached, err
 }
 
 // ExpiredError names the points of a write that were older than the retention. All its other

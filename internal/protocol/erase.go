@@ -77,6 +77,16 @@ func (r *EraseRequest) Method() Method {
 type Retention struct {
 	Version int64
 	Period  time.Duration
+	// Until, unless it is zero, is the latest time to step to. A range that holds the version already is asked to step there.
+	Until int64
+}
+
+// Within returns a time, or Until if that is earlier.
+func (r Retention) Within(at int64) int64 {
+	if r.Until == 0 {
+		return at
+	}
+	return min(at, r.Until)
 }
 
 // PurgeReply says how far a node is with taking deleted points off its disk.

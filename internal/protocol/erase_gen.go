@@ -133,13 +133,16 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retention == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// map header, size 2
+		// map header, size 3
 		// string "Version"
-		o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendInt64(o, z.Retention.Version)
 		// string "Period"
 		o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
 		o = msgp.AppendDuration(o, z.Retention.Period)
+		// string "Until"
+		o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+		o = msgp.AppendInt64(o, z.Retention.Until)
 	}
 	// string "Mark"
 	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
@@ -312,6 +315,12 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Retention", "Period")
 							return
 						}
+					case "Until":
+						z.Retention.Until, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retention", "Until")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -364,7 +373,7 @@ func (z *EraseRequest) Msgsize() (s int) {
 	if z.Retention == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize
+		s += 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize + 6 + msgp.Int64Size
 	}
 	s += 5
 	if z.Mark == nil {
@@ -527,13 +536,16 @@ func (z *PurgeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Version"
-	o = append(o, 0x82, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendInt64(o, z.Version)
 	// string "Period"
 	o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
 	o = msgp.AppendDuration(o, z.Period)
+	// string "Until"
+	o = append(o, 0xa5, 0x55, 0x6e, 0x74, 0x69, 0x6c)
+	o = msgp.AppendInt64(o, z.Until)
 	return
 }
 
@@ -567,6 +579,12 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Period")
 				return
 			}
+		case "Until":
+			z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Until")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -581,7 +599,7 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Retention) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize
+	s = 1 + 8 + msgp.Int64Size + 7 + msgp.DurationSize + 6 + msgp.Int64Size
 	return
 }
 

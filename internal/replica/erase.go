@@ -48,11 +48,11 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 
 // judgeErase settles a request that no further entry would change the outcome of.
 func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResult, settled bool) {
-	switch erased := &s.state.Erased; {
+	switch {
 	case slices.ContainsFunc(request.Spans, func(span keys.Span) bool { return !s.state.Descriptor.Span.Covers(span) }):
 		return s.result(nil, rangestate.Outside), true
 	case request.Retention != nil:
-		return protocol.WriteResult{Index: s.state.Stamp()}, erased.Retention.Version >= request.Retention.Version
+		return s.judgeRetention(*request.Retention)
 	case request.Mark != nil:
 		return s.judgeStep(request)
 	case s.state.Restores.HoldsAnyOf(selectionsOf(request)):

@@ -53,6 +53,8 @@ type Erase struct {
 	touched, done bool
 	err           error
 	found         Restores
+	// inOrder is set by StepInOrder.
+	inOrder bool
 }
 
 // erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
@@ -83,6 +85,25 @@ func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time
 		e.parts = []*erasePart{{spans: spans}}
 	}
 	return e
+}
+
+// StepInOrder prepares a step of retention that goes to one range after another, and takes none further than those before it.
+func (r *Router) StepInOrder(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	request.Retention = new(*request.Retention)
+	e := r.Erase(net, request, patience)
+	e.inOrder = true
+	return e
+}
+
+// Reached returns the time that the ranges of such a step have all reached, or zero if one holds a later setting.
+func (e *Erase) Reached() int64 { return e.request.Retention.Until }
+
+func (e *Erase) noteReached(horizon *int64) {
+	if setting := e.request.Retention; horizon == nil {
+		setting.Until, e.parts = 0, e.parts[:1]
+	} else {
+		setting.Until = min(setting.Until, *horizon+int64(setting.Period))
+	}
 }
 
 // ClearedErase prepares a delete that uses no ticket until Clear. What the caller reads in between is what that ticket will remove.
@@ -143,7 +164,11 @@ func (e *Erase) Step(now time.Duration) {
 	}
 	e.begin(now)
 	e.deadline = now + e.patience
-	for i := 0; i < min(len(e.parts), erasesAtOnce); i++ {
+	atOnce := erasesAtOnce
+	if e.inOrder {
+		atOnce = 1
+	}
+	for i := 0; i < min(len(e.parts), atOnce); i++ {
 		if err := e.advance(e.parts[i]); err != nil {
 			e.Close(err)
 			return
@@ -227,6 +252,9 @@ func (e *Erase) cut(p *erasePart, end keys.Key) {
 	// Replies to the open attempts would be about other keys than the part now has.
 	e.hangUp(p)
 	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right})
+	if e.inOrder {
+		slices.SortFunc(e.parts, func(a, b *erasePart) int { return a.spans[0].Start.Compare(b.spans[0].Start) })
+	}
 }
 
 func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
@@ -250,7 +278,9 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	switch fault.Code {
 	case protocol.OK:
 		e.router.heardFromLeader(a.route, leader, result.Index)
-		e.found.add(&result)
+		if e.found.add(&result); e.inOrder {
+			e.noteReached(result.Horizon)
+		}
 		e.hangUp(p)
 		if call.Method == protocol.MethodTicket && e.steps <= bothStepsOnceCleared {
 			p.ticket, p.tried, p.uncleared = result.Ticket, nil, e.steps == bothStepsOnceCleared

@@ -18,21 +18,35 @@ const (
 
 func (r *runner) followRetention(ctx context.Context) error {
 	readAt := r.clock() + retentionEvery
+	var cleared protocol.Retention
 	return r.every(ctx, stepsEvery, func() error {
 		due, err := await(ctx, r, func(now time.Duration, deliver func(replica.DueSteps)) { deliver(r.node.Seats.DueSteps(now)) })
 		if err != nil || !r.ready.Load() || len(due) == 0 && r.clock() < readAt {
 			return nil
 		}
 		readAt = r.clock() + retentionEvery
-		ctx, cancel := context.WithTimeout(ctx, settingPatience)
-		defer cancel()
-		if setting, err := r.gateway.RetentionInForce(ctx); err == nil {
-			r.post(func(now time.Duration) {
-				r.node.Seats.NoteRetention(now, protocol.Retention{Version: setting.Version, Period: setting.Period}, due)
-			})
+		if setting, err := r.clearSteps(ctx, due, cleared); err == nil {
+			cleared = setting
+			r.post(func(now time.Duration) { r.node.Seats.NoteRetention(now, setting, due) })
 		}
 		return nil
 	})
+}
+
+// clearSteps reads the setting, and has the empty feeder's ranges go ahead of those that are to step or to adopt it.
+func (r *runner) clearSteps(ctx context.Context, due replica.DueSteps, last protocol.Retention) (protocol.Retention, error) {
+	ctx, cancel := context.WithTimeout(ctx, settingPatience)
+	defer cancel()
+	setting, err := r.gateway.RetentionInForce(ctx)
+	if err != nil {
+		return protocol.Retention{}, err
+	}
+	until := max(due.Until(), setting.Version)
+	if last.Version == setting.Version && last.Period == setting.Period && last.Until >= until {
+		return last, nil
+	}
+	until, err = r.gateway.ExpireEmptyFeeder(ctx, setting, until)
+	return protocol.Retention{Version: setting.Version, Period: setting.Period, Until: until}, err
 }
 
 func (r *runner) purge(ctx context.Context) (*protocol.PurgeReply, error) {
