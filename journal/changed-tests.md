@@ -157,3 +157,5 @@ With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two h
 The independent model of summaries still gives a total of two feeders a meter's stay on a third, so it differs from the product where a meter has moved twice (`-seed 4`).
 
 `TestStayOnAnotherFeederCountsOnlyThere` required a figure in doubt when the directory is down. It now requires an error and no figure.
+| `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated`, looked at again | Its assertions are the same, but **its fault was narrowed after it failed**: the first range is spared. That is a real cost, as no delete now begins while that range is down. The manual, the promises and the changelog say so, and `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` requires the refusal. |
+| `TestStayOnAnotherFeederCountsOnlyThere`; the fault run's spans; two of the checker's corruptions | As strict. The first wants an error where it took a figure in doubt. A new test shows that the spans select the same feeders. The corruptions aim at points that are owed. |
