@@ -8,4 +8,4 @@
 
 **Still open.** No fix was tried. A leader would have to slow its writes to the pace of its slowest seats.
 
-**Test.** `TestARangeServesWhileTheSeatsThatAreLeftCatchUp`, which is expected to fail. With 20 writes in place of its 600, the range serves.
+**Test.** `TestARangeServesWhileTheSeatsThatAreLeftCatchUp`, which is expected to fail. With 20 writes in place of its 1,700, the range serves.

@@ -20,10 +20,10 @@ func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
 		w.requireHealth()
 		r := w.settled(pointsRange)
 		w.weather.cut.part(r.witnesses, append(r.keepers, r.leader))
-		for range 600 {
+		for range 1700 {
 			w.complain(w.write(w.clients[0], w.spread()))
 		}
-		w.weather.cut, s.leastSync = links{}, 100*time.Millisecond
+		w.weather.cut, s.leastSync = links{}, 300*time.Millisecond
 		w.runFor(failoverLimit)
 		for _, m := range r.keepers {
 			m.stop(true)
