@@ -329,13 +329,21 @@ func (w *world) forgetOnce(gone *machine, acceptLoss bool) {
 	living := protocol.Nested(extents)
 	for _, m := range w.running() {
 		request := protocol.ForgetRequest{Nodes: []string{gone.self.Name}, AcceptLoss: acceptLoss, Living: living}
-		for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
+		for _, seat := range m.rosterOf(gone).Seats {
 			request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+		}
+		if m.process == nil {
+			continue
 		}
 		delay := w.latency()
 		w.orderedUntil = max(w.orderedUntil, w.now+delay)
 		m.after(delay, func() { m.node.Seats.Forget(m.clock(), &request) })
 	}
+}
+
+func (m *machine) rosterOf(named *machine) protocol.RosterReply {
+	defer m.catchDiskError()
+	return m.node.Roster(&protocol.RosterRequest{Names: []string{named.self.Name}})
 }
 
 // forgetByMistake gives up a machine that is only paused or down. It counts as a lost disk.

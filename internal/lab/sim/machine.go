@@ -227,16 +227,19 @@ func (m *machine) inProcess(work func()) {
 	}
 }
 
+// catchDiskError is deferred around work that may read the log, as in a real node's loop.
+func (m *machine) catchDiskError() {
+	switch value := recover().(type) {
+	case nil:
+	case replica.DiskError:
+		m.diskFailed(value)
+	default:
+		panic(value)
+	}
+}
+
 func (m *machine) do(work func()) {
-	defer func() {
-		switch value := recover().(type) {
-		case nil:
-		case replica.DiskError:
-			m.diskFailed(value)
-		default:
-			panic(value)
-		}
-	}()
+	defer m.catchDiskError()
 	p := m.process
 	if work(); m.process == p {
 		m.runCore()
