@@ -31,7 +31,7 @@ func (c *Client) roster(ctx context.Context, request protocol.RosterRequest) (ro
 	replies, seen := roster{}, map[string]bool{}
 	var due []string
 	meet := func(addr string) {
-		if !seen[addr] {
+		if addr != "" && !seen[addr] {
 			seen[addr], due = true, append(due, addr)
 		}
 	}

@@ -35,6 +35,15 @@ func (n *Node) dismissTwins() {
 	}
 }
 
+// noteTwinIn is for an envelope that is not welcome. It lets a copy's node learn that its original runs, though the two do not deal.
+func (n *Node) noteTwinIn(e *Envelope) {
+	if e.Standing == Astray {
+		n.peers.NoteTwin(n.now, &e.Header)
+	} else if g := e.Greeting; g != nil && g.Original != nil && n.isAstray() && n.remembers(e.Header.From) {
+		n.noteOriginal(*g.Original)
+	}
+}
+
 // noteOriginal takes a peer's word that another process has this node's name. One that has come to serve a range stays.
 func (n *Node) noteOriginal(original cluster.Node) {
 	serves := slices.ContainsFunc(n.Seats.Ranges(), func(id cluster.RangeID) bool {
@@ -56,7 +65,7 @@ type Placement struct {
 // Placement returns the node's.
 func (n *Node) Placement() Placement {
 	p := Placement{Name: n.Self.Name, Cluster: n.settings.ID, Former: n.formerAddresses()}
-	if len(n.Seats.Ranges()) == 0 && n.index.Home != "" && !n.isLinked() {
+	if len(n.Seats.Ranges()) == 0 && n.index.Home != "" && n.isAstray() {
 		p.Former = append(p.Former, n.index.Home)
 	}
 	for _, partner := range n.Seats.Partners() {
@@ -100,13 +109,13 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 	if err := disk.Remove(lineageFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", false, err
 	}
-	stored.Cluster, stored.SeparatedAs = id, label
+	stored.Cluster, stored.SeparatedAs, stored.SeparatedAt = id, label, ""
 	return stored.Cluster, true, stored.save(disk)
 }
 
-func isSeparated(disk vfs.FS) bool {
+func isSeparatedAt(disk vfs.FS, addr string) bool {
 	stored, err := readIdentity(disk)
-	return err == nil && stored.SeparatedAs != ""
+	return err == nil && stored.SeparatedAs != "" && (stored.SeparatedAt == "" || stored.SeparatedAt == addr)
 }
 
 // IdentityFiles names all that Separate may make in a folder for a cluster.

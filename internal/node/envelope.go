@@ -15,6 +15,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Envelope
 //msgp:ignore Packet
+//msgp:replace Standing with:uint8
 //msgp:limit arrays:262144
 
 const envelopeVersion = 3
@@ -26,9 +27,8 @@ type Envelope struct {
 	Cluster string
 	Lineage lineage.Mark
 	// Rooted passes on replica.Host.Rooted.
-	Rooted bool
-	// Linked says that the sender has not moved, or that --join leads from it to a node that has not, or that its cluster has run since.
-	Linked   bool
+	Rooted   bool
+	Standing Standing
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting

@@ -40,14 +40,16 @@ type identity struct {
 	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
+	// SeparatedAt is the address of the first start since. Elsewhere, the folder may be a copy of that node's.
+	SeparatedAt string `json:"separated_at,omitempty"`
 	// Checksum is the CRC-32 of the rest. Format 1 may have none.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
 
 func (id identity) checksum() uint32 {
 	// The fields are listed, so that adding one leaves the sums of older files right.
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %q %t %t %t %q",
-		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs))
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %q %t %t %t %q%s",
+		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs, id.SeparatedAt))
 }
 
 func readIdentity(disk vfs.FS) (id identity, err error) {
@@ -71,15 +73,18 @@ type UnconvertedError struct{ Placement }
 func (UnconvertedError) Error() string { return "the folder is that of an earlier release" }
 
 // convert marks the folder as this release's, before anything is written that an earlier one might misread.
+// It also records where a separated folder first starts.
 func (n *Node) convert(keepFormat bool) error {
 	id, err := readIdentity(n.disk)
 	switch {
 	case err != nil:
 		return err
+	case id.Format != identityVersion && keepFormat:
+		return UnconvertedError{n.Placement()}
+	case id.SeparatedAs != "" && id.SeparatedAt == "":
+		id.SeparatedAt = n.Self.Addr
 	case id.Format == identityVersion:
 		return claimDirs(n.disk, id.Cluster)
-	case keepFormat:
-		return UnconvertedError{n.Placement()}
 	}
 	return id.save(n.disk)
 }

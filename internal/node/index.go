@@ -60,6 +60,9 @@ func (x *index) hold(held *replica.Held) {
 
 // Locate is one hop of a client's search.
 func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
+	if n.isAstray() {
+		return protocol.LocateReply{}
+	}
 	n.index.publish()
 	reply := n.index.Locate(request.Key)
 	reply.Between = n.index.Between(request.Key, request.Until)
@@ -67,7 +70,7 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 }
 
 // Ready reports whether the node can route requests.
-func (n *Node) Ready() bool { return n.settings.ID != "" && n.index.Ready() }
+func (n *Node) Ready() bool { return n.settings.ID != "" && !n.isAstray() && n.index.Ready() }
 
 // Hints returns what the tree wants stored for the next start.
 func (n *Node) Hints() []byte { return n.index.Hints() }
@@ -82,6 +85,8 @@ func (n *Node) Status() protocol.StatusReply {
 	reply := protocol.StatusReply{Status: status}
 	if n.settings.ID == "" {
 		reply.Fault = n.fault(protocol.Unavailable, n.Unjoined())
+	} else if !ok && n.isAstray() {
+		reply.Fault = n.fault(protocol.Unavailable, astrayProblem)
 	} else if !ok {
 		reply.Fault = n.fault(protocol.Unavailable, "has yet to hear from the rest of the cluster")
 	}

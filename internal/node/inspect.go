@@ -14,6 +14,9 @@ const maxInspectSteps = 256
 
 // Inspect describes this machine's seat in a range, and the ranges beside it.
 func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
+	if n.isAstray() {
+		return protocol.InspectReply{Fault: n.fault(protocol.Unavailable, astrayProblem)}
+	}
 	n.index.publish()
 	held, ok := n.Seats.Held(request.Range)
 	if !ok {
@@ -33,15 +36,19 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	if request.Extents {
 		extents = n.Seats.Extents()
 	}
+	seats := n.Seats.Naming(func(name string) bool {
+		return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
+	})
+	for i := 0; n.isAstray() && i < len(seats); i++ {
+		seats[i].Node.Addr = "" // the caller would go there
+	}
 	return protocol.RosterReply{
 		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(), Extents: extents,
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: n.Seats.Naming(func(name string) bool {
-			return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
-		}),
+		Seats: seats,
 	}
 }
 

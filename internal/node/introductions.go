@@ -10,22 +10,49 @@ import (
 
 // A copy of the folders that runs elsewhere calls at the addresses that it remembers, and to a node that has
 // stayed it looks just like its own cluster after a move. Only the operator knows which it is, and says so in --join.
-// So a caller at an unknown address cannot hand a node a later history, nor take a seat in a range that is not running.
-// All the nodes of a copy have moved, and name only each other. So none is linked until the copy has a history of its own.
+// So a caller at an unknown address cannot hand a node a later history, and a node that has moved deals with its cluster only once
+// --join has linked it. All the nodes of a copy have moved, and name only each other. So none is linked until the copy has a history of its own.
+
+// Standing says whether a node is known to be of the cluster that its folder remembers.
+type Standing uint8
+
+const (
+	// Unproven has no sign of a move, nor of a link, as with an empty folder.
+	Unproven Standing = iota
+	// Astray has moved, or has heard only from such nodes. The addresses that it remembers may be its
+	// original's, so it does not trust them, and gives them to no client.
+	Astray
+	// Linked has not moved, or --join leads from it to a node that is linked, or its cluster has run since.
+	Linked
+)
+
+const astrayProblem = "may have moved, and waits for --join to lead to its cluster; start the others, or name a node there that has stayed or rejoined"
 
 // introductions are where --join, or a known peer, has shown other nodes to be, by name.
 type introductions struct {
 	introduced map[string]string
 	// Callers have been doubted with no long pause from doubtingSince to doubtedAt.
 	doubtingSince, doubtedAt time.Duration
-	// astray means that the node has no seat, may have moved, and is not yet linked. It takes no routes.
-	astray bool
+	standing                 Standing
+	// mayHaveStayed means that the node is Astray only because its folder records no address, so a copy may be calling at it.
+	mayHaveStayed bool
 }
 
-// isLinked gives Envelope.Linked.
-func (n *Node) isLinked() bool { return n.index.Home == n.Self.Addr }
+func (n *Node) isAstray() bool { return n.standing == Astray }
 
-func (n *Node) link() { n.index.Home, n.astray = n.Self.Addr, false }
+func (n *Node) link() { n.index.Home, n.standing = n.Self.Addr, Linked }
+
+// judgeStanding is for a node that has just read its folder.
+func (n *Node) judgeStanding(hinted bool) {
+	switch home := n.index.Home; {
+	case home == n.Self.Addr || n.isListedWhereItIs():
+		n.link()
+	case home != "" || n.hasMoved():
+		n.standing = Astray
+	case hinted && len(n.Seats.Ranges()) == 0 && len(n.seeds.addrs) > 0:
+		n.standing, n.mayHaveStayed = Astray, true
+	}
+}
 
 // isWelcome reports whether to believe an envelope of the node's own cluster, given how its lineage was judged.
 func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
@@ -37,15 +64,13 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	}
 	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own.
 	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && !ahead) {
-		if n.introduced[from.Name] = from.Addr; e.Linked {
-			n.link()
-		}
+		n.introduced[from.Name] = from.Addr
 	}
-	takesSeat := n.peers.Displaces(from) && !n.Seats.RunsWithout(from.Name)
-	// A node with no seat goes by the routes of whoever calls.
-	leadsAway := len(n.Seats.Ranges()) == 0 && n.history.line.At != 0 && e.Lineage.At != 0
-	if (ahead || !e.Linked && (takesSeat || leadsAway)) && !n.knows(from) {
+	// Only --join can have led one node that has moved to another.
+	apart := n.isAstray() != (e.Standing == Astray) || n.isAstray() && n.mayHaveStayed
+	if (ahead || apart) && !n.knows(from) {
 		n.doubt(from)
+		n.noteTwinIn(e)
 		return false
 	}
 	if g := e.Greeting; g != nil && len(g.Met) > 0 && n.knows(from) {
@@ -56,10 +81,28 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	return true
 }
 
+// linkBy is for a welcome envelope, once its lineage has been followed.
+func (n *Node) linkBy(e *Envelope) {
+	if n.standing == Linked || e.Standing != Linked || !n.isIntroduced(e.Header.From) {
+		return
+	}
+	// With the lineage from before a copy's branch, the node would take the original for its future.
+	if line := n.history.line; e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin {
+		n.link()
+	}
+}
+
+func (n *Node) isIntroduced(node cluster.Node) bool {
+	return n.introduced[node.Name] == node.Addr || slices.Contains(n.seeds.addrs, node.Addr)
+}
+
 func (n *Node) knows(node cluster.Node) bool {
+	return n.isIntroduced(node) || !n.isAstray() && n.remembers(node)
+}
+
+func (n *Node) remembers(node cluster.Node) bool {
 	partners := n.Seats.Partners()
-	return n.introduced[node.Name] == node.Addr || slices.Contains(n.seeds.addrs, node.Addr) ||
-		slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
+	return slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
 		len(partners) == 0 && n.index.HasContact(node.Addr) // it has no name, and may have passed to another machine
 }
 

@@ -95,7 +95,7 @@ func (n *Node) admit(e *Envelope) bool {
 func (n *Node) follows(e *Envelope) bool {
 	sought := e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || slices.Contains(n.met, e.Header.From)
 	// A copy of the cluster has its id too, so the seeds get the first word.
-	named := e.Cluster == n.required && n.now-n.startedAt > seekEvery
+	named := e.Cluster == n.required && e.Standing != Astray && n.now-n.startedAt > seekEvery
 	return n.mayBelongTo(e.Cluster) && (sought || named)
 }
 
@@ -171,7 +171,8 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.noteOriginal(*g.Original)
 	}
 	n.seeds.noteAnswer(g.Answer, g.Unsure)
-	reply := Greeting{Answer: g.Knock}
+	// Only an answer can bring the lineage that a link may need.
+	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.isAstray()}
 	for _, name := range g.Seeking {
 		if node, ok := n.peers.Heard(name); ok {
 			reply.Met = append(reply.Met, node)
@@ -245,8 +246,8 @@ func (n *Node) tickJoining() {
 			}
 		}
 	}
-	if n.astray && n.now-n.startedAt > 2*seekEvery {
-		n.warnRarely("waiting for --join to lead to the cluster, as this node has no seat and has moved or been upgraded; name a live node there")
+	if n.isAstray() && n.now-n.startedAt > 2*seekEvery {
+		n.warnRarely("this node " + astrayProblem + "; " + lineage.Advice)
 	}
 	for i, addr := range n.seeds.addrs {
 		g.Knock = n.seeds.knock(i)

@@ -29,6 +29,13 @@ func (p *peer) noteTwin(now time.Duration, h *Header) {
 	}
 }
 
+// NoteTwin is Receive for a header that is not believed.
+func (t *Table) NoteTwin(now time.Duration, h *Header) {
+	if p := t.byName[h.From.Name]; p != nil {
+		p.noteTwin(now, h)
+	}
+}
+
 // Twin is a node whose name a second process is using, at Addr.
 type Twin struct {
 	Of   cluster.Node
@@ -53,12 +60,6 @@ func (t *Table) Ignores(h *Header) bool {
 
 func (p *peer) ignores(h *Header) bool {
 	return h.Incarnation != p.current && (p.answers && h.From.Addr != p.node.Addr || slices.Contains(p.retired, h.Incarnation))
-}
-
-// Displaces reports whether a node has a silent partner's name, but not the address at which that partner is expected.
-func (t *Table) Displaces(node cluster.Node) bool {
-	p := t.byName[node.Name]
-	return p != nil && p.watched && !p.answers && p.node.Addr != node.Addr
 }
 
 // Shun ends all dealings with a node's current start, and frees its name for another.

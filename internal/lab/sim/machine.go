@@ -26,6 +26,8 @@ type machine struct {
 	disk *vfs.Memory
 	// seeds, if set, takes the place of the world's.
 	seeds []string
+	// cluster is its --cluster.
+	cluster string
 	// images are earlier states of the disk, which an operator may restore.
 	images []*vfs.Memory
 	*process
@@ -150,7 +152,7 @@ func (m *machine) start() {
 	m.joins, m.resumed = seeds, map[string]bool{}
 	var err error
 	m.node, err = node.Open(node.Config{
-		Self: m.self, Seeds: seeds, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
+		Self: m.self, Seeds: seeds, Cluster: m.cluster, Disk: m.disk, Rand: random, Dice: rand.New(dice{m.process, random}), Heartbeat: node.DefaultHeartbeat,
 		Tuning: w.shape.tuning, Policy: w.shape.policy, Log: w.shape.log, Store: w.shape.store, Logger: slog.New(resumptions{w.logger(m.self.Name).Handler(), m.resumed, ""}),
 		WallClock: m.wallClock,
 	}, m.clock())

@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
+	"meterline/internal/lineage"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/tree"
+	"meterline/internal/vfs"
+)
+
+// requireNoWayFrom fails if a copy's node has the original's history, or gives a client an address while it has none of its own.
+func (w *world) requireNoWayFrom(copies []*machine) {
+	for _, m := range copies {
+		located := m.node.Locate(&protocol.LocateRequest{})
+		inspected := m.node.Inspect(&protocol.InspectRequest{Range: cluster.RootRange})
+		roster := m.node.Roster(&protocol.RosterRequest{Silent: true})
+		named := slices.Concat(roster.Heard, roster.Linked)
+		for _, seat := range slices.Concat(inspected.Route.Seats, protocolSeats(roster.Seats)) {
+			named = append(named, seat.Node)
+		}
+		isOriginal := func(n cluster.Node) bool { return n.Addr != "" && !strings.HasPrefix(n.Addr, "copy-") }
+		if m.node.Ready() || len(located.Routes)+len(located.Between)+len(located.Peers) > 0 || slices.ContainsFunc(named, isOriginal) {
+			w.failf("the copy of %s leads clients to the original", m)
+		}
+	}
+	for _, route := range w.newestRoutes() {
+		if slices.ContainsFunc(route.Seats, func(s cluster.Seat) bool { return strings.HasPrefix(s.Node.Addr, "copy-") }) {
+			w.failf("range %s has a seat on a copy", route.ID)
+		}
+	}
+}
+
+func protocolSeats(named []protocol.NamedSeat) (seats []cluster.Seat) {
+	for _, seat := range named {
+		seats = append(seats, cluster.Seat{Node: seat.Node})
+	}
+	return seats
+}
+
+func TestACopyThatHasNotRunLeadsNobodyToItsOriginal(t *testing.T) {
+	t.Parallel()
+	beside := func(t *testing.T, prepare func(copies []*machine)) {
+		script(t, func(w *world) {
+			copies := w.copyOf(w.machines)[3:]
+			prepare(copies)
+			w.weather.cut = links{}
+			for _, m := range w.machines[3:] {
+				m.stop(false)
+			}
+			startAll(copies)
+			for range 30 {
+				w.runFor(500 * time.Millisecond)
+				w.requireNoWayFrom(copies)
+			}
+			startAll(w.machines)
+			w.requireUntouchedBy(copies)
+		})
+	}
+	t.Run("though its nodes' originals are down", func(t *testing.T) { beside(t, func([]*machine) {}) })
+	t.Run("through a node with no seed", func(t *testing.T) {
+		beside(t, func(copies []*machine) { copies[0].seeds = []string{} })
+	})
+	t.Run("through an empty folder", func(t *testing.T) {
+		beside(t, func(copies []*machine) {
+			copies[0].disk, copies[0].seeds = vfs.NewMemory(), []string{copies[1].self.Addr}
+		})
+	})
+}
+
+func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
+	withSpares(t, func(w *world, seated, spares []*machine) {
+		startAll(spares)
+		for _, m := range spares {
+			w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
+			w.complain(m.node.SaveLineage(lineage.Line{}))
+			m.stop(false)
+		}
+		copies := w.copyOf(w.machines)
+		w.weather.cut = links{}
+		startAll(slices.Concat(spares, copies[:cluster.Voters]))
+		w.runFor(25 * time.Second)
+		startAll(seated)
+		w.runFor(15 * time.Second)
+		for _, m := range spares {
+			if m.node.Lineage().Head() != seated[0].node.Lineage().Head() || !m.node.Ready() {
+				w.failf("%s has gone over to the copy", m)
+			}
+		}
+	})
+}
+
+// hintsWithNoHome returns hints as an earlier release wrote them.
+func hintsWithNoHome(hints []byte) []byte {
+	read := tree.New(tree.Config{Hints: hints})
+	read.Home = ""
+	return read.Hints()
+}
+
+// emptiedBeside starts an original with an empty folder and --cluster in a blackout, where a copy that lacks its name calls it.
+func (w *world) emptiedBeside(ran bool) (symptom error) {
+	emptied := w.machines[4]
+	emptied.cluster = emptied.node.Settings().ID
+	w.blackout()
+	copies := w.copyOf(w.machines)
+	startAll(copies[:4])
+	if ran {
+		w.until("the copy runs", func() bool {
+			for _, m := range copies[:4] {
+				request := protocol.ForgetRequest{}
+				for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{emptied.self.Name}}).Seats {
+					request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
+				}
+				m.node.Seats.Forget(m.clock(), &request)
+			}
+			return copies[0].serves(cluster.RootRange) && copies[0].serves(pointsRange)
+		})
+	}
+	emptied.disk, w.weather.cut = vfs.NewMemory(), links{}
+	emptied.start()
+	if w.runUntil(15*time.Second, func() bool { return emptied.node.Settings().ID != "" }) {
+		return errors.New("the emptied node has joined the copy")
+	}
+	return nil
+}
+
+func TestAnEmptiedNodeJoinsNoCopyThatHasYetToRun(t *testing.T) {
+	script(t, func(w *world) { w.complain(w.emptiedBeside(false)) })
+}
+
+func TestAnEmptiedNodeJoinsNoCopyThatHasRun(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.emptiedBeside(true) }))
+}
+
+func TestACopyOfSeparatedFoldersAcceptsNoLoss(t *testing.T) {
+	script(t, func(w *world) {
+		w.blackout()
+		separated := w.copyOf(w.machines)
+		for _, m := range separated {
+			_, _, err := node.Separate(m.disk, "moved")
+			w.complain(err)
+		}
+		startAll(separated)
+		w.runFor(15 * time.Second)
+		if w.consentInCopy(w.copyOf(separated)) {
+			w.failf("the copy has accepted a loss")
+		}
+	})
+}
+
+// takenBy lets an original meet a copy that has accepted a loss, and says whether it gives up its own history.
+func (w *world) takenBy(copies []*machine, original *machine) error {
+	if w.runUntil(15*time.Second, func() bool { return original.node.Lineage().Head() == copies[0].node.Lineage().Head() }) {
+		return fmt.Errorf("%s has taken the copy's loss", original)
+	}
+	return nil
+}
+
+func TestACopyInTheJoinOfAStoppedOriginalDoesNotWriteItOff(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.blackout()
+		copies := w.copyOf(w.machines)
+		startAll(copies)
+		if w.runFor(15 * time.Second); !w.consentInCopy(copies) {
+			w.failf("the story is stuck before the copy has accepted the loss")
+		}
+		w.introduce(w.machines[2], copies)
+		return w.takenBy(copies, w.machines[2])
+	}))
+}
+
+func TestACopyAtItsOriginalsAddressesDoesNotWriteItOff(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		copies := w.copyOf(w.machines)
+		w.runFor(20 * time.Second)
+		w.blackout()
+		for i, m := range copies[:2] {
+			m.self = w.machines[i].self
+			copies[0].seeds[i], w.byAddr[m.self.Addr] = m.self.Addr, m
+		}
+		if !w.consentInCopy(copies) {
+			w.failf("the story is stuck before the copy has accepted the loss")
+		}
+		w.weather.cut = links{}
+		w.machines[2].start()
+		return w.takenBy(copies, w.machines[2])
+	}))
+}
