@@ -216,13 +216,33 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 			untouched = append(untouched, restoring.Marks{m}.Spans()...)
 		}
 	}
-	// Nobody else can write there now, so what is empty stays so. A reading with no feeder would give way to the backup's.
+	if r.options.Overwrite {
+		return report, false, nil
+	}
+	return report, false, r.requireHeldEmpty(ctx, untouched.Disjoint())
+}
+
+// requireHeldEmpty makes one query for each window. Nobody else can write there now, so what is empty stays so.
+// A reading with no feeder would give way to the backup's.
+func (r *restore) requireHeldEmpty(ctx context.Context, untouched keys.Spans) error {
+	var requests []route.Request
 	for _, hold := range r.order.Holds {
-		if spans := untouched.Within(hold.Span); len(spans) > 0 && hold.OfPoints() && !r.options.Overwrite && err == nil {
-			err = r.client.requireEmpty(ctx, route.Request{Spans: spans, From: hold.From, To: hold.To})
+		spans := untouched.Near(hold.Span).Within(hold.Span)
+		if len(spans) == 0 || !hold.OfPoints() {
+			continue
+		}
+		if last := len(requests) - 1; last >= 0 && requests[last].From == hold.From && requests[last].To == hold.To {
+			requests[last].Spans = append(requests[last].Spans, spans...)
+		} else {
+			requests = append(requests, route.Request{Spans: spans, From: hold.From, To: hold.To})
 		}
 	}
-	return report, false, err
+	for _, request := range requests {
+		if err := r.client.requireEmpty(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withdraw lifts the marks of a restore that has failed before writing. One that was only interrupted

@@ -209,3 +209,22 @@ func TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated(t *testing.T) {
 	c.awaitProblem("UNAVAILABLE", "--accept-loss")
 	check(t, c.command(forget...).is(0))
 }
+
+func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
+	live, drill := backUp(t)
+	start(live.c.nodes...)
+	live.write("live")
+	down, copies := live.c.nodes[3:], drill.c.nodes[3:]
+	kill(down...)
+	start(copies...)
+	live.write("meanwhile")
+	for _, n := range copies {
+		check(t, n.post("power,feeder=diary,meter=drill kw=1 1767225600").is(http.StatusServiceUnavailable))
+	}
+	check(t, drill.c.command("delete", "--feeder", "diary", "--yes", "--timeout", "2s").is(1))
+	eventually(t, "the reason", func() error {
+		return expect(drill.c.logged("waits for --join") > 0, "no node of the copy has logged it")
+	})
+	start(down...)
+	live.verify()
+}

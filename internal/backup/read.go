@@ -17,6 +17,10 @@ func (j *job) read() error {
 	if err != nil {
 		return err
 	}
+	for _, span := range j.Only {
+		j.only = append(j.only, keys.Span(span))
+	}
+	j.only = j.only.Disjoint()
 	// A restore that is repeated passes over the bands that the cluster has.
 	var held []fingerprint
 	if j.Action == Load && len(j.Only) == 0 {
@@ -31,7 +35,7 @@ func (j *job) read() error {
 			continue
 		}
 		for _, p := range b.Pieces {
-			if !Wanted(j.Only, keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
+			if !j.wants(keys.Feeders(p.FirstFeeder, p.LastFeeder)) {
 				continue
 			}
 			if j.Action == Count && x.end(i) <= j.Oldest {
@@ -61,6 +65,9 @@ func Wanted(only []Span, span keys.Span) bool {
 	return len(only) == 0 || slices.ContainsFunc(only, func(s Span) bool { return span.Overlaps(keys.Span(s)) })
 }
 
+// wants is Wanted for the task, which asks it of every block.
+func (j *job) wants(span keys.Span) bool { return len(j.Only) == 0 || len(j.only.Near(span)) > 0 }
+
 // readPiece checks a piece of the band between two times, and sums up the points that are asked for.
 func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 	data, err := j.get(p.Name, maxPieceBytes)
@@ -70,7 +77,7 @@ func (j *job) readPiece(p piece, from, to int64) (found tally, err error) {
 	r, more := newPieceReader(data, keys.Selection{Span: keys.Span(j.Part.Span), From: from, To: to}), true
 	// advance moves on by one block, and reports whether its points are asked for.
 	advance := func() bool {
-		if more = r.next(); !more || len(j.Only) > 0 && !Wanted(j.Only, keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
+		if more = r.next(); !more || len(j.Only) > 0 && !j.wants(keys.Span{Start: keys.First(string(r.series)), End: keys.Key{Series: string(r.series), Time: keys.MaxTime}}) {
 			return false
 		}
 		times := r.Times

@@ -94,6 +94,8 @@ type job struct {
 	store  objects.Store
 	folder string
 	turn   *admission.Turn
+	// only is Only, made disjoint.
+	only keys.Spans
 	// allowed is when the bytes so far will have been within the rate.
 	allowed time.Time
 	result  Result

@@ -1,6 +1,9 @@
 package keys
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // Spans is a set of keys, in no order. Its methods never change it.
 type Spans []Span
@@ -34,4 +37,22 @@ func (s Spans) Hull() (hull Span) {
 		hull = hull.Hull(span)
 	}
 	return hull
+}
+
+// Disjoint returns its keys in ascending spans that do not overlap.
+func (s Spans) Disjoint() (joined Spans) {
+	for _, span := range slices.SortedFunc(slices.Values(s), func(a, b Span) int { return a.Start.Compare(b.Start) }) {
+		if last := len(joined) - 1; last >= 0 && joined[last].Overlaps(span) {
+			joined[last] = joined[last].Hull(span)
+		} else if !span.Empty() {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
+// Near takes the result of Disjoint, and returns those of its spans that overlap span.
+func (s Spans) Near(span Span) Spans {
+	s = s[sort.Search(len(s), func(i int) bool { return span.Start.Less(s[i].End) }):]
+	return s[:sort.Search(len(s), func(i int) bool { return !s[i].Start.Less(span.End) })]
 }

@@ -81,7 +81,7 @@ type eraseAttempt struct {
 // Erase prepares a request, whose spans may lie in any ranges.
 func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
 	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience}
-	if spans := disjoint(request.Spans); len(spans) > 0 {
+	if spans := keys.Spans(request.Spans).Disjoint(); len(spans) > 0 {
 		e.parts = []*erasePart{{spans: spans}}
 	}
 	return e
@@ -143,18 +143,6 @@ func (r *Router) UseTickets(net Network, request protocol.EraseRequest, tickets 
 		e.parts = append(e.parts, &erasePart{spans: slices.Clone(t.Spans), ticket: t.ID})
 	}
 	return e
-}
-
-// disjoint sorts spans, and joins those that overlap.
-func disjoint(spans []keys.Span) (joined []keys.Span) {
-	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b keys.Span) int { return a.Start.Compare(b.Start) }) {
-		if last := len(joined) - 1; last >= 0 && joined[last].Overlaps(span) {
-			joined[last] = joined[last].Hull(span)
-		} else if !span.Empty() {
-			joined = append(joined, span)
-		}
-	}
-	return joined
 }
 
 // Step takes in replies and makes the calls that are due.
@@ -232,9 +220,13 @@ func (e *Erase) advance(p *erasePart) error {
 	if request.Method() == protocol.MethodTicket {
 		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 2)
 	}
-	request.Spans = p.spans[:min(len(p.spans), protocol.MaxEraseSpans)]
+	covered := min(len(p.spans), protocol.MaxEraseSpans)
+	if request.Spans = p.spans[:covered]; request.Mark != nil {
+		// The spans only pick the ranges. Each takes the whole order, and answers with all its marks.
+		request.Spans, covered = []keys.Span{keys.Spans(p.spans).Hull()}, len(p.spans)
+	}
 	call := e.send(&Call{Addr: to.addr, Method: request.Method(), Class: flow.Write}, &request)
-	p.attempts = append(p.attempts, eraseAttempt{call, at.route, len(request.Spans)})
+	p.attempts = append(p.attempts, eraseAttempt{call, at.route, covered})
 	p.sent(&e.env, call)
 	return nil
 }
@@ -348,7 +340,7 @@ func (e *Erase) Close(cause error) {
 		e.hangUp(p)
 		failure.Left = append(failure.Left, p.spans...)
 	}
-	failure.Left, failure.Touched, e.err = disjoint(failure.Left), e.touched, failure
+	failure.Left, failure.Touched, e.err = keys.Spans(failure.Left).Disjoint(), e.touched, failure
 }
 
 // EraseError says how far an Erase got.
