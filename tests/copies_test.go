@@ -226,5 +226,8 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 		return expect(drill.c.logged("waits for --join") > 0, "no node of the copy has logged it")
 	})
 	start(down...)
+	for i, n := range copies {
+		n.mustHaveRefused("already running at " + down[i].addr)
+	}
 	live.verify()
 }

@@ -16,6 +16,10 @@ A copy that has never run has no such branch, so it may accept no loss: some vot
 A seat that waits for the root range takes no consent, which it would otherwise bring to its original.
 The cost is that a cluster which moves and loses three of a range at once must be separated first.
 
-**What is left.** A copy that cannot be told from the cluster itself: one at the same addresses, or one that `--join` links to an original which has not run since. A copy of folders that were once separated has only the first fix until it has run.
+**Third fix.** A separated folder could accept a loss anywhere, and so could a copy of it. It now records the address of its first start, and may do so only there.
 
-**Test.** `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal`, `TestASeparatedCopyAcceptsALoss`, `TestALossIsAcceptedThoughTheSurvivorBeganABranchAlone`.
+**What is left.** A copy at the same addresses, or one that `--join` links to an original which has not run since. No fix exists: every disk, address and message is as it would be
+if the cluster had lost those machines and they had then returned, and then they must give way. `TestACopyAtItsOriginalsAddressesDoesNotWriteItOff` and
+`TestACopyInTheJoinOfAStoppedOriginalDoesNotWriteItOff` are expected to fail. A copy taken between `node separate` and the first start counts as separated too.
+
+**Test.** `TestACopyOfSeparatedFoldersAcceptsNoLoss`, `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal`, `TestASeparatedCopyAcceptsALoss`, `TestALossIsAcceptedThoughTheSurvivorBeganABranchAlone`.
