@@ -98,6 +98,23 @@ func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
 	})
 }
 
+func TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		spare := w.addMachine()
+		spare.start()
+		w.runFor(20 * time.Second)
+		w.complain(spare.node.SaveHints(hintsWithNoHome(spare.node.Hints())))
+		spare.stop(false)
+		copied := w.copyOf([]*machine{spare})[0]
+		w.weather.cut = links{}
+		copied.start()
+		if w.runFor(10 * time.Second); copied.node.Ready() && len(copied.node.Seats.Ranges()) == 0 {
+			return errors.New("the copy's spare is a gateway of the original")
+		}
+		return nil
+	}))
+}
+
 // hintsWithNoHome returns hints as an earlier release wrote them.
 func hintsWithNoHome(hints []byte) []byte {
 	read := tree.New(tree.Config{Hints: hints})
