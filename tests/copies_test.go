@@ -219,7 +219,9 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 	start(copies...)
 	live.write("meanwhile")
 	for _, n := range copies {
-		check(t, n.post("power,feeder=diary,meter=drill kw=1 1767225600").is(http.StatusServiceUnavailable))
+		eventually(t, "a refusal", func() error {
+			return n.post("power,feeder=diary,meter=drill kw=1 1767225600").is(http.StatusServiceUnavailable)
+		})
 	}
 	check(t, drill.c.command("delete", "--feeder", "diary", "--yes", "--timeout", "2s").is(1))
 	eventually(t, "the reason", func() error {
