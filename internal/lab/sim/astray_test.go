@@ -86,8 +86,10 @@ func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
 		}
 		copies := w.copyOf(w.machines)
 		w.weather.cut = links{}
-		startAll(slices.Concat(spares, copies[:cluster.Voters]))
-		w.runFor(25 * time.Second)
+		startAll(slices.Concat(spares, copies[1:cluster.Voters]))
+		w.runFor(10 * time.Second) // in which the copy calls, with no branch of its own
+		copies[0].start()
+		w.runFor(15 * time.Second)
 		startAll(seated)
 		w.runFor(15 * time.Second)
 		for _, m := range spares {
