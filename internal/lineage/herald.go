@@ -23,6 +23,9 @@ func (h *Herald) Mark(now time.Duration, l Line) Mark {
 	return mark
 }
 
+// Tell has the marks of this moment carry their branches, for a message that will not soon be repeated.
+func (h *Herald) Tell(now time.Duration) { h.until = max(h.until, now+1) }
+
 // Judge is Line.Judge for the mark of a message. After Unknown, the caller drops the
 // message and sends any other, whose mark makes the sender tell its branches.
 func (h *Herald) Judge(now time.Duration, l Line, m Mark) Verdict {

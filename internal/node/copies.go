@@ -115,7 +115,7 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 
 func isSeparatedAt(disk vfs.FS, addr string) bool {
 	stored, err := readIdentity(disk)
-	return err == nil && stored.SeparatedAs != "" && (stored.SeparatedAt == "" || stored.SeparatedAt == addr)
+	return err == nil && (stored.awaitsFirstStart() || stored.SeparatedAt == addr)
 }
 
 // IdentityFiles names all that Separate may make in a folder for a cluster.

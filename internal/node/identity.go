@@ -52,6 +52,11 @@ func (id identity) checksum() uint32 {
 		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs, id.SeparatedAt))
 }
 
+// awaitsFirstStart is false for what an earlier release separated, which may have run for years.
+func (id identity) awaitsFirstStart() bool {
+	return id.Format == identityVersion && id.SeparatedAs != "" && id.SeparatedAt == ""
+}
+
 func readIdentity(disk vfs.FS) (id identity, err error) {
 	data, err := vfs.ReadFile(disk, identityFile)
 	if err == nil {
@@ -81,10 +86,12 @@ func (n *Node) convert(keepFormat bool) error {
 		return err
 	case id.Format != identityVersion && keepFormat:
 		return UnconvertedError{n.Placement()}
-	case id.SeparatedAs != "" && id.SeparatedAt == "":
+	case id.awaitsFirstStart():
 		id.SeparatedAt = n.Self.Addr
 	case id.Format == identityVersion:
 		return claimDirs(n.disk, id.Cluster)
+	case id.SeparatedAs != "":
+		id.SeparatedAt = "unknown"
 	}
 	return id.save(n.disk)
 }

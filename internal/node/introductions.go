@@ -22,7 +22,7 @@ const (
 	// Astray has moved, or has heard only from such nodes. The addresses that it remembers may be its
 	// original's, so it does not trust them, and gives them to no client.
 	Astray
-	// Linked has not moved, or --join leads from it to a node that is linked, or its cluster has run since.
+	// Linked has not moved since it ran or was separated, or --join leads from it to a node that is linked, or its cluster has run since.
 	Linked
 )
 
@@ -43,9 +43,9 @@ func (n *Node) isAstray() bool { return n.standing == Astray }
 func (n *Node) link() { n.index.Home, n.standing = n.Self.Addr, Linked }
 
 // judgeStanding is for a node that has just read its folder.
-func (n *Node) judgeStanding(hinted bool) {
+func (n *Node) judgeStanding(hinted, separated bool) {
 	switch home := n.index.Home; {
-	case home == n.Self.Addr || n.isListedWhereItIs():
+	case home == n.Self.Addr || n.isListedWhereItIs() || separated:
 		n.link()
 	case home != "" || n.hasMoved():
 		n.standing = Astray
@@ -62,9 +62,11 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 		// With no seat either, the node has nothing to lose, and its seed may know as little.
 		ahead = e.Lineage.At != 0 && len(n.Seats.Ranges()) > 0
 	}
-	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own.
-	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && !ahead) {
-		n.introduced[from.Name] = from.Addr
+	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own. A node that is astray may get no other.
+	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && (!ahead || n.isAstray())) {
+		if n.introduced[from.Name] = from.Addr; e.Standing == Linked {
+			n.seeds.noteLinked(g.Answer)
+		}
 	}
 	// Only --join can have led one node that has moved to another.
 	apart := n.isAstray() != (e.Standing == Astray) || n.isAstray() && n.mayHaveStayed
@@ -88,7 +90,9 @@ func (n *Node) linkBy(e *Envelope) {
 	}
 	// With the lineage from before a copy's branch, the node would take the original for its future.
 	if line := n.history.line; e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin {
-		n.link()
+		if n.link(); !n.index.Ready() {
+			n.index.AddContact(e.Header.From.Addr) // its seeds may know no range either
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	greetEvery = 200 * time.Millisecond
 	// seekEvery is how often a member asks where its silent partners are, in case they have moved.
 	seekEvery = 2 * time.Second
+	// remindEvery is how often a member knocks at a seed that is not known to be linked.
+	remindEvery = 6 * time.Second
 	// maxMet bounds the nodes that one waiting for a cluster keeps in touch with.
 	maxMet = 16
 	// foundingPatience bounds one attempt to found a cluster. A claim lasts twice as long.
@@ -35,8 +37,8 @@ type joining struct {
 	listener func(cluster string, line lineage.Line)
 	refusal  error
 	// met are the other nodes that wait for a cluster.
-	met                        []cluster.Node
-	startedAt, greetAt, warnAt time.Duration
+	met                                  []cluster.Node
+	startedAt, greetAt, remindAt, warnAt time.Duration
 
 	claimedFor   string
 	claimedUntil time.Duration
@@ -63,6 +65,7 @@ func (n *Node) admit(e *Envelope) bool {
 	case from.Name == n.Self.Name:
 		if e.Greeting != nil {
 			n.seeds.noteAnswer(e.Greeting.Knock, false)
+			n.seeds.noteLinked(e.Greeting.Knock)
 		}
 		return false // a seed address that is this node's own
 	case e.Cluster == ours:
@@ -242,6 +245,7 @@ func (n *Node) tickJoining() {
 			}
 			// A seed that has stayed where it was may be waiting for the knock.
 			if len(g.Seeking) == 0 || !n.hasMoved() {
+				n.remindSeeds()
 				return
 			}
 		}
@@ -252,6 +256,20 @@ func (n *Node) tickJoining() {
 	for i, addr := range n.seeds.addrs {
 		g.Knock = n.seeds.knock(i)
 		n.greet(cluster.Node{Addr: addr}, g)
+	}
+}
+
+// remindSeeds links those that are astray and name only each other. They may start at any time.
+func (n *Node) remindSeeds() {
+	if n.standing != Linked || n.now < n.remindAt {
+		return
+	}
+	n.remindAt = n.now + remindEvery
+	for i, addr := range n.seeds.addrs {
+		if !n.seeds.linked[i] {
+			n.history.herald.Tell(n.now)
+			n.greet(cluster.Node{Addr: addr}, Greeting{Asking: true, Knock: n.seeds.knock(i)})
+		}
 	}
 }
 

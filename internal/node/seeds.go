@@ -11,6 +11,8 @@ type seeds struct {
 	// firstKnock is the number sent to the first. An answer returns it, and so shows a seed whatever it calls itself.
 	firstKnock uint64
 	answers    []seedAnswer
+	// linked marks those that have answered as Linked. The others may be waiting for a knock.
+	linked []bool
 }
 
 type seedAnswer uint8
@@ -24,7 +26,7 @@ const (
 
 func newSeeds(addrs []string, self string, firstKnock uint64) seeds {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == self })
-	return seeds{addrs: addrs, firstKnock: firstKnock, answers: make([]seedAnswer, len(addrs))}
+	return seeds{addrs: addrs, firstKnock: firstKnock, answers: make([]seedAnswer, len(addrs)), linked: make([]bool, len(addrs))}
 }
 
 func (s *seeds) knock(seed int) uint64 { return s.firstKnock + uint64(seed) }
@@ -38,6 +40,12 @@ func (s *seeds) noteAnswer(knock uint64, isUnsure bool) {
 		s.answers[knock-s.firstKnock] = unsure
 	default:
 		s.answers[knock-s.firstKnock] = unfounded
+	}
+}
+
+func (s *seeds) noteLinked(knock uint64) {
+	if s.sent(knock) {
+		s.linked[knock-s.firstKnock] = true
 	}
 }
 

@@ -3,7 +3,7 @@
 **Found by** a model testing the operator's tools.
 
 **How it showed.** An unseparated copy, with only its own nodes in `--join`, and its original started in a random order. Writes to the copy were stored in the original:
-in 8 of 12 starts at first, and still after [the fix for spares](spare-passes-between-copies.md), also with the release's folders.
+in 8 of 12 starts at first, and still after [the fix for spares](spare-passes-between-copies.md), also with the release's folders. A second model removed the original's points with a delete.
 
 **Cause.** There were three ways. A moved node gave its gateway and its clients the addresses in its routes, which are the original's.
 A running range took in any moved seat whose holder was down. And that seat, now linked, linked the rest of the copy.

@@ -213,3 +213,67 @@ func TestACopyAtItsOriginalsAddressesDoesNotWriteItOff(t *testing.T) {
 		return w.takenBy(copies, w.machines[2])
 	}))
 }
+
+func TestSeedsWithNoSeatRejoinAfterAnUpgradeOrAMove(t *testing.T) {
+	t.Parallel()
+	rejoin := func(w *world, seated, spares []*machine) {
+		var seeds []string
+		for _, m := range spares {
+			seeds = append(seeds, m.self.Addr)
+		}
+		for _, m := range slices.Concat(seated, spares) {
+			m.seeds = seeds
+		}
+		// Those that have moved need one seed to find each other.
+		startAll(append(slices.Clone(seated), spares[0]))
+		w.runFor(15 * time.Second)
+		spares[0].stop(false)
+		startAll(spares)
+		w.until("the seeds serve", func() bool {
+			return !slices.ContainsFunc(spares, func(m *machine) bool { return !m.node.Ready() })
+		})
+	}
+	t.Run("an upgrade", func(t *testing.T) {
+		withSpares(t, func(w *world, seated, spares []*machine) {
+			startAll(spares)
+			for _, m := range spares {
+				w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
+				m.stop(false)
+			}
+			rejoin(w, seated, spares)
+		})
+	})
+	t.Run("a move", func(t *testing.T) {
+		withSpares(t, func(w *world, _, _ []*machine) {
+			moved := w.copyOf(w.machines)
+			rejoin(w, moved[:cluster.Voters], moved[cluster.Voters:])
+		})
+	})
+}
+
+func TestAWholeClusterMovesThoughEachNodeNamesOnlyTheNext(t *testing.T) {
+	withSpares(t, func(w *world, _, _ []*machine) {
+		moved := w.copyOf(w.machines)
+		for i, m := range moved {
+			m.seeds = []string{moved[(i+1)%len(moved)].self.Addr}
+		}
+		startAll(moved)
+		w.until("all serve", func() bool {
+			return !slices.ContainsFunc(moved, func(m *machine) bool { return !m.node.Ready() }) && moved[0].serves(pointsRange)
+		})
+	})
+}
+
+func TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated(t *testing.T) {
+	withSpares(t, func(w *world, seated, spares []*machine) {
+		moved := w.copyOf(slices.Concat(seated[:2], spares))
+		for _, m := range moved {
+			_, _, err := node.Separate(m.disk, "moved")
+			w.complain(err)
+		}
+		startAll(moved)
+		if !w.consentAt(moved[:2], seated[2:]) {
+			w.failf("the cluster does not go on")
+		}
+	})
+}

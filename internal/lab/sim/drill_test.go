@@ -94,11 +94,16 @@ func (w *world) consentInCopy(copies []*machine) (accepted bool) {
 		m.self.Name, m.disk = fmt.Sprint("spare", i), vfs.NewMemory()
 		m.start()
 	}
+	return w.consentAt(copies[:2], w.machines[2:])
+}
+
+// consentAt has the nodes of a copy give up the seats of some originals.
+func (w *world) consentAt(copies, lost []*machine) (accepted bool) {
 	w.runFor(5 * time.Second)
 	return w.runUntil(20*time.Second, func() bool {
-		for _, m := range copies[:2] {
+		for _, m := range copies {
 			request := protocol.ForgetRequest{AcceptLoss: true}
-			for _, gone := range w.machines[2:] {
+			for _, gone := range lost {
 				for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{gone.self.Name}}).Seats {
 					request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
 				}
