@@ -10,4 +10,7 @@
 The last of the three to be admitted holds the entries that replaced the other two. A list of replaced starts in the range's state would do too, but changes the stored format. Appends need no such number, as the others have a later term than any replaced leader.
 A new field in every message was tried first. Its few bytes in each append were enough to tip one seed of `TestAnOverloadedRangeKeepsItsLeaderAndSpreads` (88% prompt, where it wants 90%).
 
+**Again.** A change of timing elsewhere showed it in one of the test's 8 seeds, and it had been there in 7 of 60. A seat that a survey cleared just as a leader admitted it still owed a branch, in an idle range for good, and so gave no index.
+Now a seat whose own log has its address gives one too.
+
 **Test.** `TestThreeCopiesThatWereEachReplacedElectNoLeader`.
