@@ -9,8 +9,16 @@ import (
 
 func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
 	t.Parallel()
+	// It shows in about half of all seeds, and any change of timing picks others.
 	var symptom error
-	_, err := play(1, nil, func(w *world) {
+	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ {
+		symptom = serviceBesideLaggards(t, seed)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func serviceBesideLaggards(t *testing.T, seed uint64) (symptom error) {
+	_, err := play(seed, nil, func(w *world) {
 		calm(w)
 		s := &w.shape
 		s.zones, s.policy.RepairAfter = 0, time.Hour
@@ -34,5 +42,5 @@ func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, symptom)
+	return symptom
 }
