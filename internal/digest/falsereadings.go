@@ -112,7 +112,8 @@ func resumes(pace pace, course reading, later run.Points, rises int) bool {
 func (s step) frozenBehind(pace pace) int {
 	last := len(s.before.Values) - 1
 	since := stoodSince(s.before.Values, last)
-	if s.from().value == 0 || between(s.before.Times[since], s.from().time) > longestFalse || !pace.keptUp(readingAt(s.before, since), s.to()) {
+	// One that reaches back to the first reading in sight may be of any length.
+	if since == 0 || s.from().value == 0 || between(s.before.Times[since], s.from().time) > longestFalse || !pace.keptUp(readingAt(s.before, since), s.to()) {
 		return 0
 	}
 	return last - since

@@ -77,6 +77,9 @@ type UnconvertedError struct{ Placement }
 
 func (UnconvertedError) Error() string { return "the folder is that of an earlier release" }
 
+// noAddress is the SeparatedAt of an earlier release's folder, and of a node that has moved since: a copy may be started where it first ran.
+const noAddress = "unknown"
+
 // convert marks the folder as this release's, before anything is written that an earlier one might misread.
 // It also records where a separated folder first starts.
 func (n *Node) convert(keepFormat bool) error {
@@ -88,10 +91,10 @@ func (n *Node) convert(keepFormat bool) error {
 		return UnconvertedError{n.Placement()}
 	case id.awaitsFirstStart():
 		id.SeparatedAt = n.Self.Addr
+	case id.SeparatedAs != "" && id.SeparatedAt != n.Self.Addr && id.SeparatedAt != noAddress:
+		id.SeparatedAt = noAddress
 	case id.Format == identityVersion:
 		return claimDirs(n.disk, id.Cluster)
-	case id.SeparatedAs != "":
-		id.SeparatedAt = "unknown"
 	}
 	return id.save(n.disk)
 }

@@ -31,6 +31,8 @@ const astrayProblem = "may have moved, and waits for --join to lead to its clust
 // introductions are where --join, or a known peer, has shown other nodes to be, by name.
 type introductions struct {
 	introduced map[string]string
+	// sought are names that callers have asked for since the last knock, which passes them on.
+	sought []string
 	// Callers have been doubted with no long pause from doubtingSince to doubtedAt.
 	doubtingSince, doubtedAt time.Duration
 	standing                 Standing

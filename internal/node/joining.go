@@ -179,6 +179,14 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	for _, name := range g.Seeking {
 		if node, ok := n.peers.Heard(name); ok {
 			reply.Met = append(reply.Met, node)
+		} else if n.isAstray() && len(n.Seats.Ranges()) == 0 {
+			// It has no partners to hear, but may be the only link between those who have.
+			if addr := n.introduced[name]; addr != "" {
+				reply.Met = append(reply.Met, cluster.Node{Name: name, Addr: addr})
+			}
+			if !slices.Contains(n.sought, name) {
+				n.sought = append(n.sought, name)
+			}
 		}
 	}
 	if current && g.Claim != "" && n.claim(g.Claim) {
@@ -237,7 +245,7 @@ func (n *Node) tickJoining() {
 	}
 	g := Greeting{Asking: true}
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
-		n.greetAt, g.Seeking = n.now+seekEvery, n.peers.Missing()
+		n.greetAt, g.Seeking, n.sought = n.now+seekEvery, append(n.peers.Missing(), n.sought...), nil
 		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
 		if partners := n.peers.Partners(); len(g.Seeking) <= len(partners) && n.Ready() {
 			if len(g.Seeking) > 0 {

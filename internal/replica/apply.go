@@ -68,12 +68,8 @@ func (s *seat) applyCommitted() {
 func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
-	wasOnTime := command.Change != nil && command.Change.Action == rangestate.Retain && s.raft != nil && !s.stepIsOverdue()
 	effect := s.state.Apply(at, &command)
 
-	if wasOnTime && s.stepIsOverdue() {
-		s.reads.heldUntil = s.host.now // a clock is wrong and there was no outage, so waiting would bring no step
-	}
 	if len(command.Writes) > 0 {
 		s.lastWritten = at.Index
 	}

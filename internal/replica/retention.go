@@ -134,21 +134,34 @@ func (s *seat) stepIsOverdue() bool {
 	return period != 0 && time.Duration(s.host.WallClock()-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
 }
 
+// wasJustOnTime reports whether the range was running, with no step overdue, too lately for an outage to lie between.
+func (s *seat) wasJustOnTime() bool {
+	return s.reads.onTimeAt != 0 && s.host.now-s.reads.onTimeAt <= 2*time.Second
+}
+
 // awaitsExpiry holds reads after an outage, until what expired meanwhile has gone. That only delays, so a wrong clock removes nothing.
 func (s *seat) awaitsExpiry() bool {
 	if !s.stepIsOverdue() {
 		return false
 	}
-	if s.reads.heldUntil == 0 {
-		s.reads.heldUntil = s.host.now + expiryPatience
+	if r := &s.reads; r.heldUntil == 0 {
+		// If the range has run all along, the step is stuck, and waiting would only fail queries.
+		if r.heldUntil = s.host.now; !s.wasJustOnTime() {
+			r.heldUntil += expiryPatience
+		}
 	}
 	return s.host.now < s.reads.heldUntil
 }
 
 func (s *seat) tickExpiryWait() {
-	if r := &s.reads; r.heldUntil != 0 && (s.recovery != nil || !s.hasLiveMajority() || !s.stepIsOverdue()) {
+	switch r := &s.reads; {
+	case s.recovery != nil || !s.hasLiveMajority():
 		r.heldUntil = 0
-	} else if r.heldUntil != 0 && len(r.decided) > 0 {
+	case !s.stepIsOverdue():
+		r.heldUntil, r.onTimeAt = 0, s.host.now
+	case r.heldUntil == 0 && s.wasJustOnTime():
+		r.heldUntil = s.host.now
+	case r.heldUntil != 0 && len(r.decided) > 0:
 		s.touch()
 	}
 }

@@ -80,6 +80,20 @@ func TestIncreaseOfRegistersThatStandOrLeap(t *testing.T) {
 	}
 }
 
+func TestASwapAtAnIdleSiteIsInDoubtAtTheStartOfTheWindow(t *testing.T) {
+	const swap = 30 * 24
+	w := newWorld(t, 1, 5)
+	w.loadRegister(hour, readingsOf(swap+100, func(h int) float64 {
+		if h <= swap {
+			return 20_000 + 8*float64(min(h, 48))
+		}
+		return 21_600 + 8*float64(h-swap)
+	}))
+	if rows := w.increase(digest.EachMeter, dayLength, swap*hour, swap*hour+dayLength); len(rows) != 1 || rows[0].Count != 0 {
+		t.Errorf("got %+v", rows)
+	}
+}
+
 func TestARegisterThatStandsForLongReportsInEveryBucket(t *testing.T) {
 	const days = 20
 	w := newWorld(t, 1, 5)

@@ -13,3 +13,4 @@ Readings at which a register sticks are false if its leap ends where it would be
 
 **What the fix broke.** A model testing it swapped the meter of a site that had been idle for 60 days, and the used meter's 1,200 kWh passed for catching up.
 A register now counts as stuck for four days at most, like other false readings.
+Another model found that this never held for a window's first step, which sees only four days. A standstill that reaches back to the first reading in sight no longer counts as stuck either (`TestASwapAtAnIdleSiteIsInDoubtAtTheStartOfTheWindow`).

@@ -277,3 +277,72 @@ func TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated(t *testing.T) {
 		}
 	})
 }
+
+func TestAWholeClusterMovesThoughJoinLeadsThroughTwoSpares(t *testing.T) {
+	withSpares(t, func(w *world, seated, spares []*machine) {
+		moved := w.copyOf(slices.Concat(seated, spares[:2]))
+		one, other := []string{moved[5].self.Addr}, []string{moved[6].self.Addr}
+		for i, seeds := range [][]string{one, one, other, other, other, other, one} {
+			moved[i].seeds = seeds
+		}
+		startAll(moved)
+		w.until("the ranges run", func() bool { return moved[0].serves(cluster.RootRange) && moved[0].serves(pointsRange) })
+	})
+}
+
+// separateAll gives the cluster's folders a new id, in a blackout.
+func (w *world) separateAll() []*machine {
+	w.blackout()
+	separated := w.copyOf(w.machines)
+	for _, m := range separated {
+		_, _, err := node.Separate(m.disk, "promoted")
+		w.complain(err)
+	}
+	return separated
+}
+
+// replacesItsOriginal starts a lone copy beside the rest of its cluster.
+func (w *world) replacesItsOriginal(copied *machine) error {
+	copied.seeds, w.weather.cut = []string{copied.self.Addr}, links{}
+	copied.start()
+	if w.runFor(15 * time.Second); copied.node.Ready() && copied.serves(pointsRange) {
+		return errors.New("the copy has taken its original's place")
+	}
+	return nil
+}
+
+func TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal(t *testing.T) {
+	script(t, func(w *world) {
+		first := w.separateAll()
+		startAll(first)
+		w.runFor(15 * time.Second)
+		moved := w.copyOf(first)
+		for _, m := range first {
+			m.vanish()
+		}
+		startAll(moved)
+		w.runFor(30 * time.Second)
+		w.complain(moved[4].node.SaveHints(moved[4].node.Hints()))
+		moved[4].vanish()
+		first[4].disk = moved[4].disk.Clone()
+		w.complain(w.replacesItsOriginal(first[4]))
+	})
+}
+
+func TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		separated := w.separateAll()
+		startAll(separated)
+		w.runFor(15 * time.Second) // so that the folders know these addresses
+		for _, m := range separated {
+			m.vanish()
+			_, _, err := node.Separate(m.disk, "again")
+			w.complain(err)
+		}
+		copied := w.copyOf(separated[4:])[0]
+		startAll(separated)
+		w.runFor(15 * time.Second)
+		separated[4].vanish()
+		return w.replacesItsOriginal(copied)
+	}))
+}

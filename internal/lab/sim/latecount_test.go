@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 )
 
 // After a long blackout the step that the clocks call for never comes.
@@ -46,4 +47,15 @@ func (w *world) requirePromptRead(r *target) {
 			return
 		}
 	}
+}
+
+// No step can come while the setting, or the empty feeder's range, is out of reach.
+func TestARangeThatHasRunAllAlongHoldsNoReadsForAStep(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(time.Minute, then) }))
+		w.runFor(5 * time.Second)
+		a.retention = protocol.Retention{}
+		w.runFor(20 * time.Second)
+		w.requirePromptRead(w.settled(pointsRange))
+	})
 }
