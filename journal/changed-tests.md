@@ -159,3 +159,8 @@ With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two h
 The independent model of summaries still gives a total of two feeders a meter's stay on a third, so it differs from the product where a meter has moved twice (`-seed 4`).
 
 `TestStayOnAnotherFeederCountsOnlyThere` required a figure in doubt when the directory is down. It now requires an error and no figure.
+
+## The last changes to the simulator
+
+A model that wrote neither checked both. Catching a failed disk while the simulated operator asks for a roster is as strict, since a real node's loop does the same.
+`TestARangeServesWhileTheSeatsThatAreLeftCatchUp` now looks for its bug in twelve seeds, as it shows in about half. Once that is fixed, it must require every one.
