@@ -22,7 +22,8 @@ const (
 
 	// Free ports are sought below those that kernels give to outgoing
 	// connections, one of which could take the port of a node that is down.
-	lowestPort, ephemeralPorts = 10000, 32768
+	// They lie above 10080, the last on which browsers refuse to open the console.
+	lowestPort, ephemeralPorts = 10081, 32768
 	// sparePorts are left free above a new cluster, for Add.
 	sparePorts = 16
 )

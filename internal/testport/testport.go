@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -14,14 +15,20 @@ import (
 // either of which could take the port of a node that is down.
 const firstPort, portCount = 3100, 2400
 
+// Browsers open no page on these ports, which the Fetch standard calls bad.
+var barredInBrowsers = []int{3659, 4045, 4190, 5060, 5061}
+
 var portOffset, portsUsed = rand.IntN(portCount), atomic.Int32{}
 
-// Reserve returns an address that is free for TCP and UDP. The UDP port that is portCount
-// higher is held until the test ends, which keeps other tests away, in any process.
+// Reserve returns an address that is free for TCP and UDP, and that a browser will open. The UDP port
+// that is portCount higher is held until the test ends, which keeps other tests away, in any process.
 func Reserve(t testing.TB) string {
 	t.Helper()
 	for range portCount {
 		port := firstPort + (portOffset+int(portsUsed.Add(1)))%portCount
+		if slices.Contains(barredInBrowsers, port) {
+			continue
+		}
 		claim, err := net.ListenPacket("udp", loopback(port+portCount))
 		if err != nil {
 			continue
