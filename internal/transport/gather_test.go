@@ -58,12 +58,19 @@ func TestAnswerThatLostAPieceNeverLooksWhole(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		failed := make(chan struct{})
 		_, body := get(t, security, func(w http.ResponseWriter, _ *http.Request) {
+			// The answer begins with no deadline, so that on a slow machine too it is a later piece that is lost.
+			_, _ = w.Write(noise()[:8<<10])
 			writeUntilFailure(w, 300*time.Millisecond)
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
 			close(failed)
 		})
 		receive(t, failed)
-		if _, err := io.Copy(io.Discard, body); err == nil {
+		ended := make(chan error, 1)
+		go func() {
+			_, err := io.Copy(io.Discard, body)
+			ended <- err
+		}()
+		if receive(t, ended) == nil {
 			t.Error("the reader saw no error")
 		}
 	})
