@@ -26,7 +26,7 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 }
 
 // ForgetNodes declares nodes gone for good, so that ranges that are waiting to hear from them
-// count them as empty disks, and returns their names in order. It refuses if a named node answers.
+// count them as empty disks, and returns their names in order. It refuses if a named node answers, or calls another node.
 //
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
 // What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off.
@@ -57,6 +57,13 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 			return nil, fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", ErrInvalid, name)
 		case !slices.Contains(forgotten, name):
 			return nil, fmt.Errorf("%w: no range has a seat on a node named %q", ErrInvalid, name)
+		}
+	}
+	for _, reply := range nodes {
+		for _, apart := range reply.KeptApart {
+			if slices.Contains(forgotten, apart.Name) && !running[apart.Name] {
+				return nil, fmt.Errorf("%w: node %q is not gone: %s", ErrInvalid, apart.Name, apart.Problem)
+			}
 		}
 	}
 	order := forgetOrder{names: forgotten, running: running, acceptLoss: options.AcceptLoss}

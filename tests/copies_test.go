@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -219,9 +220,12 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 	start(copies...)
 	live.write("meanwhile")
 	for _, n := range copies {
-		eventually(t, "a refusal", func() error {
-			return n.post("power,feeder=diary,meter=drill kw=1 1767225600").is(http.StatusServiceUnavailable)
+		var answer outcome
+		eventually(t, "the copy to listen", func() error {
+			answer = n.post("power,feeder=diary,meter=drill kw=1 1767225600")
+			return expect(answer.is(0, "connection refused") != nil, "%v", answer)
 		})
+		check(t, answer.is(http.StatusServiceUnavailable))
 	}
 	check(t, drill.c.command("delete", "--feeder", "diary", "--yes", "--timeout", "2s").is(1))
 	eventually(t, "the reason", func() error {
@@ -231,5 +235,43 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 	for i, n := range copies {
 		n.mustHaveRefused("already running at " + down[i].addr)
 	}
+	live.verify()
+}
+
+func TestMoversThatNameOnlyEachOtherAreToldTheStepThatWorks(t *testing.T) {
+	live, moved := backUp(t)
+	c := live.c
+	stayed, movers := c.nodes[:2], c.nodes[2:]
+	for i, n := range movers {
+		n.addr, n.join = moved.c.nodes[2+i].addr, addrs(moved.c.nodes[2:])
+	}
+	for _, n := range stayed {
+		n.join = addrs(stayed)
+	}
+	start(c.nodes...)
+	step := regexp.MustCompile(`if it has moved, restart (\S+) with (\S+) in --join`)
+	var advice []string
+	for _, n := range c.nodes {
+		eventually(t, "the advice of "+n.name, func() error {
+			said := meterline(t, "status", "--addr", n.addr).text
+			advice = step.FindStringSubmatch(said)
+			return expect(advice != nil && !strings.Contains(said, "forget"), "it says %s", said)
+		})
+		check(t, expect(slices.Contains(movers, c.named(advice[1])) && slices.Contains(addrs(stayed), advice[2]), "%s advises: %s", n, advice[0]))
+		silent := advice[1]
+		if slices.Contains(movers, n) {
+			silent = stayed[slices.Index(addrs(stayed), advice[2])].name
+		}
+		for _, flags := range [][]string{{silent}, {"--missing"}, {"--accept-loss", silent}} {
+			check(t, meterline(t, append([]string{"node", "forget", "--addr", n.addr}, flags...)...).is(1, "is not gone", "--join"))
+		}
+	}
+
+	n := c.named(advice[1])
+	n.terminate()
+	n.join = append(n.join, advice[2])
+	n.start()
+	c.db = c.connect(c.nodes...)
+	live.write("after")
 	live.verify()
 }

@@ -45,6 +45,8 @@ func (x *index) Spares() []cluster.Node {
 
 func (x *index) Lineage() lineage.Line { return x.node.Lineage() }
 
+func (x *index) KeptApart() []protocol.KeptApart { return x.node.keptApart() }
+
 func (x *index) publish() {
 	for _, id := range x.changed {
 		if held, ok := x.node.Seats.Held(id); ok {

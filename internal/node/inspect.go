@@ -48,7 +48,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: seats,
+		Seats: seats, KeptApart: n.keptApart(),
 	}
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/lineage"
@@ -32,10 +31,9 @@ const astrayProblem = "may have moved, and waits for --join to lead to its clust
 type introductions struct {
 	introduced map[string]string
 	// sought are names that callers have asked for since the last knock, which passes them on.
-	sought []string
-	// Callers have been doubted with no long pause from doubtingSince to doubtedAt.
-	doubtingSince, doubtedAt time.Duration
-	standing                 Standing
+	sought   []string
+	doubts   []doubt
+	standing Standing
 	// mayHaveStayed means that the node is Astray only because its folder records no address, so a copy may be calling at it.
 	mayHaveStayed bool
 }
@@ -73,7 +71,7 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	// Only --join can have led one node that has moved to another.
 	apart := n.isAstray() != (e.Standing == Astray) || n.isAstray() && n.mayHaveStayed
 	if (ahead || apart) && !n.knows(from) {
-		n.doubt(from)
+		n.doubt(e, ahead)
 		n.noteTwinIn(e)
 		return false
 	}
@@ -110,17 +108,6 @@ func (n *Node) remembers(node cluster.Node) bool {
 	partners := n.Seats.Partners()
 	return slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
 		len(partners) == 0 && n.index.HasContact(node.Addr) // it has no name, and may have passed to another machine
-}
-
-// doubt warns of a caller that stays unknown. Most are vouched for within a moment.
-func (n *Node) doubt(from cluster.Node) {
-	if n.doubtedAt == 0 || n.now-n.doubtedAt > 2*seekEvery {
-		n.doubtingSince = n.now
-	}
-	if n.doubtedAt = n.now; n.now-n.doubtingSince > 2*seekEvery {
-		n.warnRarely("ignoring a node at an unknown address, as it may be of another copy of this cluster; if the cluster has moved, put a new address in --join; "+lineage.Advice,
-			"node", from.Name, "address", from.Addr)
-	}
 }
 
 // isListedWhereItIs reports whether the node's ranges have it at its present address.

@@ -113,7 +113,11 @@ type RosterReply struct {
 	Settings  []Setting
 	Retention Retention
 	Condition Condition
+	KeptApart []KeptApart
 }
+
+// KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.
+type KeptApart struct{ Name, Problem string }
 
 // Setting is one of the cluster's. Version is zero if it has no value.
 type Setting struct {

@@ -586,6 +586,67 @@ func (z InitRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z KeptApart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Problem"
+	o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+	o = msgp.AppendString(o, z.Problem)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeptApart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Problem":
+			z.Problem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeptApart) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Problem)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LeaveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -1077,9 +1138,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Node"
-	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8a, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1180,6 +1241,18 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
 		return
+	}
+	// string "KeptApart"
+	o = append(o, 0xa9, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x70, 0x61, 0x72, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeptApart)))
+	for za0007 := range z.KeptApart {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.KeptApart[za0007].Name)
+		// string "Problem"
+		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+		o = msgp.AppendString(o, z.KeptApart[za0007].Problem)
 	}
 	return
 }
@@ -1428,6 +1501,58 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Condition")
 				return
 			}
+		case "KeptApart":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptApart")
+				return
+			}
+			if zb0010 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.KeptApart) >= int(zb0010) {
+				z.KeptApart = (z.KeptApart)[:zb0010]
+			} else {
+				z.KeptApart = make([]KeptApart, zb0010)
+			}
+			for za0007 := range z.KeptApart {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptApart", za0007)
+					return
+				}
+				for zb0011 > 0 {
+					zb0011--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "KeptApart", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.KeptApart[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0007, "Name")
+							return
+						}
+					case "Problem":
+						z.KeptApart[za0007].Problem, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0007, "Problem")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "KeptApart", za0007)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1466,7 +1591,10 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0006 := range z.Settings {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0006].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0006].Value) + 8 + msgp.Int64Size
 	}
-	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize()
+	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.KeptApart {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
+	}
 	return
 }
 

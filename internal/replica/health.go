@@ -126,7 +126,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
 		if stats.Unavailable = true; len(silent) > 0 {
-			return awaitedProblem(silent)
+			return s.awaitedProblem(silent)
 		}
 		return cmp.Or(s.hindrance, "recovering after a restart")
 	case s.wholeKeepers(0) == 0:
@@ -175,6 +175,9 @@ func (s *seat) reportHasExpired(other cluster.Seat) bool {
 
 // silenceProblem names `node forget` only where a spare node could take the seat, since otherwise it mends nothing.
 func (s *seat) silenceProblem(silent []cluster.Seat) string {
+	if problem := s.keptApartProblem(silent); problem != "" {
+		return problem
+	}
 	advice := fmt.Sprintf("no answer from %s; start it, or read its log if it is running. ", nodeNames(silent))
 	for _, spare := range s.host.Index.Spares() {
 		if _, seated := s.known().SeatOn(spare.Name); !seated {
@@ -185,7 +188,20 @@ func (s *seat) silenceProblem(silent []cluster.Seat) string {
 	return advice + "If it is gone for good, add a node, as there is no spare to replace it"
 }
 
-func awaitedProblem(silent []cluster.Seat) string {
+// keptApartProblem is empty unless one of the seats only seems silent. It takes the place of any advice to forget them.
+func (s *seat) keptApartProblem(silent []cluster.Seat) string {
+	for _, apart := range s.host.Index.KeptApart() {
+		if slices.ContainsFunc(silent, func(other cluster.Seat) bool { return other.Node.Name == apart.Name }) {
+			return apart.Problem
+		}
+	}
+	return ""
+}
+
+func (s *seat) awaitedProblem(silent []cluster.Seat) string {
+	if problem := s.keptApartProblem(silent); problem != "" {
+		return problem
+	}
 	return fmt.Sprintf("recovery needs an answer from %s; start it, or if it is gone for good run `meterline node forget %s`",
 		nodeNames(silent), silent[0].Node.Name)
 }

@@ -310,6 +310,9 @@ func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
 
 func (s *seat) majorityProblem() string {
 	silent := s.silentSeats()
+	if problem := s.keptApartProblem(silent); problem != "" {
+		return "no majority: " + problem
+	}
 	if !s.survivorsCanVote() && len(silent) > 0 {
 		return "no majority: " + lossProblem(silent)
 	}

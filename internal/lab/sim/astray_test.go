@@ -346,3 +346,17 @@ func TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal(t *testing.T) {
 		return w.replacesItsOriginal(copied)
 	}))
 }
+
+// Every disk, flag and message is as in TestACopyThatHasNotRunLeadsNobodyToItsOriginal, where they must stay out.
+func TestMoversThatNameOnlyEachOtherRejoin(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.blackout()
+		moved := w.copyOf(w.machines[2:])
+		w.weather.cut = links{}
+		startAll(slices.Concat(w.machines[:2], moved))
+		if !w.runUntil(20*time.Second, func() bool { return moved[0].serves(pointsRange) }) {
+			return errors.New("all five nodes run, and their range is down")
+		}
+		return nil
+	}))
+}
