@@ -77,27 +77,42 @@ func TestACopyThatHasNotRunLeadsNobodyToItsOriginal(t *testing.T) {
 }
 
 func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
-	withSpares(t, func(w *world, seated, spares []*machine) {
-		startAll(spares)
-		for _, m := range spares {
-			w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
-			w.complain(m.node.SaveLineage(lineage.Line{}))
-			m.stop(false)
-		}
-		copies := w.copyOf(w.machines)
-		w.weather.cut = links{}
-		startAll(slices.Concat(spares, copies[1:cluster.Voters]))
-		w.runFor(10 * time.Second) // in which the copy calls, with no branch of its own
-		copies[0].start()
-		w.runFor(15 * time.Second)
-		startAll(seated)
-		w.runFor(15 * time.Second)
-		for _, m := range spares {
-			if m.node.Lineage().Head() != seated[0].node.Lineage().Head() || !m.node.Ready() {
-				w.failf("%s has gone over to the copy", m)
+	t.Parallel()
+	// Until its last node starts, the copy calls with no branch of its own.
+	drill := func(t *testing.T, lastStartsAfter time.Duration) {
+		withSpares(t, func(w *world, seated, spares []*machine) {
+			startAll(spares)
+			for _, m := range spares {
+				w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
+				w.complain(m.node.SaveLineage(lineage.Line{}))
+				m.stop(false)
 			}
-		}
-	})
+			copies, called := w.copyOf(w.machines), false
+			w.weather.cut = links{}
+			w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+				called = called || slices.Contains(copies, from) && slices.Contains(spares, to)
+				if slices.Contains(spares, from) && slices.Contains(copies, to) && len(e.Tree) > 0 {
+					w.failf("%s takes part in the copy's tree", from)
+				}
+				return false
+			}
+			startAll(slices.Concat(spares, copies[1:cluster.Voters]))
+			w.runFor(lastStartsAfter)
+			copies[0].start()
+			if w.runFor(25*time.Second - lastStartsAfter); !called {
+				w.failf("the story is stuck before the copy calls")
+			}
+			startAll(seated)
+			w.runFor(15 * time.Second)
+			for _, m := range spares {
+				if m.node.Lineage().Head() != seated[0].node.Lineage().Head() || !m.node.Ready() {
+					w.failf("%s has gone over to the copy", m)
+				}
+			}
+		})
+	}
+	t.Run("that starts at once", func(t *testing.T) { drill(t, 0) })
+	t.Run("that waits for a node", func(t *testing.T) { drill(t, 10*time.Second) })
 }
 
 func TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal(t *testing.T) {
