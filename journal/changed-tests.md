@@ -164,3 +164,10 @@ The independent model of summaries still gives a total of two feeders a meter's 
 
 A model that wrote neither checked both. Catching a failed disk while the simulated operator asks for a roster is as strict, since a real node's loop does the same.
 `TestARangeServesWhileTheSeatsThatAreLeftCatchUp` now looks for its bug in twelve seeds, as it shows in about half. Once that is fixed, it must require every one.
+
+## Loosened tests, made strict again
+
+| test | now |
+|---|---|
+| `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster` | Since d7ce31b it sent its write again after any answer but a 503, so a 204 could pass. It now does so only while the connection is refused. |
+| `TestASpareThatWasJustUpgradedNeverJoinsACopy` | It passed without its fix, since it looked only at the end. It now also fails if a spare sends the copy anything of the tree, or if the copy never calls. The start of all at once, which 76cdc59 dropped, is back. With either half of the fix removed, all 16 runs fail. |

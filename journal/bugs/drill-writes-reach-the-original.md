@@ -18,4 +18,4 @@ They cannot be told from a copy of those folders.
 **What is left.** A spare with no `--join` whose folder is the release's records no address, so it cannot know that it has moved, and goes by its hints.
 Making it wait would strand it in a plain upgrade. `TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal` is expected to fail.
 
-**Test.** `TestACopyThatHasNotRunLeadsNobodyToItsOriginal`, `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster`.
+**Test.** `TestACopyThatHasNotRunLeadsNobodyToItsOriginal`, `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster`, `TestASpareThatWasJustUpgradedNeverJoinsACopy`.
