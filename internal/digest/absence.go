@@ -1,100 +1,145 @@
 package digest
 
 import (
-	"cmp"
 	"slices"
 
+	"meterline/internal/keys"
 	"meterline/internal/run"
 )
 
 const (
-	// maxAbsences bounds those of one series. Any more are booked, and are looked into as one.
-	maxAbsences = 4096
-	// A feeder that reports alongside a copyShare-th of the absenceReach readings on each side of a silence has a mirror or a namesake.
+	// maxElsewhere bounds the readings that are kept of an id's other feeders.
+	maxElsewhere = 1 << 19
+	// A feeder that differs from, or repeats, a copyShare-th of the absenceReach readings on each side of a step has a namesake or a mirror.
 	absenceReach, copyShare = 32, 8
+	// A reading is a stray if no other of its feeder is within strayReach times the step that it falls in.
+	strayReach = 4
 )
 
-// Absence is a step of a register that spans a silence on its feeder. The meter may have been
-// on another feeder meanwhile, which then has that growth, so the step is not yet booked.
-type Absence struct {
-	from, to reading
-	verdict  verdict
-	// beside is the times of the readings around it.
-	beside []int64
-	seen   map[string]sighting
-	// booked says that it spans many silences, whose growth is booked already. All that is left to do is to doubt it.
-	booked bool
-	// Unsure says that the other feeders are too many to read.
-	Unsure bool
+// elsewhere is what an id has read on feeders that were not asked for. What its meter used while it was there is theirs.
+type elsewhere struct {
+	feeders  []string
+	readings []run.Points
+	count    int
+	// blind says that not all their readings before blindUntil are here.
+	blind      bool
+	blindUntil int64
 }
 
-// sighting is what another feeder has of an absent meter.
-type sighting struct {
-	// during counts its readings in the silence that could be the meter's, and alongside those while the meter was reporting.
-	during, alongside int
-}
+// unknownWhereabouts is for a meter whose other feeders are not read.
+var unknownWhereabouts = elsewhere{blind: true, blindUntil: keys.MaxTime}
 
-func newAbsence(p run.Points, i int, v verdict) Absence {
-	beside := p.Times[max(i+1-absenceReach, 0):min(i+1+absenceReach, len(p.Times))]
-	return Absence{from: readingAt(p, i), to: readingAt(p, i+1), verdict: v, beside: slices.Clone(beside), seen: map[string]sighting{}}
-}
-
-// extendBooked adds a booked step to the absence that stands for all those past the limit.
-func extendBooked(absences []Absence, from, to reading) []Absence {
-	if !absences[len(absences)-1].booked {
-		absences = append(absences, Absence{from: from, seen: map[string]sighting{}, booked: true})
+// add takes a feeder's next points. Zeros show nothing, since zero is what a missing meter reads.
+func (e *elsewhere) add(feeder string, times []int64, values []float64) {
+	at := slices.Index(e.feeders, feeder)
+	if at < 0 {
+		at, e.feeders, e.readings = len(e.feeders), append(e.feeders, feeder), append(e.readings, run.Points{})
 	}
-	rest := &absences[len(absences)-1]
-	rest.to, rest.beside = to, append(rest.beside[:0], rest.from.time, to.time)
-	return absences
-}
-
-// Times returns the times from <= t < to for which the other feeders' points are wanted.
-func (a *Absence) Times() (from, to int64) { return a.beside[0], a.beside[len(a.beside)-1] + 1 }
-
-// Compare takes some of the series' points on another feeder.
-func (a *Absence) Compare(feeder string, points run.Points) {
-	s := a.seen[feeder]
-	points = points.Between(a.Times())
-	for i, t := range points.Times {
-		above, below := points.Values[i] >= a.from.value, points.Values[i] <= a.to.value && points.Values[i] != 0
-		if t <= a.from.time || t >= a.to.time {
-			if next, copied := slices.BinarySearch(a.beside, t); copied || !silenceAfter(a.beside, next-1) {
-				s.alongside++
-			}
-		} else if a.booked || above && below || a.verdict.kind != used && (above || below) {
-			s.during++
+	p := &e.readings[at]
+	for i, value := range values {
+		if finite(value) && value != 0 {
+			p.Times, p.Values, e.count = append(p.Times, times[i]), append(p.Values, value), e.count+1
 		}
 	}
-	a.seen[feeder] = s
 }
 
-// elsewhere returns how many readings the meter seems to have had on other feeders.
-func (a *Absence) elsewhere() (readings int) {
-	for _, s := range a.seen {
-		// The readings at a changeover are often filed under both feeders.
-		if s.alongside <= 2 || s.alongside*copyShare < len(a.beside) {
-			readings += s.during
+// middle returns the time that halves the readings of the feeder with the most.
+func (e *elsewhere) middle() int64 {
+	times := slices.MaxFunc(e.readings, func(a, b run.Points) int { return len(a.Times) - len(b.Times) }).Times
+	return times[len(times)/2]
+}
+
+func (e *elsewhere) forgetBefore(time int64) {
+	for i := range e.readings {
+		n, _ := slices.BinarySearch(e.readings[i].Times, time)
+		e.readings[i].Discard(n)
+		e.count -= n
+	}
+	if !e.blind || e.blindUntil < time {
+		e.blind, e.blindUntil = true, time
+	}
+}
+
+// touches reports whether the meter may have been elsewhere in the step after reading i.
+func (e *elsewhere) touches(times []int64, i int) bool {
+	if e.blindAt(times, i) {
+		return true
+	}
+	for _, p := range e.readings {
+		if len(p.Between(times[i]+1, times[i+1]).Times) > 0 {
+			return true
 		}
 	}
-	return readings
+	return false
 }
 
-// settle returns what is left to book of the step, if anything.
-func (a *Absence) settle() (v verdict, left bool) {
-	away := a.elsewhere()
-	switch {
-	case a.booked:
-		return unknownGrowth, away > 0 || a.Unsure
-	case away == 0:
-		v = a.verdict
-		v.doubtful = v.doubtful || a.Unsure
+func (e *elsewhere) blindAt(times []int64, i int) bool {
+	return e.blind && times[i] < e.blindUntil && silenceAfter(times, i)
+}
+
+// claim returns what is left of the step after reading i once the other feeders have had theirs, if anything.
+func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left bool) {
+	from, to, silent := readingAt(own, i), readingAt(own, i+1), silenceAfter(own.Times, i)
+	near := cut(own, max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
+	away := 0
+	for _, other := range e.readings {
+		if n := fitting(other.Between(from.time+1, to.time), from, to, v); n > 0 && (silent || !strays(other, from, to)) && !runsAlongside(other, near) {
+			away += n
+		}
+	}
+	if away == 0 {
+		v.doubtful = v.doubtful || e.blindAt(own.Times, i)
 		return v, true
 	}
-	// Far fewer than the meter would have sent may be a namesake's that reports too seldom to be seen alongside.
-	silence := between(a.from.time, a.to.time)
-	interval := (between(a.beside[0], a.beside[len(a.beside)-1]) - silence) / float64(len(a.beside)-2)
-	return unknownGrowth, float64((away+1)*copyShare/2)*interval < silence
+	// Readings that are filed under two feeders in turn do not say which of them fed the meter.
+	// Nor do far fewer than it would have sent in a silence.
+	length := between(from.time, to.time)
+	interval := (between(near.Times[0], near.Times[len(near.Times)-1]) - length) / float64(len(near.Times)-2)
+	return unknownGrowth, !silent || float64((away+1)*copyShare/2)*interval < length
+}
+
+// fitting counts the readings that a register could have had within a step.
+func fitting(p run.Points, from, to reading, v verdict) (n int) {
+	for _, value := range p.Values {
+		if above, below := value >= from.value, value <= to.value; above && below || v.kind != used && (above || below) {
+			n++
+		}
+	}
+	return n
+}
+
+// strays reports whether a feeder has only one reading near a step. That was misfiled, and the meter never left.
+func strays(other run.Points, from, to reading) bool {
+	margin := strayReach * uint64(to.time-from.time)
+	return len(other.Between(before(from.time, margin), after(to.time, margin)).Times) == 1
+}
+
+// runsAlongside reports whether a feeder repeats the readings of own, or has those of another register.
+// The readings at a changeover are often filed under both feeders, so a few show nothing.
+func runsAlongside(other, own run.Points) bool {
+	other = other.Between(own.Times[0], own.Times[len(own.Times)-1]+1)
+	copies, clashes, beside, i := 0, 0, 0, 0
+	for k, t := range other.Times {
+		for i+2 < len(own.Times) && own.Times[i+1] <= t {
+			i++
+		}
+		from, to, value := readingAt(own, i), readingAt(own, i+1), other.Values[k]
+		// Two collectors may stamp one reading a little differently.
+		skew := between(from.time, to.time) / strayReach
+		if len(other.Times) > 1 {
+			next := max(k, 1)
+			skew = min(skew, between(other.Times[next-1], other.Times[next])/strayReach)
+		}
+		switch {
+		case t == from.time, t == to.time, value == from.value && between(from.time, t) < skew, value == to.value && between(t, to.time) < skew:
+			copies++
+		case !silenceAfter(own.Times, i):
+			if beside++; value < from.value || value > to.value {
+				clashes++
+			}
+		}
+	}
+	return copies+clashes > 2 && (copies*copyShare >= len(own.Times) || clashes*clashShare > beside || (copies+clashes)*copyShare >= max(len(own.Times), beside))
 }
 
 // silenceAfter reports whether reading i would stop holding before the next one comes.
@@ -104,21 +149,4 @@ func silenceAfter(times []int64, i int) bool {
 	}
 	_, followed := holdEnd(times, i)
 	return !followed
-}
-
-// WithAbsences returns a series' shares with the growth of the absences that it did not spend elsewhere.
-func WithAbsences(spec *Spec, booked []Share, absences []Absence) []Share {
-	rest := shares{spec: spec}
-	for _, a := range absences {
-		if v, left := a.settle(); left {
-			rest.spread(a.from.time, a.to.time, v)
-		}
-	}
-	sorted := append(rest.list, booked...)
-	slices.SortStableFunc(sorted, func(a, b Share) int { return cmp.Compare(a.Start, b.Start) })
-	all := shares{list: sorted[:0]}
-	for i := range sorted {
-		all.join(sorted[i : i+1])
-	}
-	return all.list
 }

@@ -71,10 +71,14 @@ func (s *Spec) Margins() (from, to int64) {
 	if s.Increase {
 		earlier, later = registerMargin, registerMargin
 	}
-	if from = w.From - int64(earlier); from > w.From {
-		from = keys.MinTime
+	return before(w.From, earlier), after(w.To, later)
+}
+
+func before(t int64, length uint64) int64 {
+	if earlier := t - int64(length); earlier <= t {
+		return earlier
 	}
-	return from, after(w.To, later)
+	return keys.MinTime
 }
 
 func after(t int64, length uint64) int64 {

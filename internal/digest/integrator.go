@@ -222,6 +222,9 @@ func (g *Integrator) part() Part {
 	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
 }
 
+// DoubtSilences says that the series' meter may have been on feeders that are not read.
+func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
+
 // AddPart takes the next stretch of the series.
 func (g *Integrator) AddPart(p *Part) {
 	if r := &g.register; g.spec.Increase {
@@ -255,9 +258,6 @@ func (g *Integrator) Finish() []Share {
 	}
 	return g.list
 }
-
-// Absences returns the steps that Finish has left out of the shares. They may be kept.
-func (g *Integrator) Absences() []Absence { return g.register.absences }
 
 // Err says why some of the series' readings could not be decoded.
 func (g *Integrator) Err() error { return g.err }

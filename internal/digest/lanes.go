@@ -3,13 +3,12 @@ package digest
 import (
 	"math"
 	"slices"
+
+	"meterline/internal/keys"
 )
 
 // laneSight is how many of an id's readings are sure to be at hand beyond one that is being counted.
 const laneSight = 1 << 16
-
-// maxAbsentMeters bounds the meters of one id whose shares are all kept for their absences. Those of any more are in doubt.
-const maxAbsentMeters = 4
 
 // Lanes adds to a Total one channel of an id that is on several feeders, which are its lanes. The id may be
 // a meter that moved, one that is filed twice, or several meters. Each reading is given to one meter, and
@@ -30,12 +29,8 @@ type Lanes struct {
 	// added counts the readings since some were last given out, with copies.
 	added int
 	stays []Stay
-}
 
-// Unbooked is a finished meter that has yet to be added to the total, once its Absences have been looked into.
-type Unbooked struct {
-	Shares   []Share
-	Absences []Absence
+	elsewhere elsewhere
 }
 
 // Stay says that a meter's last reading is on Feeder, in the buckets from Start on.
@@ -68,7 +63,7 @@ type laneReading struct {
 }
 
 type meter struct {
-	// open has the share of its latest bucket, if it has begun one. If it has room for absences, it has all its shares.
+	// open has the share of its latest bucket, if it has begun one.
 	open []Share
 	register
 	hold
@@ -96,6 +91,22 @@ func (l *Lanes) Add(feeder, channel string, times []int64, values []float64) {
 		l.forget()
 	}
 }
+
+// AddElsewhere is Add for a feeder that was not asked for.
+func (l *Lanes) AddElsewhere(feeder string, times []int64, values []float64) {
+	if l.elsewhere.add(feeder, times, values); l.elsewhere.count <= maxElsewhere {
+		return
+	}
+	until := l.elsewhere.middle()
+	l.giveOut(len(l.readings))
+	for _, m := range l.meters {
+		l.lend(m, func(s *shares) { m.book(s, 0, until) })
+	}
+	l.elsewhere.forgetBefore(until)
+}
+
+// DoubtSilences says that the id is on feeders that are not read.
+func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
 
 func (l *Lanes) add(own *lane, r reading) {
 	fresh := laneReading{reading: r, lane: own, place: own.count()}
@@ -143,21 +154,13 @@ func (l *Lanes) forget() {
 
 func (l *Lanes) newMeter() *meter {
 	m := new(meter)
-	if m.keepsAbsences = l.spec.Absences; len(l.meters) < maxAbsentMeters && m.keepsAbsences {
-		m.roomForAbsences = maxAbsences
-	}
+	m.elsewhere = &l.elsewhere
 	l.meters = append(l.meters, m)
 	return m
 }
 
 // lend has add extend a meter's shares, and passes on those that no later reading can change.
 func (l *Lanes) lend(m *meter, add func(*shares)) {
-	if m.roomForAbsences > 0 {
-		l.list = m.open
-		add(&l.shares)
-		m.open, l.list = l.list, nil
-		return
-	}
 	l.list = append(l.list[:0], m.open...)
 	add(&l.shares)
 	closed := max(len(l.list)-1, 0)
@@ -180,20 +183,17 @@ func (l *Lanes) noteStay(r *laneReading) {
 	l.stays = append(l.stays[:n], stay)
 }
 
-// Finish ends the series. For an increase, it returns the feeders on which the id stayed, and the meters that were absent from all.
-func (l *Lanes) Finish() (stays []Stay, absent []Unbooked) {
+// Finish ends the series. For an increase, it returns the feeders on which the id stayed.
+func (l *Lanes) Finish() (stays []Stay) {
 	l.giveOut(len(l.readings))
 	for _, m := range l.meters {
 		if l.total.Len() <= MaxRows {
-			if l.lend(m, func(s *shares) { m.book(s, 0) }); len(m.absences) > 0 {
-				absent = append(absent, Unbooked{m.open, m.absences})
-			} else {
-				l.total.AddShares(l.spec, l.channel, m.open)
-			}
+			l.lend(m, func(s *shares) { m.book(s, 0, keys.MaxTime) })
+			l.total.AddShares(l.spec, l.channel, m.open)
 		}
 	}
 	clear(l.lanes)
 	stays = l.stays
-	l.meters, l.readings, l.stays, l.done, l.added = nil, l.readings[:0], nil, 0, 0
-	return stays, absent
+	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
+	return stays
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/block"
+	"meterline/internal/keys"
 	"meterline/internal/run"
 )
 
@@ -16,10 +17,8 @@ type register struct {
 	readings run.Points
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
-	// absences are the steps that were set aside, if it keeps them. With no room at all, they are booked, and in doubt.
-	keepsAbsences   bool
-	roomForAbsences int
-	absences        []Absence
+	// elsewhere is nil if the readings are all that the meter has.
+	elsewhere *elsewhere
 }
 
 // add takes the next reading, unless it is not finite or is no later than the last.
@@ -34,7 +33,7 @@ func (r *register) add(time int64, value float64) {
 func (r *register) bookSome(s *shares, sight int) {
 	if len(r.readings.Times) > 4*sight {
 		r.thinStandstills(s)
-		r.book(s, sight)
+		r.book(s, sight, keys.MaxTime)
 		spent := max(r.booked-sight, 0)
 		r.readings.Discard(spent)
 		r.booked -= spent
@@ -63,34 +62,30 @@ func (r *register) thinStandstills(s *shares) {
 	r.readings = cut(r.readings, 0, kept)
 }
 
-// book adds all but the last few steps to s.
-func (r *register) book(s *shares, but int) {
+// book adds to s the steps that begin before a time, but for the last few of all.
+func (r *register) book(s *shares, but int, until int64) {
 	dropFalse(&r.readings, r.booked)
 	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
-	silent := func(i int) bool { return r.keepsAbsences && silenceAfter(times, i) }
-	for limit := len(times) - 1 - but; r.booked < limit; {
+	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
+	begun, _ := slices.BinarySearch(times, until)
+	for limit := min(len(times)-1-but, begun); r.booked < limit; {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1) && !silent(end); {
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1) && !contested(end); {
 				end++
 			}
 		}
 		if r.booked = max(end, i+1); end > i {
 			s.spread(times[i], times[end], verdict{growth: values[end] - values[i]})
 		} else if times[i+1] > w.From && times[i] < w.To {
-			v := r.judge(i)
-			absent := v.growth > 0 && silent(i)
-			if absent && len(r.absences) < r.roomForAbsences {
-				r.absences = append(r.absences, newAbsence(r.readings, i, v))
-				continue
+			v, left := r.judge(i), true
+			if v.growth > 0 && contested(i) {
+				v, left = r.elsewhere.claim(r.readings, i, v)
 			}
-			if absent && r.roomForAbsences > 0 {
-				r.absences = extendBooked(r.absences, readingAt(r.readings, i), readingAt(r.readings, i+1))
-			} else if absent {
-				v.doubtful = true
+			if left {
+				s.spread(times[i], times[i+1], v)
 			}
-			s.spread(times[i], times[i+1], v)
 		}
 	}
 }
@@ -131,7 +126,9 @@ type storedRegister struct {
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	r.booked, r.absences, r.keepsAbsences, r.roomForAbsences = 0, nil, spec.Absences, maxAbsences
+	if r.booked, r.elsewhere = 0, nil; spec.Absences {
+		r.elsewhere = &unknownWhereabouts
+	}
 }
 
 func (r *storedRegister) dropBlocks() {
@@ -171,7 +168,7 @@ func (r *storedRegister) finish(s *shares) error {
 		r.blocks = slices.Delete(r.blocks, n, len(r.blocks))
 	}
 	err := r.decode(s)
-	r.book(s, 0)
+	r.book(s, 0, keys.MaxTime)
 	return err
 }
 

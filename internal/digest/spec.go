@@ -50,7 +50,7 @@ type Spec struct {
 	Group  Group
 	// Increase adds up the growth of registers, in place of loads.
 	Increase bool
-	// Absences has each step that spans a silence wait for a search of the meter's other feeders.
+	// Absences says that the meters may have been on other feeders, so that a step over a silence is in doubt. A query clears it for those that it has looked into.
 	Absences bool
 	// Meters is for Entries. Each is the start of a meter's keys in the directory, and they ascend.
 	Meters []string

@@ -42,13 +42,8 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
-	whole := ended && !g.cut
-	if whole {
-		g.Finish()
-	}
-	// Only the client can look into a series' absences.
-	if whole && len(g.Absences()) == 0 {
-		t.total.AddShares(g.spec, channel, g.list)
+	if ended && !g.cut {
+		t.total.AddShares(g.spec, channel, g.Finish())
 	} else {
 		part := g.part()
 		t.payload = appendPart(t.payload[:0], &part)

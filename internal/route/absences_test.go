@@ -3,11 +3,13 @@ package route_test
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -22,19 +24,24 @@ func (w *world) daysIncrease(group digest.Group, feeders ...string) string {
 	return text
 }
 
-func (w *world) tryDaysIncrease(group digest.Group, feeders ...string) (text string, err error) {
-	request := totalOfAll(24*hour, 0, 24*hour)
+// feedersIncrease asks for days of growth on some feeders, and if any are named, of those meters.
+func (w *world) feedersIncrease(group digest.Group, days int64, meters []string, feeders ...string) (rows []routetest.Summary, err error) {
+	request := totalOfAll(dayLength, 0, days*dayLength, meters...)
 	request.Spans, request.Digest.Group, request.Digest.Increase, request.Digest.Absences = nil, group, true, true
 	for _, feeder := range feeders {
 		request.Spans = append(request.Spans, keys.Feeders(feeder, feeder))
 	}
-	var rows []routetest.Summary
 	k := w.startDigest(request, &rows)
 	w.run()
+	return rows, k.op.Err()
+}
+
+func (w *world) tryDaysIncrease(group digest.Group, feeders ...string) (text string, err error) {
+	rows, err := w.feedersIncrease(group, 1, nil, feeders...)
 	for _, row := range rows {
 		text += fmt.Sprintf("%s/%s: %.9g by %d; ", row.Feeder, row.Meter, row.Sum, row.Count)
 	}
-	return text, k.op.Err()
+	return text, err
 }
 
 // Three meters use 24 a day, and are silent on feeder 14 from 06:00 to 18:00. Only the first is on 15 meanwhile.
@@ -94,16 +101,129 @@ func TestStayBetweenTwoFeedersCountsOnNeither(t *testing.T) {
 	}
 }
 
+// However a meter is filed, its feeders are given no more than it used, and each that is short of its own steps is in doubt.
 func TestFeedersIncreasesNeverOverlap(t *testing.T) {
+	const days = 3
+	for name, feederOf := range map[string]func(k int, r *rand.Rand) int{
+		"in turn":               func(k int, _ *rand.Rand) int { return k % 2 },
+		"round three":           func(k int, _ *rand.Rand) int { return k % 3 },
+		"two and two":           func(k int, _ *rand.Rand) int { return k / 2 % 2 },
+		"one in four misfiled":  func(k int, _ *rand.Rand) int { return k % 4 / 3 },
+		"one a day is misfiled": func(k int, _ *rand.Rand) int { return k % 24 / 23 },
+		"at random":             func(_ int, r *rand.Rand) int { return r.IntN(2) },
+		"back and forth":        func(k int, _ *rand.Rand) int { return k / 19 % 2 },
+	} {
+		for seed := range uint64(8) {
+			w := newWorld(t, seed, 5)
+			w.cluster.FrameBytes = 1 << (5 + seed)
+			var shown []float64
+			var feeders []int
+			for k, register := 0, 5000.0; k <= days*24; k++ {
+				register += 0.2 + w.rand.Float64()
+				// Odd seeds have a register of whole units.
+				shown, feeders = append(shown, []float64{register, math.Floor(register)}[seed%2]), append(feeders, feederOf(k, w.rand))
+				w.loadHours(fmt.Sprint(feeders[k]), "7", int64(k), int64(k+1), func(int64) float64 { return shown[k] })
+			}
+			w.cutAnywhere()
+			for _, group := range []digest.Group{digest.EachFeeder, digest.EachMeter} {
+				rows, err := w.feedersIncrease(group, days, nil, "0", "1", "2")
+				if err != nil {
+					t.Fatal(err)
+				}
+				var given [days]float64
+				for _, row := range rows {
+					day, own := int(row.Time/second/dayLength), 0.0
+					for k := 24 * day; k < 24*(day+1); k++ {
+						if feeders[k] == feeders[k+1] && fmt.Sprint(feeders[k]) == row.Feeder {
+							own += shown[k+1] - shown[k]
+						}
+					}
+					if given[day] += row.Sum; given[day] > shown[24*day+24]-shown[24*day]+1e-9 || row.Sum < own-1e-9 {
+						t.Errorf("%s, seed %d: day %d has %+v", name, seed, day, rows)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestReadingsFiledInTurnAreInDoubtAndAStrayIsNot(t *testing.T) {
 	w := newWorld(t, 1, 5)
-	var symptom error
-	for h := range int64(25) {
-		w.loadHours(fmt.Sprint(14+h%2), "1", h, h+1, steadily)
+	for h := int64(-48); h < 72; h++ {
+		w.loadHours(fmt.Sprint(14+h&1), "1", h, h+1, steadily)
+		w.loadHours(fmt.Sprint(16+(h+48)%24/23), "2", h, h+1, steadily)
+		// A second collector stamps each reading two seconds later.
+		w.loadHours("18", "3", h, h+1, steadily)
+		w.cluster.Load(keys.Series{Feeder: "19", Meter: "3", Channel: "kwh"}, []int64{(h*hour + 2) * second}, []float64{steadily(h)})
 	}
-	if got := w.daysIncrease(digest.EachFeeder, "14", "15"); got == "14/: 24 by 1; 15/: 22 by 1; " {
-		symptom = fmt.Errorf("a meter that used 24 is given in full to each feeder: %s", got)
+	if got := w.daysIncrease(digest.EachFeeder, "14", "15", "16", "17", "18", "19"); got != "14/: 0 by 0; 15/: 0 by 0; 16/: 24 by 1; 17/: 0 by 0; 18/: 24 by 1; 19/: 24 by 1; " {
+		t.Error(got)
 	}
-	knownbug.Shows(t, symptom)
+	if got := w.daysIncrease(digest.AllTogether, "14", "15", "17"); got != "/: 24 by 1; " {
+		t.Errorf("in a total, got %s", got)
+	}
+	rows, err := w.feedersIncrease(digest.EachMeter, 1, []string{"1", "2"}, "15", "16")
+	if err != nil || len(rows) != 2 || rows[0].Feeder != "15" || rows[0].Count != 0 || rows[1].Feeder != "16" || rows[1].Sum != 24 || rows[1].Count != 1 {
+		t.Errorf("by meter, got %+v and %v", rows, err)
+	}
+}
+
+// There are more meters than one look-up takes. Some have moved, and one id is on too many feeders to read.
+func TestIncreaseOfManyMetersComesOnceAndInOrder(t *testing.T) {
+	const meters = 2500
+	w := newWorld(t, 1, 5)
+	w.cluster.FrameBytes = 1 << 12
+	load := func(feeder, meter string, hours ...int64) {
+		for _, h := range hours {
+			w.loadHours(feeder, meter, h, h+1, steadily)
+		}
+	}
+	for meter := range meters {
+		if load("1", fmt.Sprint(meter), 0, 12, 24); meter%100 == 47 {
+			load("2", fmt.Sprint(meter), 36)
+		}
+	}
+	for feeder := range 20 {
+		load(fmt.Sprint(feeder), "main", 0, 1, 2, 3, 4, 20, 21, 22, 23, 24)
+		load(fmt.Sprint(feeder), "spare", 0, 12, 24)
+	}
+	w.cutAnywhere()
+	rows, err := w.feedersIncrease(digest.EachMeter, 1, nil, "1")
+	if err != nil || len(rows) != meters+2 || !slices.IsSortedFunc(rows, func(a, b routetest.Summary) int { return keys.CompareIDs(a.Meter, b.Meter) }) {
+		t.Fatalf("%d rows and %v", len(rows), err)
+	}
+	named, err := w.feedersIncrease(digest.EachMeter, 1, []string{"47", "main", "spare"}, "1")
+	if err != nil || len(named) != 3 {
+		t.Fatalf("%+v and %v", named, err)
+	}
+	for _, row := range append(rows, named...) {
+		if row.Feeder != "1" || math.Abs(row.Sum-24) > 1e-9 || (row.Count == 0) != (row.Meter == "main") {
+			t.Errorf("got %+v", row)
+		}
+	}
+}
+
+// The other feeder has more readings than are kept at hand.
+func TestALongStayElsewhereIsLeftOut(t *testing.T) {
+	const days = 12
+	w := newWorld(t, 1, 5)
+	w.cluster.BlockPoints, w.cluster.FrameBytes = 1000, 1<<16
+	for day := range int64(days + 1) {
+		var times []int64
+		var values []float64
+		for at := day * dayLength; at < (day+1)*dayLength; at++ {
+			times, values = append(times, at*second), append(values, 5000+float64(at)/hour)
+		}
+		w.cluster.Load(keys.Series{Feeder: fmt.Sprint(2 <= day && day < 10), Meter: "1", Channel: "kwh"}, times, values)
+	}
+	rows, err := w.feedersIncrease(digest.EachFeeder, days, nil, "false")
+	var got []string
+	for _, row := range rows {
+		got = append(got, fmt.Sprintf("%d: %.0f by %d", row.Time/second/dayLength, row.Sum, row.Count))
+	}
+	if want := []string{"0: 24 by 1", "1: 24 by 1", "10: 24 by 1", "11: 24 by 1"}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and %v", got, err)
+	}
 }
 
 // The namesake's register passes through the values of the outage, which lasts from 06:00 to 18:00.
@@ -124,7 +244,7 @@ func TestANamesakeOnAnotherFeederTakesNoOutage(t *testing.T) {
 	}
 }
 
-func TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere(t *testing.T) {
+func TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	var times []int64
 	var values []float64
@@ -137,8 +257,8 @@ func TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere(t *testing.T) {
 	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 1; " {
 		t.Error(got)
 	}
-	w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(23*hour + 6) * second}, []float64{1023})
-	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 0; " {
+	w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(23*hour + 6) * second}, []float64{1023 + 6.0/hour})
+	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 23.9991667 by 1; " {
 		t.Errorf("with a reading elsewhere, got %s", got)
 	}
 }

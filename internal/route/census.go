@@ -108,11 +108,9 @@ func (c *census) end() {
 		return
 	}
 	q.reduction.totals = newTotals(q)
-	if q.all != nil {
-		q.all.close()
-	}
+	q.closeSpans()
 	if tooMany || c.reads == maxReads {
-		q.census, q.all, q.roll = nil, nil, &roll{cursor: cursor{scan: newEntryScan(q)}}
+		q.census, q.all, q.survey, q.roll = nil, nil, nil, &roll{cursor: cursor{scan: newEntryScan(q)}}
 		return
 	}
 	q.readSpans(without(q.spans, cut))

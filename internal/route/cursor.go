@@ -46,6 +46,8 @@ type cursor struct {
 	lesson *lesson
 }
 
+func (c *cursor) step() { c.scan.step() }
+
 // fill makes sure that the cursor holds a point.
 func (c *cursor) fill() progress {
 	for len(c.Times) == 0 {
@@ -133,6 +135,7 @@ func (c *cursor) nextPart(out *part) progress {
 		return state
 	}
 	record := &c.scan.records
+	out.elsewhere, out.crowded = false, c.scan.digest.Absences
 	if name, total := record.Total(); total {
 		out.form, out.Series, out.Loads = loadsForm, name, record.AppendLoads(out.Loads[:0])
 		if record.Overflowed() {

@@ -44,6 +44,8 @@ type env struct {
 	queuedSearch bool
 	// draining means that the blocks in frames are not wanted.
 	draining bool
+	// looksUp means that its scans are for a write, and may have only that right.
+	looksUp bool
 	// forCopy means that the calls are for a copy, and so for many queries.
 	forCopy bool
 	// spent is the patience that a wait for a copy has used up.

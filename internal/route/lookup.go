@@ -32,17 +32,21 @@ type lookUp struct {
 }
 
 func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
-	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline}, partial: true}
-	spec := &digest.Spec{Kind: digest.Entries, Meters: make([]string, len(entries))}
+	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline, looksUp: true}, partial: true}
+	meters := make([]string, len(entries))
 	for i, entry := range entries {
-		spec.Meters[i] = keys.FirstID(entry)
+		meters[i] = keys.FirstID(entry)
 	}
-	spec.Meters = slices.Compact(spec.Meters)
+	return &lookUp{query: q, scan: newEntriesScan(q, slices.Compact(meters)), entries: entries, mutual: mutual, rows: new(batch.Builder)}
+}
+
+// newEntriesScan reads the directory's entries of some meters, given as the ascending starts of their keys.
+func newEntriesScan(q *Query, meters []string) *scan {
 	var spans []keys.Span
-	for some := range slices.Chunk(spec.Meters, metersPerLookUp) {
+	for some := range slices.Chunk(meters, metersPerLookUp) {
 		spans = append(spans, keys.Span{Start: keys.First(some[0]), End: keys.First(some[len(some)-1] + "\xff")})
 	}
-	return &lookUp{query: q, scan: newScan(q, keys.All(keys.Span{}), spec, spans...), entries: entries, mutual: mutual, rows: new(batch.Builder)}
+	return newScan(q, keys.All(keys.Span{}), &digest.Spec{Kind: digest.Entries, Meters: meters}, spans...)
 }
 
 // step reports whether the look-up has ended. It has failed if the query has an error, or a gap other than a loss.
@@ -108,7 +112,7 @@ func (l *lookUp) add(feeder, meter, other []byte) {
 }
 
 func (l *leg) method() protocol.Method {
-	if l.digest != nil && l.digest.Kind == digest.Entries {
+	if l.env.looksUp {
 		return protocol.MethodLookUp
 	}
 	return protocol.MethodScan
@@ -116,7 +120,7 @@ func (l *leg) method() protocol.Method {
 
 // skipUnwanted moves a look-up's leg on to the next meter that it is for, so that ranges with none need not even be up.
 func (l *leg) skipUnwanted() {
-	if l.method() != protocol.MethodLookUp || len(l.calls) > 0 {
+	if l.digest == nil || l.digest.Kind != digest.Entries || len(l.calls) > 0 {
 		return
 	}
 	span := &l.selection.Span

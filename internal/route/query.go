@@ -57,6 +57,8 @@ type Query struct {
 	short     bool
 	partial   bool
 	digest    *digest.Spec
+	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
+	unsurveyed *digest.Spec
 	// One of reduction and last is set along with digest.
 	reduction *reduction
 	last      *lastOfSeries
@@ -67,8 +69,9 @@ type Query struct {
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
 
-	// A query reads through all, and then through reads, which are begun in the order of meters.
+	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
 	all    *cursor
+	survey *survey
 	reads  []*meterRead
 	meters []string
 
@@ -96,6 +99,11 @@ func (r *Router) Query(net Network, request Request) *Query {
 		if q.outages = request.Outages; q.outages == nil {
 			q.outages = Outages{}
 		}
+	}
+	if q.digest != nil && q.digest.Absences {
+		surveyed := *q.digest
+		surveyed.Absences = false
+		q.digest, q.unsurveyed = &surveyed, q.digest
 	}
 	if q.digest != nil {
 		q.reduce(len(request.Meters) > 0, request.EveryValue)
@@ -125,7 +133,28 @@ func (q *Query) readMeters(meters []string) {
 }
 
 func (q *Query) readSpans(spans []keys.Span) {
-	q.all = &cursor{scan: newScan(q, q.selection, q.digest, without(spans, q.holes)...)}
+	if spans = without(spans, q.holes); q.unsurveyed != nil {
+		q.survey = newSurvey(q, spans)
+	} else {
+		q.all = &cursor{scan: newScan(q, q.selection, q.digest, spans...)}
+	}
+}
+
+// spanReader returns nil if the query reads no spans.
+func (q *Query) spanReader() partReader {
+	switch {
+	case q.survey != nil:
+		return q.survey
+	case q.all != nil:
+		return q.all
+	}
+	return nil
+}
+
+func (q *Query) closeSpans() {
+	if spans := q.spanReader(); spans != nil {
+		spans.close()
+	}
 }
 
 // union returns the same keys as ascending, disjoint spans.
@@ -171,11 +200,8 @@ func (q *Query) Step(now time.Duration) {
 	if q.roll != nil {
 		q.roll.step(q)
 	}
-	if q.reduction != nil && q.reduction.totals.searching() {
-		q.reduction.totals.search.step()
-	}
-	if q.all != nil {
-		q.all.scan.step()
+	if spans := q.spanReader(); spans != nil {
+		spans.step()
 	}
 	scans := 0
 	for i := 0; q.err == nil && (i < len(q.reads) || scans < scansAhead && len(q.meters) > 0); i++ {
@@ -239,8 +265,8 @@ func (q *Query) nextPart(out *part) progress {
 	if q.census.counting() {
 		return waiting
 	}
-	if q.all != nil {
-		if state := q.all.nextPart(out); state != finished {
+	if spans := q.spanReader(); spans != nil {
+		if state := spans.nextPart(out); state != finished {
 			return state
 		}
 	}
@@ -312,12 +338,7 @@ func (q *Query) Close(cause error) {
 	if q.roll != nil {
 		q.roll.close()
 	}
-	if q.reduction != nil && q.reduction.totals.searching() {
-		q.reduction.totals.search.close()
-	}
-	if q.all != nil {
-		q.all.close()
-	}
+	q.closeSpans()
 	for _, m := range q.reads {
 		m.close()
 	}

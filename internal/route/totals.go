@@ -2,7 +2,6 @@ package route
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 
 	"meterline/internal/digest"
@@ -21,11 +20,6 @@ type totals struct {
 	series     keys.Series
 	integrator *digest.Integrator
 	lanes      *digest.Lanes
-
-	// absentees wait for a search, with so many absences and shares.
-	absentees        []*absentee
-	absences, shares int
-	search           *absenceSearch
 
 	// total is of one group, and summed is what is left to give out of the one before.
 	total              digest.Total
@@ -50,14 +44,8 @@ func (t *totals) next(out *Digested) progress {
 			}
 		}
 		group := t.query.digest.Group.Of(t.part.Series)
-		ends := t.state == finished || t.leaves(group)
-		if ends {
+		if t.state == finished || t.leaves(group) {
 			t.endSeries()
-		}
-		if (ends || t.absences > absencesPerSearch || t.shares > digest.MaxRows) && !t.bookAbsences() {
-			return waiting
-		}
-		if ends {
 			t.summed, t.summedGroup, t.summedStays, t.stays = t.total.Take(), t.group, t.stays, nil
 		}
 		if t.ended = t.state == finished; !t.ended {
@@ -98,26 +86,6 @@ func (t *totals) leaves(group keys.Series) bool {
 	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter
 }
 
-// bookAbsences adds the absentees to the total, and reports false while they wait for their search.
-func (t *totals) bookAbsences() bool {
-	if t.search == nil && len(t.absentees) > 0 && t.query.err == nil {
-		t.search = newAbsenceSearch(t.query, t.absentees)
-		t.query.stepAgain()
-	}
-	if t.searching() {
-		return false
-	}
-	for i := 0; i < len(t.absentees) && t.query.err == nil; i++ {
-		a := t.absentees[i]
-		t.total.AddShares(t.query.digest, []byte(a.Channel), digest.WithAbsences(t.query.digest, a.Shares, a.Absences))
-		t.checkSize()
-	}
-	t.absentees, t.absences, t.shares, t.search = nil, 0, 0, nil
-	return true
-}
-
-func (t *totals) searching() bool { return t != nil && t.search != nil && !t.search.ended }
-
 func (t *totals) add(p *part) {
 	if p.form == loadsForm {
 		t.total.AddLoads([]byte(p.Channel), p.Loads)
@@ -132,39 +100,35 @@ func (t *totals) add(p *part) {
 		t.endSeries()
 		t.series = name
 	}
-	if p.form == keptForm {
+	if p.crowded {
+		t.integrator.DoubtSilences()
+		t.lanes.DoubtSilences()
+	}
+	switch {
+	case p.form == keptForm:
 		t.integrator.AddPart(&p.stretch)
-	} else {
+	case p.elsewhere:
+		t.lanes.AddElsewhere(p.points.Feeder, p.points.Times, p.points.Values)
+	default:
 		t.lanes.Add(p.Feeder, p.Channel, p.points.Times, p.points.Values)
 	}
 	t.checkSize()
 }
 
 func (t *totals) endSeries() {
-	stays, absent := t.lanes.Finish()
-	for _, m := range absent {
-		t.postpone(&absentee{Series: t.series, Unbooked: m, merged: true})
-	}
+	stays := t.lanes.Finish()
 	if len(stays) > 0 && t.query.digest.Group == digest.EachMeter {
 		if t.stays == nil {
 			t.stays = map[string][]digest.Stay{}
 		}
 		t.stays[t.series.Channel] = stays
 	}
-	if shares, absences := t.integrator.Finish(), t.integrator.Absences(); len(absences) > 0 {
-		t.postpone(&absentee{Series: t.series, Unbooked: digest.Unbooked{Shares: slices.Clone(shares), Absences: absences}})
-	} else {
-		t.total.AddShares(t.query.digest, []byte(t.series.Channel), shares)
-	}
+	t.total.AddShares(t.query.digest, []byte(t.series.Channel), t.integrator.Finish())
 	if err := t.integrator.Err(); err != nil {
 		t.query.fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}
 	t.checkSize()
 	t.integrator.Reset()
-}
-
-func (t *totals) postpone(a *absentee) {
-	t.absentees, t.absences, t.shares = append(t.absentees, a), t.absences+len(a.Absences), t.shares+len(a.Shares)
 }
 
 func (t *totals) checkSize() {

@@ -64,7 +64,13 @@ func (c *checker) writeNeeds(w *history.Write) []interval {
 
 func (c *checker) readNeeds(q history.Query) []interval {
 	if len(q.Meters) == 0 {
-		return []interval{under(points, []string{q.FirstFeeder}, []string{q.LastFeeder})}
+		needs := []interval{under(points, []string{q.FirstFeeder}, []string{q.LastFeeder})}
+		if q.Increase {
+			for _, s := range c.model.selected(q) {
+				needs = append(needs, keysOf(directory, s.Meter))
+			}
+		}
+		return needs
 	}
 	var needs []interval
 	for _, meter := range q.Meters {

@@ -1,0 +1,195 @@
+package route
+
+import (
+	"slices"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+)
+
+const (
+	// maxOtherFeeders bounds those that are read beside a meter's own. An id that is on more belongs to many meters.
+	maxOtherFeeders = 16
+	// maxCrowded bounds the ids that a survey remembers to be on more.
+	maxCrowded = 1 << 16
+)
+
+// survey reads the increase of some spans. Nothing on a feeder shows that a meter was also on another, so it lists the meters,
+// some at a time, and looks them up in the directory. Keepers add up those that are on no other. The rest are read with their other feeders.
+type survey struct {
+	query *Query
+	// rest is the keys that are in no read yet.
+	rest    []keys.Span
+	listing cursor
+	listed  bool
+	// batch is in key order. While entries is set, the directory is adding to feeders.
+	batch   []keys.Series
+	entries *cursor
+	feeders map[string][]string
+	crowded map[string]bool
+	// reads are in key order, and only the first few have begun.
+	reads []*surveyRead
+}
+
+// surveyRead is of spans that keepers add up by spec, or else of one meter of a feeder.
+type surveyRead struct {
+	spans  []keys.Span
+	spec   *digest.Spec
+	meter  keys.Series
+	others []string
+	reader partReader
+}
+
+type partReader interface {
+	step()
+	nextPart(*part) progress
+	close()
+}
+
+func newSurvey(q *Query, spans []keys.Span) *survey {
+	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}}
+	s.listing.scan = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)
+	return s
+}
+
+func (s *survey) step() {
+	if s.entries == nil && len(s.rest) > 0 && len(s.reads) < scansAhead {
+		s.list()
+	}
+	if s.entries != nil {
+		s.lookUp()
+	}
+	for i, scans := 0, 0; i < len(s.reads) && scans < scansAhead && s.query.err == nil; i++ {
+		r := s.reads[i]
+		if r.reader == nil {
+			r.reader = r.begin(s.query)
+		}
+		r.reader.step()
+		scans += 2 + len(r.others)
+	}
+}
+
+func (r *surveyRead) begin(q *Query) partReader {
+	if r.spec != nil {
+		return &cursor{scan: newScan(q, q.selection, r.spec, r.spans...)}
+	}
+	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, others: r.others}
+	m.settle([]string{r.meter.Feeder})
+	return m
+}
+
+// list fills the batch, and then begins its look-up.
+func (s *survey) list() {
+	s.listing.step()
+	for p := new(part); len(s.batch) < metersPerLookUp && !s.listed; {
+		switch s.listing.nextPart(p) {
+		case waiting:
+			return
+		case finished:
+			s.listed = true
+		default:
+			// A name comes again if it lies in several frames.
+			name := keys.Series{Feeder: p.Feeder, Meter: p.Meter}
+			if n := len(s.batch); (n == 0 || s.batch[n-1] != name) && s.rest[0].Start.Less(keys.Meter(name.Feeder, name.Meter).End) {
+				s.batch = append(s.batch, name)
+			}
+		}
+	}
+	var wanted []string
+	for _, name := range s.batch {
+		if !s.crowded[name.Meter] {
+			wanted = append(wanted, keys.Directory(name.Meter).Start.Series)
+		}
+	}
+	slices.Sort(wanted)
+	s.entries, s.feeders = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}
+}
+
+func (s *survey) lookUp() {
+	s.entries.step()
+	var p part
+	state := s.entries.nextPart(&p)
+	for ; state == ready; state = s.entries.nextPart(&p) {
+		// An entry has its two ids the other way round.
+		if meter, feeder := p.Feeder, p.Meter; feeder != "" && len(s.feeders[meter]) <= maxOtherFeeders+1 {
+			s.feeders[meter] = append(s.feeders[meter], feeder)
+		}
+	}
+	if state == finished {
+		s.entries.close()
+		s.plan()
+		s.batch, s.entries, s.feeders = s.batch[:0], nil, nil
+		s.query.stepAgain()
+	}
+}
+
+// plan turns the keys up to the batch's end into reads.
+func (s *survey) plan() {
+	spec, end := s.query.digest, keys.Everything.End
+	for _, name := range s.batch {
+		span, next := keys.Meter(name.Feeder, name.Meter), s.query.digest
+		others := slices.DeleteFunc(slices.Clone(s.feeders[name.Meter]), func(feeder string) bool { return feeder == name.Feeder })
+		if len(s.feeders[name.Meter]) > maxOtherFeeders+1 && len(s.crowded) < maxCrowded {
+			s.crowded[name.Meter] = true
+		}
+		if len(others) > maxOtherFeeders || s.crowded[name.Meter] {
+			next, others = s.query.unsurveyed, nil
+		}
+		if next != spec || len(others) > 0 {
+			s.readUpTo(span.Start, spec)
+		}
+		if spec, end = next, span.End; len(others) > 0 {
+			s.take(span.End)
+			s.reads = append(s.reads, &surveyRead{meter: name, others: others})
+		}
+	}
+	if s.listed {
+		end = keys.Everything.End
+	}
+	s.readUpTo(end, spec)
+}
+
+func (s *survey) readUpTo(end keys.Key, spec *digest.Spec) {
+	if spans := s.take(end); len(spans) > 0 {
+		s.reads = append(s.reads, &surveyRead{spans: spans, spec: spec})
+	}
+}
+
+// take removes the keys before end from the rest, and returns them.
+func (s *survey) take(end keys.Key) (spans []keys.Span) {
+	for len(s.rest) > 0 && s.rest[0].Start.Less(end) {
+		if first := s.rest[0]; end.Less(first.End) {
+			s.rest[0].Start = end
+			return append(spans, keys.Span{Start: first.Start, End: end})
+		}
+		spans, s.rest = append(spans, s.rest[0]), s.rest[1:]
+	}
+	return spans
+}
+
+func (s *survey) nextPart(out *part) progress {
+	for len(s.reads) > 0 && s.reads[0].reader != nil {
+		if state := s.reads[0].reader.nextPart(out); state != finished {
+			return state
+		}
+		s.reads[0].reader.close()
+		s.reads[0], s.reads = nil, s.reads[1:]
+		s.query.stepAgain()
+	}
+	if len(s.reads)+len(s.rest) > 0 {
+		return waiting
+	}
+	return finished
+}
+
+func (s *survey) close() {
+	s.listing.close()
+	if s.entries != nil {
+		s.entries.close()
+	}
+	for _, r := range s.reads {
+		if r.reader != nil {
+			r.reader.close()
+		}
+	}
+}
