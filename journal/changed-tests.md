@@ -171,3 +171,10 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 |---|---|
 | `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster` | Since d7ce31b it sent its write again after any answer but a 503, so a 204 could pass. It now does so only while the connection is refused. |
 | `TestASpareThatWasJustUpgradedNeverJoinsACopy` | It passed without its fix, since it looked only at the end. It now also fails if a spare sends the copy anything of the tree, or if the copy never calls. The start of all at once, which 76cdc59 dropped, is back. With either half of the fix removed, all 16 runs fail. |
+
+## Increases and imports
+
+| test | change |
+|---|---|
+| `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere` | It pinned a limit of 4,096 silences, past which any reading elsewhere put all in doubt. The limit is gone. `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut` requires that just that gap is left out. |
+| The history checker's `no-service` | A feeder's increase is owed only while its meters' part of the directory serves, as the promises already said. |

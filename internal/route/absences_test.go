@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"meterline/internal/auth"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
@@ -33,6 +34,9 @@ func (w *world) feedersIncrease(group digest.Group, days int64, meters []string,
 	}
 	k := w.startDigest(request, &rows)
 	w.run()
+	if slices.ContainsFunc(w.calls, func(call *route.Call) bool { return auth.Read.MayCall(call.Method) != nil }) {
+		w.t.Error("a call needs more than the right to read")
+	}
 	return rows, k.op.Err()
 }
 

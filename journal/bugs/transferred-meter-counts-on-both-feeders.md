@@ -6,12 +6,15 @@
 
 **Cause.** A keeper sees one feeder, so it took the stay for an outage, and spread the step over it.
 
-**Fix.** A step over a silence is set aside, and its series goes to the client, which looks for readings of the same register on the meter's other feeders. If it cannot look, the query fails.
-At first the step was then put in doubt, but a slow directory gave 200 with a low count, which two checkers took for wrong answers.
-That costs the series' blocks and a read of the directory for each meter with an outage.
-A meter on several of a total's feeders was at first not looked into, so 14 and 16 were given its stay on 15. Its merged register now sets silences aside in the same way.
+**First fix.** A step over a silence was set aside, and the client looked for readings of the same register on the meter's other feeders.
+But a feeder that has every other reading, or one a day, sees a steady series with no silence, and took all the growth. Nothing on that feeder can show it.
 
-**Still open.** A feeder that has every other reading, or one a day, sees a steady series with no silence, and takes all the growth. Nothing on that feeder can show it.
-Every meter of every feeder's increase would have to be looked up in the directory, which such a query does not need today. That was not built.
+**Fix.** The search of silences is gone. Every meter of a feeder's increase is looked up in the directory, 2,048 at a time. Keepers add up those that are on no other feeder,
+and the rest are read with their other feeders, whose readings are held against each step. Readings in turn count on neither feeder and are in doubt, since nothing says which one fed the meter.
+One misfiled reading takes nothing from its feeder.
 
-**Test.** `TestStayOnAnotherFeederCountsOnlyThere`, `TestStayBetweenTwoFeedersCountsOnNeither`; `TestFeedersIncreasesNeverOverlap` shows the rest.
+**Cost.** A listing and a look-up before the read. The query fails if the directory, or a feeder that one of its meters was ever on, is down or marked. To put the steps in doubt then was tried before:
+a slow directory gave 200 with a low count, which two checkers took for wrong answers. An id on over 16 other feeders is still not looked into.
+
+**Test.** `TestFeedersIncreasesNeverOverlap`, `TestReadingsFiledInTurnAreInDoubtAndAStrayIsNot`, `TestStayOnAnotherFeederCountsOnlyThere`, `TestStayBetweenTwoFeedersCountsOnNeither`,
+`TestIncreaseOfManyMetersComesOnceAndInOrder`, `TestALongStayElsewhereIsLeftOut`.
