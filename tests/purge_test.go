@@ -26,8 +26,9 @@ func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {
 	})
 }
 
-func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
-	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
+// replaceFailedKeeper returns a node that runs on a failed disk with the points of meter u, and has no seat left.
+func (c *cluster) replaceFailedKeeper() *node {
+	t := c.t
 	customer{c, "u", 1000}.write(0, 4)
 	failing := c.settle()[0].keepers[0]
 	failing.setDisk(syncFails)
@@ -39,14 +40,23 @@ func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
 		seated := slices.ContainsFunc(append(directory, points...), func(s span) bool { return slices.Contains(s.seats, failing) })
 		return expect(!seated, "%s has a seat", failing)
 	})
-	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	onlyItIsLeft := func() error {
-		left, err := c.db.Unpurged(t.Context())
-		if err == nil && len(left) == 0 {
-			t.Fatalf("purge passed, though %s has the points", failing)
-		}
-		return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, "has failed"), "%+v are left", left))
+	return failing
+}
+
+func (c *cluster) onlyUnpurged(failing *node) error {
+	t := c.t
+	left, err := c.db.Unpurged(t.Context())
+	if err == nil && len(left) == 0 {
+		t.Fatalf("purge passed, though %s has the points", failing)
 	}
+	return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, "has failed"), "%+v are left", left))
+}
+
+func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
+	failing := c.replaceFailedKeeper()
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	onlyItIsLeft := func() error { return c.onlyUnpurged(failing) }
 	eventually(t, "the others to purge", onlyItIsLeft)
 	for _, n := range c.nodes {
 		if n != failing {
@@ -69,4 +79,19 @@ func TestFilesSetAsideGoOnlyOnceEveryRangeHasBeenWhole(t *testing.T) {
 	throughout(t, 35*time.Second, stays)
 	c.nodes[1].start()
 	eventually(t, "the file to go", func() error { return expect(stays() != nil, "it is there") })
+}
+
+// The others hear of the failure and replace the node between two saves of their hints, and then crash.
+func TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
+	failing := c.replaceFailedKeeper()
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	eventually(t, "the others to purge", func() error { return c.onlyUnpurged(failing) })
+	others := without(c.nodes, failing)
+	kill(others...)
+	for _, n := range others {
+		check(t, os.RemoveAll(filepath.Join(n.dir, "hints"))) // in case a save fell between
+	}
+	start(others...)
+	eventually(t, "the others to name it again", func() error { return c.onlyUnpurged(failing) })
 }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/restoring"
@@ -20,23 +18,6 @@ func (n *Node) Erase(now time.Duration, method protocol.Method, request *protoco
 		return
 	}
 	n.Seats.Erase(now, request, done)
-}
-
-// Purge hurries the node, and says what may still hold deleted points.
-func (n *Node) Purge(now time.Duration) protocol.PurgeReply {
-	reply := n.Seats.Purge(now)
-	reply.Replaced = slices.Clone(n.index.Silent)
-	return reply
-}
-
-// maxReplaced bounds the former partners that a node remembers as silent.
-const maxReplaced = 32
-
-// rememberSilent keeps track of the partners that do not answer. One may run on a
-// failed disk that holds deleted points, and nothing else names it once it has been replaced.
-func (n *Node) rememberSilent() {
-	silent := slices.DeleteFunc(n.index.Silent, func(node cluster.Node) bool { return n.peers.Alive(node.Name) || n.peers.Watched(node.Name) })
-	n.index.Silent = append(silent[max(0, len(silent)-maxReplaced):], n.peers.Absent()...)
 }
 
 func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {

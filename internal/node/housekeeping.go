@@ -95,7 +95,6 @@ func (n *Node) keepHouse() {
 		}
 		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
 		n.logSilences()
-		n.rememberSilent()
 		n.dismissTwins()
 		if led := n.Seats.Led(n.now); len(led) > 0 {
 			ranges := make([]balance.Range, len(led))

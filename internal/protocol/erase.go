@@ -94,7 +94,7 @@ type PurgeReply struct {
 	Custody []Custody
 	// Remnants names, in words, what else may hold such points: bytes that no range uses any more.
 	Remnants []string
-	// Replaced are the partners that are silent, and the latest to have lost their seats while so. One whose disk has failed may still run.
+	// Replaced are the latest nodes to have left its ranges, unless it hears them. One whose disk has failed may still run.
 	Replaced []cluster.Node
 }
 

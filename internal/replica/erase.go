@@ -148,7 +148,7 @@ func (s *seat) skipTo(index uint64, span keys.Span) {
 	erased := s.erasedAt(index)
 	if through := s.store.Status().Through; 0 < through && through < erased.Deleted {
 		s.logger.Info("dropping files that have missed a delete; the history will be copied again")
-		s.store = s.host.Stores.Create(s.rangeID, span)
+		s.useStore(s.host.Stores.Create(s.rangeID, span))
 	}
 	s.store.SetEpoch(s.state.Forks.EpochAt(index))
 	s.store.Skip(index, span, append(expiry(erased), store.Deletion{Index: erased.Deleted})...)

@@ -19,7 +19,7 @@ type keeper struct {
 	// store is nil unless the seat is a keeper. It has every entry through fed.
 	store *store.Store
 	fed   uint64
-	// flushedEarly is the latest flush that was made for lack of memory.
+	// flushedEarly is the latest flush of that store that was made for lack of memory.
 	flushedEarly uint64
 	// baseSpan and baseErased are the range's at the log's base.
 	baseSpan   keys.Span
@@ -29,6 +29,9 @@ type keeper struct {
 	// notes holds, by ascending index, what the feed cannot read from an entry itself.
 	notes []feedNote
 }
+
+// useStore forgets the early flush of the store before, which the new one might never reach without one of its own.
+func (k *keeper) useStore(st *store.Store) { k.store, k.flushedEarly = st, 0 }
 
 type feedNote struct {
 	index      uint64
@@ -154,8 +157,8 @@ func (s *seat) openStore() {
 		s.meta.FedAs, s.meta.FedIn = s.id, s.known().Epoch
 		s.saveMeta()
 	}
-	if s.store = stores.Store(s.rangeID); s.store == nil {
-		s.store = stores.Create(s.rangeID, s.baseSpan)
+	if s.useStore(stores.Store(s.rangeID)); s.store == nil {
+		s.useStore(stores.Create(s.rangeID, s.baseSpan))
 	}
 	s.fed = s.store.Status().Through
 	switch base := s.log.Base(); {

@@ -180,7 +180,7 @@ func (s *seat) dropWrittenOff() {
 		return
 	}
 	s.host.Stores.Drop(s.rangeID)
-	s.store = s.host.Stores.Create(s.rangeID, state.Descriptor.Span)
+	s.useStore(s.host.Stores.Create(s.rangeID, state.Descriptor.Span))
 	s.skipTo(state.LossAccepted, state.Descriptor.Span)
 	s.fed = state.LossAccepted
 }

@@ -60,6 +60,11 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 		if s.state != nil {
 			deleted := s.state.Erased.Deleted
 			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)})
+			for _, node := range s.state.Departed {
+				if !h.Peers.Alive(node.Name) && !slices.Contains(reply.Replaced, node) {
+					reply.Replaced = append(reply.Replaced, node)
+				}
+			}
 		}
 	}
 	// The index of a later delete in the right half says nothing of the left half's log.

@@ -32,7 +32,7 @@ type lookUp struct {
 }
 
 func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
-	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline, looksUp: true}, partial: true}
+	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline, looksUp: true}, partial: true, losses: map[lossID]bool{}}
 	meters := make([]string, len(entries))
 	for i, entry := range entries {
 		meters[i] = keys.FirstID(entry)

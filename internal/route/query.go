@@ -77,8 +77,10 @@ type Query struct {
 
 	columns Columns
 	gaps    []Gap
-	done    bool
-	err     error
+	// losses, if not nil, collects those that the gaps come from. One gap may cover several.
+	losses map[lossID]bool
+	done   bool
+	err    error
 }
 
 // Query prepares a query. Nothing is sent before the first Step.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"meterline/internal/batch"
@@ -160,11 +161,10 @@ func (g *registration) stepLookUp() (done bool) {
 		return false
 	}
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
+	if len(l.query.losses) > 0 {
+		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.query.losses)), progress: &g.env.router.alarmed}
+	}
 	for _, gap := range l.query.gaps {
-		if g.alarm == nil {
-			g.alarm = &alarm{progress: &g.env.router.alarmed}
-		}
-		g.alarm.losses = append(g.alarm.losses, gap.loss)
 		for _, entry := range g.entries {
 			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(keys.FirstID(entry))) {
 				l.add(feeder, meter, feeder)

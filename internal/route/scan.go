@@ -171,6 +171,9 @@ func (q *Query) skip(gap Gap) bool {
 		q.fail(fmt.Errorf("%w: cannot read %s: %s", ErrUnavailable, gap.Span, gap.Reason))
 		return false
 	}
+	if q.losses != nil {
+		q.losses[gap.loss] = true
+	}
 	switch n := len(q.gaps); {
 	case n >= MaxGaps:
 		q.lumpGap(gap)

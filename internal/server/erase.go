@@ -50,7 +50,7 @@ func (r *runner) clearSteps(ctx context.Context, due replica.DueSteps, last prot
 }
 
 func (r *runner) purge(ctx context.Context) (*protocol.PurgeReply, error) {
-	reply, err := await(ctx, r, func(now time.Duration, deliver func(protocol.PurgeReply)) { deliver(r.node.Purge(now)) })
+	reply, err := await(ctx, r, func(now time.Duration, deliver func(protocol.PurgeReply)) { deliver(r.node.Seats.Purge(now)) })
 	if aside, listErr := r.node.FilesAside(); len(aside) > 0 || listErr != nil {
 		reply.Remnants = append(reply.Remnants, "files that an error set aside, until every range has had three sound copies")
 	}

@@ -32,7 +32,7 @@ func (t *Tree) Hints() []byte {
 		}
 	}
 	slices.Sort(peers)
-	stored := storedHints{Top: t.top.entries, Peers: peers, Census: t.audit.census, Home: t.Home, Silent: t.Silent}
+	stored := storedHints{Top: t.top.entries, Peers: peers, Census: t.audit.census, Home: t.Home}
 	for _, r := range firstN(t.table.rows, maxStoredRoutes) {
 		stored.Routes = append(stored.Routes, r.route)
 	}
@@ -65,7 +65,7 @@ func (t *Tree) restore(b []byte) error {
 	t.learnAll(stored.Routes)
 	t.table.swept = len(t.table.rows)
 	t.setTop(stored.Top)
-	t.audit.census, t.Home, t.Silent = stored.Census, stored.Home, stored.Silent
+	t.audit.census, t.Home = stored.Census, stored.Home
 	for _, addr := range firstN(stored.Peers, maxStoredPeers) {
 		t.AddContact(addr)
 	}

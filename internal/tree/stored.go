@@ -12,5 +12,4 @@ type storedHints struct {
 	Peers  []string         `msg:"peers"`
 	Census int              `msg:"census"`
 	Home   string           `msg:"home"`
-	Silent []cluster.Node   `msg:"silent"`
 }

@@ -16,9 +16,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *storedHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 5
 	// string "routes"
-	o = append(o, 0x86, 0xa6, 0x72, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = append(o, 0x85, 0xa6, 0x72, 0x6f, 0x75, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
 	for za0001 := range z.Routes {
 		if z.Routes[za0001] == nil {
@@ -53,16 +53,6 @@ func (z *storedHints) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "home"
 	o = append(o, 0xa4, 0x68, 0x6f, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Home)
-	// string "silent"
-	o = append(o, 0xa6, 0x73, 0x69, 0x6c, 0x65, 0x6e, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
-	for za0004 := range z.Silent {
-		o, err = z.Silent[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Silent", za0004)
-			return
-		}
-	}
 	return
 }
 
@@ -176,29 +166,6 @@ func (z *storedHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Home")
 				return
 			}
-		case "silent":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Silent")
-				return
-			}
-			if zb0005 > zd3e68540limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Silent) >= int(zb0005) {
-				z.Silent = (z.Silent)[:zb0005]
-			} else {
-				z.Silent = make([]cluster.Node, zb0005)
-			}
-			for za0004 := range z.Silent {
-				bts, err = z.Silent[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Silent", za0004)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -229,9 +196,6 @@ func (z *storedHints) Msgsize() (s int) {
 	for za0003 := range z.Peers {
 		s += msgp.StringPrefixSize + len(z.Peers[za0003])
 	}
-	s += 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.Home) + 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Silent {
-		s += z.Silent[za0004].Msgsize()
-	}
+	s += 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.Home)
 	return
 }

@@ -61,8 +61,6 @@ type Outgoing struct {
 type Tree struct {
 	// Home is kept with the hints: the address at which the machine was last known to be in its cluster.
 	Home string
-	// Silent is kept with the hints too: the partners, present or former, that did not answer when they were last watched, latest last.
-	Silent []cluster.Node
 
 	self    cluster.Node
 	rand    *rand.Rand

@@ -11,6 +11,9 @@
 **Again.** The list was only in memory, so `purge` passed once the partners had restarted. With the list stored it still did: the restarts had begun a new branch, which the failed node never heard of, so the client would not call it.
 
 **Second fix.** The list has the last 32, and is kept with the hints. A partner enters it when it falls silent, so a restart before its replacement loses nothing. A node that is behind in that way is listed.
-Hints are saved every 10 s and at a clean stop. So a node is still forgotten if it fails and is replaced, and all its partners crash, within that time. So it is once each has outlived 32 more.
+Hints are saved every 10 s and at a clean stop. So a node was still forgotten if it failed and was replaced, and all its partners crashed, within that time. On six processes all of that took 4 s.
 
-**Test.** `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`, which now restarts the partners.
+**Third fix.** The list has left the hints for each range's replicated state: the entry that takes a seat away also notes its node. So it is as durable as the replacement itself, and new seats have it too.
+A node is forgotten only once 16 others have left every range that it was in. `purge` now also calls the addresses of nodes that left in good order.
+
+**Test.** `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`, which now restarts the partners, and `TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce`.

@@ -143,7 +143,8 @@ func (s *State) change(c *Change) {
 		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
 	case Reseat:
 		s.acceptLoss(c)
-		s.Descriptor.Seats, s.Descriptor.Former, s.Replaces = c.Seats, nil, 0
+		s.setSeats(c.Seats)
+		s.Descriptor.Former = nil
 	case Rewind:
 		s.acceptLoss(c)
 	case Prove:
@@ -172,12 +173,25 @@ func (s *State) acceptLoss(c *Change) {
 
 func (s *State) removeSeat(standing cluster.Standing) {
 	gone, _ := s.Descriptor.InStanding(standing)
-	d := s.edit()
-	d.Seats = slices.DeleteFunc(d.Seats, func(seat cluster.Seat) bool { return seat.ID == gone.ID })
-	s.Replaces = 0
+	s.setSeats(slices.DeleteFunc(slices.Clone(s.Descriptor.Seats), func(seat cluster.Seat) bool { return seat.ID == gone.ID }))
 	if gone.Keeper {
 		s.keeperLeft(gone.Node)
 	}
+}
+
+// maxDeparted bounds State.Departed.
+const maxDeparted = 16
+
+// setSeats ends any move, and notes the nodes that are left out.
+func (s *State) setSeats(seats []cluster.Seat) {
+	d, departed := s.edit(), slices.Clone(s.Departed)
+	for _, old := range d.Seats {
+		departed = slices.DeleteFunc(departed, func(node cluster.Node) bool { return node.Name == old.Node.Name })
+		if !slices.ContainsFunc(seats, func(seat cluster.Seat) bool { return seat.Node.Name == old.Node.Name }) {
+			departed = append(departed, old.Node)
+		}
+	}
+	d.Seats, s.Departed, s.Replaces = seats, departed[max(0, len(departed)-maxDeparted):], 0
 }
 
 // keeperLeft makes the entry a checkpoint: when the floor reaches it, three

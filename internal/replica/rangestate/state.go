@@ -65,6 +65,9 @@ type State struct {
 	Restores restoring.Marks
 	// Claims has one for each setting that has been changed.
 	Claims []Claim
+	// Departed are the latest nodes to have lost a seat, oldest first. One may run on a failed
+	// disk that holds deleted points, and nothing else names it. It is never changed in place.
+	Departed []cluster.Node
 }
 
 // Genesis returns the first state of a founding range.

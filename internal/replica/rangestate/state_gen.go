@@ -3,6 +3,7 @@
 package rangestate
 
 import (
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
 	"meterline/internal/whereabouts"
@@ -18,8 +19,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -107,6 +108,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Claims[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Claims", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Departed)))
+	for za0004 := range z.Departed {
+		o, err = z.Departed[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Departed", za0004)
 			return
 		}
 	}
@@ -356,6 +365,31 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departed")
+			return
+		}
+		if zb0006 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Departed) >= int(zb0006) {
+			z.Departed = (z.Departed)[:zb0006]
+		} else {
+			z.Departed = make([]cluster.Node, zb0006)
+		}
+		for za0004 := range z.Departed {
+			bts, err = z.Departed[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Departed", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -386,6 +420,10 @@ func (z *State) Msgsize() (s int) {
 	s += msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size + z.Restores.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Claims {
 		s += z.Claims[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Departed {
+		s += z.Departed[za0004].Msgsize()
 	}
 	return
 }
