@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/internal/backup"
+	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/objects"
 	"meterline/internal/protocol"
@@ -139,9 +140,13 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if err != nil {
 		return report, err
 	}
+	cuts, err := c.backupCuts(ctx)
+	if err != nil {
+		return report, err
+	}
 	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
 	m.Lineage, m.Nodes = crew.lineage(), slices.Clone(crew.Machines)
-	if task.Base, err = archive.Begin(ctx, m, bounds); err != nil {
+	if task.Base, err = archive.Begin(ctx, m, bounds, cuts...); err != nil {
 		return report, err
 	}
 	task.Backup = m.ID
@@ -162,6 +167,22 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		}
 	}
 	return report, err
+}
+
+// backupCuts gives the empty feeder parts of its own, which are copied last, unless it has no point that could have been replaced.
+func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	request := route.Request{Spans: []keys.Span{keys.EmptyFeeder}, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Feeders}}
+	for {
+		rows := c.readWhatIsLeft(ctx, request)
+		if rows.Next() {
+			cuts = []keys.Key{keys.EmptyFeeder.End}
+		}
+		if err = rows.end(); !errors.Is(err, ErrUnavailable) || pause(ctx, err) != nil {
+			return cuts, err
+		}
+	}
 }
 
 // refusedBackup is ErrInvalid in the words of package backup.

@@ -35,49 +35,70 @@ func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
 // It gives up when the context ends, or no range has taken its part for Config.Timeout. The error is
 // then ErrRefused if nothing was deleted, and otherwise ErrUnknown. It is safe to call it again.
 func (c *Client) Delete(ctx context.Context, q Query) error {
-	request, err := c.deletion(ctx, q)
+	deletion, err := c.newDeletion(ctx, q)
 	if err != nil {
 		return err
 	}
+	// Most copies go now, while no write waits for that.
+	if err := deletion.dropReplaced(ctx); err != nil {
+		return deletion.stoppedBy(err)
+	}
 	d := c.newDriver(ctx)
 	defer d.end()
-	erase := c.router.ClearedErase(d, request, c.timeout)
+	erase := c.router.ClearedErase(d, deletion.request, c.timeout)
 	for !erase.Done() {
 		// Until a ticket was given, more copies could be replaced.
 		if d.advance(erase); erase.Uncleared() {
-			if err := c.dropReplaced(ctx, q); err != nil {
+			if err := deletion.dropReplaced(ctx); err != nil {
 				erase.Close(err)
 			}
 			erase.Clear()
 		}
 	}
-	return deleteOutcome(erase.Err())
+	return deletion.outcome(erase.Err())
 }
 
-// deletion finds the keys that a delete selects. It drops the copies that they have replaced now, while no write waits for that.
-func (c *Client) deletion(ctx context.Context, q Query) (protocol.EraseRequest, error) {
+// deletion is a delete whose keys have been found.
+type deletion struct {
+	client  *Client
+	query   Query
+	request protocol.EraseRequest
+	// begun says that it may have removed replaced copies. A query that overlaps it may then have missed their readings.
+	begun bool
+}
+
+func (c *Client) newDeletion(ctx context.Context, q Query) (*deletion, error) {
 	if err := q.ValidateDelete(); err != nil {
-		return protocol.EraseRequest{}, nothingDeleted(err)
+		return nil, nothingDeleted(err)
 	}
 	read := q.request()
 	spans, err := c.spansOf(ctx, &read)
 	if err != nil {
-		return protocol.EraseRequest{}, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
+		return nil, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
 	}
-	if err := c.dropReplaced(ctx, q); err != nil {
-		return protocol.EraseRequest{}, nothingDeleted(err)
-	}
-	return protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}, nil
+	return &deletion{client: c, query: q, request: protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}}, nil
 }
 
-func deleteOutcome(err error) error {
+// outcome takes that of its erase.
+func (d *deletion) outcome(err error) error {
 	switch failure, failed := errors.AsType[*route.EraseError](err); {
 	case !failed:
 		return err
 	case failure.Touched:
 		return unfinished{ErrUnknown, fmt.Sprintf("the delete is unfinished, and safe to repeat; points may remain in %s", describeLeft(failure.Left)), err}
 	}
-	return nothingDeleted(err)
+	return d.stoppedBy(err)
+}
+
+// ErrOnlyCopiesGone is the ErrUnknown of a delete that has removed only older copies with no feeder. It is for a gateway.
+var ErrOnlyCopiesGone = fmt.Errorf("%w: only replaced copies have gone", ErrUnknown)
+
+// stoppedBy is the outcome if no range has taken its part.
+func (d *deletion) stoppedBy(cause error) error {
+	if d.begun {
+		return unfinished{ErrOnlyCopiesGone, "the delete is unfinished, and safe to repeat; only older copies with no feeder may have gone", cause}
+	}
+	return nothingDeleted(cause)
 }
 
 func nothingDeleted(cause error) error { return unfinished{ErrRefused, "nothing was deleted", cause} }
@@ -139,7 +160,7 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 		return nil, rows.Err() // a restore has yet to bring the points
 	}
 	wanted := slices.Sorted(slices.Values(read.Meters))
-	err = c.eachMeter(ctx, func(feeder, meter string) {
+	err = (&lookUp{client: c}).eachMeter(ctx, func(feeder, meter string) {
 		if _, found := slices.BinarySearch(wanted, meter); found {
 			add(feeder, meter)
 		}

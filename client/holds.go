@@ -8,9 +8,6 @@ import (
 	"meterline/internal/restoring"
 )
 
-// noFeeder is where a new reading goes that names none.
-var noFeeder = keys.Feeders("", "")
-
 // scope returns the feeders that were asked for.
 func (b *chosen) scope() (spans keys.Spans) {
 	for _, span := range b.task.Only {
@@ -48,9 +45,9 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 	return slices.Concat(holds, r.expiring)
 }
 
-// withNoFeeder returns the keys that some of the directory's meters have under noFeeder.
+// withNoFeeder returns the keys that some of the directory's meters have under the empty feeder.
 func withNoFeeder(meters keys.Span) keys.Span {
-	prefix := noFeeder.Start.Series
+	prefix := keys.EmptyFeeder.Start.Series
 	return keys.Span{Start: keys.First(prefix + meters.Start.Series[1:]), End: keys.First(prefix + meters.End.Series[1:])}
 }
 

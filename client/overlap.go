@@ -83,7 +83,7 @@ func (s *replacedSearch) extents(ctx context.Context, spans []keys.Span, times s
 			points += int64(run.Rows[i].Count)
 		}
 	}
-	return extents, points, rows.end()
+	return extents, points, s.end(rows)
 }
 
 func (s *replacedSearch) request(spans []keys.Span, times stretch) route.Request {

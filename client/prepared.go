@@ -30,21 +30,29 @@ type Prepared struct {
 // Do is Delete, SetRetention or SetBuckets, but fails with ErrOvertaken where those would begin again.
 func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
 
-// PrepareDelete removes nothing that a query gives, and needs the admin right.
+// PrepareDelete changes nothing, and needs the admin right.
 func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
-	request, err := c.deletion(ctx, q)
+	d, err := c.newDeletion(ctx, q)
 	if err != nil {
 		return Prepared{}, err
 	}
-	tickets, err := c.tickets(ctx, request)
+	tickets, err := c.tickets(ctx, d.request)
 	if err != nil {
 		return Prepared{}, nothingDeleted(err)
 	}
-	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
-		if err := c.dropReplaced(ctx, q); err != nil {
-			return nothingDeleted(err)
+	fence := fenceOf("delete", tickets)
+	return Prepared{Fence: fence, do: func(ctx context.Context) error {
+		err := d.dropReplaced(ctx)
+		// That may have outlasted the hold on writes, and it is better that no range takes its part than only some.
+		if err == nil && d.begun {
+			if tickets, err = c.tickets(ctx, d.request); err == nil && fenceOf("delete", tickets) != fence {
+				err = ErrOvertaken
+			}
 		}
-		return deleteOutcome(c.useTickets(ctx, request, tickets))
+		if err != nil {
+			return d.stoppedBy(err)
+		}
+		return d.outcome(c.useTickets(ctx, d.request, tickets))
 	}}, nil
 }
 

@@ -13,7 +13,8 @@ import (
 )
 
 // A write that names a feeder is not looked up, so a copy of its reading may stay stored on the empty feeder.
-// That copy is replaced: no answer has it, and it is deleted before the point that replaced it is.
+// That copy is replaced, and no answer has it. Two orders see to that: a copy is removed before its replacement,
+// and only on the way to removing that; and a copy is read after the place where its replacement would be.
 
 const (
 	// maxReplacedRuns bounds the stretches of replaced points that a query goes round. Each takes a scan, and some 200 bytes.
@@ -26,17 +27,18 @@ const (
 	dropTries = 5
 )
 
-var emptyFeeder = keys.Feeders("", "")
-
 var errManyReplaced = invalid(fmt.Errorf("over %d stretches of readings with no feeder were since sent with one; "+
 	"ask for fewer meters or channels, or a shorter window", maxReplacedRuns))
+
+const lostReplacements = "these readings may since have been sent with a feeder whose points are marked as possibly lost; " +
+	"ask for a partial answer, or send the data again and run `meterline loss resent`"
 
 // outagesKey has the reads of one partial answer wait only once for each range that is down.
 type outagesKey struct{}
 
 // readCurrent is read without the replaced points.
 func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
-	if !keys.Spans(request.Spans).Overlaps(emptyFeeder) || request.From >= request.To || mergesEveryFeeder(&request) {
+	if !keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) || request.From >= request.To || mergesEveryFeeder(&request) {
 		return c.read(ctx, request)
 	}
 	s := c.newReplacedSearch(&request, func(string) bool { return true })
@@ -46,7 +48,12 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 	if err := s.run(ctx, func() error { return nil }); err != nil {
 		return &Rows{err: err}
 	}
-	request.Without, request.Skipped = s.runs, s.gaps
+	if request.Without, request.Skipped = s.runs, s.gaps; !s.doubted.Empty() {
+		if !s.partial {
+			return &Rows{err: unavailable(fmt.Sprintf("cannot read %s: %s", s.doubted, lostReplacements))}
+		}
+		request.Doubted = []route.Gap{{Span: s.doubted, Lost: true, Reason: lostReplacements}}
+	}
 	return c.read(ctx, request)
 }
 
@@ -55,16 +62,16 @@ func mergesEveryFeeder(r *route.Request) bool {
 	return r.Digest != nil && r.Digest.Kind == digest.Totals && r.Digest.Group == digest.AllTogether && r.Spans[0] == keys.Space(keys.SpacePoints)
 }
 
-// dropReplaced deletes the points that were replaced by those of a delete, and would otherwise come back. It changes no answer.
-func (c *Client) dropReplaced(ctx context.Context, q Query) error {
-	read := q.request()
-	s := c.newReplacedSearch(&read, func(feeder string) bool {
+// dropReplaced removes the points that were replaced by those of the delete, and would otherwise come back.
+func (d *deletion) dropReplaced(ctx context.Context) error {
+	read := d.query.request()
+	s := d.client.newReplacedSearch(&read, func(feeder string) bool {
 		return len(read.Spans) == 0 || keys.Spans(read.Spans).Overlaps(keys.Feeders(feeder, feeder))
 	})
 	err := s.run(ctx, func() error {
 		found := s.runs
 		for runs := range slices.Chunk(found, runsPerDrop) {
-			if err := s.drop(ctx, runs); err != nil {
+			if err := d.drop(ctx, s, runs); err != nil {
 				return err
 			}
 		}
@@ -77,10 +84,10 @@ func (c *Client) dropReplaced(ctx context.Context, q Query) error {
 	return nil
 }
 
-func (s *replacedSearch) drop(ctx context.Context, runs []keys.Span) (err error) {
+func (d *deletion) drop(ctx context.Context, s *replacedSearch, runs []keys.Span) (err error) {
 	s.runs = runs
 	for try := 0; try < dropTries && len(s.runs) > 0; try++ {
-		if err = s.tryToDrop(ctx); !errors.Is(err, ErrOvertaken) {
+		if err = d.tryToDrop(ctx, s); !errors.Is(err, ErrOvertaken) {
 			return err
 		}
 	}
@@ -91,9 +98,9 @@ func (s *replacedSearch) drop(ctx context.Context, runs []keys.Span) (err error)
 }
 
 // tryToDrop looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
-func (s *replacedSearch) tryToDrop(ctx context.Context) error {
+func (d *deletion) tryToDrop(ctx context.Context, s *replacedSearch) error {
 	request := protocol.EraseRequest{Note: "copies with no feeder", Spans: s.runs, From: s.times.from, To: s.times.to, Channels: s.channels}
-	tickets, err := s.client.tickets(ctx, request)
+	tickets, err := d.client.tickets(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -104,12 +111,16 @@ func (s *replacedSearch) tryToDrop(ctx context.Context) error {
 	if !slices.Equal(s.runs, request.Spans) {
 		return ErrOvertaken
 	}
-	return s.client.useTickets(ctx, request, tickets)
+	err = d.client.useTickets(ctx, request, tickets)
+	if failure, failed := errors.AsType[*route.EraseError](err); !failed || failure.Touched {
+		d.begun = true
+	}
+	return err
 }
 
 // replacedSearch finds the replaced points among a request's meters, channels and times.
 type replacedSearch struct {
-	client   *Client
+	lookUp
 	channels []string
 	times    stretch
 	meters   []string
@@ -120,11 +131,13 @@ type replacedSearch struct {
 	runs []keys.Span
 	// gaps are where a partial search could not tell.
 	gaps []route.Gap
+	// doubted covers the meters whose replacements may be among what a loss took.
+	doubted keys.Span
 }
 
 func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool) *replacedSearch {
 	s := &replacedSearch{
-		client: c, channels: r.Channels, times: stretch{r.From, r.To}, partial: r.Partial,
+		lookUp: lookUp{client: c}, channels: r.Channels, times: stretch{r.From, r.To}, partial: r.Partial,
 		meters: slices.Compact(slices.SortedFunc(slices.Values(r.Meters), keys.CompareIDs)),
 		by:     func(feeder string) bool { return feeder != "" && by(feeder) },
 	}
@@ -136,7 +149,7 @@ func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool
 
 // run calls afterEach when it has searched some meters.
 func (s *replacedSearch) run(ctx context.Context, afterEach func() error) error {
-	for rest := emptyFeeder; ; {
+	for rest := keys.EmptyFeeder; ; {
 		meters, err := s.nextMeters(ctx, rest)
 		if err != nil || len(meters) == 0 {
 			return err
@@ -184,10 +197,12 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	for i, meter := range meters {
 		readings[i] = Reading{Meter: meter, Time: keys.MaxTime}
 	}
-	feeders, err := s.client.feedersOfMeters(ctx, readings)
+	s.lost = nil
+	feeders, err := s.feedersOfMeters(ctx, readings)
 	if err != nil {
 		return err
 	}
+	defer s.doubt(meters, feeders)
 	var spans []keys.Span
 	named, joins := map[string][]keys.Span{}, false
 	for _, meter := range meters {
@@ -213,6 +228,22 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	return s.inSpans(ctx, spans, times)
 }
 
+// doubt notes those of the meters that may have had points in the keys which the search found marked.
+// Where the directory is marked too, a meter may have been on any feeder.
+func (s *replacedSearch) doubt(meters []string, feeders map[string][]string) {
+	if !s.lost.Overlaps(namedFeeders) {
+		return
+	}
+	for _, meter := range meters {
+		isLost := func(feeder string) bool { return feeder != "" && s.lost.Overlaps(keys.Meter(feeder, meter)) }
+		if s.lost.Overlaps(keys.Directory(meter)) || slices.ContainsFunc(feeders[meter], isLost) {
+			s.doubted = s.doubted.Hull(keys.Meter("", meter))
+		}
+	}
+}
+
+var namedFeeders = keys.Span{Start: keys.EmptyFeeder.End, End: keys.Space(keys.SpacePoints).End}
+
 func extendRuns(runs []keys.Span, next keys.Span, joins bool) []keys.Span {
 	if !joins {
 		return append(runs, next)
@@ -230,7 +261,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 		if err != nil || len(readings) == 0 {
 			return err
 		}
-		holders, err := s.client.FeedersOf(ctx, slices.Clone(readings))
+		holders, err := s.holders(ctx, readings, false)
 		if err != nil {
 			return err
 		}
@@ -255,7 +286,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 		if len(readings) < pointsPerLook {
 			break
 		}
-		rest = keys.Spans(spans).Within(keys.Span{Start: key.Next(), End: emptyFeeder.End})
+		rest = keys.Spans(spans).Within(keys.Span{Start: key.Next(), End: keys.EmptyFeeder.End})
 	}
 	return nil
 }

@@ -269,32 +269,30 @@ func TestAReadingReplacedDuringItsDeleteStaysReplaced(t *testing.T) {
 	}
 }
 
-// The write was in the leader's log before the ticket, so it does not void that, but it is committed only when the delete has looked.
-func TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("", "1", "kw", 0, 1)
-	var symptom error
-	if left := leftByDelete(t, f, c, protocol.MethodDelete, func() { f.put("9", "1", "kw", 0, 2) }); slices.Equal(left, []float64{1}) {
-		symptom = errors.New("the later value is deleted, and the earlier is back")
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// The delete takes both copies in the right order, but between the query's two scans.
-func TestAQueryThatOverlapsADeleteGivesNoReplacedCopy(t *testing.T) {
+// A query that reads feeder 9 just before the replacement, and the empty one just after the copy has gone, has neither.
+func TestADeleteThatHasRemovedACopyHasBegun(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("", "1", "kw", 0, 1)
 	f.put("9", "1", "kw", 0, 2)
-	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-		if span := routetest.Decode[protocol.ScanRequest](c.request).Selection.Span; keys.Feeders("9", "9").Covers(span) {
-			return answer(&protocol.ScanFrame{Covered: span, Last: true})
+	f.handle(func(c call) ([][]byte, error) {
+		switch {
+		case c.method == protocol.MethodTicket:
+			return answer(&protocol.WriteResult{Ticket: 1})
+		case c.method != protocol.MethodDelete:
+			return f.honest(c)
+		case keys.EmptyFeeder.Covers(routetest.Decode[protocol.EraseRequest](c.request).Spans[0]):
+			f.Remove(func(row routetest.Row) bool { return row.Feeder == "" })
+			return answer(&protocol.WriteResult{})
 		}
-		return f.honest(c)
+		return answer(&protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Invalid}})
 	})
-	rows, err := read(t.Context(), c, client.Query{Meters: []string{"1"}})
-	must(t, err)
-	if len(rows) > 0 {
-		err = fmt.Errorf("it gives %v, which was replaced before it began", rows)
+	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}
+	prepared, err := c.PrepareDelete(t.Context(), q)
+	if must(t, err); len(f.Rows()) != 2 {
+		t.Errorf("the question alone leaves %v", f.Rows())
 	}
-	knownbug.Shows(t, err)
+	wantError(t, prepared.Do(t.Context()), client.ErrUnknown, client.ErrOnlyCopiesGone)
+	wantError(t, c.Delete(t.Context(), q), client.ErrRefused)
+	f.put("", "1", "kw", 0, 1)
+	wantError(t, c.Delete(t.Context(), q), client.ErrUnknown, client.ErrOnlyCopiesGone)
 }

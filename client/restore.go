@@ -302,7 +302,7 @@ func (r *restore) step(ctx context.Context, step restoring.Step) (restoring.Mark
 	if err != nil {
 		return nil, err
 	}
-	rest, err := r.tell(ctx, append(r.scope(), noFeeder)...)
+	rest, err := r.tell(ctx, append(r.scope(), keys.EmptyFeeder)...)
 	return append(first, rest...), err
 }
 

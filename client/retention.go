@@ -118,7 +118,7 @@ func (c *Client) ExpireEmptyFeeder(ctx context.Context, r Retention, until int64
 		return 0, nil
 	}
 	request := protocol.EraseRequest{
-		Note: "step first, and keep " + r.Period.String(), Spans: []keys.Span{noFeeder},
+		Note: "step first, and keep " + r.Period.String(), Spans: []keys.Span{keys.EmptyFeeder},
 		Retention: &protocol.Retention{Version: r.Version, Period: r.Period, Until: until},
 	}
 	told := c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.StepInOrder(net, request, c.timeout) })

@@ -178,3 +178,11 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 |---|---|
 | `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere` | It pinned a limit of 4,096 silences, past which any reading elsewhere put all in doubt. The limit is gone. `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut` requires that just that gap is left out. |
 | The history checker's `no-service` | A feeder's increase is owed only while its meters' part of the directory serves, as the promises already said. |
+
+## Deletes of replaced copies
+
+| test | change |
+|---|---|
+| `TestAQueryThatOverlapsADeleteGivesNoReplacedCopy` | It was expected to fail. Its fake had lost the replacement and kept the copy for good, which no delete does. It now removes both, in order, before any call of the query, in 400 seeds with splits and faults. It also requires every other point. |
+| `TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced` | It was expected to fail, against a fake leader. The fix is in the leader, so it now runs in the simulator, and requires that no ticket is given while such a write is being synced. |
+| `TestALostReplacementUncoversNoCopy` | It was expected to fail. It now also has a long history, a lost directory, partial answers, and losses that must not mark. |

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -20,6 +21,24 @@ func TestARestoreOfTheEmptyFeederGivesNoReplacedCopy(t *testing.T) {
 	c.wantCopies("m", "")
 	check(t, c.command("restore", dest, "--feeder", `"",5`).is(0))
 	c.wantCopies("m", "@10=2 5@0=1")
+}
+
+func TestABackupReadsTheEmptyFeederLast(t *testing.T) {
+	original, dest := startCluster(t, setup{}), t.TempDir()
+	original.backUp(dest)
+	for _, lines := range []string{copyLines("m", "@0=999 @10=999 @20=3"), copyLines("m", "5@0=1 6@10=2")} {
+		check(t, original.nodes[0].post(lines).is(http.StatusNoContent))
+	}
+	var failure error
+	_, err := original.db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Progress: func(p client.BackupProgress) {
+		if p.Done == p.Parts-1 {
+			failure = original.db.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("5")}})
+		}
+	}})
+	check(t, errors.Join(err, failure))
+	c := newCluster(t, setup{}).found()
+	check(t, c.command("restore", dest).is(0))
+	c.wantCopies("m", "5@0=1 6@10=2")
 }
 
 func TestRetentionUncoversNoReplacedCopy(t *testing.T) {

@@ -128,7 +128,8 @@ func LastFinished(entries []Entry) ID {
 }
 
 // Begin gives a manifest its ID and parts, and stores it. bounds are where the cluster's ranges begin, in order.
-func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (base ID, err error) {
+// No part reaches across any of cuts.
+func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cuts ...keys.Key) (base ID, err error) {
 	entries, err := a.List(ctx)
 	if err != nil {
 		return "", err
@@ -153,6 +154,9 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key) (ba
 		number += highest.Number()
 	}
 	m.ID, m.Parts = ID(fmt.Sprintf("%08d-%x", number, chance)), plan(parts, bounds)
+	for _, key := range cuts {
+		m.Parts = cutAt(m.Parts, key)
+	}
 	if err := a.store.Put(ctx, Entry{ID: m.ID}.name(), encode(m)); err != nil {
 		return "", err
 	}
@@ -220,6 +224,15 @@ func plan(last []Part, bounds []keys.Key) (parts []Part) {
 		parts = append(parts, Part{Span: span})
 	}
 	return parts
+}
+
+func cutAt(parts []Part, key keys.Key) []Part {
+	at := slices.IndexFunc(parts, func(p Part) bool { return p.Span.Start.Less(key) && key.Less(p.Span.End) })
+	if at < 0 {
+		return parts
+	}
+	span := parts[at].Span
+	return slices.Replace(parts, at, at+1, Part{Span: Span{Start: span.Start, End: key}}, Part{Span: Span{Start: key, End: span.End}})
 }
 
 // Finish stores a manifest whose parts are all filled in, if the place has their objects.

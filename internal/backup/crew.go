@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"meterline/internal/keys"
 )
 
 // Crew shares tasks among machines, each of which does one at a time. A machine takes the tasks
@@ -41,8 +43,10 @@ type board struct {
 	changed *sync.Cond
 	states  []taskState
 	// near and waiting list positions in parts. They may list some that have since been taken.
-	near     map[string][]int
-	waiting  []int
+	near    map[string][]int
+	waiting []int
+	// last lists those that wait until all others are done.
+	last     []int
 	results  []Result
 	done     int
 	lastDone time.Time
@@ -69,12 +73,14 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
 	b.changed = sync.NewCond(&b.mu)
 	for i, part := range parts {
-		if b.waiting = append(b.waiting, i); c.Near != nil {
-			for _, machine := range c.Near(part) {
-				b.near[machine] = append(b.near[machine], i)
-			}
+		// A replaced copy is removed before its replacement, so one that is read later has not lost it.
+		if task.Action == Copy && !keys.EmptyFeeder.End.Less(part.Span.End) {
+			b.last = append(b.last, i)
+		} else {
+			b.offer(i)
 		}
 	}
+	b.offerLast()
 	var machines sync.WaitGroup
 	for _, machine := range c.Machines {
 		machines.Go(func() { b.work(ctx, machine) })
@@ -87,6 +93,24 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 		return nil, context.Cause(ctx)
 	}
 	return b.results, nil
+}
+
+func (b *board) offer(i int) {
+	if b.waiting = append(b.waiting, i); b.Near != nil {
+		for _, machine := range b.Near(b.parts[i]) {
+			b.near[machine] = append(b.near[machine], i)
+		}
+	}
+}
+
+func (b *board) offerLast() {
+	if b.done+len(b.last) == len(b.parts) {
+		for _, i := range b.last {
+			b.offer(i)
+		}
+		b.last = nil
+		b.changed.Broadcast()
+	}
 }
 
 func (b *board) work(ctx context.Context, machine string) {
@@ -136,7 +160,7 @@ func (b *board) report(i int, result Result, err error) {
 		if b.done++; b.Progress != nil {
 			b.Progress(b.task.Action, b.done, len(b.parts))
 		}
-		if b.done == len(b.parts) {
+		if b.offerLast(); b.done == len(b.parts) {
 			b.stop(errDone)
 		}
 		return

@@ -7,17 +7,15 @@ import (
 	"meterline/internal/keys"
 )
 
-var emptyFeeder = keys.Feeders("", "")
-
 // Replacing returns the feeders outside only that may have replaced a reading of the empty feeder: they have one of the same
 // meter and channel, between its first and last. A backup holds the replaced copy too, and nothing else would hide it.
 func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feeders []string, err error) {
-	if len(only) == 0 || !Wanted(only, emptyFeeder) {
+	if len(only) == 0 || !Wanted(only, keys.EmptyFeeder) {
 		return nil, nil
 	}
 	type window struct{ first, last int64 }
 	windows, all := map[keys.Series]window{}, window{keys.MaxTime, keys.MinTime}
-	err = a.eachBlock(ctx, m, func(span keys.Span, _, _ int64) bool { return span.Overlaps(emptyFeeder) }, func(name keys.Series, times []int64) {
+	err = a.eachBlock(ctx, m, func(span keys.Span, _, _ int64) bool { return span.Overlaps(keys.EmptyFeeder) }, func(name keys.Series, times []int64) {
 		if name.Feeder == "" {
 			w, known := windows[name]
 			if !known {

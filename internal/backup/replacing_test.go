@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -29,7 +30,7 @@ func TestARestoreOfTheEmptyFeederNeedsWhatMayHaveReplacedIt(t *testing.T) {
 			t.Errorf("a restore of %v needs %q, want %q", only, got, feeders)
 		}
 	}
-	empty := []Span{Span(emptyFeeder)}
+	empty := []Span{Span(keys.EmptyFeeder)}
 	want(empty, "9", "10")
 	want([]Span{Span(keys.Feeders("", "9"))}, "10")
 	want([]Span{Span(keys.Feeders("", "10"))})
@@ -40,5 +41,39 @@ func TestARestoreOfTheEmptyFeederNeedsWhatMayHaveReplacedIt(t *testing.T) {
 	want([]Span{Span(keys.Feeders("", "10"))})
 	if _, err := a.Replacing(t.Context(), m, empty); !errors.Is(err, ErrInvalid) {
 		t.Errorf("with keys that may be lost: %v", err)
+	}
+}
+
+// changing is a cluster that changes before a scan.
+type changing struct {
+	model
+	beforeScan func()
+}
+
+func (c changing) Scan(ctx context.Context, selection keys.Selection, visit func(Run) error) ([]keys.Span, error) {
+	c.beforeScan()
+	return c.model.Scan(ctx, selection, visit)
+}
+
+func TestABackupThatOverlapsADeleteHoldsNoCopyWithoutItsReplacement(t *testing.T) {
+	unnamed, named := keys.Series{Meter: "m"}.Key(), keys.Series{Feeder: "9", Meter: "m"}.Key()
+	for deleteAt, scans := 0, 0; deleteAt <= scans; deleteAt++ {
+		a, live := openArchive(t, t.TempDir()), model{}
+		backUp(t, a, live) // one part holds all
+		live.put(unnamed, start, 999)
+		live.put(named, start, 1)
+		scans = 0
+		worker := &Worker{Points: changing{live, func() {
+			if scans++; scans-1 == deleteAt {
+				clear(live)
+			}
+		}}}
+		m := &Manifest{Cluster: "c"}
+		base, err := a.Begin(t.Context(), m, nil, keys.EmptyFeeder.End)
+		check(t, err)
+		results, err := crewOf(worker).Run(t.Context(), Task{Action: Copy, Place: a.Place, Backup: m.ID, Base: base}, m.Parts)
+		if check(t, err); len(results) != 2 || results[0].Points > results[1].Points {
+			t.Fatalf("with a delete before scan %d, the parts are %+v", deleteAt, results)
+		}
 	}
 }

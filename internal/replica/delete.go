@@ -14,6 +14,7 @@ import (
 // A delete takes two calls, so that one which arrives late removes nothing written after its sender gave up.
 // The first gets a ticket for a selection. Any write to that selection voids it, as does the end of the
 // lead, and the second call is proposed only while it stands. Such writes wait briefly, or a meter that reports could never be deleted.
+// A ticket is handed over only once the earlier writes to its selection are applied, so a read that follows sees all that it will remove.
 
 const (
 	// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
@@ -53,7 +54,13 @@ type ticket struct {
 	selects            *protocol.EraseRequest
 	state              ticketState
 	askedAt, holdUntil time.Duration
-	waiting            []func(protocol.WriteResult)
+	hold               time.Duration
+	// askers wait to be handed the ticket, and waiting for its delete.
+	askers, waiting []func(protocol.WriteResult)
+}
+
+func (t *ticket) holdsWrites(now time.Duration) bool {
+	return len(t.askers) > 0 || t.state == returned || now < t.holdUntil
 }
 
 func (t *ticket) isFor(r *protocol.EraseRequest) bool {
@@ -62,10 +69,15 @@ func (t *ticket) isFor(r *protocol.EraseRequest) bool {
 }
 
 func (t *ticket) answer(result protocol.WriteResult) {
-	for _, done := range t.waiting {
+	answerAll(&t.waiting, result)
+	answerAll(&t.askers, result)
+}
+
+func answerAll(calls *[]func(protocol.WriteResult), result protocol.WriteResult) {
+	for _, done := range *calls {
 		done(result)
 	}
-	t.waiting = nil
+	*calls = nil
 }
 
 // isVoidedBy reports whether the delete is yet to be proposed, and would remove some of the points.
@@ -139,7 +151,7 @@ func (s *seat) dropTickets(drop func(*ticket) bool) {
 func (s *seat) waitsForDelete(w *Write) bool {
 	d, now := &s.leader.deleting, s.host.now
 	return !d.rests(now) && now < w.queuedAt+protocol.MaxHold && slices.ContainsFunc(d.tickets, func(t *ticket) bool {
-		return (t.state == returned || now < t.holdUntil) && w.voids(t)
+		return t.holdsWrites(now) && w.voids(t)
 	})
 }
 
@@ -154,17 +166,29 @@ func (s *seat) advanceDeletes() {
 	case d.rests(now):
 	case !d.anyReturned():
 		for _, call := range d.asking {
-			call.done(s.giveTicket(call.request))
+			s.drawTicket(call)
 		}
 		d.asking = nil
-	case !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == given && now < t.holdUntil }):
+	case !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.holdsWrites(now) }):
 		s.proposeDeletes()
+	}
+	for _, t := range d.tickets {
+		if len(t.askers) > 0 && s.hasAppliedWritesTo(t) {
+			t.askedAt, t.holdUntil = now, now+t.hold
+			answerAll(&t.askers, protocol.WriteResult{Index: s.state.Stamp(), Ticket: t.id})
+		}
 	}
 }
 
-// giveTicket gives the same ticket for as long as it stands, which shows that nothing has been written meanwhile.
-func (s *seat) giveTicket(request *protocol.EraseRequest) protocol.WriteResult {
-	d, now := &s.leader.deleting, s.host.now
+func (s *seat) hasAppliedWritesTo(t *ticket) bool {
+	return s.state.Applied.Term == s.leader.term && !slices.ContainsFunc(s.leader.proposed, func(p proposal) bool {
+		return slices.ContainsFunc(p.writes, func(w Write) bool { return w.voids(t) })
+	})
+}
+
+// drawTicket draws the same ticket for as long as it stands, which shows that nothing has been written meanwhile.
+func (s *seat) drawTicket(call eraseCall) {
+	d, request := &s.leader.deleting, call.request
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
 	if at < 0 {
 		if len(d.tickets) == maxTickets {
@@ -174,8 +198,7 @@ func (s *seat) giveTicket(request *protocol.EraseRequest) protocol.WriteResult {
 		at, d.tickets = len(d.tickets), append(d.tickets, &ticket{id: protocol.Ticket(s.host.Rand.Uint64() | 1), selects: request})
 	}
 	t := d.tickets[at]
-	t.askedAt, t.holdUntil = now, now+min(request.Hold, protocol.MaxHold)
-	return protocol.WriteResult{Index: s.state.Stamp(), Ticket: t.id}
+	t.askedAt, t.hold, t.askers = s.host.now, min(request.Hold, protocol.MaxHold), append(t.askers, call.done)
 }
 
 func (s *seat) proposeDeletes() {

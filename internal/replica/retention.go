@@ -93,7 +93,7 @@ func (h *Host) DueSteps(now time.Duration) DueSteps {
 		}
 		clock, ok := s.trustedClock()
 		if to, isDue := s.stepAt(clock); ok && isDue {
-			due[s.rangeID] = dueStep{to, keys.Feeders("", "").End.Less(s.state.Descriptor.Span.End)}
+			due[s.rangeID] = dueStep{to, keys.EmptyFeeder.End.Less(s.state.Descriptor.Span.End)}
 		}
 	}
 	return due

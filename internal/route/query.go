@@ -21,8 +21,10 @@ type Request struct {
 	// the answer, must be whole feeders, and may be left out.
 	Spans []keys.Span
 	// Without are keys to leave out, in any order. So are those of Skipped, which a partial answer names as gaps.
-	Without  []keys.Span
-	Skipped  []Gap
+	Without []keys.Span
+	Skipped []Gap
+	// Doubted are gaps too, but their keys are read.
+	Doubted  []Gap
 	Channels []string
 	// From and To bound the times, From <= t < To.
 	From, To int64
@@ -90,7 +92,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),
-		gaps:      slices.Clone(request.Skipped),
+		gaps:      slices.Concat(request.Skipped, request.Doubted),
 		short:     request.Short,
 		partial:   request.Partial,
 		digest:    request.Digest,

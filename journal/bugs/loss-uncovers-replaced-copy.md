@@ -6,6 +6,7 @@
 
 **Cause.** The search for replaced copies reads what is left, and passes over marks of loss. A partial restore leaves the same marks.
 
-**Not fixed,** for lack of time. The search should report a mark on a meter's other feeders as a gap on that meter's copies. If the loss is given up, nothing can tell any more that a copy was replaced.
+**Fix.** The search notes the marks that its own reads pass over. If one lies on a meter's other feeder, that meter's copies are marked too: the query fails, or names them as a gap.
+Where the directory is marked as well, any mark on a named feeder counts. After `loss resent` without the data, the older value stands, as it does for any correction that is lost.
 
-**Test.** `TestALostReplacementUncoversNoCopy`, which is expected to fail.
+**Test.** `TestALostReplacementUncoversNoCopy`.

@@ -16,7 +16,6 @@ A delete removes them first, under tickets, and after a second look, since a new
 - Removing the copies between an HTTP delete's ticket and its use outlasted the hold on writes, and 3 of 396 deletes failed. They now go before the ticket.
 - A delete cannot tell whether there are copies while the empty feeder's range is down, so it refuses. It used to go on with the other ranges.
 
-**Still open.** A write that is in the leader's log before the ticket, and commits after the look, is deleted unseen. The leader would have to hold tickets back until its log is applied.
-And a query by meter, or a backup, can read the copy before a delete and the named feeder after it. A recorded run showed each once. Scans of several feeders run side by side, and would have to read the empty one last.
+**Later.** Queries and backups that overlapped a delete [still gave the copy](delete-uncovers-replaced-copy.md).
 
 **Test.** `TestReadingSentWithAndWithoutAFeederIsOne`, `TestReplacedReadingLeavesTheEmptyFeeder`, and those of `client/replaced_test.go`.

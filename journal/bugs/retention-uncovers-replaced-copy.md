@@ -12,6 +12,6 @@ Hiding the copies in readers was the other choice. It would have left them store
 
 **Cost.** While a range of the empty feeder is down, nothing expires elsewhere, and slow clocks there make all ranges late. The admin log has the nodes' requests.
 
-**Still open.** A query can read the copy before the first step and the named feeder after the second, as with [a delete](reading-stored-twice.md). The simulator's ranges step without this order.
+**Later.** A query could read the copy before the first step and the named feeder after the second. It now [reads the copy last](delete-uncovers-replaced-copy.md). The simulator's ranges step without this order.
 
 **Test.** `TestRetentionUncoversNoReplacedCopy`.

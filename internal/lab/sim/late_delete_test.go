@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -106,6 +107,27 @@ func TestDeletesStarveNeitherEachOtherNorWrites(t *testing.T) {
 		}
 		if w.until("all have deleted", func() bool { return left == 0 }); w.now > began+5*time.Second {
 			w.failf("the deletes took %v", w.now-began)
+		}
+	})
+}
+
+// A delete looks for replaced copies once it has its ticket. It must then see every write that does not void that.
+func TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.write(w.clients[0], w.spread())) // so that the next needs no directory entries
+		w.holdDice(true)
+		r, admin := w.quietRange(), w.newClient()
+		w.complain(w.finish(admin, admin.router.GetTickets(admin, deleteOfAll, queryPatience)))
+		w.runFor(protocol.MaxHold)
+		log := r.leader.node.Log.Group(pointsRange)
+		was, syncedFrom := log.Last(), w.now+300*time.Millisecond
+		for _, m := range slices.Concat(r.keepers, r.witnesses) {
+			m.stalledUntil = syncedFrom
+		}
+		w.clients[0].write(w.spread(), w.complain)
+		w.until("the write is in the leader's log", func() bool { return log.Last() != was })
+		if w.complain(w.finish(admin, admin.router.GetTickets(admin, deleteOfAll, queryPatience))); w.now < syncedFrom {
+			w.failf("a ticket was given while a write to its selection was being synced")
 		}
 	})
 }

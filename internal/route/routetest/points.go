@@ -47,6 +47,20 @@ func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
 	c.put(name.Key(), times, values)
 }
 
+// Remove deletes points without a client.
+func (c *Cluster) Remove(gone func(Row) bool) {
+	for _, row := range c.Rows() {
+		if gone(row) {
+			c.mu.Lock()
+			at, _ := c.find(row.Key())
+			s := c.series[at]
+			i, _ := slices.BinarySearch(s.times, row.Time)
+			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
+			c.mu.Unlock()
+		}
+	}
+}
+
 // Saves returns how many times a write has saved a point with this value.
 func (c *Cluster) Saves(value float64) int {
 	c.mu.Lock()
