@@ -2,87 +2,183 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"meterline/internal/admission"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
 )
 
 const (
 	// clockSlack is how far this machine's clock may be from the nodes', and still be used.
 	clockSlack = 2 * time.Second
-	// clockPatience is the wait for their answers, unless half of them have agreed with it.
-	clockPatience = time.Second
 	// clockMemory is how long the nodes' time is carried forward before they are asked again.
 	clockMemory = 10 * time.Second
+	// clockMajority is the fewest clocks among which one that is wrong is outvoted.
+	clockMajority = cluster.Voters/2 + 1
 )
 
 // clusterClock is the median of a few nodes' clocks, so that one wrong clock cannot move the present.
 type clusterClock struct {
-	mu sync.Mutex
-	// epoch is what it showed when Client.now was zero. It is zero if no node has answered.
-	epoch   int64
-	askedAt time.Duration
+	asking singleflight.Group
+	// last is nil until enough nodes have answered.
+	last atomic.Pointer[clockReading]
 }
 
-// present returns the time in nanoseconds since 1970.
-func (c *Client) present(ctx context.Context) (now int64) {
-	admission.TurnOf(ctx).Aside(func() {
-		clock := &c.clock
-		clock.mu.Lock()
-		defer clock.mu.Unlock()
-		if clock.askedAt == 0 || c.now()-clock.askedAt > clockMemory {
-			if epochs := c.askClocks(); len(epochs) > 0 {
-				clock.epoch = epochs[len(epochs)/2]
-			}
-			clock.askedAt = c.now()
+type clockReading struct {
+	// epoch is what the clocks showed when Client.now was zero.
+	epoch int64
+	at    time.Duration
+}
+
+// present returns the time in nanoseconds since 1970. It never relies on this machine's clock alone.
+func (c *Client) present(ctx context.Context) (now int64, err error) {
+	admission.TurnOf(ctx).Aside(func() { err = c.awaitClocks(ctx) })
+	if err != nil {
+		return 0, fmt.Errorf("the present time is not known: %w", err)
+	}
+	if epoch := c.clock.last.Load().epoch; !c.agreesWith(epoch) {
+		return epoch + int64(c.now()), nil
+	}
+	return time.Now().UnixNano(), nil
+}
+
+// awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
+func (c *Client) awaitClocks(ctx context.Context) error {
+	for began := c.now(); ; {
+		last := c.clock.last.Load()
+		if last != nil && c.now()-last.at <= clockMemory {
+			return nil
 		}
-		if now = time.Now().UnixNano(); clock.epoch != 0 && !c.agreesWith(clock.epoch) {
-			now = clock.epoch + int64(c.now())
+		var err error
+		select {
+		case outcome := <-c.clock.asking.DoChan("", func() (any, error) { return nil, c.readClocks() }):
+			err = outcome.Err
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-	})
-	return now
+		if c.clock.last.Load() != nil {
+			return nil
+		}
+		if !errors.Is(err, ErrUnavailable) || c.now()-began >= c.router.Patience() {
+			return err
+		}
+		if err = pause(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) readClocks() error {
+	epoch, err := c.medianClock()
+	if last := c.clock.last.Load(); err != nil && last != nil {
+		epoch, err = last.epoch, nil
+	}
+	if err == nil {
+		c.clock.last.Store(&clockReading{epoch, c.now()})
+	}
+	return err
 }
 
 func (c *Client) agreesWith(epoch int64) bool {
 	return time.Duration(time.Now().UnixNano()-int64(c.now())-epoch).Abs() <= clockSlack
 }
 
-// askClocks returns the epochs of some nodes in order, or none if too few answer to outvote this machine.
-func (c *Client) askClocks() (epochs []int64) {
-	const majority = cluster.Voters/2 + 1
-	contacts := c.router.Contacts(cluster.Voters)
-	if len(contacts) < majority {
-		return nil
+// medianClock stops waiting once most of the nodes have agreed with this machine.
+func (c *Client) medianClock() (epoch int64, err error) {
+	addrs, err := c.nodesWithClocks()
+	if err != nil {
+		return 0, err
 	}
-	answers := make(chan int64, len(contacts))
-	for _, addr := range contacts {
-		c.spawn(func() {
-			var epoch int64
-			if hello, err := c.hello(c.closed, addr); err == nil && hello.Time != 0 {
-				epoch = hello.Time - int64(c.now())
-			}
-			answers <- epoch
-		})
+	type answer struct {
+		node  string
+		epoch int64
+		err   error
 	}
-	late, agreeing := time.After(clockPatience), 0
-	for waiting := len(contacts); waiting > 0 && 2*agreeing < len(contacts); waiting-- {
-		select {
-		case epoch := <-answers:
-			if epoch != 0 {
-				epochs = append(epochs, epoch)
-			}
-			if c.agreesWith(epoch) {
-				agreeing++
-			}
-		case <-late:
-			waiting = 0
+	answers := make(chan answer, len(addrs))
+	for _, addr := range addrs {
+		if !c.spawn(func() {
+			hello, err := c.hello(c.closed, addr)
+			answers <- answer{hello.Node.Name, hello.Time - int64(c.now()), err}
+		}) {
+			return 0, ErrClosed
 		}
 	}
-	if slices.Sort(epochs); len(epochs) < majority {
-		return nil
+	// A node that has two addresses has one vote.
+	epochs, agreeing := map[string]int64{}, 0
+	var failures []error
+	for waiting := len(addrs); waiting > 0 && agreeing < clockMajority; waiting-- {
+		got := <-answers
+		if _, voted := epochs[got.node]; got.err != nil {
+			failures = append(failures, got.err)
+		} else if !voted {
+			if epochs[got.node] = got.epoch; c.agreesWith(got.epoch) {
+				agreeing++
+			}
+		}
 	}
-	return epochs
+	if len(epochs) < clockMajority {
+		return 0, tooFewClocks(len(epochs), failures)
+	}
+	return slices.Sorted(maps.Values(epochs))[len(epochs)/2], nil
+}
+
+func tooFewClocks(answered int, failures []error) error {
+	err := fmt.Errorf("%d of the %d nodes that it takes have told their clocks", answered, clockMajority)
+	if len(failures) == 0 {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return fmt.Errorf("%w: %w", err, failures[0])
+}
+
+// nodesWithClocks returns nodes to ask. Until it has had a reading, a client may know too few, or
+// one under several names, and so adds those that a node names.
+func (c *Client) nodesWithClocks() ([]string, error) {
+	addrs := c.router.Contacts(cluster.Voters)
+	if c.clock.last.Load() != nil {
+		return addrs, nil
+	}
+	reply, _, err := askAny(c.closed, c, func(ctx context.Context, addr string) (reply protocol.LocateReply, err error) {
+		if err = c.ask(ctx, addr, quickAnswer, protocol.MethodLocate, &protocol.LocateRequest{Key: directory.Start}, &reply); err == nil && len(reply.Routes)+len(reply.Peers) == 0 {
+			err = unavailable(fmt.Sprintf("node %s knows no other", addr))
+		}
+		return reply, err
+	})
+	others := reply.Peers
+	for _, r := range reply.Routes {
+		for _, seat := range r.Seats {
+			others = append(others, seat.Node.Addr)
+		}
+	}
+	for _, addr := range others {
+		if len(addrs) < maxContacts && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs, err
+}
+
+// withNoPresent answers a query that needs the present. One that may be partial lacks everything.
+func withNoPresent(request route.Request, err error) *Rows {
+	if !request.Partial || !errors.Is(err, ErrUnavailable) {
+		return &Rows{err: err}
+	}
+	spans := request.Spans
+	if len(spans) == 0 {
+		spans = []keys.Span{keys.Space(keys.SpacePoints)}
+	}
+	gaps := make([]route.Gap, len(spans))
+	for i, span := range spans {
+		gaps[i] = route.Gap{Span: span, Reason: err.Error()}
+	}
+	return &Rows{err: newPartialError(gaps)}
 }

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,15 +14,23 @@ import (
 // aDayAhead has a load of 1 for the last 12 hours and of 9 for the next. By this machine's clock, and one node's,
 // the second half has yet to come. The other nodes know that it is over.
 func aDayAhead(t *testing.T) (f *fake, from time.Time) {
+	return withClocks(t, 24*time.Hour, func(int) bool { return true })
+}
+
+// withClocks is aDayAhead with any lead, and with nodes that may not tell their time.
+func withClocks(t *testing.T, lead time.Duration, tells func(node int) bool) (f *fake, from time.Time) {
 	f = newFake(t, 5, plain)
 	f.on(protocol.MethodHello, func(c call) ([][]byte, error) {
+		if !tells(c.node) {
+			return nil, errors.New("cut off")
+		}
 		frames, err := f.honest(c)
 		var hello protocol.HelloReply
 		if _, err := hello.UnmarshalMsg(frames[0]); err != nil {
 			return nil, err
 		}
 		if hello.Time = time.Now().UnixNano(); c.node > 0 {
-			hello.Time += int64(24 * time.Hour)
+			hello.Time += int64(lead)
 		}
 		frames[0], _ = hello.MarshalMsg(nil)
 		return frames, err
@@ -48,4 +58,42 @@ func TestTotalTakesThePresentFromMostNodes(t *testing.T) {
 	if !total.Next() || total.Run().Summaries[0].Sum != 5 {
 		t.Fatalf("got %+v and %v, want a load of 5", total.Run(), total.Err())
 	}
+}
+
+var lastReading = client.Query{Meters: []string{"1"}, Latest: true}
+
+func wantLastReading(t *testing.T, c *client.Client, at time.Time) {
+	t.Helper()
+	if rows, err := read(t.Context(), c, lastReading); err != nil || len(rows) != 1 || rows[0].Time != at.UnixNano() {
+		t.Errorf("got %v and %v, want the reading of %v", rows, err, at)
+	}
+}
+
+func TestAClientWithOneAddressLearnsThePresentFromOthers(t *testing.T) {
+	f, from := aDayAhead(t)
+	wantLastReading(t, f.client(t, client.Config{Addrs: f.addrs[:1]}), from.Add(23*time.Hour))
+}
+
+func TestSlowNodesHideNoLastReadingFromAnAskerWhoseClockIsRight(t *testing.T) {
+	f, from := withClocks(t, -6*time.Hour, func(int) bool { return true })
+	wantLastReading(t, f.client(t, client.Config{Addrs: f.addrs}), from.Add(12*time.Hour))
+}
+
+func TestAClientThatCannotLearnThePresentDoesNotTrustItsOwnClock(t *testing.T) {
+	var mended atomic.Bool
+	f, from := withClocks(t, 24*time.Hour, func(node int) bool { return node < 2 || mended.Load() })
+	c := f.client(t, client.Config{Addrs: f.addrs, Patience: time.Second})
+	if rows, err := read(t.Context(), c, lastReading); !errors.Is(err, client.ErrUnavailable) || len(rows) > 0 {
+		t.Errorf("got %v and %v, want a refusal", rows, err)
+	}
+	total := c.Summarize(t.Context(), client.SummaryQuery{Query: client.Query{All: true, From: from, Partial: true}, Months: 1200, Total: true})
+	defer total.Close()
+	if total.Next() {
+		t.Errorf("got the total %+v", total.Run())
+	}
+	if partial, ok := errors.AsType[*client.PartialError](total.Err()); !ok || len(partial.Missing) != 1 {
+		t.Errorf("a partial total ended with %v, want one gap", total.Err())
+	}
+	mended.Store(true)
+	wantLastReading(t, c, from.Add(23*time.Hour))
 }

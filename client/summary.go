@@ -118,7 +118,9 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 		return &Summaries{rows: &Rows{err: invalid(err)}}
 	}
 	if request.Digest.Kind == digest.Totals && !q.Increase {
-		request.Digest.Window.Now = c.present(ctx)
+		if request.Digest.Window.Now, err = c.present(ctx); err != nil {
+			return &Summaries{rows: withNoPresent(request, err)}
+		}
 	}
 	return &Summaries{rows: c.readCurrent(ctx, request)}
 }

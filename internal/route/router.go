@@ -137,6 +137,9 @@ func (r *Router) update(route *cluster.Route, change func(*entry)) {
 	}
 }
 
+// Patience is how long a query waits for a range that makes no progress.
+func (r *Router) Patience() time.Duration { return r.patience }
+
 // Contacts lists up to limit addresses for a call that any node can answer:
 // seeds before learnt nodes, and suspects last.
 func (r *Router) Contacts(limit int) []string {

@@ -11,3 +11,11 @@
 **Test.** `TestTotalTakesThePresentFromMostNodes`.
 
 **The same elsewhere.** `latest` with no `to` ended at the gateway's own clock, and now takes the same median. `TestLatestTakesThePresentFromMostNodes`.
+
+**What that left.** A model testing the core found `latest` stale still, since a client with no three answers fell back on its own clock:
+a command with one `--addr` always, and a node whose first question met a stall for 10 s. With two slow clocks among three nodes that answered, the median also overruled an asker who was right.
+
+- A new client now asks a node for others. Until three have told their clocks it keeps asking for its patience, and then refuses. A partial query gets one gap.
+  `TestAClientWithOneAddressLearnsThePresentFromOthers`, `TestAClientThatCannotLearnThePresentDoesNotTrustItsOwnClock`.
+- `latest` ends at the later of the median and the asker's clock, since only too early a bound hides a true reading. `TestSlowNodesHideNoLastReadingFromAnAskerWhoseClockIsRight`.
+- A total has no safe side, so it follows most of the clocks that answer. If most are wrong, nothing can tell.

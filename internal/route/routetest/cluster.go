@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -172,7 +173,7 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 	case protocol.MethodHello:
 		node := c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
 		settings := cluster.Settings{ID: "model", FeederTag: "feeder", MeterTag: "meter"}
-		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings})}
+		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings, Time: time.Now().UnixNano()})}
 	case protocol.MethodLocate:
 		locate := Decode[protocol.LocateRequest](request)
 		reply := c.locate(addr, locate.Key)
