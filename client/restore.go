@@ -336,7 +336,7 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 	return rows.end()
 }
 
-// giveSettings gives the cluster those of the backup that it has not been given.
+// giveSettings gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveSettings(ctx context.Context) error {
 	for _, name := range backedUpSettings {
 		if value, ok := r.manifest.Settings[name]; ok {
@@ -356,7 +356,7 @@ func (r *restore) giveSetting(ctx context.Context, log setting.Log, value string
 	ctx, cancel := r.client.bounded(ctx)
 	defer cancel()
 	return setting.Change(ctx, log, func(read setting.State) error {
-		if read.IsSet {
+		if read.IsChosen() {
 			return nil
 		}
 		version, err := setting.Claim(ctx, log, read)

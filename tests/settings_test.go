@@ -70,6 +70,20 @@ func TestARestoreThatIsGivenUpSetsNoSetting(t *testing.T) {
 	}
 }
 
+func TestACollectorThatWritesFirstDoesNotCostARestoreItsBuckets(t *testing.T) {
+	old, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, old.db.Write(t.Context(), []client.Point{{Feeder: "7", Meter: "7", Channel: "kw", Time: time.Now().UnixNano()}}))
+	check(t, old.command("buckets", "set", "north", "south").is(0))
+	old.backUp(dest)
+
+	c := newCluster(t, setup{}).found()
+	check(t, c.nodes[0].postTo("north", copyLines("1", "9@0=1")).is(http.StatusNoContent))
+	check(t, c.command("delete", "--meter", "1", "--yes").is(0))
+	_, err := c.db.Restore(t.Context(), client.Storage{Path: dest}, client.RestoreOptions{})
+	check(t, err)
+	check(t, c.command("buckets").is(0, `["north" "south"]`))
+}
+
 // shorten is what a gateway does with a request for a retention that has consent.
 func shorten(ctx context.Context, db *client.Client) error {
 	prepared, err := db.PrepareRetention(ctx, time.Hour, time.Now())

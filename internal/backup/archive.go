@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
@@ -135,7 +136,12 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		return "", err
 	}
 	var parts []Part
-	number, chance := 1, make([]byte, 4)
+	// Pruning spares higher numbers than its own, which a removed manifest may have left.
+	highest, err := a.highestStored(ctx)
+	if err != nil {
+		return "", err
+	}
+	chance := make([]byte, 4)
 	if rand.Read(chance); len(entries) > 0 {
 		last, err := a.lastReadable(ctx, entries)
 		if err == nil {
@@ -144,16 +150,9 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		if err != nil {
 			return "", err
 		}
-		number, parts = number+entries[0].ID.Number(), last.Parts
-	} else {
-		// Pruning spares higher numbers than its own, which a removed manifest may have left.
-		highest, err := a.highestStored(ctx)
-		if err != nil {
-			return "", err
-		}
-		number += highest.Number()
+		highest, parts = max(highest, entries[0].ID), last.Parts
 	}
-	m.ID, m.Parts = ID(fmt.Sprintf("%08d-%x", number, chance)), plan(parts, bounds)
+	m.ID, m.Parts = ID(fmt.Sprintf("%08d-%x", highest.Number()+1, chance)), plan(parts, bounds)
 	for _, key := range cuts {
 		m.Parts = cutAt(m.Parts, key)
 	}
@@ -285,6 +284,8 @@ func get(ctx context.Context, store objects.Store, name string, limit int64) ([]
 		err = damaged(name, errors.New("it is missing"))
 	case errors.Is(err, objects.ErrTooLarge):
 		err = damaged(name, objects.ErrTooLarge)
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG): // a bad sector, or the file system's own checksum
+		err = damaged(name, err)
 	}
 	return data, err
 }

@@ -162,6 +162,38 @@ func TestNumbersGoOnAfterTheLastManifestIsDeleted(t *testing.T) {
 	}
 }
 
+func TestNumbersGoOnAfterTheNewestOfTwoManifestsIsDeleted(t *testing.T) {
+	dir := t.TempDir()
+	a := openArchive(t, dir)
+	backUp(t, a, model{})
+	second, _ := backUp(t, a, someReadings())
+	check(t, os.Remove(objectsLike(t, dir, "backups/"+string(second.ID)+"*")[0]))
+	third, _ := backUp(t, a, model{})
+	check(t, a.Prune(t.Context(), third.ID, 1))
+	if left, _ := filepath.Glob(dir + "/parts/*/*.points"); len(left) > 0 || third.ID.Number() != 3 {
+		t.Errorf("after number %d, erased points remain in %q", third.ID.Number(), left)
+	}
+}
+
+// unreadable fails every Get.
+type unreadable struct {
+	objects.Store
+	cause error
+}
+
+func (u unreadable) Get(_ context.Context, name string, _ int64) ([]byte, error) {
+	return nil, &os.PathError{Op: "read", Path: name, Err: u.cause}
+}
+
+// What is damaged is stored afresh, and any other error ends the backup.
+func TestAFileOnABadSectorIsDamaged(t *testing.T) {
+	for cause, want := range map[error]bool{syscall.EIO: true, syscall.EBADMSG: true, syscall.EACCES: false} {
+		if _, err := getObject(t.Context(), unreadable{cause: cause}, "folder", "file", 1); errors.Is(err, ErrDamaged) != want || !errors.Is(err, cause) {
+			t.Errorf("%v gave %v", cause, err)
+		}
+	}
+}
+
 // watched calls a function before each Put, which may refuse it.
 type watched struct {
 	objects.Store

@@ -47,6 +47,9 @@ type State struct {
 // Open reports whether a proposal may still be adopted.
 func (s State) Open() bool { return !s.IsSet && len(s.Proposals) < 2 }
 
+// IsChosen reports whether the value was given by Set, and is more than the first that happened to be proposed.
+func (s State) IsChosen() bool { return s.Version > adopted }
+
 // Get returns a setting's state.
 func Get(ctx context.Context, log Log) (State, error) {
 	entries, err := log.Read(ctx)

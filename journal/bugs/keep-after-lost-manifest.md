@@ -9,3 +9,6 @@
 **Fix.** With no manifest, numbers go on from the highest among the parts.
 
 **Test.** `TestNumbersGoOnAfterTheLastManifestIsDeleted`.
+
+**What that left.** Another model testing backups deleted the newest of two manifests. The next backup took its number, and half the time sorted before its files.
+Numbers now always go on from the highest among manifests and parts. `TestNumbersGoOnAfterTheNewestOfTwoManifestsIsDeleted`.
