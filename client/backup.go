@@ -145,7 +145,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 		return report, err
 	}
 	task := backup.Task{Action: backup.Copy, Place: archive.Place, Partial: options.Partial, Rate: cmp.Or(options.Rate, DefaultBackupRate)}
-	m.Lineage, m.Nodes = crew.lineage(), slices.Clone(crew.Machines)
+	m.Lineage, m.Nodes, m.Starts = crew.lineage(), slices.Clone(crew.Machines), crew.starts
 	if task.Base, err = archive.Begin(ctx, m, bounds, cuts...); err != nil {
 		return report, err
 	}

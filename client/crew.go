@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +31,8 @@ type crew struct {
 	method  protocol.Method
 	relays  chan struct{}
 	relayed atomic.Bool
+	// starts name the processes of the Machines.
+	starts []string
 
 	mu sync.Mutex
 	// line is the furthest that the nodes have reported.
@@ -45,11 +50,13 @@ func (c *Client) newCrew(ctx context.Context, method protocol.Method, archive *b
 	}); err != nil {
 		return nil, err
 	}
-	nodes, err := c.Nodes(ctx)
-	for _, node := range nodes {
-		if node.State != NodeSilent {
-			w.Machines = append(w.Machines, node.Addr)
-		}
+	bounded, cancel = c.bounded(ctx)
+	defer cancel()
+	nodes, err := c.roster(bounded, protocol.RosterRequest{Silent: true})
+	replies := slices.SortedFunc(maps.Values(nodes), func(a, b *protocol.RosterReply) int { return cmp.Compare(a.Node.Name, b.Node.Name) })
+	// A node may have answered at two addresses.
+	for _, reply := range slices.CompactFunc(replies, func(a, b *protocol.RosterReply) bool { return a.Node.Name == b.Node.Name }) {
+		w.Machines, w.starts = append(w.Machines, reply.Node.Addr), append(w.starts, strconv.FormatUint(reply.Start, 16))
 	}
 	return w, err
 }

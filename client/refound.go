@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,6 +24,9 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 	for _, gap := range protocol.Gaps(nodes.extents()) {
 		hosts := nodes.hosting(gap.Sponsor.Range)
 		lost := c.lastRouteAt(ctx, gap, hosts)
+		if lost == nil { // the sponsor is new itself, or there is none
+			lost = c.lastRouteAt(ctx, gap, slices.Collect(maps.Keys(nodes)))
+		}
 		if lost == nil || !slices.ContainsFunc(lost.Seats, func(seat cluster.Seat) bool { return slices.Contains(names, seat.Node.Name) }) {
 			continue
 		}
@@ -32,6 +36,9 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 			continue
 		}
 		request := &protocol.ForgetRequest{Refound: new(gap.Refounding(&lost.Descriptor))}
+		if len(hosts) == 0 {
+			hosts = []string{nodes.chooseFounder(request.Refound, lost)}
+		}
 		requests := map[string]*protocol.ForgetRequest{}
 		for _, addr := range hosts {
 			requests[addr] = request
@@ -39,9 +46,27 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 		if err := tell(ctx, c, protocol.MethodForget, requests); err != nil {
 			return err
 		}
-		unfinished = cmp.Or[error](unfinished, unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, gap.Sponsor.Range)))
+		unfinished = cmp.Or[error](unfinished, unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, cmp.Or(gap.Sponsor.Range, lost.ID))))
 	}
 	return unfinished
+}
+
+// chooseFounder gives an order that has no sponsor the lost range's nodes, which have all answered.
+// It returns the address of the first, so that two commands choose alike.
+func (r roster) chooseFounder(order *protocol.Refounding, lost *cluster.Route) (founder string) {
+	for _, seat := range lost.Seats {
+		for addr, reply := range r {
+			if reply.Node.Name != seat.Node.Name || seat.Standing == cluster.Learner || seat.Standing == cluster.Outgoing {
+				continue
+			}
+			if seat.Node = reply.Node; founder == "" {
+				founder, order.Start = addr, reply.Start
+			}
+			order.Seats = append(order.Seats, seat)
+			break
+		}
+	}
+	return founder
 }
 
 func (r roster) extents() (all []protocol.Extent) {

@@ -346,3 +346,17 @@ func freePorts(t *testing.T, n int) (first int) {
 	}
 	return first
 }
+
+func TestAPlaceTakesItsClusterAfterAnAcceptedLoss(t *testing.T) {
+	c, dest := smallBackup(t)
+	lost := c.nodes[2:]
+	destroy(lost...)
+	for _, n := range lost {
+		n.addr, n.join = freeAddr(t), addrs(c.nodes[:2])
+	}
+	start(lost...)
+	c.awaitProblem("--accept-loss")
+	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
+	check(t, c.command("loss", "resent", "--all").is(0))
+	c.backUp(dest)
+}

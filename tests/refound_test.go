@@ -28,6 +28,31 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	c.fill(2).verify()
 }
 
+// Only nodes with no seat are left, so no range can found the others again.
+func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.nodes[0].post(copyLines("1", "9@0=1")).is(http.StatusNoContent))
+	c.settle()
+	lost := slices.Clone(c.nodes)
+	spare := c.add()
+	c.awaitHealthy()
+	destroy(lost...)
+	for _, n := range lost {
+		n.join = []string{spare.addr}
+	}
+	start(lost...)
+	forget := []string{"node", "forget", "--accept-loss"}
+	for _, n := range lost {
+		forget = append(forget, n.name)
+	}
+	c.awaitProblem("UNAVAILABLE", "--accept-loss")
+	check(t, c.command(forget...).is(0))
+	check(t, c.command("query", "--meter", "1").is(1, "meterline loss resent"))
+	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+	c.wantCopies("1", "")
+	c.fill(2).verify()
+}
+
 // killFirstRange kills all the seats of the first range of points. It tries again if one had just moved.
 func (c *cluster) killFirstRange() span {
 	for range 5 {

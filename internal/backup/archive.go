@@ -191,16 +191,17 @@ func (a *Archive) admit(m, last *Manifest) error {
 		return err
 	case own.Judge(stored.Mark()) != lineage.Kin:
 		return invalidf("%s holds backups of another copy of this cluster, or of a history that this one was put back from; give this one a place of its own", a.Place.Path)
-	case own.Head() != stored.Head() && mostlyDiffer(m.Nodes, last.Nodes):
+	case own.Head() != stored.Head() && mostlyDiffer(m.Nodes, last.Nodes) && shared(m.Starts, last.Starts) == 0:
 		return invalidf("%s holds backups of this cluster from before it was started at other addresses, so this may be a copy; give this one a place of its own", a.Place.Path)
 	}
 	return nil
 }
 
 // mostlyDiffer reports whether most of the shorter list is not in the other.
-func mostlyDiffer(a, b []string) bool {
-	shared := slices.DeleteFunc(slices.Clone(a), func(addr string) bool { return !slices.Contains(b, addr) })
-	return 2*len(shared) < min(len(a), len(b))
+func mostlyDiffer(a, b []string) bool { return 2*shared(a, b) < min(len(a), len(b)) }
+
+func shared(a, b []string) int {
+	return len(slices.DeleteFunc(slices.Clone(a), func(each string) bool { return !slices.Contains(b, each) }))
 }
 
 // maxPartRanges is how many ranges a part may grow to. Then it is cut, and stored afresh, which adds a constant share to what is copied.

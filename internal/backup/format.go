@@ -70,6 +70,8 @@ type Manifest struct {
 	Lineage string `json:"lineage,omitzero"`
 	// Nodes are the addresses that answered. They tell it from a copy that was taken later.
 	Nodes []string `json:"nodes,omitempty"`
+	// Starts name those nodes' processes. No copy has one of them.
+	Starts []string `json:"starts,omitempty"`
 	// Follows lists the earlier backups that were finished when it began. It is nil only if that was not recorded.
 	Follows []ID `json:"follows,omitzero"`
 	// FeederTag and MeterTag are those of `meterline init`.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
@@ -48,7 +49,16 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: seats, KeptApart: n.keptApart(),
+		Seats: seats, KeptApart: n.keptApart(), Start: n.start(),
+	}
+}
+
+func (n *Node) start() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) }
+
+// Forget takes an operator's word that seats, or whole ranges, are gone for good.
+func (n *Node) Forget(now time.Duration, request *protocol.ForgetRequest) {
+	if n.Seats.Forget(now, request); request.Refound != nil && request.Refound.Start == n.start() {
+		n.Seats.RefoundRoot(request.Refound, n.settings.SkipsDirectory)
 	}
 }
 

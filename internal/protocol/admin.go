@@ -75,6 +75,9 @@ type Refounding struct {
 	Span    keys.Span
 	Level   uint8
 	Epoch   uint64
+	// Seats are the root range's if no range is left to be its Sponsor. The receiver then makes it, unless it has restarted since Start.
+	Seats []cluster.Seat
+	Start uint64
 }
 
 // Extent is a range's keys, by the descriptor that one of its voters has applied.
@@ -114,6 +117,8 @@ type RosterReply struct {
 	Retention Retention
 	Condition Condition
 	KeptApart []KeptApart
+	// Start is drawn anew each time that the node opens its folder.
+	Start uint64
 }
 
 // KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.

@@ -962,9 +962,9 @@ func (z *NamedSeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refounding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Sponsor"
-	o = append(o, 0x84, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
+	o = append(o, 0x86, 0xa7, 0x53, 0x70, 0x6f, 0x6e, 0x73, 0x6f, 0x72)
 	o, err = z.Sponsor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sponsor")
@@ -983,6 +983,19 @@ func (z *Refounding) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Epoch"
 	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint64(o, z.Epoch)
+	// string "Seats"
+	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
+	for za0001 := range z.Seats {
+		o, err = z.Seats[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats", za0001)
+			return
+		}
+	}
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Start)
 	return
 }
 
@@ -1028,6 +1041,35 @@ func (z *Refounding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Epoch")
 				return
 			}
+		case "Seats":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seats")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seats) >= int(zb0002) {
+				z.Seats = (z.Seats)[:zb0002]
+			} else {
+				z.Seats = make([]cluster.Seat, zb0002)
+			}
+			for za0001 := range z.Seats {
+				bts, err = z.Seats[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seats", za0001)
+					return
+				}
+			}
+		case "Start":
+			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1042,7 +1084,11 @@ func (z *Refounding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refounding) Msgsize() (s int) {
-	s = 1 + 8 + z.Sponsor.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint8Size + 6 + msgp.Uint64Size
+	s = 1 + 8 + z.Sponsor.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint8Size + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Seats {
+		s += z.Seats[za0001].Msgsize()
+	}
+	s += 6 + msgp.Uint64Size
 	return
 }
 
@@ -1138,9 +1184,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "Node"
-	o = append(o, 0x8a, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8b, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1254,6 +1300,9 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
 		o = msgp.AppendString(o, z.KeptApart[za0007].Problem)
 	}
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendUint64(o, z.Start)
 	return
 }
 
@@ -1553,6 +1602,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Start":
+			z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1595,6 +1650,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
+	s += 6 + msgp.Uint64Size
 	return
 }
 

@@ -25,7 +25,7 @@ func Nested(all []Extent) (nested []Extent) {
 
 // Gap is keys of which no voter that answered has a log.
 type Gap struct {
-	// Sponsor is the range before them or, if there is none, after them.
+	// Sponsor is the range before them or, if there is none, after them. It is zero if no range is left.
 	Sponsor Extent
 	Span    keys.Span
 }
@@ -33,6 +33,9 @@ type Gap struct {
 // Gaps returns the keys that none of the extents holds.
 func Gaps(all []Extent) (gaps []Gap) {
 	sortExtents(all)
+	if len(all) == 0 {
+		return []Gap{{Span: keys.Everything}}
+	}
 	var left Extent
 	for i, e := range all {
 		if i == 0 && e.Span.Start != keys.Everything.Start {
@@ -44,7 +47,7 @@ func Gaps(all []Extent) (gaps []Gap) {
 			left = e
 		}
 	}
-	if len(all) > 0 && left.Span.End != keys.Everything.End {
+	if left.Span.End != keys.Everything.End {
 		gaps = append(gaps, Gap{left, keys.Span{Start: left.Span.End, End: keys.Everything.End}})
 	}
 	return gaps

@@ -142,6 +142,34 @@ func (h *Host) refound(order *protocol.Refounding) {
 	if s == nil || s.leader == nil || s.state.Descriptor.Epoch != order.Sponsor.Epoch || s.state.Descriptor.Changed.Index != order.Sponsor.Changed {
 		return
 	}
+	if s.proposeChange(h.refounding(order)) {
+		s.logger.Warn("replacing a range that has no log left", "keys", order.Span.String())
+	}
+}
+
+// RefoundRoot replaces the root range when no range is left to do so. Only one machine is told to, so
+// there is one first log. The other seats are empty disks, whose loss is accepted in the usual way.
+func (h *Host) RefoundRoot(order *protocol.Refounding, vouching bool) {
+	seats := slices.Clone(order.Seats)
+	own := slices.IndexFunc(seats, func(seat cluster.Seat) bool { return seat.Node.Is(h.Self) })
+	known, _ := h.Route(cluster.RootRange)
+	if own < 0 || len(seats) != cluster.Voters || order.Span.Start != keys.Everything.Start || known.Epoch >= order.Epoch || len(h.Extents()) > 0 {
+		return
+	}
+	for i := range seats {
+		seats[i].ID, seats[i].Standing = h.NewSeatID(), cluster.Voter
+	}
+	if old := h.seats[cluster.RootRange]; old != nil {
+		old.remove(0)
+	}
+	state := rangestate.Refounded(h.refounding(order), seats, h.Tuning.RetryWriters, vouching)
+	s := h.addSeat(seatMeta{ID: seats[own].ID, Known: cluster.Route{Descriptor: state.Descriptor, Floor: state.Floor}})
+	s.install(state)
+	s.takeConsent(consentLasts, nil)
+	s.logger.Warn("replacing the first range, as no range has a log left")
+}
+
+func (h *Host) refounding(order *protocol.Refounding) *rangestate.Change {
 	change := &rangestate.Change{Action: rangestate.Refound, Number: h.newRangeID(), Span: order.Span, Level: order.Level, Epoch: order.Epoch}
 	if order.Span.Start == keys.Everything.Start {
 		// Its lineage is the whole cluster's, which must go on from the one that the nodes know.
@@ -149,9 +177,7 @@ func (h *Host) refound(order *protocol.Refounding) {
 		change.Branches = lineage.Extend(h.Index.Lineage().Branches, lineage.Branch{ID: h.Rand.Uint64() | 1, From: Genesis.Index, Rewound: true})
 	}
 	change.Branches = lineage.Extend(change.Branches, lineage.Branch{ID: h.Rand.Uint64() | 1, From: Genesis.Index})
-	if s.proposeChange(change) {
-		s.logger.Warn("replacing a range that has no log left", "keys", order.Span.String())
-	}
+	return change
 }
 
 // newRangeID is never a founding range's small id.

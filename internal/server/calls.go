@@ -71,7 +71,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 	case protocol.MethodForget:
 		forget := new(protocol.ForgetRequest)
 		request, run = forget, func(now time.Duration, deliver func(msgp.Marshaler)) {
-			n.Seats.Forget(now, forget)
+			n.Forget(now, forget)
 			deliver(new(protocol.Fault))
 		}
 	case protocol.MethodRoster:

@@ -13,12 +13,16 @@ func (s *State) refound(c *Change) *State {
 	if s.Descriptor.Moving() || c.Span.Overlaps(s.Descriptor.Span) || c.Span.Empty() {
 		return nil
 	}
+	return Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
+}
+
+// Refounded returns the first state of the range that a Refound makes.
+func Refounded(c *Change, seats []cluster.Seat, retryWriters int, vouching bool) *State {
 	at := cluster.Position{Term: cluster.FirstTerm(c.Epoch), Index: 1}
-	seats := slices.Clone(s.edit().Seats)
 	made := Genesis(cluster.Descriptor{ID: cluster.RangeID(c.Number), Span: c.Span, Level: c.Level, Changed: at, Epoch: c.Epoch, Seats: seats})
-	made.Retries.Limit, made.Lost, made.LossAccepted, made.Doubted = s.Retries.Limit, c.Span, at.Index, made.Stamp()
+	made.Retries.Limit, made.Lost, made.LossAccepted, made.Doubted = retryWriters, c.Span, at.Index, made.Stamp()
 	made.Forks, made.Branches = cluster.Forks{{Epoch: c.Epoch, Index: at.Index}}, c.Branches
-	if s.Whereabouts != nil {
+	if vouching {
 		made.Whereabouts = whereabouts.New(made.Stamp(), c.Span).Doubting(made.Stamp())
 	}
 	return made

@@ -1,0 +1,12 @@
+# No loss could be accepted if every range had lost all five machines
+
+**Found by** two models testing accepted losses. The release has it too.
+
+**How it showed.** Five machines held every seat and were emptied, and spares ran on. `status` advised `forget --accept-loss`, which failed each time, and `init` refused.
+
+**Cause.** A range with no log left is [founded again by a neighbour](range-with-no-log-left.md), and there was none.
+
+**Fix.** Once its five nodes have answered with no log, the first of them makes the root range, empty and marked. The order holds only for that start of that node, and only while it has no log,
+so a repeated or late one makes no second. The other four are empty disks, whose loss is accepted as usual. The root range then founds the rest.
+
+**Test.** `TestLossOfEveryRangeCanBeAccepted`.
