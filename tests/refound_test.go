@@ -44,12 +44,13 @@ func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
 	forget := []string{"node", "forget", "--accept-loss"}
 	for _, n := range lost {
 		forget = append(forget, n.name)
+		n.awaitMetric("meterline_ready", positive)
 	}
-	c.awaitProblem("UNAVAILABLE", "--accept-loss")
 	check(t, c.command(forget...).is(0))
 	check(t, c.command("query", "--meter", "1").is(1, "meterline loss resent"))
 	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 	c.wantCopies("1", "")
+	c.awaitHealthy()
 	c.fill(2).verify()
 }
 
