@@ -131,8 +131,8 @@ func (c *Client) SetBuckets(ctx context.Context, b Buckets) error {
 
 func (b Buckets) checkAsList() error {
 	switch {
-	case b.First || b.FirstOrg:
-		return fmt.Errorf("%w: only a new cluster takes the first name or org", ErrInvalid)
+	case b.First:
+		return fmt.Errorf("%w: only a new cluster takes the first name", ErrInvalid)
 	case b.All && len(b.Names)+len(b.Orgs) > 0, b.AllOrgs && len(b.Orgs) > 0:
 		return fmt.Errorf("%w: buckets, and orgs, are either a list or all", ErrInvalid)
 	}
@@ -141,6 +141,7 @@ func (b Buckets) checkAsList() error {
 
 // bucketsAfter returns the setting's value once an admin has given it a list.
 func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Buckets) (string, error) {
+	b.FirstOrg = false // it comes back with a list that was read, and is not the admin's to set
 	if !b.All && len(b.Names) == 0 {
 		b.Names = []string{""}
 	}

@@ -180,3 +180,15 @@ func TestRetentionCanBeSetWhileDisksAreFull(t *testing.T) {
 	})
 	t.Run("tmpfs", func(t *testing.T) { test(startCluster(t, setup{prepare: mountSmallDisk}), fillDisk) })
 }
+
+func TestTheBucketsThatWereReadCanBePutBackWithOneMore(t *testing.T) {
+	c := newCluster(t, setup{}).found()
+	check(t, c.command("buckets", "set", "raw").is(0))
+	buckets, err := c.db.Buckets(t.Context())
+	check(t, err)
+	buckets.Names = append(buckets.Names, "staging")
+	check(t, c.db.SetBuckets(t.Context(), buckets))
+	after, err := c.db.Buckets(t.Context())
+	check(t, err)
+	check(t, expect(after.Accepts("staging") && after.FirstOrg, "got %+v", after))
+}
