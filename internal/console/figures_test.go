@@ -62,6 +62,23 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 			b.see("#caution", "The readings stop at about 2025-05-05 12:00")
 		}
 	})
+	b.run("slow meters have not stopped in a window between their readings", func(b tab) {
+		s.save(b.t, steady("l", 10, 0, 720, time.Hour, 1))
+		for _, from := range []string{"01:55", "02:10"} {
+			b.look("feeder=l", from, "02:40")
+			b.see("#figures", "Meters reporting 10")
+			if caution := b.text("#caution"); caution != "" {
+				b.t.Error(caution)
+			}
+		}
+	})
+	b.run("a last reading with no feeder is no move", func(b tab) {
+		last := steady("m", 1, 10, 11, time.Minute, 1)
+		last[0].Feeder = ""
+		s.save(b.t, steady("m", 1, 0, 10, time.Minute, 1), last)
+		b.visit("#outage?feeder=m&tz=UTC&to=2025-05-05T01:00")
+		b.see("#silent-table tbody", "m0 m 2025-05-05 00:10:00")
+	})
 	b.run("a window that begins in the dark", func(b tab) {
 		s.save(b.t, steady("c", 20, 0, 90, quick, 1), steady("c", 20, 150, 240, quick, 1))
 		b.look("feeder=c", "02:00", "03:00")

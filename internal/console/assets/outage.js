@@ -77,11 +77,11 @@ async function findSilent(view, signal) {
   // A meter that has moved is silent only on its old feeder. The heading lets a meter be named "meter".
   const anywhere = quiet.length === 0 ? { points: [] } : await get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined,
     ["meter", ...quiet.map(({ meter }) => literal(meter))].join("\n"));
-  const elsewhere = lastHeard(anywhere.points);
-  // A later reading on the same feeder has come between the two requests, and is no move.
+  const heard = lastHeard(anywhere.points), placed = lastHeard(anywhere.points.filter(({ feeder }) => feeder !== ""));
+  // A later reading is no move if it names no feeder, or the same one, having come between the two requests.
   const stayed = quiet.flatMap((here) => {
-    const later = elsewhere.get(here.meter);
-    return !(later?.at > here.at) ? [here] : later.feeder === here.feeder ? [later] : [];
+    const later = placed.get(here.meter);
+    return later?.at > here.at && later.feeder !== here.feeder ? [] : [{ ...here, at: Math.max(here.at, heard.get(here.meter)?.at ?? here.at) }];
   });
   const silent = stayed.filter(({ at }) => at < window.from).sort((a, b) => b.at - a.at), moved = quiet.length - stayed.length;
   const { clock } = silent.length === 0 ? window : await fetchWindow({ from: new Date(silent.at(-1).at).toISOString(), to: window.exact.to, tz: view.tz }, signal);

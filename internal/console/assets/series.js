@@ -8,7 +8,7 @@ import { drawable } from "./chart.js";
 import { idText, rounded, whole } from "./format.js";
 import { idsOf } from "./related.js";
 import { judgeSteps, widened } from "./steps.js";
-import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText, median } from "./window.js";
+import { ALL_TIME, bounds, bucketFor, DAY, lengthOf, lengthText, median } from "./window.js";
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
@@ -60,9 +60,9 @@ async function fetchFeederSeries(question, perMeter, signal) {
   const latest = await fetchLatest(question, bounds(window).to, signal), meters = latest.points.map((p) => p.meter);
   const lastTime = most(latest.points, (p) => Date.parse(p.time));
   // A meter that is dark throughout the window tells nothing of the pace.
-  const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from).map((p) => p.meter), pool = heard.length > 0 ? heard : meters;
+  const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from), pool = heard.length > 0 ? heard : latest.points;
   const sample = pool.filter((_, i) => i % Math.ceil(pool.length / PACE_SAMPLE) === 0);
-  const pace = sample.length === 0 ? bucket : paceOf(await read("/v1/summary", { ...perMeter, meter: sample.map(literal).join(",") }, signal), bucket);
+  const pace = Math.max(await fetchPace(perMeter, sample, signal), bucket);
   const { summaries, missing } = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
   const runs = judgeSteps(summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
   const earlier = runs[0]?.[0].time > window.from + bucket ? await fetchLatest(question, bounds(window).from, signal) : { points: [] };
@@ -73,10 +73,26 @@ async function fetchFeederSeries(question, perMeter, signal) {
   };
 }
 
-// paceOf is the usual time from one of a meter's buckets to its next.
-function paceOf({ summaries }, bucket) {
+// fetchPace gives the usual time from one of a meter's buckets to its next, or 0. sample has some meters' last readings.
+// Where the window holds no two readings of any, it goes by the ones before.
+async function fetchPace(perMeter, sample, signal) {
+  if (sample.length === 0) return 0;
+  const { summaries } = await read("/v1/summary", { ...perMeter, meter: sample.map((p) => literal(p.meter)).join(",") }, signal);
   const pauses = summaries.slice(1).flatMap((s, i) => (s.meter === summaries[i].meter ? [Date.parse(s.time) - Date.parse(summaries[i].time)] : []));
-  return Math.max(median(pauses) ?? 0, bucket);
+  if (pauses.length > 0) return median(pauses);
+  const earlier = await Promise.all(sample.map((last) => fetchPausesBefore(last, perMeter, signal)));
+  return Math.min(median(earlier.flat()) ?? 0, DAY);
+}
+
+async function fetchPausesBefore({ meter, time }, { feeder, channel }, signal) {
+  const pauses = [];
+  while (pauses.length < PACE_SAMPLE) {
+    const [before] = (await read("/v1/points", { feeder, meter: literal(meter), channel, to: time, latest: true }, signal)).points;
+    if (!before) break;
+    pauses.push(Date.parse(time) - Date.parse(before.time));
+    time = before.time;
+  }
+  return pauses;
 }
 
 // findEdge returns the ten seconds that hold a window's first reading (0) or its last (-1), or null if it has none.
