@@ -101,7 +101,7 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 // fitting counts the readings that a register could have had within a step.
 func fitting(p run.Points, from, to reading, v verdict) (n int) {
 	for _, value := range p.Values {
-		if above, below := value >= from.value, value <= to.value; above && below || v.kind != used && (above || below) {
+		if from.value <= value && value-from.value <= v.growth || v.kind != used && value <= to.value {
 			n++
 		}
 	}

@@ -132,7 +132,7 @@ func (b *Builder) endSeries(ended bool) (err error) {
 	case len(b.series) == 0:
 	case b.kind == Totals:
 		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
-		b.work += len(b.totaler.series.list) / pointsPerByte
+		b.work += len(b.totaler.series.list)/pointsPerByte + b.totaler.series.register.work
 	case b.kind == Latest:
 		b.body, err = b.last.endSeries(b.body, b.series)
 	default:

@@ -180,7 +180,7 @@ func (g *Integrator) addHolds(limit int) {
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
 			end, _ := holdEnd(times, i)
-			g.add(times[i], end, values[i])
+			g.add(times[i], end, values[i], false)
 		}
 	}
 }

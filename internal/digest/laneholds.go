@@ -11,18 +11,23 @@ import (
 // rhythmReach is how many readings on each side show whether lanes that take turns are one meter.
 const rhythmReach = 32
 
+// evenGaps is how many times longer than another a gap may be in one rhythm.
+const evenGaps = 1.5
+
 // hold is how far a meter's latest reading holds.
 type hold struct {
 	end int64
 	// followed says that the next reading of its own lane comes then.
 	followed bool
+	// doubtful says that the next reading may be another meter's.
+	doubtful bool
 }
 
 func (l *Lanes) giveHold(i int) {
 	r := &l.readings[i]
 	m := l.freeMeter(r)
 	r.lane.meter, m.hold = m, l.holdOf(i)
-	l.lend(m, func(s *shares) { s.add(r.time, m.end, r.value) })
+	l.lend(m, func(s *shares) { s.add(r.time, m.end, r.value, m.doubtful) })
 }
 
 // holdOf ends a reading's hold at the id's next reading, if that is of the same meter.
@@ -36,12 +41,27 @@ func (l *Lanes) holdOf(i int) hold {
 		end, followed = l.sharedHoldEnd(i), false
 	}
 	if n == len(later) || later[n].time >= end {
-		return hold{end, followed}
+		return hold{end: end, followed: followed}
 	}
-	if next := &later[n]; !followed || r.shared || next.lane.feeder == "" || l.inRhythm(i) {
+	switch next := &later[n]; {
+	case !followed || r.shared || next.lane.feeder == "":
 		return hold{end: next.time}
+	case l.inRhythm(i):
+		return hold{end: next.time, doubtful: l.onlyTakeTurns(i)}
 	}
-	return hold{end, followed}
+	return hold{end: end, followed: followed}
+}
+
+// onlyTakeTurns reports whether no feeder has two readings in a row near one. Several meters with like loads would give the same.
+func (l *Lanes) onlyTakeTurns(i int) bool {
+	near := l.around(i, rhythmReach, rhythmReach)
+	interval := between(l.readings[i].time, l.readings[i+1].time)
+	for k := 1; k < len(near); k++ {
+		if near[k-1].lane == near[k].lane && between(near[k-1].time, near[k].time) <= evenGaps*interval {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *Lanes) fillsGap(i int) bool {
@@ -83,7 +103,7 @@ func (l *Lanes) inRhythm(i int) bool {
 		}
 	}
 	slices.Sort(gaps)
-	even := 1.5 * gaps[0]
+	even := evenGaps * gaps[0]
 	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
 		return false
 	}

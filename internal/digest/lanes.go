@@ -100,7 +100,7 @@ func (l *Lanes) AddElsewhere(feeder string, times []int64, values []float64) {
 	until := l.elsewhere.middle()
 	l.giveOut(len(l.readings))
 	for _, m := range l.meters {
-		l.lend(m, func(s *shares) { m.book(s, 0, until) })
+		l.lend(m, func(s *shares) { m.book(s, until) })
 	}
 	l.elsewhere.forgetBefore(until)
 }
@@ -111,7 +111,9 @@ func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
 func (l *Lanes) add(own *lane, r reading) {
 	fresh := laneReading{reading: r, lane: own, place: own.count()}
 	own.times, l.added = append(own.times, r.time), l.added+1
-	for i := len(l.readings) - 1; i >= l.done && l.readings[i].time == r.time; i-- {
+	// Two registers that begin again together both read zero, and each needs that reading.
+	mayBeCopy := l.oneValue || !l.spec.Increase || r.value != 0
+	for i := len(l.readings) - 1; mayBeCopy && i >= l.done && l.readings[i].time == r.time; i-- {
 		if rival := &l.readings[i]; l.oneValue || math.Float64bits(rival.value) == math.Float64bits(r.value) {
 			if other := rival.lane; r.value != 0 {
 				own.partner, other.partner, own.copies, other.copies = other, own, own.copies+1, other.copies+1
@@ -188,7 +190,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	l.giveOut(len(l.readings))
 	for _, m := range l.meters {
 		if l.total.Len() <= MaxRows {
-			l.lend(m, func(s *shares) { m.book(s, 0, keys.MaxTime) })
+			l.lend(m, func(s *shares) { m.book(s, keys.MaxTime) })
 			l.total.AddShares(l.spec, l.channel, m.open)
 		}
 	}

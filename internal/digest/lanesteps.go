@@ -14,10 +14,10 @@ import (
 const (
 	// Lanes are two meters if more than a clashShare-th of the steps between them clash. One clash is a replaced meter.
 	clashShare = 3
+	// maxExcused is how many clashes are few enough to be mishaps. Registers that are reset often have an excuse for each.
+	maxExcused = 8
 	// enoughClashes spares comparing the rest of two lanes.
 	enoughClashes = 32
-	// maxRepeats bounds the search for the ends of a standstill, which would be repeated at each of its readings.
-	maxRepeats = 1024
 )
 
 // identify finds the meter of each feeder whose first reading comes before limit. Zeros show nothing.
@@ -45,7 +45,7 @@ func (l *Lanes) identify(limit int) {
 	for _, own := range fresh {
 		points, best := together(run.Points{}, lanes[own]), meeting{}
 		for _, m := range l.meters {
-			fit := meet(points, known[m])
+			fit := meet(levelsOf(points), levelsOf(known[m]))
 			if own.partner != nil && own.partner.meter == m {
 				fit.steps += own.copies
 			}
@@ -79,13 +79,18 @@ func together(p run.Points, more []reading) run.Points {
 
 // meeting describes the steps from one series to another, when they are put together.
 type meeting struct {
-	steps, clashes int
+	steps, clashes, rollovers int
+	// excused counts the other clashes, which a false reading or a replaced meter would explain.
+	excused int
 	// atOnce says that they have different readings at one time, and nearest is their least difference.
 	atOnce  bool
 	nearest float64
 }
 
 func (m meeting) oneMeter() bool {
+	if all := m.clashes + m.excused; all > maxExcused && all*clashShare > m.steps+m.excused {
+		return false
+	}
 	return m.clashes*clashShare <= m.steps || m.clashes == 1 && !m.atOnce
 }
 
@@ -93,10 +98,10 @@ func (m meeting) compare(other meeting) int {
 	return cmp.Or(cmp.Compare(m.clashes*other.steps, other.clashes*m.steps), cmp.Compare(m.nearest, other.nearest))
 }
 
-func meet(own, other run.Points) meeting {
+func meet(own, other *levels) meeting {
 	m := meeting{nearest: math.Inf(1)}
 	for i := 0; i < len(own.Times) && len(other.Times) > 0 && (m.clashes < enoughClashes || m.oneMeter()); i++ {
-		r := readingAt(own, i)
+		r := readingAt(own.Points, i)
 		k, atOnce := slices.BinarySearch(other.Times, r.time)
 		if atOnce {
 			m.steps, m.clashes, m.atOnce = m.steps+1, m.clashes+1, true
@@ -114,32 +119,29 @@ func meet(own, other run.Points) meeting {
 
 // add takes the step from reading i of one series to reading k of the other. A clash shows two
 // registers only if each reading fits its own series, as a false one or a replaced meter's does not.
-func (m *meeting) add(from run.Points, i int, to run.Points, k int) {
-	s := step{cut(from, 0, i+1), cut(to, k, len(to.Times))}
-	if !s.goesOn() {
-		if !fitsIn(from, i) || !fitsIn(to, k) {
+func (m *meeting) add(from *levels, i int, to *levels, k int) {
+	a, b := readingAt(from.Points, i), readingAt(to.Points, k)
+	v := from.pace(from.of(i), 0).atLeast(to.pace(to.of(k), 0)).likeliest(a, b)
+	// Two registers at opposite ends would roll over at every turn.
+	if v.kind == rolledOver {
+		m.rollovers++
+	}
+	if !v.goesOn() || v.kind == rolledOver && m.rollovers > 1 {
+		if !from.fits(from.of(i)) || !to.fits(to.of(k)) {
+			m.excused++
 			return
 		}
 		m.clashes++
 	}
-	m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(s.to().value-s.from().value))
+	m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(b.value-a.value))
 }
 
-func (s step) goesOn() bool {
-	v := s.pace().judge(s.from(), s.to())
-	return v.surely(used) || v.kind == rolledOver
-}
-
-// fitsIn judges the steps to and from a reading's value, since a false one may be repeated.
-func fitsIn(p run.Points, i int) bool {
-	first, last := i, i
-	for first > 0 && p.Values[first-1] == p.Values[i] && i-first < maxRepeats {
-		first--
+// fits judges the steps to and from a level.
+func (l *levels) fits(k int) bool {
+	goesOn := func(k int) bool {
+		return k < 0 || k+1 == l.count() || l.pace(k, heavyPace).likeliest(l.change(k)).goesOn()
 	}
-	for last+1 < len(p.Times) && p.Values[last+1] == p.Values[i] && last-i < maxRepeats {
-		last++
-	}
-	return (first == 0 || stepAfter(p, first-1).goesOn()) && (last+1 == len(p.Times) || stepAfter(p, last).goesOn())
+	return goesOn(k-1) && goesOn(k)
 }
 
 func (l *Lanes) giveStep(r *laneReading) {

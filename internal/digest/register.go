@@ -19,6 +19,8 @@ type register struct {
 	booked int
 	// elsewhere is nil if the readings are all that the meter has.
 	elsewhere *elsewhere
+	// work is what its accounts have taken, in a frame's bytes.
+	work int
 }
 
 // add takes the next reading, unless it is not finite or is no later than the last.
@@ -29,11 +31,17 @@ func (r *register) add(time int64, value float64) {
 	}
 }
 
+func (r *register) addAll(p run.Points) {
+	for i, t := range p.Times {
+		r.add(t, p.Values[i])
+	}
+}
+
 // bookSome bounds the register's memory, by booking the steps that have sight readings after them.
 func (r *register) bookSome(s *shares, sight int) {
 	if len(r.readings.Times) > 4*sight {
 		r.thinStandstills(s)
-		r.book(s, sight, keys.MaxTime)
+		r.book(s, r.readings.Times[max(len(r.readings.Times)-1-sight, 0)])
 		spent := max(r.booked-sight, 0)
 		r.readings.Discard(spent)
 		r.booked -= spent
@@ -62,48 +70,41 @@ func (r *register) thinStandstills(s *shares) {
 	r.readings = cut(r.readings, 0, kept)
 }
 
-// book adds to s the steps that begin before a time, but for the last few of all.
-func (r *register) book(s *shares, but int, until int64) {
-	dropFalse(&r.readings, r.booked)
-	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
+// book adds to s the steps that begin before a time, and drops the false readings among them.
+func (r *register) book(s *shares, until int64) {
+	if len(r.readings.Times) == 0 {
+		return
+	}
+	a, w := accountOf(r.readings, r.booked, s.inOneBucket), &s.spec.Window
+	times := a.Times
+	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
 	begun, _ := slices.BinarySearch(times, until)
-	for limit := min(len(times)-1-but, begun); r.booked < limit; {
+	for limit := min(len(times)-1, begun); r.booked < limit; {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && plainRise(times, values, end, end+1) && !contested(end); {
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && !contested(end); {
 				end++
 			}
 		}
 		if r.booked = max(end, i+1); end > i {
-			s.spread(times[i], times[end], verdict{growth: values[end] - values[i]})
+			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i]})
 		} else if times[i+1] > w.From && times[i] < w.To {
-			v, left := r.judge(i), true
+			v, left := a.verdict(i), true
 			if v.growth > 0 && contested(i) {
-				v, left = r.elsewhere.claim(r.readings, i, v)
+				v, left = r.elsewhere.claim(a.Points, i, v)
 			}
 			if left {
 				s.spread(times[i], times[i+1], v)
 			}
 		}
 	}
-}
-
-func (r *register) judge(i int) verdict {
-	values := r.readings.Values
-	if plainRise(r.readings.Times, values, i, i+1) {
-		return verdict{growth: values[i+1] - values[i]}
+	if rest, _ := slices.BinarySearch(r.readings.Times, times[r.booked]); rest > r.booked {
+		r.readings.Discard(rest - r.booked)
+		copy(r.readings.Times, times[:r.booked])
+		copy(r.readings.Values, a.Values[:r.booked])
 	}
-	step := stepAfter(r.readings, i)
-	pace := step.pace()
-	v := pace.judge(step.from(), step.to())
-	if v.kind == newMeter && step.to().value == 0 {
-		// The zeros may be false if nothing has followed them yet, or if what follows is also on the old course.
-		next := slices.IndexFunc(step.after.Values, func(value float64) bool { return value != 0 })
-		v.doubtful = v.doubtful || next < 0 || pace.judge(step.from(), readingAt(step.after, next)).kind != newMeter
-	}
-	return v
 }
 
 // maxStoredBytes bounds the blocks of a series that wait to be decoded.
@@ -126,7 +127,7 @@ type storedRegister struct {
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	if r.booked, r.elsewhere = 0, nil; spec.Absences {
+	if r.booked, r.work, r.elsewhere = 0, 0, nil; spec.Absences {
 		r.elsewhere = &unknownWhereabouts
 	}
 }
@@ -147,9 +148,7 @@ func (r *storedRegister) decode(s *shares) error {
 		if err != nil || len(s.list) > MaxRows {
 			return err
 		}
-		for i, t := range p.Times {
-			r.add(t, p.Values[i])
-		}
+		r.addAll(p)
 		r.bookSome(s, registerSight)
 	}
 	return nil
@@ -168,12 +167,12 @@ func (r *storedRegister) finish(s *shares) error {
 		r.blocks = slices.Delete(r.blocks, n, len(r.blocks))
 	}
 	err := r.decode(s)
-	r.book(s, 0, keys.MaxTime)
+	r.book(s, keys.MaxTime)
 	return err
 }
 
-// needed leaves out the margins' blocks if they cannot change a verdict in the window. That is so if the pace is
-// known without them, and every earlier reading is below all the rest, and every later one above.
+// needed leaves out the margins' blocks if they cannot change a verdict in the window. That is so if the rest
+// shows a pace and is all use, and every earlier reading is below all the rest, and every later one above.
 func (r *storedRegister) needed(w *Window) []clippedBlock {
 	first, end := 0, len(r.blocks)
 	for i, b := range r.blocks {
@@ -195,7 +194,7 @@ func (r *storedRegister) needed(w *Window) []clippedBlock {
 	}
 	_, below := extremes(r.blocks[:first])
 	low, high := extremes(r.blocks[first:end])
-	if above, _ := extremes(r.blocks[end:]); below <= low && high <= above {
+	if above, _ := extremes(r.blocks[end:]); below <= low && high <= above && r.onlyUse(r.blocks[first:end]) {
 		return r.blocks[first:end]
 	}
 	return r.blocks
@@ -203,8 +202,22 @@ func (r *storedRegister) needed(w *Window) []clippedBlock {
 
 func (r *storedRegister) showsPace(b clippedBlock) bool {
 	p, err := r.points(b)
-	var room [reach]rise
-	return err == nil && len(appendRises(room[:0], p, 0, 1)) == reach
+	return err == nil && levelsOf(p).count() > lead
+}
+
+// onlyUse reports whether every step in some blocks is surely use, as it then is with more in sight too.
+func (r *storedRegister) onlyUse(blocks []clippedBlock) bool {
+	defer r.readings.Reset()
+	for _, b := range blocks {
+		p, err := r.points(b)
+		if err != nil || len(r.readings.Times) > 4*registerSight {
+			return false
+		}
+		r.addAll(p)
+	}
+	a := accounts{levels: levelsOf(r.readings)}
+	a.findStops()
+	return a.stops == nil
 }
 
 // extremes are NaN if any value is.

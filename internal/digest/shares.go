@@ -17,7 +17,7 @@ type Share struct {
 	Length float64
 	// Reported says that the series has a reading in the bucket, or one that holds to its end.
 	Reported bool
-	// Doubtful says that a step of the register in the bucket could mean another growth.
+	// Doubtful says that a step of the register in the bucket could mean another growth, or that a load could be of several meters.
 	Doubtful bool
 }
 
@@ -57,6 +57,12 @@ func (s *shares) bucketOf(t int64) *bucket {
 	return &s.known[s.at]
 }
 
+// inOneBucket reports whether all the time between two readings counts in one bucket.
+func (s *shares) inOneBucket(time, next int64) bool {
+	w := &s.spec.Window
+	return w.From <= time && time < w.To && next <= min(s.bucketOf(time).end, w.To)
+}
+
 func (s *shares) of(b *bucket) *Share {
 	if n := len(s.list); n > 0 && s.list[n-1].Start == b.start {
 		return &s.list[n-1]
@@ -72,7 +78,7 @@ func (s *shares) begun(b *bucket) *Share {
 }
 
 // add takes a reading that holds from its time until end.
-func (s *shares) add(time, end int64, value float64) {
+func (s *shares) add(time, end int64, value float64, doubtful bool) {
 	w := &s.spec.Window
 	if end = min(end, w.To); time < w.Now {
 		end = min(end, w.Now)
@@ -82,7 +88,7 @@ func (s *shares) add(time, end int64, value float64) {
 		if held := float64(min(end, b.to) - t); held > 0 {
 			share := s.of(b)
 			share.Area, share.Covered = share.Area+value*held, share.Covered+held
-			share.Reported = share.Reported || t == time || end >= b.to
+			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || doubtful
 		}
 		t = b.end
 	}

@@ -8,7 +8,6 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -37,7 +36,7 @@ func TestRegisterThatMisreads(t *testing.T) {
 		"a little too high":           {5000, []float64{5090}, "[24 by 1 24 by 1]"},
 		"steps between false ones":    {5000, []float64{0, 3000}, "[24 by 1 24 by 1]"},
 		"another meter's, for a time": {5000, []float64{12, 13, 14, 15, 16, 17, 18, 19}, "[24 by 1 24 by 1]"},
-		"zeros to the end":            {13_000, make([]float64, 37), "[11 by 0 0 by 1]"},
+		"zeros to the end":            {13_000, make([]float64, 37), "[11 by 0 0 by 0]"},
 	} {
 		w := newWorld(t, 1, 5)
 		w.loadHours("1", "1", 0, 49, func(h int64) float64 {
@@ -182,20 +181,25 @@ func TestFalseReadingsAtMovesDoNotMakeTwoMeters(t *testing.T) {
 	}
 }
 
-// The same readings would come from one meter that is filed under the two feeders in turn.
-func TestTwoLikeMetersWithOneIDHalfAnIntervalApartAreTwo(t *testing.T) {
-	w := newWorld(t, 1, 5)
-	for k := range int64(40) {
-		w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k % 2), Meter: "7", Channel: "kw"}, []int64{k * 450 * second}, []float64{5})
+// Half an interval apart, the same readings would come from one meter that is filed under the two feeders in turn.
+func TestTwoLikeMetersWithOneIDAreTwoOrInDoubt(t *testing.T) {
+	for offset := int64(10); offset < 900; offset += 20 {
+		w := newWorld(t, 1, 5)
+		for k := range int64(80) {
+			// One of them misses a reading.
+			if k != 31 {
+				w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k % 2), Meter: "7", Channel: "kw"}, []int64{(k/2*900 + k%2*offset) * second}, []float64{5})
+			}
+		}
+		var rows []routetest.Summary
+		k := w.startDigest(totalOfAll(hour, hour, 9*hour), &rows)
+		if w.run(); k.op.Err() != nil || len(rows) != 8 {
+			t.Fatal(rows, k.op.Err())
+		}
+		for _, row := range rows {
+			if got := fmt.Sprintf("%.6f by %d", row.Sum, row.Count); got != "10.000000 by 2" && (row.Count != 0 || offset < 360 || offset > 540) {
+				t.Errorf("two loads of 5, %d s apart, total %s at %d s", offset, got, row.Time/second)
+			}
+		}
 	}
-	var rows []routetest.Summary
-	k := w.startDigest(totalOfAll(hour, hour, 2*hour), &rows)
-	if w.run(); k.op.Err() != nil || len(rows) != 1 {
-		t.Fatal(rows, k.op.Err())
-	}
-	var symptom error
-	if rows[0].Sum != 10 {
-		symptom = fmt.Errorf("two loads of 5 total %v", rows[0].Sum)
-	}
-	knownbug.Shows(t, symptom)
 }

@@ -104,6 +104,28 @@ func TestARegisterThatStandsForLongReportsInEveryBucket(t *testing.T) {
 	}
 }
 
+// After a dull day, a sunny hour some resets later looks like the leap back from false readings.
+func TestEveryRunOfWeatherKeepsASolarCountersDays(t *testing.T) {
+	const days = 5
+	yields := []float64{1.5, 3.11, 9, 30}
+	for weather := range 1 << (2 * days) {
+		yield := func(day int) float64 { return yields[weather>>(2*day)&3] * (1 + float64(day)/50) }
+		w := newWorld(t, 1, 5)
+		w.loadRegister(hour, readingsOf(days*24, func(h int) float64 {
+			return yield(h/24) * (1 - math.Cos(math.Pi*min(max(float64(h%24-7), 0)/10, 1))) / 2
+		}))
+		rows := w.increase(digest.EachMeter, dayLength, 0, days*dayLength)
+		if len(rows) != days {
+			t.Fatalf("weather %d: got %+v", weather, rows)
+		}
+		for day, row := range rows {
+			if math.Abs(row.Sum-yield(day)) > 1e-9 {
+				t.Fatalf("weather %d: day %d has %+v, and its yield was %v", weather, day, row, yield(day))
+			}
+		}
+	}
+}
+
 // Each register is sound, so every day's figure is its growth.
 func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 	const days = 8

@@ -28,6 +28,8 @@ type customer struct {
 	// sound are the readings that arrived and were true. After one that is replaced, another meter was read.
 	sound    []int
 	replaced map[int]bool
+	// unclear are the times of zeros that end just where the register wraps, as those of a new meter that stood idle would.
+	unclear [][2]int64
 }
 
 func (c *customer) time(k int) int64 { return c.offset + int64(k)*c.every }
@@ -64,9 +66,8 @@ func (w *world) loadCustomer(meter string, feeders []string, register float64, e
 				fault = func(float64) float64 { return math.NaN() }
 			case 1:
 				faulty, fault = 1+r.IntN(min(int(8*hour/c.every), readings-k-8)), func(float64) float64 { return 0 }
-				// Zeros that end just where it wraps could be a new meter that stood idle.
-				for k+faulty < readings && math.Mod(register+c.used[k+faulty], top) < 5*c.used[1] {
-					faulty++
+				if math.Mod(register+c.used[k+faulty], top) < 5*c.used[1] {
+					c.unclear = append(c.unclear, [2]int64{c.time(k - 1), c.time(k + faulty)})
 				}
 			case 2:
 				fault = func(shown float64) float64 { return shown * 0.9 * r.Float64() }
@@ -130,11 +131,13 @@ func checkOwed(rows []routetest.Summary, every, from, to int64, customers ...*cu
 			got = rows[i]
 		}
 		var least, most float64
+		marked := false
 		for _, c := range customers {
+			marked = marked || got.Count < int64(len(customers)) && slices.ContainsFunc(c.unclear, func(s [2]int64) bool { return s[0] < start+every && start < s[1] })
 			low, high := c.owed(max(start, from), min(start+every, to))
 			least, most = least+low, most+high
 		}
-		if got.Sum < least-1e-6 || got.Sum > most+1e-6 || got.Count > int64(len(customers)) || got.Held > float64(len(customers)) {
+		if (got.Sum < least-1e-6 || got.Sum > most+1e-6) && !marked || got.Count > int64(len(customers)) || got.Held > float64(len(customers)) {
 			return fmt.Errorf("the bucket at %d s has %+v, and %v to %v were used", start, got, least, most)
 		}
 	}
@@ -189,6 +192,11 @@ func TestLoadDoesNotDependOnHowAMeterIsFiled(t *testing.T) {
 		"one a day has no feeder":  func(k int, _ *rand.Rand) string { return map[bool]string{false: "1"}[k%96 == 40] },
 		"every other one has none": func(k int, _ *rand.Rand) string { return map[bool]string{false: "1"}[k%2 == 0] },
 	} {
+		// Several meters with like loads could take such strict turns too.
+		count := int64(1)
+		if name == "it alternates" || name == "it goes round three" {
+			count = 0
+		}
 		for seed := range uint64(4) {
 			w := newWorld(t, seed, 5)
 			var want [48]float64
@@ -206,7 +214,7 @@ func TestLoadDoesNotDependOnHowAMeterIsFiled(t *testing.T) {
 					t.Fatalf("%s: %d rows and %v", name, len(rows), k.op.Err())
 				}
 				for i, row := range rows {
-					if off := max(math.Abs(row.Sum-want[i]), math.Abs(row.Min-want[i]), math.Abs(row.Max-want[i])); off > 1e-9 || row.Count != 1 {
+					if off := max(math.Abs(row.Sum-want[i]), math.Abs(row.Min-want[i]), math.Abs(row.Max-want[i])); off > 1e-9 || row.Count != count {
 						t.Errorf("%s, seed %d: hour %d has %+v, and the load was %v", name, seed, i, row, want[i])
 						break
 					}

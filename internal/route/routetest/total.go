@@ -16,7 +16,7 @@ type Bucket func(time int64) (start, end int64)
 // share is what one series gives to one bucket.
 type share struct {
 	area, size, covered, length float64
-	reported                    bool
+	reported, doubtful          bool
 }
 
 // Total is the plain twin of a total. It has all the rows at once, and takes each reading by itself.
@@ -44,7 +44,7 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 				if held := float64(min(to, h.end) - max(from, h.Time)); held > 0 {
 					s := cmp.Or(meters[h.meter][start], &share{length: float64(to - from)})
 					s.area, s.size, s.covered = s.area+h.Value*held, max(s.size, math.Abs(h.Value)), s.covered+held
-					s.reported = s.reported || h.Time >= from || h.end >= to
+					s.reported, s.doubtful = s.reported || h.Time >= from || h.end >= to, s.doubtful || h.doubtful
 					meters[h.meter][start] = s
 				}
 			}
@@ -55,7 +55,7 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 				total := cmp.Or(totals[at], &Summary{Series: keys.Series{Channel: at.channel}, Time: start, Min: math.Inf(1), Max: math.Inf(-1)})
 				total.Sum, total.Size, total.Held = total.Sum+s.area/s.length, total.Size+s.size, total.Held+s.covered/s.length
 				total.Min, total.Max = min(total.Min, s.area/s.covered), max(total.Max, s.area/s.covered)
-				if totals[at] = total; s.reported {
+				if totals[at] = total; s.reported && !s.doubtful {
 					total.Count++
 				}
 			}
@@ -91,7 +91,9 @@ type hold struct {
 	end int64
 	// shared says that another feeder has the reading too, and followed that it holds until its own feeder's next.
 	shared, followed bool
-	meter            int
+	// doubtful says that it ends at a reading that may be another meter's.
+	doubtful bool
+	meter    int
 }
 
 // holds returns those of one id's readings that count, each with the time at which it stops and with its meter.
@@ -132,6 +134,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		}
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
 			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i)) {
+				h.doubtful = h.followed && !h.shared && next.Feeder != "" && !everStays(around(all, i, 32, 32), next.Time-h.Time)
 				h.end, h.followed = next.Time, false
 			}
 		}
@@ -142,6 +145,16 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 
 func around(all []hold, i, before, after int) []hold {
 	return all[max(i-before, 0):min(i+after+1, len(all))]
+}
+
+// everStays reports whether a feeder has two readings in a row, about so far apart.
+func everStays(near []hold, interval int64) bool {
+	for k, h := range near[1:] {
+		if h.Feeder == near[k].Feeder && 2*(h.Time-near[k].Time) <= 3*interval {
+			return true
+		}
+	}
+	return false
 }
 
 // oneRhythm reports whether the readings around one look like those of one meter.
