@@ -7,6 +7,4 @@ Each feeder's register then booked the stays on the other.
 
 **Fix.** A reading fits only if the steps to and from its value do. Of 15,000 histories afterwards one is wrong, seed 12924, and that bucket is marked as in doubt.
 
-**No fix exists** for two meters with one id, like loads and clocks half an interval apart. One meter filed under two feeders in turn gives the very same readings, and a load has no column for doubt.
-
-**Test.** `TestFalseReadingsAtMovesDoNotMakeTwoMeters`; `TestTwoLikeMetersWithOneIDHalfAnIntervalApartAreTwo` shows the rest.
+**Test.** `TestFalseReadingsAtMovesDoNotMakeTwoMeters`.

@@ -14,3 +14,4 @@ Where zeros could be false too, the step is in doubt. A reset to a first reading
 
 **What it missed.** A model testing the fix found 7 of 520 days wrong for solar counters. From a dull day's end, the search went on past two more resets, and took a sunny hour for the leap back.
 The search now ends at a second reset, and the steps of a running register set the pace on both sides.
+No test failed without that at the usual seeds. `TestEveryRunOfWeatherKeepsASolarCountersDays` does. The search has since been [replaced](register-rule-was-wrong-and-sure.md).
