@@ -107,7 +107,10 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	}
 	best := a.cheapest()
 	a.eachDispute(func(from, to int64, sameGrowth bool) {
-		for i, _ := slices.BinarySearch(best.Times, from); i < len(best.verdicts) && best.Times[i] < to && !(sameGrowth && inOneBucket(from, to)); i++ {
+		if sameGrowth && inOneBucket(from, to) {
+			return
+		}
+		for i, _ := slices.BinarySearch(best.Times, from); i < len(best.verdicts) && best.Times[i] < to; i++ {
 			best.verdicts[i].doubtful = true
 		}
 	})
