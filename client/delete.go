@@ -156,8 +156,15 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	if lossy, err := lossOnly(rows.Err()); !lossy {
 		return spans, err
 	}
-	if slices.ContainsFunc(rows.query.Gaps(), func(gap route.Gap) bool { return gap.Unfilled != nil }) {
-		return nil, rows.Err() // a restore has yet to bring the points
+	writtenOff := false
+	for _, gap := range rows.query.Gaps() {
+		if times := gap.Unfilled; times != nil && times.From < read.To && read.From < times.To {
+			return nil, errUnrestored
+		}
+		writtenOff = writtenOff || gap.WrittenOff()
+	}
+	if !writtenOff {
+		return spans, nil
 	}
 	wanted := slices.Sorted(slices.Values(read.Meters))
 	err = (&lookUp{client: c}).eachMeter(ctx, func(feeder, meter string) {

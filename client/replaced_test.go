@@ -202,6 +202,28 @@ func TestADeleteThatCannotLookForReplacedCopiesRemovesNothing(t *testing.T) {
 	wantError(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}), client.ErrRefused, client.ErrUnavailable)
 }
 
+func TestADeleteByFeederGoesOnWhileAnUnusedEmptyFeederIsDown(t *testing.T) {
+	f := newFake(t, 10, plain)
+	f.put("9", "1", "kw", 0, 2)
+	f.Split(keys.EmptyFeeder.Start)
+	f.Split(keys.EmptyFeeder.End)
+	f.Move(keys.EmptyFeeder.Start, 5, 6, 7, 8, 9)
+	f.kill(5, 6, 7)
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == protocol.MethodTicket || c.method == protocol.MethodDelete {
+			return answer(&protocol.WriteResult{Ticket: 1})
+		}
+		return f.honest(c)
+	})
+	c := f.client(t, client.Config{})
+	must(t, c.Delete(t.Context(), client.Query{Meters: []string{"1"}}))
+	err := c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}})
+	if err != nil {
+		wantError(t, err, client.ErrRefused, client.ErrUnavailable)
+	}
+	knownbug.Shows(t, err)
+}
+
 func TestACorrectionFindsItsFeederThoughTheDirectoryHasLostIt(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("9", "1", "kw", 0, 1)

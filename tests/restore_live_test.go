@@ -93,6 +93,18 @@ func TestARestoreRefusesWhatItWouldUndoAndLetsTheRestGoOn(t *testing.T) {
 	check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(204))
 }
 
+func TestADeleteByMeterGoesOnOutsideTheTimesOfARestore(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	check(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		check(t, c.nodes[0].post(kw("2", "20", 101, 8)).is(204))
+		check(t, c.command("delete", "--meter", "20", "--from", atSecond(100), "--yes").is(1, "restore"))
+		check(t, c.command("delete", "--meter", "20", "--from", atSecond(101), "--yes").is(0))
+	}))
+	left := c.export("--meter", "20")
+	check(t, expect(strings.Count(left, ",1\n") == 2 && !strings.Contains(left, ",8\n"), "the meter has\n%s", left))
+}
+
 func TestEveryRestoreMarksByFeederAndByMeter(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{initFlags: []string{"--skip-directory"}}).found()

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -37,7 +38,8 @@ type census struct {
 	inDirectory bool
 	previous    keys.Series
 
-	moved []string
+	// moved has the feeders of each meter that is on several.
+	moved map[string][]string
 	cut   []keys.Span
 	// reads counts how often the total has been read, and wasCut is what the last of them cut out.
 	reads  int
@@ -54,7 +56,7 @@ func newCensus(q *Query) *census {
 
 func (c *census) begin() {
 	q := c.query
-	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut}
+	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, moved: map[string][]string{}}
 	if c.inDirectory {
 		c.scan = newEntryScan(q)
 		return
@@ -75,6 +77,14 @@ func newEntryScan(q *Query) *scan {
 }
 
 func (c *census) counting() bool { return c != nil && !c.ended }
+
+// feedersOf returns those on which a meter was listed. A partial answer reads them though the directory is down.
+func (c *census) feedersOf(meter string) []string {
+	if c == nil {
+		return nil
+	}
+	return c.moved[meter]
+}
 
 func (c *census) step() {
 	c.scan.step()
@@ -114,8 +124,8 @@ func (c *census) end() {
 		return
 	}
 	q.readSpans(without(q.spans, cut))
-	q.readMeters(c.moved)
-	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, ended: true}
+	q.readMeters(slices.Collect(maps.Keys(c.moved)))
+	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, moved: c.moved, ended: true}
 }
 
 // roll has a total read every meter as a query by meter would, in the directory's order.
@@ -164,7 +174,7 @@ func (c *census) countEntry(feeder, meter string) {
 
 func (c *census) note(meter, feeder, other string) {
 	if feeder != other {
-		c.moved = append(c.moved, meter)
+		c.moved[meter] = append(c.moved[meter], feeder, other)
 		c.cut = append(c.cut, keys.Meter(feeder, meter), keys.Meter(other, meter))
 	}
 }

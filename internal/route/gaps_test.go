@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/keys"
 	"meterline/internal/route"
+	"meterline/internal/route/routetest"
 )
 
 func TestTheGapsOfALongListAreBoundedAndCoverEveryMeter(t *testing.T) {
@@ -28,5 +29,22 @@ func TestTheGapsOfALongListAreBoundedAndCoverEveryMeter(t *testing.T) {
 		if !slices.ContainsFunc(gaps, func(gap route.Gap) bool { return gap.Span.Covers(keys.Meter("2", meter)) }) {
 			t.Fatalf("no gap covers meter %s", meter)
 		}
+	}
+}
+
+func TestAPartialTotalCountsAMovedMeterThoughTheDirectoryIsDown(t *testing.T) {
+	w := newWorld(t, 1, 10)
+	w.loadHours("1", "m", 0, 12, steadily)
+	w.loadHours("2", "m", 12, 24, steadily)
+	w.cluster.Split(keys.Space(keys.SpacePoints).Start)
+	w.cluster.Move(keys.Space(keys.SpacePoints).Start, 0, 1, 2, 3, 4)
+	w.cluster.Move(keys.Directory("m").Start, 5, 6, 7, 8, 9)
+	w.kill(5, 6, 7, 8, 9)
+	request := totalOfAll(12*hour, 0, 24*hour)
+	request.Partial = true
+	var rows []routetest.Summary
+	k := w.startDigest(request, &rows)
+	if w.run(); k.op.Err() != nil || len(rows) != 2 || rows[0].Count != 1 || rows[1].Count != 1 {
+		t.Errorf("got %+v and %v", rows, k.op.Err())
 	}
 }

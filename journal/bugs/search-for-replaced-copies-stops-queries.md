@@ -9,6 +9,6 @@
 **Fix.** Keepers' summaries first narrow the search to the times at which a series is on both. A scan makes its legs as it goes, so the limit is 500,000, and a delete works through pages of meters.
 On an overloaded machine the year now takes 0.3 s. The backfill's queries take 6 to 7 s, and a delete of a tenth of it 7 s.
 
-**Still open.** What does overlap is searched by every query, and the limit remains. Only removing the copies for good would end that, and readers have no right to.
+**Still open.** What does overlap is searched by every query, and the limit remains. Only removing the copies for good would end that, and readers have no right to. Nor is it [safe for nodes to](delete-uncovers-replaced-copy.md).
 
 **Test.** `TestOnlyTheOverlapOfTwoHistoriesIsSearched`, `TestABackfillOfManySeriesStopsNoQuery`; `TestAHistoryThatWasSentAgainWithItsFeederIsNotSearchedEveryTime` shows the rest.
