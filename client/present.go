@@ -37,7 +37,19 @@ type clusterClock struct {
 type clockReading struct {
 	// epoch is what the clocks showed when Client.now was zero.
 	epoch int64
-	at    time.Duration
+	// ownEpoch is the same for this machine's clock.
+	ownEpoch int64
+	at       time.Duration
+}
+
+func (c *Client) ownEpoch() int64 { return time.Now().UnixNano() - int64(c.now()) }
+
+// lastReading is nil too if this machine's clock has leapt since. It may have been suspended, and Client.now with it.
+func (c *Client) lastReading() *clockReading {
+	if last := c.clock.last.Load(); last != nil && c.agreesWith(last.ownEpoch) {
+		return last
+	}
+	return nil
 }
 
 // present returns the time in nanoseconds since 1970. It never relies on this machine's clock alone.
@@ -55,7 +67,7 @@ func (c *Client) present(ctx context.Context) (now int64, err error) {
 // awaitClocks renews a reading that is old, or else lets it stand. Without any, it keeps asking.
 func (c *Client) awaitClocks(ctx context.Context) error {
 	for began := c.now(); ; {
-		last := c.clock.last.Load()
+		last := c.lastReading()
 		if last != nil && c.now()-last.at <= clockMemory {
 			return nil
 		}
@@ -65,9 +77,6 @@ func (c *Client) awaitClocks(ctx context.Context) error {
 			err = outcome.Err
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-		if c.clock.last.Load() != nil {
-			return nil
 		}
 		if !errors.Is(err, ErrUnavailable) || c.now()-began >= c.router.Patience() {
 			return err
@@ -80,17 +89,17 @@ func (c *Client) awaitClocks(ctx context.Context) error {
 
 func (c *Client) readClocks() error {
 	epoch, err := c.medianClock()
-	if last := c.clock.last.Load(); err != nil && last != nil {
+	if last := c.lastReading(); err != nil && last != nil {
 		epoch, err = last.epoch, nil
 	}
 	if err == nil {
-		c.clock.last.Store(&clockReading{epoch, c.now()})
+		c.clock.last.Store(&clockReading{epoch, c.ownEpoch(), c.now()})
 	}
 	return err
 }
 
 func (c *Client) agreesWith(epoch int64) bool {
-	return time.Duration(time.Now().UnixNano()-int64(c.now())-epoch).Abs() <= clockSlack
+	return time.Duration(c.ownEpoch()-epoch).Abs() <= clockSlack
 }
 
 // medianClock stops waiting once most of the nodes have agreed with this machine.
@@ -144,7 +153,7 @@ func tooFewClocks(answered int, failures []error) error {
 // one under several names, and so adds those that a node names.
 func (c *Client) nodesWithClocks() ([]string, error) {
 	addrs := c.router.Contacts(cluster.Voters)
-	if c.clock.last.Load() != nil {
+	if c.lastReading() != nil {
 		return addrs, nil
 	}
 	reply, _, err := askAny(c.closed, c, func(ctx context.Context, addr string) (reply protocol.LocateReply, err error) {

@@ -97,3 +97,11 @@ func TestAClientThatCannotLearnThePresentDoesNotTrustItsOwnClock(t *testing.T) {
 	mended.Store(true)
 	wantLastReading(t, c, from.Add(23*time.Hour))
 }
+
+func TestAClientThatWasSuspendedAsksForThePresentAgain(t *testing.T) {
+	f, from := aDayAhead(t)
+	c := f.client(t, client.Config{Addrs: f.addrs})
+	wantLastReading(t, c, from.Add(23*time.Hour))
+	c.AsIfSuspended(20 * time.Hour)
+	wantLastReading(t, c, from.Add(23*time.Hour))
+}

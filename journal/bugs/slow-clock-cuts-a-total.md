@@ -19,3 +19,4 @@ a command with one `--addr` always, and a node whose first question met a stall 
   `TestAClientWithOneAddressLearnsThePresentFromOthers`, `TestAClientThatCannotLearnThePresentDoesNotTrustItsOwnClock`.
 - `latest` ends at the later of the median and the asker's clock, since only too early a bound hides a true reading. `TestSlowNodesHideNoLastReadingFromAnAskerWhoseClockIsRight`.
 - A total has no safe side, so it follows most of the clocks that answer. If most are wrong, nothing can tell.
+- A suspended machine's monotonic clock stands still, so its reading was carried forward too little for 10 s. That came from reading the code. A leap of its own clock now voids the reading. `TestAClientThatWasSuspendedAsksForThePresentAgain`.
