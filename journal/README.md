@@ -9,6 +9,7 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 |---|---|---|
 | **Aims** | [The job and the target](job-and-target.md) | What is measured, and on what data? |
 | | [The baseline](baseline.md) | Where did the first complete version stand? |
+| | [Figures of earlier releases](earlier-figures.md) | What was measured before the fixes that changed it? |
 | **Finding keys** | [Key order and the directory](key-order-and-directory.md) | How is a meter found by its number? |
 | | [Short series](short-series.md) | What does a feeder's last five minutes cost the client? |
 | | [Skipping the directory](skipping-the-directory.md) | When may a meter's own range say where else it has been? |
@@ -45,9 +46,8 @@ belong to the commits they name. Today's are in [performance](../docs/performanc
 | | [Deletes and retention across a cluster](erasing.md) | What keeps a late call, an old disk or a wrong clock from undoing them, or overdoing them? |
 | | [Old data](old-data.md) | Tiles, or keepers that differ? |
 | | [Errors that pass](errors-that-pass.md) | When may a file be deleted? |
-| **Interfaces** | [Text in and out](text-in-and-out.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |
+| **Interfaces** | [Text in and out](text-in-and-out.md), [what import believes](what-import-believes.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |
 | | [Compressing answers](compressing-answers.md) | When does it pay to send fewer bytes? |
 | | [Backup](backup.md) | How does a backup know what has changed, and what does it cost the main job? |
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
-| **Interfaces** | [Text in and out](text-in-and-out.md), [what import believes](what-import-believes.md), [Arrow and Parquet](arrow-and-parquet.md), [answers that are not whole](partial-and-failed-answers.md), [summaries](summaries.md), [the console](console.md) | How do points get in and out, and how does a cut answer show? |

@@ -3,7 +3,7 @@
 ## The problem
 
 The gateway counted requests: 1,024 writes and 256 queries, whatever the node's speed. So slow nodes did each write's work and then timed it out, slow readers ran a node
-out of memory, and one user with 4,200 idle connections or 32 wide queries shut the others out. [The results](../docs/performance.md#overload) show the last three mended, and **floods not**.
+out of memory, and one user with 4,200 idle connections or 32 wide queries shut the others out. [The results](earlier-figures.md#overload) show the last three mended, and **floods not**.
 
 ## The parts
 

@@ -104,4 +104,4 @@ feeders, which makes neither; such a client now goes by its other scans. The bes
   "half of capacity" for the fault runs, and that load was itself an overload.
 - The client's limit on itself has not been run against the [pile-up](hot-feeder.md#making-the-measurement-fair) that the driver met at 80,000 queries a second.
 
-Current figures are in [performance](../docs/performance.md).
+Later runs are among the [earlier figures](earlier-figures.md#overload).

@@ -31,7 +31,7 @@ or two. But the busiest node leads the hottest ranges, those take writes all the
 The entry is nearly always on all four followers: only word of the commit is missing. So the followers now apply the leader's own
 rule. An entry that a majority have synced, each while in that entry's term, is committed, whoever does the counting. A keeper whose
 reads have waited takes that census at its next tick, so the stall is at most about 50 ms. It declines if the voters change in between.
-The figures with it are in [performance](../docs/performance.md).
+The figures with it are in [the runs through a failure](earlier-figures.md#through-a-failure).
 
 What is left: an entry that reached only one or two followers still waits for the election, if the keeper happens to ask one of them.
 

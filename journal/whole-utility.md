@@ -6,7 +6,7 @@ and that of writes under 100 ms. **It is missed.** A fifth of the load ran for 2
 ## Every run
 
 Nodes and driver shared one 32-core AMD EPYC virtual machine that ran nothing else. Queries and writes are in proportion to the meters.
-[Performance](../docs/performance.md#the-whole-utility) has the command. These are single runs, with four clients and seed 1 unless the row says otherwise.
+[The summary](earlier-figures.md#the-whole-utility) has the command. These are single runs, with four clients and seed 1 unless the row says otherwise.
 The driver's CPU time includes loading and warm-up, and in the long run the read-back.
 
 | commit | million meters | settle, warm-up, length, s | server cores | driver, CPU-s | its lateness at p99, ms | result |
