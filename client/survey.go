@@ -58,6 +58,8 @@ type RangeReport struct {
 	Unavailable bool     `json:"unavailable"`
 	SilentNodes []string `json:"silent_nodes"`
 	Problem     string   `json:"problem"`
+	// FormerKeepers name the nodes whose files it may still need.
+	FormerKeepers []string `json:"former_keepers,omitempty"`
 }
 
 // RangeLoad is a range's size and its work over the last few seconds.
@@ -322,6 +324,9 @@ func newRangeReport(hearsay *cluster.Route, reply *protocol.InspectReply) RangeR
 		PlacedRange:     placedRange(&reply.Route, false),
 		UnderReplicated: stats.UnderReplicated, Unavailable: stats.Unavailable,
 		SilentNodes: append([]string{}, stats.Silent...), Problem: stats.Problem,
+	}
+	for _, node := range reply.Route.Former {
+		report.FormerKeepers = append(report.FormerKeepers, node.Name)
 	}
 	if reply.Leading {
 		report.Load = &RangeLoad{Bytes: stats.Bytes, PointsWrittenRate: stats.WriteRate, PointsReadRate: stats.ReadRate, Cores: stats.Load}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"meterline/client"
@@ -27,7 +28,7 @@ func (r *runner) guardFiles(ctx context.Context) error {
 	})
 }
 
-// clearAside deletes the files that were set aside, once every range has since been seen to have three sound copies.
+// clearAside deletes the files that were set aside, once every range that could need them has since been seen to have three sound copies.
 // They need not all have them at once, which a large cluster never does.
 func (r *runner) clearAside(ctx context.Context) error {
 	return r.every(ctx, auditEvery, func() error {
@@ -37,11 +38,11 @@ func (r *runner) clearAside(ctx context.Context) error {
 		}
 		// Twice, since a new leader takes its keepers on trust for a moment.
 		for range 2 {
-			if !sleep(ctx, reportsLagBy) || !awaitEachSound(ctx, r.gateway.Survey, auditEvery) {
+			if !sleep(ctx, reportsLagBy) || !awaitEachSound(ctx, r.Name, r.gateway.Survey, auditEvery) {
 				return nil
 			}
 		}
-		r.Logger.Info("every range has had three sound copies; deleting the files that were set aside", "files", len(aside))
+		r.Logger.Info("this node's ranges have had three sound copies; deleting the files that were set aside", "files", len(aside))
 		for _, name := range aside {
 			_ = r.disk.Remove(name) // If it stays, it is listed again.
 		}
@@ -49,14 +50,14 @@ func (r *runner) clearAside(ctx context.Context) error {
 	})
 }
 
-// awaitEachSound goes through the ranges in key order, and waits at each until its leader calls it whole. It is false if ctx ends first.
-func awaitEachSound(ctx context.Context, survey func(context.Context, client.SurveyQuery) (client.Survey, error), pause time.Duration) bool {
+// awaitEachSound goes through the ranges in key order, and waits at each until its leader says that it can do without a node's files. It is false if ctx ends first.
+func awaitEachSound(ctx context.Context, name string, survey func(context.Context, client.SurveyQuery) (client.Survey, error), pause time.Duration) bool {
 	for at := (client.Place{}); ; {
 		found, err := survey(ctx, client.SurveyQuery{Around: at, Count: sweepWidth})
 		sound := err == nil
 		for i := found.Centre; sound && i < len(found.Ranges); i++ {
 			report := &found.Ranges[i]
-			at, sound = report.Start, report.Load != nil && !report.UnderReplicated && !report.Unavailable
+			at, sound = report.Start, doesWithout(report, name)
 		}
 		if sound && !found.After {
 			return true
@@ -65,4 +66,10 @@ func awaitEachSound(ctx context.Context, survey func(context.Context, client.Sur
 			return false
 		}
 	}
+}
+
+// doesWithout reports whether a range is whole, or has let a node go. It names a former keeper until three others have held all its points.
+func doesWithout(report *client.RangeReport, name string) bool {
+	named := slices.Contains(report.FormerKeepers, name) || slices.ContainsFunc(report.Seats, func(seat client.Seat) bool { return seat.Node.Name == name })
+	return report.Load != nil && !report.Unavailable && (!report.UnderReplicated || !named)
 }

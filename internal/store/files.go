@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -70,6 +71,8 @@ type fileSet struct {
 	open    []*file    // in order of eviction
 	garbage []*file
 	all     map[*file]bool // that are on the disk
+	// unfinished are the numbers of the files that are being written.
+	unfinished map[uint64]bool
 }
 
 func (s *fileSet) name(number uint64) string {
@@ -80,6 +83,40 @@ func parseFileName(name string) (uint64, bool) {
 	digits, ok := strings.CutSuffix(name, segmentSuffix)
 	number, err := strconv.ParseUint(digits, 10, 64)
 	return number, ok && err == nil
+}
+
+// begin returns the number of a new file, which must end in adopt or abandon.
+func (s *fileSet) begin() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	number := s.lastNumber.Add(1)
+	s.unfinished[number] = true
+	return number
+}
+
+// abandon deletes an unfinished file. If it cannot, that is a stray.
+func (s *fileSet) abandon(number uint64) {
+	_ = s.fs.Remove(s.name(number))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.unfinished, number)
+}
+
+// straysAmong returns the numbers of the listed files that nothing here knows of. No new file will have one.
+func (s *fileSet) straysAmong(names []string) (strays []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := maps.Clone(s.unfinished)
+	for f := range s.all {
+		known[f.number] = true
+	}
+	for _, name := range names {
+		if number, ok := parseFileName(name); ok && !known[number] {
+			s.reserve(number)
+			strays = append(strays, number)
+		}
+	}
+	return strays
 }
 
 // adopt returns a file with one holder, the caller.
@@ -96,6 +133,7 @@ func (s *fileSet) unread(number uint64, sum uint32) *file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.all[f] = true
+	delete(s.unfinished, number)
 	return f
 }
 
@@ -237,7 +275,7 @@ func (s *fileSet) admit(f *file) {
 	}
 }
 
-// sweep deletes the files that nothing holds.
+// sweep deletes the files that nothing holds. After an error, the next sweep tries them again.
 func (s *fileSet) sweep() (swept bool, err error) {
 	s.mu.Lock()
 	garbage := s.garbage
@@ -247,9 +285,6 @@ func (s *fileSet) sweep() (swept bool, err error) {
 	s.mu.Unlock()
 	for _, f := range garbage {
 		f.mapOut()
-		if f.index != nil {
-			s.bytes.Add(-f.index.Size)
-		}
 		if failure := s.dispose(f.number, f.suspect.Load()); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
@@ -263,10 +298,16 @@ func (s *fileSet) sweep() (swept bool, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, f := range garbage {
-		delete(s.all, f)
+	if err != nil {
+		s.garbage = append(garbage, s.garbage...)
+		return false, err
 	}
-	return true, err
+	for _, f := range garbage {
+		if delete(s.all, f); f.index != nil {
+			s.bytes.Add(-f.index.Size)
+		}
+	}
+	return true, nil
 }
 
 func (s *fileSet) dispose(number uint64, suspect bool) error {

@@ -35,7 +35,7 @@ func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
-	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal, all: map[*file]bool{}}
+	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal, all: map[*file]bool{}, unfinished: map[uint64]bool{}}
 	e.stores.Store(new([]*Store))
 	names, err := e.files.list()
 	if err != nil {
@@ -83,7 +83,7 @@ func (e *Engine) Settle() error {
 	for _, number := range e.strays {
 		// A crash leaves unfinished files. A finished one may have been listed by an edit that is lost.
 		_, err := files.readIndex(number)
-		_ = files.dispose(number, e.damaged || !errors.Is(err, segment.ErrCorrupt)) // The next start tries again.
+		_ = files.dispose(number, e.damaged || !errors.Is(err, segment.ErrCorrupt)) // Audit finds any that stays.
 	}
 	e.strays = nil
 	return nil

@@ -195,8 +195,9 @@ func (p *packer) moveTo(series []byte, time int64) error {
 
 func (p *packer) create(w window) (_ *output, err error) {
 	files, options := p.engine.files, &p.engine.options
-	o := &output{window: w, blockPoints: options.BlockPoints, number: files.lastNumber.Add(1)}
+	o := &output{window: w, blockPoints: options.BlockPoints, number: files.begin()}
 	if o.handle, err = files.fs.Create(files.name(o.number)); err != nil {
+		files.abandon(o.number)
 		return nil, err
 	}
 	if tiling := p.layout.tiling(p.contents, w, options.PageBytes); tiling.SliceWidth > 0 {
@@ -238,14 +239,13 @@ func (p *packer) finish() ([]*file, error) {
 	return files, nil
 }
 
-// abandon deletes unfinished files. Any that it cannot, the next Open will.
+// abandon deletes unfinished files.
 func (p *packer) abandon() {
-	set := p.engine.files
 	for _, o := range p.outputs {
 		if o.handle != nil {
 			_ = o.handle.Close()
 		}
-		_ = set.fs.Remove(set.name(o.number))
+		p.engine.files.abandon(o.number)
 	}
 	p.outputs = nil
 }

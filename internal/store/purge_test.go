@@ -1,9 +1,12 @@
 package store
 
 import (
+	"slices"
+	"syscall"
 	"testing"
 
 	"meterline/internal/keys"
+	"meterline/internal/vfs"
 )
 
 func (r *rig) deleteFirstPoints() {
@@ -59,5 +62,45 @@ func TestAPurgeWaitsForAReplacedFileThatAScanHolds(t *testing.T) {
 	}
 	if synced := r.disk.Synced(storeDir).Files(); len(synced) != len(r.disk.Files()) {
 		t.Errorf("a power cut would turn %v into %v", r.disk.Files(), synced)
+	}
+}
+
+// A copy-on-write file system at its limit has no room to remove a file.
+func TestAFileThatCouldNotBeRemovedIsARemnantUntilItIs(t *testing.T) {
+	r, _ := twins(t, Options{})
+	old := r.segments()[0]
+	r.failOn(vfs.OpRemove, old, syscall.EDQUOT)
+	r.deleteFirstPoints()
+	for more := true; more; {
+		more, _ = r.engine.Compact()
+	}
+	if _, err := r.engine.Flush(); !vfs.Full(err) || !r.engine.HasRemnants() {
+		t.Errorf("a flush gives %v, and remnants are reported: %v", err, r.engine.HasRemnants())
+	}
+	r.disk.SetHook(nil)
+	if settle(t, r.engine); r.engine.HasRemnants() || slices.Contains(r.segments(), old) {
+		t.Errorf("%s is not gone from %v", old, r.segments())
+	}
+}
+
+func TestAFileThatNoStoreHasIsReportedAndSetAside(t *testing.T) {
+	r, _ := twins(t, Options{})
+	old := r.segments()[0]
+	data, err := vfs.ReadFile(r.disk, old)
+	must(t, err)
+	r.deleteFirstPoints()
+	if settle(t, r.engine); r.engine.HasStrays() {
+		t.Fatalf("a stray is reported among %v", r.segments())
+	}
+	must(t, vfs.WriteAtomic(r.disk, old, data))
+	if !r.engine.HasStrays() {
+		t.Error("a file that was put back is not reported")
+	}
+	_, err = r.engine.Audit()
+	if must(t, err); r.engine.HasStrays() || len(r.aside()) != 1 {
+		t.Errorf("%v are aside, and %v are not", r.aside(), r.segments())
+	}
+	if r.crash(); !r.store.Status().Whole {
+		t.Errorf("a file in use has gone: %v", r.store.Status().Holes)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -23,7 +24,7 @@ func TestContract(t *testing.T) {
 	}
 	clauses := map[string]func(*testing.T, FS){
 		"contents": testContents, "missing": testMissing, "names": testNames, "handles": testHandles,
-		"whole files": testWholeFiles, "concurrent use": testConcurrentUse,
+		"whole files": testWholeFiles, "concurrent use": testConcurrentUse, "stored bytes": testStoredBytes,
 	}
 	for diskName, newDisk := range disks {
 		for name, clause := range clauses {
@@ -55,6 +56,18 @@ func testContents(t *testing.T, disk FS) {
 	}
 	if free, total, err := disk.Space(); err != nil || free <= 0 || free > total {
 		t.Errorf("Space() = %d, %d, %v", free, total, err)
+	}
+}
+
+func testStoredBytes(t *testing.T, disk FS) {
+	f := create(t, disk, "f", strings.Repeat("-", 8190)+"hello")
+	must(t, f.Sync())
+	got := make([]byte, 6)
+	n, err := f.ReadStored(got, 8190)
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Log("this file system cannot read past its cache")
+	} else if string(got[:n]) != "hello" || !errors.Is(err, io.EOF) {
+		t.Errorf("read %q, %v", got[:n], err)
 	}
 }
 

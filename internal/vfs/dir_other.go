@@ -3,6 +3,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,3 +19,5 @@ func readNoMoreThanAsked(*os.File) {}
 
 // Cached cannot tell, so every read is made in advance.
 func (*diskFile) Cached(_, _ int64) bool { return false }
+
+func (*diskFile) ReadStored([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }

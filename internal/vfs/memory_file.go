@@ -71,14 +71,22 @@ func (f *memoryFile) do(op Op, offset int64, body func() error) error {
 	})
 }
 
-func (f *memoryFile) ReadAt(p []byte, offset int64) (n int, err error) {
+func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.read(&f.inode.data, p, offset)
+}
+
+func (f *memoryFile) ReadStored(p []byte, offset int64) (int, error) {
+	return f.read(&f.inode.durable, p, offset)
+}
+
+func (f *memoryFile) read(from *[]byte, p []byte, offset int64) (n int, err error) {
 	err = f.do(OpRead, offset, func() error {
 		for _, sector := range f.inode.unreadable {
 			if len(p) > 0 && offset/sectorBytes <= sector && sector*sectorBytes < offset+int64(len(p)) {
 				return syscall.EIO
 			}
 		}
-		n = copy(p, f.inode.data[min(offset, int64(len(f.inode.data))):])
+		n = copy(p, (*from)[min(offset, int64(len(*from))):])
 		return nil
 	})
 	if err == nil && n < len(p) {

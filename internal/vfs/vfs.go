@@ -32,6 +32,9 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the file's contents durable, but not its name.
 	Sync() error
+	// ReadStored is ReadAt past the page cache, which after a failed Sync has bytes that the disk lacks.
+	// It is meant to follow a Sync. Where the system cannot do it, the error is errors.ErrUnsupported.
+	ReadStored(p []byte, offset int64) (int, error)
 	// Named reports whether the name by which the file was opened still leads to it.
 	// One that has been deleted or replaced can be written and synced as before.
 	Named() (bool, error)

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -111,7 +112,7 @@ type leftovers struct {
 
 // Settle makes the folder if it is missing, cuts off what follows the first bad
 // frame, and makes the rest durable. After damage, what is cut off is set aside.
-// An existing log needs no free space for it.
+// An existing log needs no free space for it, if the system can read past its cache.
 func (l *Log) Settle() error {
 	if err := l.settle(); err != nil {
 		return fmt.Errorf("open log in %s: %w", l.stream.folder.dir, err)
@@ -182,8 +183,12 @@ func (s *stream) endWith(tail []byte, offset int64) error {
 	}
 	file, err := s.folder.put(last.start+offset, tail)
 	if vfs.Full(err) && s.folder.isAsRead(last, offset) {
-		return last.overwriteEnd(tail, offset) // Only a log that opens can free space.
-	} else if err != nil {
+		// Only a log that opens can free space.
+		if failure := last.mendEnd(tail, offset); !errors.Is(failure, errors.ErrUnsupported) {
+			return failure
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if offset == 0 {
@@ -202,6 +207,26 @@ func (f folder) isAsRead(last *segment, offset int64) bool {
 	}
 	names, err := f.fs.List(f.dir)
 	return err == nil && !slices.Contains(names, segmentName(last.start+offset))
+}
+
+// mendEnd is overwriteEnd from the first byte that the disk lacks. A sync ends with a block, so that one holds nothing that was acknowledged.
+func (seg *segment) mendEnd(tail []byte, offset int64) error {
+	if err := seg.file.Sync(); err != nil {
+		return err
+	}
+	stored := make([]byte, len(tail))
+	n, err := seg.file.ReadStored(stored, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	same := 0
+	for same < n && stored[same] == tail[same] {
+		same++
+	}
+	if same == len(tail) && seg.size == offset+int64(same) {
+		return nil
+	}
+	return seg.overwriteEnd(tail[same:], offset+int64(same))
 }
 
 func (seg *segment) overwriteEnd(tail []byte, offset int64) error {

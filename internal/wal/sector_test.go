@@ -6,9 +6,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"syscall"
 	"testing"
 
-	"meterline/internal/knownbug"
 	"meterline/internal/vfs"
 )
 
@@ -160,15 +160,39 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 func TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry(t *testing.T) {
 	disk, _ := threeUnits(t, 3)
 	disk.SetCapacity(0)
-	var symptom error
 	disk.SetHook(func(vfs.Op, string) error {
 		torn := disk.Clone()
 		torn.Tear(4 << 10)
 		if last := open(t, torn, Options{}).Group(1).Last().Index; last != 3 {
-			symptom = fmt.Errorf("%d of 3 synced entries are left", last)
+			t.Errorf("%d of 3 synced entries are left", last)
 		}
 		return nil
 	})
 	open(t, disk, Options{})
-	knownbug.Shows(t, symptom)
+}
+
+func TestAFullDiskOpensDurablyAfterAFailedSync(t *testing.T) {
+	disk, _ := threeUnits(t, 3)
+	l := open(t, disk, Options{})
+	push(l.Group(1), 100)
+	commit(t, l)
+	disk.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	push(l.Group(1), 100)
+	l.Seal()
+	l.Submit()
+	if _, err := l.Sync(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Sync returned %v", err)
+	}
+	disk.SetHook(nil)
+	disk.Kill()
+	disk.SetCapacity(0)
+	reported := open(t, disk, Options{}).Group(1).Last().Index
+	if disk.Tear(4 << 10); reported != 5 || open(t, disk, Options{}).Group(1).Last().Index != reported {
+		t.Errorf("the log opened with %d entries, and not with 5 that outlast a power cut", reported)
+	}
 }

@@ -7,8 +7,10 @@
 **Cause.** It asked that all ranges be whole at once. It is enough that each has been, since the file was set aside.
 
 **Fix.** The node goes through the ranges in key order, twice, and waits at each until its leader calls it whole. That costs about four calls a range, on a node that has such files.
-One range that stays short still keeps them, and `purge` says so: a damaged file cannot tell whose last copy it is.
-A range whose leader names the node neither as a seat nor as a former keeper could be passed over. That was not built, and would not help with one that has no leader.
+One range that stayed short still kept them, since a damaged file cannot tell whose last copy it is.
 
-**Test.** `TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies`, `TestFilesAsideStayWhileOneRangeStaysShortOfCopies`, `TestFilesSetAsideGoOnlyOnceEveryRangeHasBeenWhole`.
-`TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` is expected to fail.
+**Second fix.** A range that serves, and whose leader names the node neither as a seat nor as a former keeper, is passed over. By the same rule the node would delete its sound files of that range.
+The node's own short ranges still keep the files, as they must, and so does a range that is down, which cannot say.
+
+**Test.** `TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies`, `TestFilesAsideStayWhileOneRangeStaysShortOfCopies`, `TestFilesSetAsideGoOnlyOnceEveryRangeHasBeenWhole`,
+`TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort`, `TestFilesAsideStayForARangeThatMayStillNeedThem`.

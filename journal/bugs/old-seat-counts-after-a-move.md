@@ -8,4 +8,7 @@
 
 **Fix.** None is safe in that state. The nearest is to call a move ended only when three of the five have synced a commit index past its end. That needs a field in reports, and is not built.
 
+The argument was checked again, and holds even if all three survivors have the entry that ends the move. Raft changes its voters when it applies an entry, and the three that are gone may
+not have known the joint entry to be committed. To call the move ended later would change only the report, and not the moment at which the three losses stop the range. No acknowledged write is at risk.
+
 **Test.** `TestARangeBearsTwoLossesAndItsOldSeatsJustAfterAMove`, expected to fail.

@@ -10,6 +10,7 @@
 Writing the old value again was rejected: it could undo a change that had just been acknowledged. The nodes' own reads leave changes alone, or they could starve a slow one.
 
 **What remains.** A request that a proxy still holds has made no claim, so a read cannot know of it. To void its consent, every read would have to void all, and no question could be answered beside a monitor.
+The argument was checked again. What the cluster sees is a question, a read and a `yes`, in that order, and so it is when the admin looks at the period before agreeing. No rule can refuse the one and take the other.
 Setting any period voids it, and so does a write of a point that it would remove at once.
 
 **Test.** `TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange`. `TestARetentionThatWasReadIsSafeFromARequestInAProxy` is expected to fail.
