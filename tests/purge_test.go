@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/knownbug"
 )
 
 func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {
@@ -94,4 +96,18 @@ func TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce(t *testing.T) {
 	}
 	start(others...)
 	eventually(t, "the others to name it again", func() error { return c.onlyUnpurged(failing) })
+}
+
+// Nobody knows where such a node is until it has called.
+func TestPurgeListsAReplacedNodeThatIsBackAtANewAddress(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
+	back := c.replaceFailedKeeper()
+	kill(back)
+	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
+	check(t, c.command("purge", "--wait").is(0))
+	back.addr = freeAddr(t)
+	back.start()
+	left, err := c.db.Unpurged(t.Context())
+	check(t, err)
+	knownbug.MayShow(t, expect(len(left) > 0, "purge passed, though %s has been started with the points", back))
 }

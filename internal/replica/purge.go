@@ -53,9 +53,6 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 	if h.Log.Start() < h.expunging.through {
 		reply.Remnants = append(reply.Remnants, "old log files")
 	}
-	if h.Stores.HasRemnants() {
-		reply.Remnants = append(reply.Remnants, "old files of points")
-	}
 	for _, s := range h.ordered {
 		if s.state != nil {
 			deleted := s.state.Erased.Deleted
@@ -80,6 +77,10 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 			custody.Clean = min(custody.Clean, status.Purging-1)
 		}
 		reply.Custody = append(reply.Custody, custody)
+	}
+	// Last, since what a store is done with may be a remnant for a while.
+	if h.Stores.HasRemnants() {
+		reply.Remnants = append(reply.Remnants, "old files of points")
 	}
 	return reply
 }

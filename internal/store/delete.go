@@ -138,7 +138,7 @@ func (e *Engine) HasRemnants() bool {
 	e.mu.Lock()
 	dropping := slices.ContainsFunc(e.dirty, func(s *Store) bool { return s.view.Load().dropped })
 	e.mu.Unlock()
-	return dropping || e.TaintedFiles() > 0
+	return dropping || e.namesSaved.Load() || e.TaintedFiles() > 0
 }
 
 // TaintedFiles counts the segment files that may still hold points which a deletion that is not lazy has removed.

@@ -40,6 +40,8 @@ type Engine struct {
 	stores  atomic.Pointer[[]*Store] // by id; replaced, never changed
 	failure atomic.Pointer[error]
 	damaged bool
+	// namesSaved says that the manifest may still name what a deletion has removed.
+	namesSaved atomic.Bool
 	// strays are the numbers of the files that the manifest does not list.
 	strays []uint64
 	// headBytes sums the stores' heads and the frozen ones.

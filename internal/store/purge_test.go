@@ -1,11 +1,15 @@
 package store
 
 import (
+	"bytes"
+	"math"
+	"path"
 	"slices"
 	"syscall"
 	"testing"
 
 	"meterline/internal/keys"
+	"meterline/internal/store/manifest"
 	"meterline/internal/vfs"
 )
 
@@ -102,5 +106,30 @@ func TestAFileThatNoStoreHasIsReportedAndSetAside(t *testing.T) {
 	}
 	if r.crash(); !r.store.Status().Whole {
 		t.Errorf("a file in use has gone: %v", r.store.Status().Holes)
+	}
+}
+
+// A hole keeps a deletion that hides nothing in any file, so no file is rewritten when it ends.
+func TestAPurgeWaitsUntilTheManifestNamesNoDelete(t *testing.T) {
+	r, peer := twins(t, Options{})
+	r.store.Skip(r.next(), keys.Everything)
+	peer.store.Checkpoint(peer.next())
+	for _, keeper := range []*rig{r, peer} {
+		keeper.delete(Deletion{Selection: keys.Selection{Span: keys.Everything, From: keys.MinTime, To: keys.MinTime + 1, Channels: []string{"secret"}}})
+		settle(t, keeper.engine)
+	}
+	named := func() bool {
+		content, err := vfs.ReadFile(r.disk, path.Join(storeDir, manifest.Name))
+		must(t, err)
+		return bytes.Contains(content, []byte("secret"))
+	}
+	r.failOn(vfs.OpRename, vfs.TempSuffix, syscall.ENOSPC)
+	_ = copyHole(r.store, r.store.Status().Holes[0], peer.engine, math.MaxInt) // It cannot be saved.
+	if r.store.Status().Purging != 0 || !named() || !r.engine.HasRemnants() {
+		t.Errorf("the name is there: %v, a remnant is reported: %v, and the store has %+v", named(), r.engine.HasRemnants(), r.store.Status())
+	}
+	r.disk.SetHook(nil)
+	if settle(t, r.engine); named() || r.engine.HasRemnants() {
+		t.Errorf("in the end the name is there: %v, and a remnant is reported: %v", named(), r.engine.HasRemnants())
 	}
 }

@@ -27,6 +27,7 @@ func (e *Engine) save() (bool, error) {
 	var err error
 	if len(saves) > 0 {
 		err = e.manifest.Commit(editOf(saves))
+		e.namesSaved.Store(err != nil || e.manifest.NamesADelete())
 		e.finishSaves(saves, ties, err)
 	}
 	swept, sweepErr := e.files.sweep()

@@ -9,3 +9,6 @@
 **Fix.** The edit that ends a delete writes the file anew.
 
 **Test.** `TestAFinishedDeleteLeavesNoNameInTheFile`.
+
+**Again.** A model testing deletes under disk faults found the name there after `purge` had passed. `purge` went by the store in memory, which ends a delete before that edit is saved.
+The manifest now counts as a remnant for as long as it names a delete, or its last write has failed. `TestAPurgeWaitsUntilTheManifestNamesNoDelete`.

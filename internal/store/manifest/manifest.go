@@ -149,6 +149,16 @@ func (m *Manifest) endsADelete(edit *Edit) bool {
 		slices.ContainsFunc(edit.Stores, func(s Store) bool { return ends(s.ID, s.Deletions) })
 }
 
+// NamesADelete reports whether some store has a deletion that may name what was deleted.
+func (m *Manifest) NamesADelete() bool {
+	for _, s := range m.stores {
+		if slices.ContainsFunc(s.Deletions, func(d Deletion) bool { return !d.Lazy }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Detached reports whether the open file has been deleted or replaced from outside.
 func (m *Manifest) Detached() (bool, error) {
 	if m.file == nil {
