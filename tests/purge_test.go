@@ -106,6 +106,7 @@ func TestPurgeListsAReplacedNodeThatIsBackAtANewAddress(t *testing.T) {
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
 	check(t, c.command("purge", "--wait").is(0))
 	back.addr = freeAddr(t)
+	back.setDisk(diskSound)
 	back.start()
 	left, err := c.db.Unpurged(t.Context())
 	check(t, err)
