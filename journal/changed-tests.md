@@ -189,3 +189,11 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 | The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | Its reach is restored: zeros may end just past a rollover. Only the buckets of those zeros may be wrong, and only if they are marked. |
 | `TestRegisterThatMisreads`, "zeros to the end" | Stricter. The second day, which reads zero while 24 were used, must now be in doubt too. |
 | `TestLoadDoesNotDependOnHowAMeterIsFiled`, and the plain twin of a total | A meter that takes strict turns must now be left out of `count`, as two meters give the same readings. Its figures must still be exact. |
+
+## Full disks and files aside
+
+| test | change |
+|---|---|
+| `TestRetentionCanBeSetWhileDisksAreFull` | It failed in 1 of about 140 runs. A node was flushing as its disk was filled, and the junk took the room of its ballast too, which is not the case under test. Each node is now paused while its disk is filled. |
+| `TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry`, `TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` | They were expected to fail. |
+| `TestFilesAsideStayWhileOneRangeStaysShortOfCopies` | Its ranges now have a seat on the node, since others' are passed over. |

@@ -178,7 +178,14 @@ func TestRetentionCanBeSetWhileDisksAreFull(t *testing.T) {
 	t.Run("injected", func(t *testing.T) {
 		test(startCluster(t, setup{faultyDisks: true}), func(n *node) { n.setDisk(diskHasReserve) })
 	})
-	t.Run("tmpfs", func(t *testing.T) { test(startCluster(t, setup{prepare: mountSmallDisk}), fillDisk) })
+	t.Run("tmpfs", func(t *testing.T) {
+		test(startCluster(t, setup{prepare: mountSmallDisk}), func(n *node) {
+			// A node that met the full disk meanwhile would give up its ballast, and the junk would take that room too.
+			n.pause()
+			fillDisk(n)
+			n.resume()
+		})
+	})
 }
 
 func TestTheBucketsThatWereReadCanBePutBackWithOneMore(t *testing.T) {
