@@ -198,3 +198,20 @@ func TestRights(t *testing.T) {
 		wantError(t, err, client.ErrDenied)
 	}
 }
+
+// Only the client's own probes can tell it that these nodes are alive.
+func TestAQueryOutwaitsSlowKeepers(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, 5, plain)
+	f.Load(keys.Series{Feeder: "1", Meter: "1"}, []int64{1}, []float64{1})
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		select {
+		case <-time.After(4 * time.Second):
+		case <-c.ctx.Done():
+		}
+		return f.honest(c)
+	})
+	if rows, err := read(t.Context(), f.client(t, client.Config{}), allFeeders); err != nil || len(rows) != 1 {
+		t.Errorf("got %v and %v", rows, err)
+	}
+}

@@ -118,6 +118,7 @@ func (d *driver) step(op route.Operation, interrupt <-chan struct{}) {
 		session.Flush()
 	}
 	d.unflushed = d.unflushed[:0]
+	d.client.probe()
 }
 
 func (d *driver) deliverEvents() {
@@ -150,5 +151,4 @@ func (d *driver) end() {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	d.client.probe()
 }

@@ -109,7 +109,7 @@ func parsed[T any](cmd *cobra.Command, target *T, name, usage string, parse func
 }
 
 // connected makes cmd a client command: it gains the connection flags, and runs with a client.
-// A zero timeout is for commands that wait as long as it takes.
+// A zero timeout leaves each wait to the client, and the whole command unbounded.
 func connected(cmd *cobra.Command, timeout time.Duration, run func(c *client.Client, args []string) error) *cobra.Command {
 	var config client.Config
 	flags := cmd.Flags()

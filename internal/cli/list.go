@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +34,7 @@ func listCommand() *cobra.Command {
 	choice(cmd, &format, "format", "the format (default table)", export.TextFormats...)
 	flags.BoolVar(&partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
 	strict(flags)
-	return connected(cmd, 3*time.Second, func(c *client.Client, args []string) error {
+	return connected(cmd, 0, func(c *client.Client, args []string) error {
 		query, err := selection.List(client.Level(args[0]), limit)
 		if err != nil {
 			return usageError{err}

@@ -57,7 +57,7 @@ The exit code is 0 only for a complete answer, and 3 for a marked partial one.`,
 	flags.BoolVar(&o.partial, "partial", false, "if a range is unavailable, give the rest and mark what is missing")
 	flags.BoolVar(&o.explain, "explain", false, "print hops, ranges and times to standard error")
 	strict(flags)
-	return connected(cmd, 3*time.Second, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
+	return connected(cmd, 0, func(c *client.Client, _ []string) error { return o.run(cmd, c) })
 }
 
 // addSelectionFlags adds the flags that a query shares with a delete.

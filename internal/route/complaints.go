@@ -35,9 +35,13 @@ func (c *complaints) failed(call *Call) {
 
 // silent notes a node that owes an answer, unless it has said something more telling.
 func (c *complaints) silent(addr string) {
-	if !slices.ContainsFunc(*c, func(old complaint) bool { return old.addr == addr }) {
+	if !c.has(addr) {
 		c.note(addr, "no answer")
 	}
+}
+
+func (c complaints) has(addr string) bool {
+	return slices.ContainsFunc(c, func(old complaint) bool { return old.addr == addr })
 }
 
 // denial is for when every node has been tried, and is ErrDenied if most of them turned down the

@@ -48,6 +48,8 @@ type node struct {
 	distance time.Duration
 	// heardAt is when it last said anything, and wroteAt that it had saved a piece.
 	heardAt, wroteAt time.Duration
+	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting may have one made at askAt.
+	reachedAt, askAt time.Duration
 }
 
 func (h *health) node(addr string) *node {
@@ -64,6 +66,16 @@ func (h *health) node(addr string) *node {
 	h.nodes[h.oldest] = n
 	h.oldest = (h.oldest + 1) % maxNodes
 	return n
+}
+
+// probe asks for a Hello, and reports false if one is asked for already.
+func (h *health) probe(addr string) bool {
+	if slices.Contains(h.probes, addr) {
+		return false
+	}
+	h.probes = append(h.probes, addr)
+	h.probesDue.Store(true)
+	return true
 }
 
 func (n *node) suspect() bool { return n.strikes >= suspectStrikes }
@@ -109,10 +121,8 @@ func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect b
 		if n := h.node(addr); !n.suspect() {
 			addrs[sound], addrs[i] = addrs[i], addrs[sound]
 			sound++
-		} else if now >= n.probeAt && !slices.Contains(h.probes, addr) {
+		} else if now >= n.probeAt && h.probe(addr) {
 			n.postponeProbe(now)
-			h.probes = append(h.probes, addr)
-			h.probesDue.Store(true)
 		}
 	}
 	if sound == 0 {
@@ -134,7 +144,22 @@ func (r *Router) avoids(now time.Duration, addr string) bool {
 	return suspect
 }
 
-// Probes returns the avoided nodes that are due a Hello. The driver sends it
+// atWorkOn reports whether a call has been let in by a node that has since been heard, and lately. One that is quiet is probed.
+func (r *Router) atWorkOn(now time.Duration, call *Call) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if call.sentAt == 0 || now < call.sentAt+flow.Silence {
+		return false
+	}
+	n := call.node
+	aliveAt := max(n.heardAt, n.reachedAt)
+	if now >= max(aliveAt+r.patience/3, n.askAt) && r.health.probe(call.Addr) {
+		n.askAt = now + r.patience/3
+	}
+	return aliveAt > call.sentAt && now < aliveAt+r.patience
+}
+
+// Probes returns the nodes that are due a Hello, being avoided or slow. The driver sends it
 // apart from any operation, so that no query waits on a node that is likely down.
 func (r *Router) Probes() []string {
 	if !r.health.probesDue.Load() {
@@ -154,7 +179,7 @@ func (r *Router) Reached(now time.Duration, addr string, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := r.health.node(addr); answered {
-		n.strikes = min(n.strikes, suspectStrikes-1)
+		n.strikes, n.reachedAt = min(n.strikes, suspectStrikes-1), now
 	} else {
 		n.strike(now, suspectStrikes)
 	}

@@ -156,11 +156,12 @@ func (l *leg) step() (rest keys.Span, err error) {
 		l.tried, l.retryAt = nil, 0
 	}
 	l.route = at.route
+	grace := l.grace()
 	switch known, ok := l.env.outages[at.span]; {
 	case ok && !l.served && sameVersion(known.route, at.route) && l.env.now < known.until:
 		l.gap = &Gap{Span: *span, Reason: known.reason}
 		l.hangUp()
-	case l.env.impatient(l.since):
+	case l.env.impatient(l.since + grace):
 		if l.giveUp(); l.env.outages != nil {
 			l.env.outages[at.span] = outage{route: at.route, reason: l.gap.Reason, until: l.env.now + outageMemory}
 		}
@@ -179,6 +180,20 @@ func (l *leg) step() (rest keys.Span, err error) {
 		err = heard.denial()
 	}
 	return rest, err
+}
+
+// grace returns the time to wait beyond the patience. There is some while a keeper is only slow: it has a call, has found no fault, and answers others.
+func (l *leg) grace() time.Duration {
+	r := l.env.router
+	if r.grace == 0 || l.env.waited-l.since < r.patience/3 {
+		return 0
+	}
+	for _, call := range l.calls {
+		if !l.complaints.has(call.Addr) && r.atWorkOn(l.env.now, call.Call) {
+			return r.grace
+		}
+	}
+	return 0
 }
 
 func (l *leg) heldBytes() (bytes int) {
@@ -240,7 +255,7 @@ func (l *leg) call(at place) {
 		}
 		l.env.trace.Hedges++
 		if len(l.calls) == maxOpenScans {
-			l.dismiss(0, "no answer")
+			l.makeRoom()
 		}
 	} else if len(l.complaints) > 0 {
 		l.env.trace.Retries++
@@ -254,6 +269,17 @@ func (l *leg) call(at place) {
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
+}
+
+// makeRoom closes the oldest call that only repeats another. A slow keeper answers the first that it got.
+func (l *leg) makeRoom() {
+	for i, call := range l.calls {
+		if slices.ContainsFunc(l.calls[:i], func(older scanCall) bool { return older.Addr == call.Addr }) {
+			l.drop(i)
+			return
+		}
+	}
+	l.dismiss(0, "no answer")
 }
 
 // owedSince returns when the newest open call began to owe a frame.
@@ -282,9 +308,11 @@ func (l *leg) choose(route *cluster.Route, keepers []string) string {
 }
 
 func (l *leg) untried(at place, keepers []string) []string {
+	// A repeat only adds to the work of a keeper that is slow, so they come ever more seldom.
+	reask := max(reaskAfter, 2*l.env.router.silence(), min((l.env.waited-l.since)/3, defaultPatience))
 	for _, seat := range at.route.Seats {
 		addr := seat.Node.Addr
-		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, max(reaskAfter, 2*l.env.router.silence())) })
+		open := slices.ContainsFunc(l.calls, func(c scanCall) bool { return c.awaited(addr, l.env.now, reask) })
 		if (seat.Keeper || l.rounds%witnessEvery == witnessEvery/2) && !open && !slices.Contains(l.tried, addr) {
 			keepers = append(keepers, addr)
 		}

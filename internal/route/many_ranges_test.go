@@ -103,7 +103,7 @@ func TestAWalkListsEveryRangeInFewRoundTrips(t *testing.T) {
 	}
 }
 
-// So it is on starved nodes. The caller would wait longer, and every keeper is about to answer.
+// Keepers that say nothing at all for the whole patience cannot be told from dead ones.
 func TestAQueryWaitsForKeepersThatAreOnlySlow(t *testing.T) {
 	w := warmWorld(t)
 	w.delay = func(string) time.Duration { return 1600 * ms }

@@ -14,13 +14,16 @@ import (
 	"meterline/internal/keys"
 )
 
+// Unless told otherwise, a query waits so long for a range that makes no progress, and for a keeper that is only slow.
+const defaultPatience, longestWait = 3 * time.Second, 30 * time.Second
+
 // Config sets up a Router.
 type Config struct {
 	// Seeds are addresses to ask when no better one is known.
 	Seeds []string
 	// Rand also draws writer ids, so no two routers may share its seed.
 	Rand *rand.Rand
-	// Patience is how long a query waits for a range that makes no progress. The default is 3 s.
+	// Patience is how long a query waits for a range that makes no progress. The default is 3 s, or 30 s while a keeper is only slow.
 	Patience time.Duration
 	// IndexLife, unless zero, is how long a range is expected to take, at least, to evict a writer from its retry table.
 	// A write that knows no newer index of a range asks for one first. With an old one, an unanswered attempt could never be settled.
@@ -36,6 +39,8 @@ type Config struct {
 type Router struct {
 	seeds               []string
 	patience, indexLife time.Duration
+	// grace is how much longer a keeper that is only slow is waited for.
+	grace time.Duration
 	// shelf is nil unless the router follows.
 	shelf     *follow.Shelf
 	timeOfDay func() int64
@@ -80,12 +85,15 @@ func (p *published) set(t time.Duration) { p.value.Store(int64(t)) }
 func New(config Config) *Router {
 	r := &Router{
 		seeds:     slices.Clone(config.Seeds),
-		patience:  min(cmp.Or(config.Patience, 3*time.Second), Forever),
+		patience:  min(cmp.Or(config.Patience, defaultPatience), Forever),
 		indexLife: config.IndexLife,
 		rand:      config.Rand,
 		cache:     cache{limit: cmp.Or(config.MaxRoutes, 1<<16)},
 		health:    health{byAddr: map[string]*node{}},
 		searching: map[keys.Key]searchedHole{},
+	}
+	if config.Patience == 0 {
+		r.grace = longestWait - defaultPatience
 	}
 	if r.timeOfDay = config.TimeOfDay; r.timeOfDay == nil {
 		r.timeOfDay = func() int64 { return keys.MaxTime }

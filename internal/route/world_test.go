@@ -46,6 +46,8 @@ type reply struct {
 	// busy, unless zero, refuses the call for so long.
 	busy   time.Duration
 	report flow.Report
+	// takes is how long the node works on it.
+	takes time.Duration
 }
 
 type event struct {
@@ -117,6 +119,16 @@ func (w *world) count(method protocol.Method, addr string) (n int) {
 	return n
 }
 
+// probe is answered at once, unless the node is far.
+func (w *world) probe(addr string) {
+	router, took := w.router, 2*w.delay(addr)
+	if reached := func() { router.Reached(w.now, addr, !w.dead[addr] && !w.paused[addr]) }; took < time.Second {
+		reached()
+	} else {
+		w.after(took, reached)
+	}
+}
+
 // task drives one operation.
 type task struct {
 	*world
@@ -144,12 +156,12 @@ func (k *task) step() {
 	if k.read != nil && !k.read() {
 		return
 	}
+	for _, addr := range k.router.Probes() {
+		k.probe(addr)
+	}
 	if k.ended = k.op.Done(); k.ended {
 		k.running--
 		k.took = k.now - k.began
-		for _, addr := range k.router.Probes() {
-			k.router.Reached(k.now, addr, !k.dead[addr] && !k.paused[addr])
-		}
 		return
 	}
 	k.alarm++
@@ -194,7 +206,7 @@ func (s *stream) Send() {
 		default:
 			s.reply = k.honest(call)
 		}
-		k.after(k.delay(call.Addr), s.deliver)
+		k.after(s.takes+k.delay(call.Addr), s.deliver)
 	})
 }
 

@@ -1,0 +1,21 @@
+# A query gave up on keepers that were only slow
+
+**Found by** the project's fault runs on starved cores.
+
+**How it showed.** Queries failed after 3 s with "no answer", though every node ran.
+
+**Cause.** There were two. The patience made no difference between a dead keeper and one that was working on the call.
+And a query asked each keeper again every 0.75 s, and closed its oldest call once eight were open. So it closed the very call that was about to be answered,
+and no patience, however long, outlasted keepers that took over about 2 s.
+
+**Fix.** A query closes only repeats, and repeats ever more seldom. With no patience set, it waits up to 30 s while a keeper has its call, has reported no fault, and has been heard within 3 s. A quiet one is sent a Hello each second.
+
+**Cost.** A range whose live keepers all hang on their disks fails a query after 30 s, not 3.
+
+**Tests.** `TestAQueryWaitsForSlowKeepersThatAnswerOtherCalls`, `TestALongPatienceOutlastsSlowLinks`, `TestTheWaitForSlowKeepersEnds`, and over sockets `TestAQueryOutwaitsSlowKeepers`.
+
+**What is left.** Until a keeper's first word arrives, a client sees just what it would see if the keeper were dead. The manual promises an error after 3 s for that case, so no rule can serve both.
+`TestAQueryWaitsForKeepersThatAreOnlySlow`, with round trips of 3.2 s, is still expected to fail. Setting a patience now helps there.
+
+**A failure that was not this one.** `meterlab check --erase --seed 270107` failed one call after 3 s. It was a feeder's increase, made while three of the five seats of a range of the directory were down.
+Such a query [needs the directory](transferred-meter-counts-on-both-feeders.md), as the promises say, and the checker did not yet know that.
