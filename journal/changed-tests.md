@@ -144,7 +144,7 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 
 | change | verdict |
 |---|---|
-| `TestANodeStaysWithinItsMemoryWithAllLimitsReachedAtOnce` | **Loosened after it failed** 2 of 21 runs. Its hard bound is 768 MiB, and the budget of 512 is expected to fail now and then. |
+| `TestANodeStaysWithinItsMemoryWithAllLimitsReachedAtOnce` | **Loosened after it failed** 2 of 21 runs. Its hard bound is 768 MiB, and the budget of 512 is expected to fail now and then. Since [the fix](bugs/all-limits-pass-the-budget.md), the bound is 512 MiB again. |
 | The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | **Narrowed after it failed.** Zeros no longer end just past a rollover, where an idle new meter gives the same readings. With that put back, the first bucket to fail is too low and has a `count` of 0, so it is marked. `TestIncreaseOfRegistersThatStandOrLeap` pins the case. |
 | `TestAStuckRangeDoesNotMakeItsNodeBusy` | It required the bug. It and its neighbour now pin when the door shuts, and when it opens. |
 | `TestAWriteTakesMemoryInProportionToItsWeight` | It follows what a node now admits by. Against a write's bytes it would still fail. |

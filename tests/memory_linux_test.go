@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
 )
 
 // ownMemory returns the bytes that a node's process holds, apart from the page cache.
@@ -97,8 +96,7 @@ func TestANodeStaysWithinItsMemoryWithAllLimitsReachedAtOnce(t *testing.T) {
 	load.Wait()
 	peak := slices.Max(peaks)
 	t.Logf("a node held %d MiB", peak/megabyte)
-	check(t, expect(peak <= budget*3/2, "a node held %d MiB", peak/megabyte))
-	knownbug.MayShow(t, expect(peak <= budget, "a node passed its budget"))
+	check(t, expect(peak <= budget, "a node held %d MiB", peak/megabyte))
 	eventually(t, "the node to serve again", func() error {
 		return errors.Join(n.post("power,feeder=100,meter=after kw=1 1767225600").is(http.StatusNoContent), n.get("/v1/points?meter=1").is(http.StatusOK))
 	})

@@ -9,6 +9,8 @@ type Budget int64
 const (
 	// MinBudget has room for the largest write and the largest total.
 	MinBudget Budget = 512 << 20
+	// unshared allows for the limits that are the same under any budget, such as those on excerpts and recent writes.
+	unshared Budget = 256 << 20
 	// Beyond maxDefault, memory does more good as page cache.
 	maxDefault Budget = 8 << 30
 )
@@ -25,7 +27,7 @@ func DefaultBudget() Budget {
 }
 
 // Heads is the part for points that are not yet in files.
-func (b Budget) Heads() int64 { return int64(b / 4) }
+func (b Budget) Heads() int64 { return int64((b - unshared) / 4) }
 
 // KnownSeries is the part for the names of series that heads pass on to their successors.
 func (b Budget) KnownSeries() int64 { return int64(b / 32) }

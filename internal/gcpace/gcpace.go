@@ -25,12 +25,14 @@ const (
 	minHeap = 4 << 20
 	// quietIntervals of little allocation give spare memory back to the system.
 	quietIntervals = 20
+	// Go's limit is a soft one, which large allocations during a collection may pass by about overshoot.
+	overshoot = 128 << 20
 )
 
 // Limit has the collector work harder as the process nears so many bytes. It does nothing if GOMEMLIMIT is set.
 func Limit(bytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(bytes - bytes/16) // it is a soft limit, and leaves out the program itself
+		debug.SetMemoryLimit(bytes - max(bytes/16, overshoot))
 	}
 }
 

@@ -47,7 +47,7 @@ func (a *API) admit(w http.ResponseWriter, l *lease, class flow.Class, bytes int
 		why = "its cores are taken"
 	case class != flow.Bulk && a.clusterBusy(class): // vast queries stand in no line
 		why = "the cluster is behind with its earlier requests"
-	case l.grow(bytes) != nil:
+	case l.growSoon(bytes) != nil:
 		why = "its memory for requests is in use"
 	default:
 		return true
@@ -85,12 +85,14 @@ func (a *API) inTurn(ctx context.Context, class flow.Class, work func(context.Co
 	work(admission.WithTurn(ctx, turn), turn)
 }
 
-// pool lends memory. It refuses and never waits, so requests cannot deadlock over it.
+// pool lends memory. Only the door waits for it, and briefly, so requests cannot deadlock over it.
 type pool struct {
 	limit           int64
 	requests, bytes atomic.Int64
 	// small is the part of bytes that is lent to requests other than large ones.
 	small atomic.Int64
+	// waiting counts the requests at the door.
+	waiting atomic.Int64
 }
 
 // short reports whether the pool is half used.
@@ -127,6 +129,25 @@ func (l *lease) grow(bytes int) error {
 	}
 	l.bytes, l.small = l.bytes+more, small
 	return nil
+}
+
+// The least budget has room for only one total. So a few may wait for those before them, of which the last may already have been answered.
+const maxWaiting, roomWait, roomPoll = 16, 2 * time.Second, 5 * time.Millisecond
+
+// growSoon is grow for a request at the door.
+func (l *lease) growSoon(bytes int) error {
+	err := l.grow(bytes)
+	if err == nil || bytes < totalOverhead {
+		return err
+	}
+	defer l.pool.waiting.Add(-1)
+	if l.pool.waiting.Add(1) > maxWaiting {
+		return err
+	}
+	for began := time.Now(); err != nil && time.Since(began) < roomWait; err = l.grow(bytes) {
+		time.Sleep(roomPoll)
+	}
+	return err
 }
 
 // release may be repeated.

@@ -3,9 +3,13 @@ package httpapi
 import (
 	"bufio"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/admission"
+	"meterline/internal/flow"
 )
 
 func TestOneLargeUploadLeavesRoomForSmallWrites(t *testing.T) {
@@ -62,5 +66,29 @@ func TestOpenRoutesRefuseOtherOriginsAndHosts(t *testing.T) {
 				t.Errorf("%s with %q: %s", path, headers, line)
 			}
 		}
+	}
+}
+
+// A reader can have the whole of one total, and ask for the next, before the first has given its memory back.
+func TestATotalWaitsForTheMemoryOfTheOneBeforeIt(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) { a.queries.limit = int64(admission.MinBudget.HTTPQueries()) })
+	const total = queryMemory + totalOverhead
+	first, second, reply := g.queries.lease(), g.queries.lease(), httptest.NewRecorder()
+	defer second.release()
+	if !g.admit(reply, first, flow.Scan, total) {
+		t.Fatal(reply.Body)
+	}
+	ended := make(chan bool, 1)
+	go func() { ended <- g.admit(reply, second, flow.Scan, total) }()
+	for g.queries.waiting.Load() == 0 && len(ended) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if first.release(); !<-ended {
+		t.Fatal(reply.Body)
+	}
+	third := g.queries.lease()
+	defer third.release()
+	if g.admit(reply, third, flow.Scan, total) || reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("a total beside one that does not end got %d", reply.Code)
 	}
 }

@@ -18,12 +18,12 @@ type nameWriter struct {
 	dropped bool
 }
 
-// maxUnprovenNames bounds the memory that is spent on a file of short series.
-const maxUnprovenNames = 1 << 16
+// maxUnprovenBytes bounds the memory that is spent on a file of short series.
+const maxUnprovenBytes = 5 << 20
 
 func (w *nameWriter) endSeries(series []byte, last, fileBytes int64) {
 	w.open.maxTime = last
-	if count := int64(w.table.len()); w.dropped || count > maxUnprovenNames && fileBytes < count*minNamedBytes {
+	if count := int64(w.table.len()); w.dropped || len(w.table.entries)+len(w.table.names) > maxUnprovenBytes && fileBytes < count*minNamedBytes {
 		w.table, w.dropped = table{}, true
 		return
 	}
