@@ -14,6 +14,10 @@ const rhythmReach = 32
 // evenGaps is how many times longer than another a gap may be in one rhythm.
 const evenGaps = 1.5
 
+// Lanes that take turns are taken for two meters once each is likeLoads times nearer to its own values than to the other's.
+// One meter's noise can do that, so they are in doubt up to unlikeLoads.
+const likeLoads, unlikeLoads = 1.5, 2.5
+
 // hold is how far a meter's latest reading holds.
 type hold struct {
 	end int64
@@ -46,10 +50,10 @@ func (l *Lanes) holdOf(i int) hold {
 	switch next := &later[n]; {
 	case !followed || r.shared || next.lane.feeder == "":
 		return hold{end: next.time}
-	case l.inRhythm(i):
+	case l.inRhythm(i, likeLoads):
 		return hold{end: next.time, doubtful: l.onlyTakeTurns(i)}
 	}
-	return hold{end: end, followed: followed}
+	return hold{end: end, followed: followed, doubtful: l.inRhythm(i, unlikeLoads)}
 }
 
 // onlyTakeTurns reports whether no feeder has two readings in a row near one. Several meters with like loads would give the same.
@@ -66,7 +70,7 @@ func (l *Lanes) onlyTakeTurns(i int) bool {
 
 func (l *Lanes) fillsGap(i int) bool {
 	near := l.around(i, 1, 1)
-	return slices.ContainsFunc(near, func(r laneReading) bool { return r.lane.feeder == "" }) || len(near) == 3 && l.inRhythm(i)
+	return slices.ContainsFunc(near, func(r laneReading) bool { return r.lane.feeder == "" }) || len(near) == 3 && l.inRhythm(i, likeLoads)
 }
 
 func compareTime(r laneReading, time int64) int {
@@ -92,8 +96,8 @@ func (l *Lanes) sharedHoldEnd(i int) int64 {
 }
 
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.
-// Two meters that take turns exactly are so too, but each keeps nearer to its own values than to the other's.
-func (l *Lanes) inRhythm(i int) bool {
+// Two meters that take turns exactly are so too, but each is over apart times nearer to its own values than to the other's.
+func (l *Lanes) inRhythm(i int, apart float64) bool {
 	near := l.around(i, reach, lead)
 	gaps, stay := make([]float64, 0, context), math.Inf(1)
 	for k := 1; k < len(near); k++ {
@@ -118,7 +122,7 @@ func (l *Lanes) inRhythm(i int) bool {
 			along += math.Abs(wide[k+1+own].value - wide[k].value)
 		}
 	}
-	return across <= 1.5*along
+	return across <= apart*along
 }
 
 // freeMeter returns the meter whose hold ends at the reading, or else one that has none then.

@@ -203,3 +203,18 @@ func TestTwoLikeMetersWithOneIDAreTwoOrInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// By chance, a noisy load's readings may be nearer to every other one than to the next.
+func TestAMeterThatIsFiledInTurnIsNeverSurelyTwo(t *testing.T) {
+	for seed := range uint64(5 * *seeds) {
+		w := newWorld(t, seed, 5)
+		for k := range int64(40) {
+			w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k % 2), Meter: "7", Channel: "kw"}, []int64{k * 900 * second}, []float64{3 + w.rand.Float64()})
+		}
+		var rows []routetest.Summary
+		k := w.startDigest(totalOfAll(hour, hour, 9*hour), &rows)
+		if w.run(); k.op.Err() != nil || len(rows) != 8 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum > 4 && r.Count > 1 }) {
+			t.Fatalf("seed %d: got %+v and %v", seed, rows, k.op.Err())
+		}
+	}
+}

@@ -16,5 +16,7 @@ One misfiled reading takes nothing from its feeder.
 **Cost.** A listing and a look-up before the read. The query fails if the directory, or a feeder that one of its meters was ever on, is down or marked. To put the steps in doubt then was tried before:
 a slow directory gave 200 with a low count, which two checkers took for wrong answers. An id on over 16 other feeders is still not looked into.
 
+**No bug.** A tester's plain model of the release gave other totals now and then. It bridges a stay on a feeder that was not asked for. Made to print such stays, it had one before each difference that was looked at.
+
 **Test.** `TestFeedersIncreasesNeverOverlap`, `TestReadingsFiledInTurnAreInDoubtAndAStrayIsNot`, `TestStayOnAnotherFeederCountsOnlyThere`, `TestStayBetweenTwoFeedersCountsOnNeither`,
 `TestIncreaseOfManyMetersComesOnceAndInOrder`, `TestALongStayElsewhereIsLeftOut`.

@@ -124,7 +124,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
 			h.end = own[at+1]
 		}
-		if h.Feeder == "" || len(own) == 1 && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i)) {
+		if h.Feeder == "" || len(own) == 1 && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
 			var merged []int64
 			for _, other := range around(all, i, 4, 5) {
 				merged = append(merged, other.Time)
@@ -133,9 +133,11 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
 		}
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
-			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i)) {
+			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i, 1.5)) {
 				h.doubtful = h.followed && !h.shared && next.Feeder != "" && !everStays(around(all, i, 32, 32), next.Time-h.Time)
 				h.end, h.followed = next.Time, false
+			} else if next.Time < h.end {
+				h.doubtful = oneRhythm(all, i, 2.5)
 			}
 		}
 	}
@@ -158,7 +160,7 @@ func everStays(near []hold, interval int64) bool {
 }
 
 // oneRhythm reports whether the readings around one look like those of one meter.
-func oneRhythm(all []hold, i int) bool {
+func oneRhythm(all []hold, i int, apart float64) bool {
 	near := around(all, i, 4, 5)
 	gap := func(k int) int64 { return near[k+1].Time - near[k].Time }
 	least := int64(math.MaxInt64)
@@ -181,7 +183,7 @@ func oneRhythm(all []hold, i int) bool {
 			across, along = across+math.Abs(wide[k+1].Value-h.Value), along+math.Abs(wide[k+1+own].Value-h.Value)
 		}
 	}
-	return stays || across <= 1.5*along
+	return stays || across <= apart*along
 }
 
 // giveToMeters numbers the meters, so that no two readings of one hold at once.
