@@ -6,6 +6,6 @@
 
 **Cause.** Past 4,096 silences, each was put in doubt without a look at the directory.
 
-**Fix.** The rest are looked into as one, and are in doubt only if another feeder has the id meanwhile, or that cannot be found out.
+**Fix.** At first the rest were looked into as one. The limit has since gone, and only a gap in which another feeder has the id is left out.
 
-**Test.** `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere`.
+**Test.** `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut`.
