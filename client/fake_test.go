@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/protocol"
@@ -85,7 +86,13 @@ var errStall = errors.New("stalled")
 func (f *fake) handle(h handler) { f.handler.Store(&h) }
 
 func (f *fake) honest(c call) ([][]byte, error) {
-	return f.Handle(f.addrs[c.node], c.method, c.request), nil
+	frames := f.Handle(f.addrs[c.node], c.method, c.request)
+	if c.method != protocol.MethodHello {
+		return frames, nil
+	}
+	hello := routetest.Decode[protocol.HelloReply](frames[0])
+	hello.Time = time.Now().UnixNano()
+	return answer(hello)
 }
 
 // on answers one method with h, and the others honestly.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,6 +41,22 @@ func abort(t *testing.T, cmd *exec.Cmd) {
 	check(t, cmd.Process.Kill())
 	check(t, expect(cmd.Wait() != nil, "%s had ended before it was killed", cmd.Args[1]))
 }
+
+// abortWhileLoading kills a restore once some points are in. Parts that are loaded side by side may all end
+// within a moment, so the command is first made to stand still, and cannot finish.
+func (c *cluster) abortWhileLoading(restore *exec.Cmd, loadsBefore int) {
+	c.t.Helper()
+	eventually(c.t, "a part to be loaded", func() error { return expect(c.loads() > loadsBefore, "none") })
+	check(c.t, restore.Process.Signal(syscall.SIGSTOP))
+	eventually(c.t, "some points", func() error {
+		n, _ := c.db.Count(c.t.Context(), client.Query{All: true, Partial: true})
+		return expect(n > 0, "none")
+	})
+	abort(c.t, restore)
+}
+
+// loads counts the parts that nodes have begun to restore.
+func (c *cluster) loads() int { return c.logged(`detail="\"load `) }
 
 // owed returns the fleet as a backup that begins now must hold it. restoredIn then checks a cluster against that.
 func (f *fleet) owed() *fleet {
@@ -154,11 +171,7 @@ func TestKilledBackupResumesAndKilledRestoreIsRepeated(t *testing.T) {
 	check(t, meterline(t, "backup", "list", dest).is(0, "finished"))
 
 	cmd, _ = other.begin("restore", dest, "--rate", "400KB")
-	eventually(t, "some points", func() error {
-		n, _ := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
-		return expect(n > 0, "none")
-	})
-	abort(t, cmd)
+	other.abortWhileLoading(cmd, 0)
 	n, err := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
 	partial, _ := errors.AsType[*client.PartialError](err)
 	check(t, expect(partial != nil && !slices.ContainsFunc(partial.Missing, func(gap client.Gap) bool { return !gap.Lost }), "the count ended with %v", err))

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"meterline/client"
 )
 
 func TestRestoreRemovesNothingByAnOldRetention(t *testing.T) {
@@ -48,13 +46,10 @@ func TestUnfinishedRestoreGivesNoWholeAnswer(t *testing.T) {
 	c.backUp(dest)
 	other := newCluster(t, setup{splitBytes: smallRanges, initFlags: []string{"--skip-directory"}}).found()
 	interrupt := func(flags ...string) {
+		loads := other.loads()
 		cmd, _ := other.begin(append([]string{"restore", dest, "--rate", "200KB"}, flags...)...)
 		eventually(t, "marks", func() error { return other.command("query", "--feeder", "5", "--latest").is(1, "may lack") })
-		eventually(t, "some points", func() error {
-			n, _ := other.db.Count(t.Context(), client.Query{All: true, Partial: true})
-			return expect(n > 0, "none")
-		})
-		abort(t, cmd)
+		other.abortWhileLoading(cmd, loads)
 	}
 
 	interrupt("--feeder", "1,5")

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -173,7 +172,7 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 	case protocol.MethodHello:
 		node := c.nodes[slices.IndexFunc(c.nodes, func(n cluster.Node) bool { return n.Addr == addr })]
 		settings := cluster.Settings{ID: "model", FeederTag: "feeder", MeterTag: "meter"}
-		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings, Time: time.Now().UnixNano()})}
+		return [][]byte{Encode(&protocol.HelloReply{Node: node, Settings: settings})}
 	case protocol.MethodLocate:
 		locate := Decode[protocol.LocateRequest](request)
 		reply := c.locate(addr, locate.Key)
