@@ -40,7 +40,7 @@ func (c *Client) Delete(ctx context.Context, q Query) error {
 		return err
 	}
 	// Most copies go now, while no write waits for that.
-	if err := deletion.dropReplaced(ctx); err != nil {
+	if err := deletion.settleCopies(ctx); err != nil {
 		return deletion.stoppedBy(err)
 	}
 	d := c.newDriver(ctx)

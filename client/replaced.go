@@ -62,13 +62,48 @@ func mergesEveryFeeder(r *route.Request) bool {
 	return r.Digest != nil && r.Digest.Kind == digest.Totals && r.Digest.Group == digest.AllTogether && r.Spans[0] == keys.Space(keys.SpacePoints)
 }
 
+// settleCopies is dropReplaced, after which no write that was given up before the delete can still bring a copy.
+func (d *deletion) settleCopies(ctx context.Context) error {
+	// A delete by meter alone takes in the empty feeder, and so shuts them out itself.
+	if len(d.query.Feeders) > 0 {
+		if _, err := d.client.tickets(ctx, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, ShutOut: true}); err != nil {
+			return fmt.Errorf("shutting out earlier writes that have no feeder: %w", err)
+		}
+	}
+	return d.dropReplaced(ctx)
+}
+
+// fewMeters returns the meters of the delete's feeders, if the empty feeder has many and they have not.
+// Writes wait for the search, and only briefly.
+func (d *deletion) fewMeters(ctx context.Context, s *replacedSearch) (meters []string, few bool, err error) {
+	const most = 4 * metersPerLook
+	if meters, err = s.listMeters(ctx, metersPerLook, keys.EmptyFeeder); err != nil || len(meters) < metersPerLook {
+		return nil, false, err
+	}
+	meters, err = s.listMeters(ctx, most, d.request.Spans...)
+	return meters, len(meters) < most, err
+}
+
 // dropReplaced removes the points that were replaced by those of the delete, and would otherwise come back.
-func (d *deletion) dropReplaced(ctx context.Context) error {
+func (d *deletion) dropReplaced(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("removing older copies that have no feeder: %w", err)
+		}
+	}()
 	read := d.query.request()
 	s := d.client.newReplacedSearch(&read, func(feeder string) bool {
 		return len(read.Spans) == 0 || keys.Spans(read.Spans).Overlaps(keys.Feeders(feeder, feeder))
 	})
-	err := s.run(ctx, func() error {
+	if len(read.Meters) == 0 {
+		meters, few, err := d.fewMeters(ctx, s)
+		if err != nil || few && len(meters) == 0 {
+			return err
+		} else if few {
+			s.meters = sortedIDs(meters)
+		}
+	}
+	return s.run(ctx, func() error {
 		found := s.runs
 		for runs := range slices.Chunk(found, runsPerDrop) {
 			if err := d.drop(ctx, s, runs); err != nil {
@@ -78,10 +113,10 @@ func (d *deletion) dropReplaced(ctx context.Context) error {
 		s.runs = nil
 		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("removing older copies that have no feeder: %w", err)
-	}
-	return nil
+}
+
+func sortedIDs(ids []string) []string {
+	return slices.Compact(slices.SortedFunc(slices.Values(ids), keys.CompareIDs))
 }
 
 func (d *deletion) drop(ctx context.Context, s *replacedSearch, runs []keys.Span) (err error) {
@@ -138,7 +173,7 @@ type replacedSearch struct {
 func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool) *replacedSearch {
 	s := &replacedSearch{
 		lookUp: lookUp{client: c}, channels: r.Channels, times: stretch{r.From, r.To}, partial: r.Partial,
-		meters: slices.Compact(slices.SortedFunc(slices.Values(r.Meters), keys.CompareIDs)),
+		meters: sortedIDs(r.Meters),
 		by:     func(feeder string) bool { return feeder != "" && by(feeder) },
 	}
 	if r.Digest != nil && r.Digest.Kind == digest.Totals {
@@ -169,15 +204,19 @@ func (s *replacedSearch) run(ctx context.Context, afterEach func() error) error 
 }
 
 // nextMeters returns the first meters in rest that were asked for or, if none was, that have points.
-func (s *replacedSearch) nextMeters(ctx context.Context, rest keys.Span) (meters []string, err error) {
+func (s *replacedSearch) nextMeters(ctx context.Context, rest keys.Span) ([]string, error) {
 	if len(s.meters) > 0 {
 		first, _ := slices.BinarySearchFunc(s.meters, rest.Start, func(meter string, start keys.Key) int { return keys.Meter("", meter).Start.Compare(start) })
 		return s.meters[first:min(first+metersPerLook, len(s.meters))], nil
 	}
-	request := s.request([]keys.Span{rest}, s.times)
+	return s.listMeters(ctx, metersPerLook, rest)
+}
+
+func (s *replacedSearch) listMeters(ctx context.Context, most int, spans ...keys.Span) (meters []string, err error) {
+	request := s.request(spans, s.times)
 	request.Digest = &digest.Spec{Kind: digest.Meters}
 	rows := s.client.readWhatIsLeft(ctx, request)
-	for len(meters) < metersPerLook && rows.Next() {
+	for len(meters) < most && rows.Next() {
 		meters = append(meters, rows.query.Digested().Meter)
 	}
 	if err := rows.end(); !s.partial || rows.query.Err() != nil {

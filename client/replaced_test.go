@@ -198,6 +198,7 @@ func TestADeleteThatCannotLookForReplacedCopiesRemovesNothing(t *testing.T) {
 	f.Split(keys.Feeders("9", "9").Start)
 	f.Move(keys.Feeders("9", "9").Start, 5, 6, 7, 8, 9)
 	f.kill(0, 1, 2)
+	f.on(protocol.MethodTicket, func(call) ([][]byte, error) { return answer(&protocol.WriteResult{Ticket: 1}) })
 	c := f.client(t, client.Config{Addrs: f.addrs[3:], Timeout: time.Second})
 	wantError(t, c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}), client.ErrRefused, client.ErrUnavailable)
 }
@@ -241,14 +242,13 @@ func TestACorrectionFindsItsFeederThoughTheDirectoryHasLostIt(t *testing.T) {
 	}
 }
 
-// leftByDelete returns the values that a delete of feeder 9 leaves. meanwhile runs at its first call of a method.
-func leftByDelete(t *testing.T, f *fake, c *client.Client, at protocol.Method, meanwhile func()) (values []float64) {
+// leftByDelete returns the values that a delete of feeder 9 leaves. before runs before each call of a method.
+func leftByDelete(t *testing.T, f *fake, c *client.Client, at protocol.Method, before func(call)) (values []float64) {
 	var mu sync.Mutex
 	var deleted keys.Spans
-	meanwhile = sync.OnceFunc(meanwhile)
 	f.handle(func(c call) ([][]byte, error) {
 		if c.method == at {
-			meanwhile()
+			before(c)
 		}
 		switch c.method {
 		case protocol.MethodTicket:
@@ -272,13 +272,23 @@ func leftByDelete(t *testing.T, f *fake, c *client.Client, at protocol.Method, m
 	return values
 }
 
+// atFirstTicket is for calls of MethodTicket.
+func atFirstTicket(meanwhile func()) func(call) {
+	meanwhile = sync.OnceFunc(meanwhile)
+	return func(c call) {
+		if !routetest.Decode[protocol.EraseRequest](c.request).ShutOut {
+			meanwhile()
+		}
+	}
+}
+
 func TestADeleteSparesAReadingSavedBetweenTwoReplacedOnes(t *testing.T) {
 	f, c := start(t, 5)
 	for _, feeder := range []string{"", "9"} {
 		f.put(feeder, "1", "kw", 0, 1)
 		f.put(feeder, "1", "kw", 2, 1)
 	}
-	if left := leftByDelete(t, f, c, protocol.MethodTicket, func() { f.put("", "1", "kw", 1, 7) }); !slices.Equal(left, []float64{7}) {
+	if left := leftByDelete(t, f, c, protocol.MethodTicket, atFirstTicket(func() { f.put("", "1", "kw", 1, 7) })); !slices.Equal(left, []float64{7}) {
 		t.Errorf("%v is left", left)
 	}
 }
@@ -286,7 +296,7 @@ func TestADeleteSparesAReadingSavedBetweenTwoReplacedOnes(t *testing.T) {
 func TestAReadingReplacedDuringItsDeleteStaysReplaced(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("", "1", "kw", 0, 1)
-	if left := leftByDelete(t, f, c, protocol.MethodTicket, func() { f.put("9", "1", "kw", 0, 2) }); len(left) > 0 {
+	if left := leftByDelete(t, f, c, protocol.MethodTicket, atFirstTicket(func() { f.put("9", "1", "kw", 0, 2) })); len(left) > 0 {
 		t.Errorf("%v is left", left)
 	}
 }
@@ -317,4 +327,75 @@ func TestADeleteThatHasRemovedACopyHasBegun(t *testing.T) {
 	wantError(t, c.Delete(t.Context(), q), client.ErrRefused)
 	f.put("", "1", "kw", 0, 1)
 	wantError(t, c.Delete(t.Context(), q), client.ErrUnknown, client.ErrOnlyCopiesGone)
+}
+
+// The copy's write was given up long ago, and lands at the last moment that it can.
+func TestALateWriteWithNoFeederUndoesNoDelete(t *testing.T) {
+	for _, prepared := range []bool{false, true} {
+		f, c := start(t, 5)
+		f.put("9", "1", "kw", 0, 2)
+		land := sync.OnceFunc(func() { f.put("", "1", "kw", 0, 1) })
+		f.handle(func(c call) ([][]byte, error) {
+			if c.method != protocol.MethodTicket && c.method != protocol.MethodDelete {
+				return f.honest(c)
+			}
+			request := routetest.Decode[protocol.EraseRequest](c.request)
+			if request.ShutOut && keys.Spans(request.Spans).Overlaps(keys.Meter("", "1")) {
+				land()
+			} else if c.method == protocol.MethodDelete {
+				f.Remove(func(row routetest.Row) bool {
+					return keys.Spans(request.Spans).Overlaps(keys.Meter(row.Feeder, row.Meter))
+				})
+			}
+			return answer(&protocol.WriteResult{Ticket: 1})
+		})
+		q := client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}}
+		if prepared {
+			p, err := c.PrepareDelete(t.Context(), q)
+			must(t, err)
+			must(t, p.Do(t.Context()))
+		} else {
+			must(t, c.Delete(t.Context(), q))
+		}
+		if land(); len(f.Rows()) > 0 {
+			t.Errorf("%v is left", f.Rows())
+		}
+	}
+}
+
+// Writes to the feeder wait for the search only briefly, and then make it begin again.
+func TestADeleteLooksUpOnlyItsOwnMetersAmongManyWithNoFeeder(t *testing.T) {
+	f, c := start(t, 5)
+	const many = 5000
+	for meter := range many {
+		f.put("", fmt.Sprint(meter), "kw", 0, 1)
+	}
+	f.put("9", "4999", "kw", 0, 2)
+	var strangers atomic.Int64
+	left := leftByDelete(t, f, c, protocol.MethodScan, func(c call) {
+		span := routetest.Decode[protocol.ScanRequest](c.request).Selection.Span
+		if span.Overlaps(keys.Directory("7")) {
+			strangers.Add(1)
+		}
+	})
+	if len(left) != many-1 || strangers.Load() > 0 {
+		t.Errorf("%d points are left, and another meter was looked up %d times", len(left), strangers.Load())
+	}
+}
+
+func TestAQueryThatOverlapsAReplacementHasTheReadingOnce(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("", "1", "kw", 0, 1)
+	nine := keys.Feeders("9", "9")
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		if nine.Covers(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span) {
+			f.put("9", "1", "kw", 0, 2)
+		}
+		return f.honest(c)
+	})
+	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("9")}})
+	if must(t, err); len(rows) != 1 {
+		err = fmt.Errorf("a whole answer has %v", rows)
+	}
+	knownbug.Shows(t, err)
 }

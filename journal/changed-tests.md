@@ -185,6 +185,7 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 |---|---|
 | `TestAQueryThatOverlapsADeleteGivesNoReplacedCopy` | It was expected to fail. Its fake had lost the replacement and kept the copy for good, which no delete does. It now removes both, in order, before any call of the query, in 400 seeds with splits and faults. It also requires every other point. |
 | `TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced` | It was expected to fail, against a fake leader. The fix is in the leader, so it now runs in the simulator, and requires that no ticket is given while such a write is being synced. |
+| The tests of `leftByDelete`, and `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` | A delete's first Ticket call now only shuts out writes. Their fakes grant it, and act at the first call for a ticket, as before. |
 | `TestALostReplacementUncoversNoCopy` | It was expected to fail. It now also has a long history, a lost directory, partial answers, and losses that must not mark. |
 | The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | Its reach is restored: zeros may end just past a rollover. Only the buckets of those zeros may be wrong, and only if they are marked. |
 | `TestRegisterThatMisreads`, "zeros to the end" | Stricter. The second day, which reads zero while 24 were used, must now be in doubt too. |

@@ -24,7 +24,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	switch {
 	case len(request.Spans) == 0 || len(request.Spans) > protocol.MaxEraseSpans:
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
-	case request.Method() != method:
+	case request.Method() != method || request.ShutOut && method != protocol.MethodTicket:
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")

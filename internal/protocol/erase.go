@@ -35,6 +35,8 @@ type EraseRequest struct {
 	Ticket Ticket
 	// Hold is how long such writes are to wait for the delete, up to MaxHold.
 	Hold time.Duration
+	// ShutOut has MethodTicket give none, but turn back the writes to the empty feeder that are on their way.
+	ShutOut bool
 	// Spans ascend, and do not overlap.
 	Spans []keys.Span
 	// From, To and Channels narrow a delete, as they do a keys.Selection.

@@ -83,9 +83,9 @@ func (z *Custody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Note"
-	o = append(o, 0x8c, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = append(o, 0x8d, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
 	o = msgp.AppendString(o, z.Note)
 	// string "Range"
 	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
@@ -106,6 +106,9 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Hold"
 	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
 	o = msgp.AppendDuration(o, z.Hold)
+	// string "ShutOut"
+	o = append(o, 0xa7, 0x53, 0x68, 0x75, 0x74, 0x4f, 0x75, 0x74)
+	o = msgp.AppendBool(o, z.ShutOut)
 	// string "Spans"
 	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -218,6 +221,12 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Hold, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		case "ShutOut":
+			z.ShutOut, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShutOut")
 				return
 			}
 		case "Spans":
@@ -361,7 +370,7 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 6 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}

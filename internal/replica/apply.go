@@ -70,7 +70,7 @@ func (s *seat) apply(e wal.Entry) {
 	command, voters := decodeEntry(e)
 	effect := s.state.Apply(at, &command)
 
-	if len(command.Writes) > 0 {
+	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see shuttingOut
 		s.lastWritten = at.Index
 	}
 	s.noteForFeed(at.Index, &command, &effect)

@@ -37,6 +37,9 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 	default:
 		if result, settled := s.judgeErase(request); settled {
 			done(result)
+		} else if request.ShutOut {
+			h.Peers.NoteWork(now)
+			s.takeShutOut(done)
 		} else if request.Deletes() {
 			h.Peers.NoteWork(now)
 			s.takeDelete(eraseCall{request, done})
@@ -55,7 +58,7 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 		return s.judgeRetention(*request.Retention)
 	case request.Mark != nil:
 		return s.judgeStep(request)
-	case s.state.Restores.HoldsAnyOf(selectionsOf(request)):
+	case !request.ShutOut && s.state.Restores.HoldsAnyOf(selectionsOf(request)):
 		return s.result(nil, rangestate.Held), true
 	default:
 		return protocol.WriteResult{}, false

@@ -203,6 +203,7 @@ func (s *seat) proposeWrites() {
 	if s.leader == nil {
 		return
 	}
+	s.proposeShutOut()
 	s.advanceDeletes()
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.

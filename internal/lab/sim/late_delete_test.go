@@ -131,3 +131,39 @@ func TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbandonedWriteWithNoFeederIsShutOutForADelete(t *testing.T) {
+	for _, story := range []string{"at once", "under a new leader", "with no delete"} {
+		t.Run(story, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				unnamed := func() []point {
+					p := w.spread()[0]
+					p.Feeder = ""
+					return []point{p}
+				}
+				stored := func() int {
+					r := w.quietRange()
+					return len(r.leader.readWithin(time.Second, r))
+				}
+				w.complain(w.write(w.clients[0], unnamed()))
+				before := stored()
+				deliver := w.abandonWrite(w.clients[0], unnamed())
+				if admin := w.newClient(); story != "with no delete" {
+					w.complain(w.finish(admin, admin.router.GetTickets(admin, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, ShutOut: true}, queryPatience)))
+				}
+				if story == "under a new leader" {
+					old := w.settled(pointsRange).leader
+					old.stop(true)
+					w.runFor(3 * time.Second)
+					old.start()
+					w.requireHealth()
+				}
+				if deliver(); (stored() > before) != (story == "with no delete") {
+					w.failf("%d points were stored, and now %d", before, stored())
+				}
+				w.complain(w.write(w.clients[0], unnamed()))
+			})
+		})
+	}
+}
