@@ -36,26 +36,23 @@ func (e *AmbiguousError) Error() string {
 func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvalid} }
 
 // place returns a batch's points, with each that has no feeder moved to where its
-// reading is, in the cluster or in the batch. Only a new reading stays on the empty feeder.
-func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
+// reading is, in the cluster or in the batch. Only a new reading stays on the empty feeder, and those are in fresh.
+func (c *Client) place(ctx context.Context, b *Batch) (placed *batch.Builder, fresh []Reading, err error) {
 	var readings []Reading
 	for feeder, r := range b.readings {
 		if feeder == "" {
 			readings = append(readings, r)
 		}
 	}
-	holders, err := c.holdersIn(ctx, b, readings)
-	for errors.Is(err, ErrUnavailable) && pause(ctx, err) == nil {
+	var holders map[Reading][]string
+	if err := keepLooking(ctx, func() (err error) {
 		holders, err = c.holdersIn(ctx, b, readings)
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = route.ErrTimeout
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
+		return err
+	}); err != nil {
+		return nil, nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
 	}
 	if len(holders) == 0 {
-		return &b.points, nil
+		return &b.points, readings, nil
 	}
 	ambiguous := map[Reading][]string{}
 	for r, feeders := range holders {
@@ -64,7 +61,7 @@ func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
 		}
 	}
 	if len(ambiguous) > 0 {
-		return nil, &AmbiguousError{ambiguous}
+		return nil, nil, &AmbiguousError{ambiguous}
 	}
 	// The batch stays in the order of adding, which says whether a point or its correction is the later.
 	placed, i := new(batch.Builder), 0
@@ -78,7 +75,35 @@ func (c *Client) place(ctx context.Context, b *Batch) (*batch.Builder, error) {
 		moved = keys.AppendSeries(moved[:0], holders[r][0], r.Meter, r.Channel)
 		placed.Add(moved, r.Time, value)
 	}
-	return placed, nil
+	return placed, slices.DeleteFunc(readings, func(r Reading) bool { return holders[r] != nil }), nil
+}
+
+// confirmFresh follows the saving of readings on the empty feeder. One may have been sent with a feeder since it was looked up,
+// and a delete there may have searched for copies too early. So that delete's ticket is voided, unless it has been used.
+func (c *Client) confirmFresh(ctx context.Context, fresh []Reading) error {
+	err := keepLooking(ctx, func() error {
+		holders, err := c.FeedersOf(ctx, fresh)
+		if err != nil {
+			return err
+		}
+		return c.shutOut(ctx, slices.Collect(maps.Keys(holders)), func(r Reading) []string { return holders[r] })
+	})
+	if err != nil {
+		return fmt.Errorf("%w: looking again for the feeders of points that name none: %w", ErrUnknown, err)
+	}
+	return nil
+}
+
+// keepLooking repeats a write's look-up for as long as the write has time.
+func keepLooking(ctx context.Context, try func() error) error {
+	err := try()
+	for errors.Is(err, ErrUnavailable) && pause(ctx, err) == nil {
+		err = try()
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return route.ErrTimeout
+	}
+	return err
 }
 
 // readings yields the feeder and the reading of each point.

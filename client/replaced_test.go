@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/batch"
 	"meterline/internal/keys"
 	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
+	"meterline/internal/whereabouts"
 )
 
 var newYear = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -398,4 +400,22 @@ func TestAQueryThatOverlapsAReplacementHasTheReadingOnce(t *testing.T) {
 		err = fmt.Errorf("a whole answer has %v", rows)
 	}
 	knownbug.Shows(t, err)
+}
+
+// The reading gets its feeder after the look-up, and a delete there gets its ticket and finds no copy. Only then does the copy land.
+func TestACopyThatLandsBehindItsReplacementVoidsThatOnesDelete(t *testing.T) {
+	f, c := start(t, 5)
+	var voided atomic.Bool
+	overtake := sync.OnceFunc(func() { f.put("9", "1", "kw", 0, 2) })
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		for _, piece := range routetest.Decode[protocol.WriteRequest](c.request).Pieces {
+			if overtake(); piece.Kind == whereabouts.ShutOut && !piece.Asks && len(f.Rows()) == 2 {
+				voided.Store(batch.Batch(piece.Batch).Within(keys.Meter("9", "1")))
+			}
+		}
+		return f.honest(c)
+	})
+	if must(t, c.Write(t.Context(), []client.Point{{Meter: "1", Channel: "kw", Time: newYear.UnixNano(), Value: 1}})); !voided.Load() {
+		t.Error("the write was acknowledged while a delete could still uncover it")
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"meterline/internal/batch"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
-	"meterline/internal/whereabouts"
 )
 
 // A delete takes two calls, so that one which arrives late removes nothing written after its sender gave up.
@@ -156,7 +155,7 @@ func (s *seat) waitsForDelete(w *Write) bool {
 }
 
 func (w *Write) voids(t *ticket) bool {
-	return w.Kind == whereabouts.Points && w.Readings && t.isVoidedBy(w.Batch)
+	return w.ordered() && t.isVoidedBy(w.Batch)
 }
 
 func (s *seat) advanceDeletes() {

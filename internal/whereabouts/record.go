@@ -27,7 +27,7 @@ const (
 	Notice
 	// Doubt takes back the record's proof, since the directory has lost entries. Its keys only lead it to the range.
 	Doubt
-	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back.
+	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back, and a delete's ticket is void.
 	ShutOut
 )
 

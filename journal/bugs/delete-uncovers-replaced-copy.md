@@ -24,7 +24,7 @@ If it finds neither, a delete or an expiry of that very reading has begun.
 | An HTTP delete's question | It used to remove the copies, which could hide a reading from a backup with no delete at all. Now it changes nothing, and a delete that has removed a copy counts as unfinished. |
 
 Both orders rest on each range's log and read check, so crashes, splits and new leaders change nothing, and a late call needs a ticket that still stands. No format changes, so the release's data and backups are covered.
-A backup that an earlier build made during a delete cannot be mended. A write with no feeder that overlaps both a write with one and its delete counts as written meanwhile, and may stay.
+A backup that an earlier build made during a delete cannot be mended. A copy that lands after the search has [a fix of its own](copy-lands-behind-a-delete.md).
 
 **Rejected.** Removing the copy when it is replaced puts a read of another range before every ordinary write, and stops those while that range is down. A writer that dies between the two steps leaves the copy, so readers would still have to hide it.
 Having nodes remove copies in the background makes a reading move under its readers. They would need the named feeders before and after the empty one, and the directory again.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/batch"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -166,4 +167,22 @@ func TestAnAbandonedWriteWithNoFeederIsShutOutForADelete(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteThatOnlyShutsOutVoidsATicket(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		c, points := w.newClient(), w.spread()
+		w.complain(w.write(w.clients[0], points))
+		tickets := c.router.GetTickets(c, deleteOfAll, queryPatience)
+		w.complain(w.finish(c, tickets))
+		var key batch.Builder
+		key.Add([]byte(points[0].Key()), points[0].time, 0)
+		write := c.router.Write(c, &key, writeTimeout)
+		write.AsShutOut()
+		w.complain(w.await(func(then func(error)) { c.run(write, writeTimeout, func() {}, func() { then(write.Err()) }) }))
+		if err := w.finish(c, c.router.UseTickets(c, deleteOfAll, tickets.Tickets(), queryPatience)); !errors.Is(err, route.ErrOvertaken) {
+			w.failf("the ticket gave: %v", err)
+		}
+	})
 }
