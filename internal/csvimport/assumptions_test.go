@@ -261,8 +261,17 @@ func TestAWordWithNoLineEndIsNoCutValue(t *testing.T) {
 	}
 }
 
+func TestALastValueWithFewerDigitsThanAllAboveIsNotSaved(t *testing.T) {
+	for _, text := range []string{numbered("176722560%[1]d,12%[1]d\n", 0, 9) + "1767225610,12", numbered("176722560%[1]d,0.%[1]d5\n", 0, 8) + "1767225609,0.5\n1767225610,1234"} {
+		checkFiles(t, []fileCase{{"t,w\n" + text, Options{}, "!cut short"}})
+		if _, err := readText(strings.NewReader("t,w\n"+text+"\n"), Options{Meter: "1"}); err != nil {
+			t.Errorf("with a line end: %v", err)
+		}
+	}
+}
+
 // It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
-	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 9)+"1767225610,12"), Options{Meter: "1"})
+	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 8)+"1767225609,95\n1767225610,12"), Options{Meter: "1"})
 	knownbug.Shows(t, imported(err))
 }

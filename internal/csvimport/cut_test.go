@@ -61,6 +61,7 @@ func TestACutExportIsRefused(t *testing.T) {
 		}
 		for _, zeros := range []int{1, 4096, 500_000} {
 			spoilt[fmt.Sprint("cut before zeros: ", zeros)] = short + strings.Repeat("\x00", zeros)
+			spoilt[fmt.Sprint("cut before zeros, and then joined: ", zeros)] = short + strings.Repeat("\x00", zeros) + short
 			spoilt[fmt.Sprint("cut past the head, before zeros: ", zeros)] = long + strings.Repeat("\x00", zeros)
 		}
 		for end := 1; end < len(short); end++ {
@@ -84,10 +85,38 @@ func TestAnExportThatIsCutAtALineEndIsRefused(t *testing.T) {
 	knownbug.Shows(t, imported(err))
 }
 
-// It is the whole export, by meter, of a meter on a feeder and of one on none.
 func TestAnExportWhoseFeedersWereMergedIsRefused(t *testing.T) {
-	_, err := readExport("14,1,kw,2026-01-01T00:00:00Z,1\n,2,kw,2026-01-01T00:00:00Z,2\n", Options{})
-	knownbug.Shows(t, imported(err))
+	const merged = "14,1,kw,2026-01-01T00:00:00Z,1\n,2,kw,2026-01-01T00:00:00Z,2\n"
+	if _, err := readExport(merged, Options{SkipBadRows: true}); err == nil || !strings.Contains(err.Error(), "merged cells") {
+		t.Errorf("got %v", err)
+	}
+	if report, err := readExport(merged, Options{IDsAsWritten: true}); err != nil || report.Points != 2 {
+		t.Errorf("as written: %+v, %v", report, err)
+	}
+}
+
+// An export by meter may have the empty feeder anywhere, and so may several that are joined.
+func TestEmptyFeedersInAnyOrderComeBackFromAnExport(t *testing.T) {
+	const meters = 4
+	for order := range 3 * 3 * 3 * 3 * 2 {
+		var series []keys.Series
+		points := 1 + order%2
+		for rest := order / 2; len(series) < meters; rest /= 3 {
+			series = append(series, keys.Series{Feeder: []string{"", "14", "15"}[rest%3], Meter: fmt.Sprint(len(series)), Channel: "kw"})
+		}
+		whole := exported(t, export.CSV, points, finish, series...)
+		if points > 1 && strings.Contains(whole, `"`) {
+			t.Errorf("no cell could pass for a merged one, but some are quoted:\n%s", whole)
+		}
+		for _, text := range []string{whole, exported(t, export.CSV, points, finish, series[:2]...) + exported(t, export.CSV, points, finish, series[2:]...)} {
+			var got []keys.Series
+			_, err := Read(strings.NewReader(text), Options{}, func(s keys.Series, _ int64, _ float64) error { got = append(got, s); return nil })
+			slices.SortStableFunc(got, func(a, b keys.Series) int { return strings.Compare(a.Meter, b.Meter) })
+			if err != nil || !slices.Equal(slices.Compact(got), series) {
+				t.Errorf("got %q and %v from\n%s", got, err, text)
+			}
+		}
+	}
 }
 
 func imported(refusal error) error {

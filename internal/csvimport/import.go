@@ -265,6 +265,8 @@ func (r *reader) reject(row row, reason error) error {
 	case row.repeats(r.header) && r.skipped:
 		return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
 	case r.repeatsTop(row), r.isTable && strings.Join(row.cells, " ")+"\n" == emptyTable:
+		// The next export may begin with the empty feeder.
+		r.ids.feedersUnmerged = r.ids.feedersUnmerged || r.isExport
 	case r.isTable:
 		return fmt.Errorf("line %d: %w", row.line, errInexactTable)
 	case r.sharesName(row):

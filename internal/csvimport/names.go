@@ -11,16 +11,16 @@ import (
 
 // idWatch is what the rows so far have shown of their names.
 type idWatch struct {
-	// feederRepeats and channelRepeats mean that two rows together have had one name, as merged cells never do.
-	feederRepeats, channelRepeats      bool
+	// The feeders or the channels are unmerged once two rows together have had one name, as merged cells never do, or an export has vouched for them.
+	feedersUnmerged, channelsUnmerged  bool
 	doubted, sawNoFeeder, sawNoChannel bool
 }
 
 func (r *reader) parseNames(row row) error {
 	series, first := r.sourceOf(row.cells), r.report.Rows == 0
 	sameFeeder, sameChannel := series.Feeder == r.source.Feeder, series.Channel == r.source.Channel
-	r.ids.feederRepeats = r.ids.feederRepeats || sameFeeder && series.Feeder != ""
-	r.ids.channelRepeats = r.ids.channelRepeats || sameChannel && series.Channel != ""
+	r.ids.feedersUnmerged = r.ids.feedersUnmerged || sameFeeder && series.Feeder != ""
+	r.ids.channelsUnmerged = r.ids.channelsUnmerged || sameChannel && series.Channel != ""
 	// Most rows change no name, or only go on to another numbered meter.
 	if first || !sameFeeder || !sameChannel || series.Meter != r.source.Meter && (len(series.Meter) > keys.MaxIDLength || !isDigits(series.Meter)) {
 		if err := checkNames(series, !r.isExport && r.channelColumns != nil && r.values[0].channel == ""); err != nil {
@@ -57,11 +57,12 @@ func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 	case r.feederColumn != none && safetext.LooksMissing(s.Feeder), r.meterColumn != none && safetext.LooksMissing(s.Meter):
 		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q, meter %q: one of these looks like no id", s.Feeder, s.Meter))
 	case s.Feeder == "" && r.source.Feeder != "":
-		return doubt(&r.ids.sawNoFeeder, !r.ids.feederRepeats && !r.isExport, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it", r.source.Feeder))
+		r.ids.feedersUnmerged = r.ids.feedersUnmerged || asExported
+		return doubt(&r.ids.sawNoFeeder, !r.ids.feedersUnmerged, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it", r.source.Feeder))
 	case s.Channel == "" && r.isExport:
 		return doubt(&r.ids.sawNoChannel, false, fmt.Sprintf("meter %q has an empty channel", s.Meter))
 	case s.Channel == "" && r.source.Channel != "":
-		return doubt(&r.ids.sawNoChannel, !r.ids.channelRepeats, fmt.Sprintf("the channel's cell is empty below %q, as merged cells leave it", r.source.Channel))
+		return doubt(&r.ids.sawNoChannel, !r.ids.channelsUnmerged, fmt.Sprintf("the channel's cell is empty below %q, as merged cells leave it", r.source.Channel))
 	}
 	return nil
 }

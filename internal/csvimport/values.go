@@ -138,8 +138,8 @@ func (l *layout) findDecimalMark(f *file, o *Options) {
 	})
 }
 
-// steadyValues is how many values with as many decimals show that a program wrote them so.
-const steadyValues = 8
+// enoughValues is how many it takes to show that a last one is oddly short.
+const enoughValues = 8
 
 // doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
 func (r *reader) doubtLastValue(cells []string) error {
@@ -148,14 +148,14 @@ func (r *reader) doubtLastValue(cells []string) error {
 		return nil
 	}
 	isWord := strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
-	var decimals []int
+	var decimals, lengths []int
 	for _, above := range r.sample {
 		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
-			decimals = append(decimals, decimalsOf(above.cells[column]))
+			decimals, lengths = append(decimals, decimalsOf(above.cells[column])), append(lengths, len(above.cells[column]))
 		}
 	}
-	if !isWord && len(decimals) >= steadyValues && slices.Min(decimals) == slices.Max(decimals) && decimalsOf(cells[column]) < decimals[0] {
-		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer decimals than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
+	if !isWord && len(decimals) >= enoughValues && (decimalsOf(cells[column]) < slices.Min(decimals) || len(cells[column]) < slices.Min(lengths)) {
+		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
 	}
 	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
 	return nil

@@ -267,7 +267,7 @@ func TestUsualRowsAgreeWithAnyRow(t *testing.T) {
 			rapid.Map(rapid.Int64Range(-2e9, 2e9), func(n int64) float64 { return float64(n) / 1000 }))
 		for range 3 {
 			series := keys.Series{Meter: strings.Repeat("m", rapid.IntRange(1, 90).Draw(t, "length"))}
-			plain.prefix = s.appendPrefix(nil, series)
+			plain.prefix = s.appendPrefix(nil, series, false)
 			values := rapid.SliceOf(value).Draw(t, "values")
 			times := make([]int64, len(values))
 			for i := range times {

@@ -20,7 +20,8 @@ import (
 type syntax interface {
 	opening() string
 	punctuation() punctuation
-	appendPrefix(dst []byte, series keys.Series) []byte
+	// seemsMerged says that the feeder is empty just as a spreadsheet's merged cells would leave it.
+	appendPrefix(dst []byte, series keys.Series, seemsMerged bool) []byte
 	appendEnding(dst []byte, missing []client.Gap) []byte
 	failure(reason error) []byte
 }
@@ -42,6 +43,8 @@ type textWriter struct {
 	prefix  []byte
 	clock   timeText
 	hasRows bool
+	// unmerged says that the rows so far have shown that no feeder stands in a merged cell.
+	unmerged bool
 }
 
 func newTextWriter(out io.Writer, s syntax) *textWriter {
@@ -51,8 +54,13 @@ func newTextWriter(out io.Writer, s syntax) *textWriter {
 }
 
 func (w *textWriter) Write(series keys.Series, times []int64, values []float64) error {
+	if len(times) == 0 {
+		return nil
+	}
+	seemsMerged := !w.unmerged && series.Feeder == "" && w.series.Feeder != ""
+	w.unmerged = w.unmerged || seemsMerged || series.Feeder != "" && (len(times) > 1 || series.Feeder == w.series.Feeder)
 	if series != w.series || w.prefix == nil {
-		w.series, w.prefix = series, w.syntax.appendPrefix(w.prefix[:0], series)
+		w.series, w.prefix = series, w.syntax.appendPrefix(w.prefix[:0], series, seemsMerged)
 	}
 	for len(times) > 0 {
 		n := w.usualRows(times, values)
@@ -172,9 +180,9 @@ type csvSyntax struct{}
 func (csvSyntax) opening() string { return "feeder,meter,channel,time,value\n" }
 
 // appendPrefix quotes both ids if one looks spoilt. A program that had spoilt it would not, so import can tell.
-func (csvSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
+func (csvSyntax) appendPrefix(dst []byte, s keys.Series, seemsMerged bool) []byte {
 	appendID := appendCell
-	if looksSpoilt(s.Feeder) || looksSpoilt(s.Meter) {
+	if seemsMerged || looksSpoilt(s.Feeder) || looksSpoilt(s.Meter) {
 		appendID = appendQuotedCell
 	}
 	dst = append(appendID(dst, s.Feeder), ',')
@@ -220,7 +228,7 @@ type jsonSyntax struct{}
 
 func (jsonSyntax) opening() string { return `{"points":[` }
 
-func (jsonSyntax) appendPrefix(dst []byte, s keys.Series) []byte {
+func (jsonSyntax) appendPrefix(dst []byte, s keys.Series, _ bool) []byte {
 	dst = appendString(append(dst, ",\n"+`{"feeder":`...), s.Feeder)
 	dst = appendString(append(dst, `,"meter":`...), s.Meter)
 	dst = appendString(append(dst, `,"channel":`...), s.Channel)
