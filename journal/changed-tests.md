@@ -190,6 +190,7 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 | The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | Its reach is restored: zeros may end just past a rollover. Only the buckets of those zeros may be wrong, and only if they are marked. |
 | `TestRegisterThatMisreads`, "zeros to the end" | Stricter. The second day, which reads zero while 24 were used, must now be in doubt too. |
 | `TestLoadDoesNotDependOnHowAMeterIsFiled`, and the plain twin of a total | A meter that takes strict turns must now be left out of `count`, as two meters give the same readings. Its figures must still be exact. |
+| `TestACutLastValueAmongUnevenOnesIsNotSaved` | Its file is now refused, which `TestALastValueWithFewerDigitsThanAllAboveIsNotSaved` requires. It shows the bug with one that has a short value above. |
 
 ## Full disks and files aside
 

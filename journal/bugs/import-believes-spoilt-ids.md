@@ -9,6 +9,8 @@
 **Fix.** Both stop the import, unless `--ids-as-written` is given.
 An export must come back exactly, and pandas can turn its `14` into `14.0` and change nothing else. So an export quotes both ids of such a row, and only then is the id believed. Earlier exports of such ids need the flag.
 
-**What remains.** An empty feeder in what looks like an export gets only a note. Quoting it would change every export of readings with no feeder, and a filter that compares the text would silently miss them.
+An empty feeder in what looks like an export at first got only a note, since quoting it would change every export of readings with no feeder, and a filter that compares the text would silently miss them.
+But merged cells never repeat a feeder, so only an export with one row to a feeder above its first empty one can pass for them. Just that series is now quoted, and unquoted it stops the import.
+pandas and DuckDB read the same ids from both forms.
 
-**Test.** `TestWhatSpreadsheetsDoToIDs`, `TestAnExportWhoseIDsWereSpoiltIsRefused`. `TestAnExportWhoseFeedersWereMergedIsRefused` is expected to fail.
+**Test.** `TestWhatSpreadsheetsDoToIDs`, `TestAnExportWhoseIDsWereSpoiltIsRefused`, `TestAnExportWhoseFeedersWereMergedIsRefused`, `TestEmptyFeedersInAnyOrderComeBackFromAnExport`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only an export had to end in a line end.
 
-**Fix.** A last value with no line end stops the import if it has fewer decimals than those above, which all have the same. Any other gets a note.
+**Fix.** A last value with no line end stops the import if it has fewer digits, or fewer decimals, than all of those above. Any other gets a note.
 
-**What remains.** Among uneven or whole numbers, a stump is also a value. To refuse every file that lacks its last line end would refuse many that people save.
+**What remains.** A stump that is as long as some value above makes, byte for byte, a whole file that ends in that value, so no rule can take the one and refuse the other. To refuse every file that lacks its last line end would refuse many that people save.
 
-**Test.** `TestALastValueThatIsCutShortIsNotSaved`. `TestACutLastValueAmongUnevenOnesIsNotSaved` is expected to fail.
+**Test.** `TestALastValueThatIsCutShortIsNotSaved`, `TestALastValueWithFewerDigitsThanAllAboveIsNotSaved`. `TestACutLastValueAmongUnevenOnesIsNotSaved` is expected to fail.
