@@ -65,7 +65,7 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	if err != nil {
 		return nil, false, err
 	}
-	replies := map[string]*protocol.PurgeReply{}
+	replies := map[Node]*protocol.PurgeReply{}
 	if err := c.askToPurge(ctx, nodes, replies, false); err != nil {
 		return nil, false, err
 	}
@@ -74,13 +74,13 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	if err := c.askToPurge(ctx, replaced, replies, true); err != nil {
 		return nil, false, err
 	}
-	nodes = append(nodes, slices.DeleteFunc(replaced, func(node NodeStatus) bool { return replies[node.Name] == nil })...)
+	nodes = append(nodes, slices.DeleteFunc(replaced, func(node NodeStatus) bool { return replies[node.Node] == nil })...)
 	slices.SortFunc(nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	deletes := protocol.LatestDeletes(slices.Collect(maps.Values(replies)))
 	left = []Unpurged{}
 	for _, node := range nodes {
 		where := []string{"it does not answer"}
-		if reply := replies[node.Name]; reply != nil {
+		if reply := replies[node.Node]; reply != nil {
 			where = deletes.HeldBy(reply)
 			if spreading = spreading || len(where) > 0; len(deletes) > 0 {
 				where = append(where, reply.Remnants...)
@@ -99,8 +99,8 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	return left, spreading, nil
 }
 
-// askToPurge adds the replies of the nodes that answer, by name.
-func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map[string]*protocol.PurgeReply, mayBeStrangers bool) error {
+// askToPurge adds the replies of the nodes that answer.
+func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map[Node]*protocol.PurgeReply, mayBeStrangers bool) error {
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(nodesAtOnce)
@@ -117,7 +117,7 @@ func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
-				replies[node.Name] = reply
+				replies[node.Node] = reply
 			} else if stranger := mayBeStrangers && errors.Is(err, ErrDenied); !stranger && !errors.Is(err, ErrUnavailable) {
 				return err
 			}
@@ -128,7 +128,8 @@ func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map
 }
 
 // replacedNodes returns those that the replies name, and whose names and addresses no listed node has.
-func replacedNodes(listed []NodeStatus, replies map[string]*protocol.PurgeReply) (replaced []NodeStatus) {
+// One that has moved comes once for each address, since a range knows only where it was when it left.
+func replacedNodes(listed []NodeStatus, replies map[Node]*protocol.PurgeReply) (replaced []NodeStatus) {
 	names, addrs := map[string]bool{}, map[string]bool{}
 	for _, node := range listed {
 		names[node.Name], addrs[node.Addr] = true, true
@@ -136,7 +137,7 @@ func replacedNodes(listed []NodeStatus, replies map[string]*protocol.PurgeReply)
 	for _, reply := range replies {
 		for _, node := range reply.Replaced {
 			if !names[node.Name] && !addrs[node.Addr] {
-				names[node.Name], replaced = true, append(replaced, NodeStatus{Node: Node(node)})
+				addrs[node.Addr], replaced = true, append(replaced, NodeStatus{Node: Node(node)})
 			}
 		}
 	}

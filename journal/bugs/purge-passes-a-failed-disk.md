@@ -16,4 +16,6 @@ Hints are saved every 10 s and at a clean stop. So a node was still forgotten if
 **Third fix.** The list has left the hints for each range's replicated state: the entry that takes a seat away also notes its node. So it is as durable as the replacement itself, and new seats have it too.
 A node is forgotten only once 16 others have left every range that it was in. `purge` now also calls the addresses of nodes that left in good order.
 
-**Test.** `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`, which now restarts the partners, and `TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce`.
+A model testing that fix found that `purge` then passed at random over a node that had moved. Its ranges had different addresses for it, and only one was called. Now each is.
+
+**Test.** `TestPurgeAsksAReplacedNodeAtEachOfItsAddresses`, `TestPurgeListsAReplacedNodeWhoseDiskHasFailed`, which now restarts the partners, and `TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce`.
