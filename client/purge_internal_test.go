@@ -12,7 +12,7 @@ import (
 func TestPurgeAsksAReplacedNodeAtEachOfItsAddresses(t *testing.T) {
 	listed := NodeStatus{Node: Node{Name: "a", Addr: "a:1"}}
 	reply := &protocol.PurgeReply{Replaced: []cluster.Node{
-		{Name: "b", Addr: "old:1"}, {Name: "b", Addr: "new:1"}, {Name: "c", Addr: "new:1"}, {Name: "a", Addr: "a:2"}, {Name: "d", Addr: "a:1"},
+		{Name: "b", Addr: "old:1"}, {Name: "b", Addr: "new:1"}, {Name: "c", Addr: "old:1"}, {Name: "a", Addr: "a:2"}, {Name: "d", Addr: "a:1"},
 	}}
 	var asked []string
 	for _, node := range replacedNodes([]NodeStatus{listed}, map[Node]*protocol.PurgeReply{listed.Node: reply}) {
