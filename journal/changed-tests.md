@@ -198,4 +198,5 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 |---|---|
 | `TestRetentionCanBeSetWhileDisksAreFull` | It failed in 1 of about 140 runs. A node was flushing as its disk was filled, and the junk took the room of its ballast too, which is not the case under test. Each node is now paused while its disk is filled. |
 | `TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry`, `TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` | They were expected to fail. |
+| `TestPlantedBugs`, "call a store purged before it is rewritten" | The wait for the manifest hid the planted bug, which now switches that off too. |
 | `TestFilesAsideStayWhileOneRangeStaysShortOfCopies` | Its ranges now have a seat on the node, since others' are passed over. |

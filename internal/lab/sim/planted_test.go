@@ -68,8 +68,8 @@ var plantedBugs = []plantedBug{
 		new: "if !BUG {\nh.Log.Expunge(e.through)\n}", story: "TestDeletedBytesLeaveEveryDiskUnasked",
 	},
 	{
-		name: "call a store purged before it is rewritten", file: "store/delete.go", old: "func (v *view) purging() (index uint64) {",
-		new: "func (v *view) purging() (index uint64) {\nif BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\nreturn 0\n}", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
+		name: "call a store purged before it is rewritten", file: "store/store.go", old: "return status\n",
+		new: "if BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\ns.engine.namesSaved.Store(false)\nstatus.Purging = 0\n}\nreturn status\n", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
 		name: "expire by the fastest clock", file: "replica/clocks.go", old: "slices.Sort(clocks)",
