@@ -21,6 +21,8 @@ type elsewhere struct {
 	feeders  []string
 	readings []run.Points
 	count    int
+	// named says that its own readings have a feeder. If none has, it never left the feeder that reports before and after them.
+	named bool
 	// blind says that not all their readings before blindUntil are here.
 	blind      bool
 	blindUntil int64
@@ -62,7 +64,7 @@ func (e *elsewhere) forgetBefore(time int64) {
 
 // touches reports whether the meter may have been elsewhere in the step after reading i.
 func (e *elsewhere) touches(times []int64, i int) bool {
-	if e.blindAt(times, i) {
+	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 {
 		return true
 	}
 	for _, p := range e.readings {
@@ -83,7 +85,10 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 	near := cut(own, max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
 	away := 0
 	for _, other := range e.readings {
-		if n := fitting(other.Between(from.time+1, to.time), from, to, v); n > 0 && (silent || !strays(other, from, to)) && !runsAlongside(other, near) {
+		if !e.named && spans(other, from, to) {
+			return unknownGrowth, true
+		}
+		if n := fitting(other.Between(from.time+1, to.time), from, to, v); n > 0 && (silent || !e.named || !strays(other, from, to)) && !runsAlongside(other, near) {
 			away += n
 		}
 	}
@@ -96,6 +101,13 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 	length := between(from.time, to.time)
 	interval := (between(near.Times[0], near.Times[len(near.Times)-1]) - length) / float64(len(near.Times)-2)
 	return unknownGrowth, !silent || float64((away+1)*copyShare/2)*interval < length
+}
+
+// spans reports whether a feeder has a step that takes in all of another.
+func spans(other run.Points, from, to reading) bool {
+	next, _ := slices.BinarySearch(other.Times, to.time)
+	earlier, _ := slices.BinarySearch(other.Times, from.time+1)
+	return earlier > 0 && next < len(other.Times) && other.Values[earlier-1] <= from.value && to.value <= other.Values[next]
 }
 
 // fitting counts the readings that a register could have had within a step.

@@ -1,11 +1,43 @@
 package digest
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
+	"meterline/internal/keys"
 	"meterline/internal/run"
 )
+
+// Booked at once or a little at a time, any readings at all give each bucket one share, and none below zero.
+func TestAnyReadingsCanBeBooked(t *testing.T) {
+	odd := []float64{0, 0, 0, -1, 1, 999, 65535, math.MaxFloat64, -math.MaxFloat64, math.SmallestNonzeroFloat64}
+	spec := &Spec{Kind: Totals, Increase: true, Buckets: Buckets{Seconds: day, Zone: []Shift{{}}}, Window: Window{From: 0, To: keys.MaxTime, Now: keys.MaxTime}}
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		s, meter := shares{spec: spec}, register{}
+		at, value, sight, calm := int64(0), 1000*r.Float64(), 1+r.IntN(60), 2+r.IntN(20)
+		for range r.IntN(200) {
+			at += []int64{1, 900e9, 900e9, 900e9, 5 * day * 1e9}[r.IntN(5)]
+			value += float64(r.IntN(3))
+			switch shown := odd[r.IntN(len(odd))]; r.IntN(calm) {
+			case 0:
+				meter.add(at, shown)
+			case 1:
+				value = shown
+			default:
+				meter.add(at, value)
+			}
+			meter.bookSome(&s, sight)
+		}
+		meter.book(&s, keys.MaxTime)
+		for i, share := range s.list {
+			if !(share.Area >= 0) || i > 0 && share.Start <= s.list[i-1].Start {
+				t.Fatalf("seed %d: share %d is %+v", seed, i, share)
+			}
+		}
+	}
+}
 
 // A voltage that is asked for as a register is the worst case, as nearly every change is a break.
 func BenchmarkAccount(b *testing.B) {

@@ -81,6 +81,7 @@ func (l *Lanes) Add(feeder, channel string, times []int64, values []float64) {
 		own = &lane{feeder: feeder}
 		l.lanes[feeder], l.channel = own, []byte(channel)
 	}
+	l.elsewhere.named = l.elsewhere.named || feeder != ""
 	for i, t := range times {
 		if finite(values[i]) {
 			l.add(own, reading{t, values[i]})

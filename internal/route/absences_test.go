@@ -172,6 +172,26 @@ func TestReadingsFiledInTurnAreInDoubtAndAStrayIsNot(t *testing.T) {
 	}
 }
 
+// A feeder keeps the steps over readings that name none, so the empty feeder must not have them too.
+func TestReadingsWithNoFeederAreNotBilledTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		named func(h int64) bool
+		want  string
+	}{
+		"a stretch has none":     {func(h int64) bool { return h <= 6 || h >= 18 }, "/: 0 by 0; 14/: 24 by 1; "},
+		"one a day has a feeder": {func(h int64) bool { return h%24 == 0 }, "/: 0 by 0; 14/: 24 by 1; "},
+		"it is given one":        {func(h int64) bool { return h >= 12 }, "/: 11 by 1; 14/: 12 by 1; "},
+	} {
+		w := newWorld(t, 1, 5)
+		for h := int64(-48); h <= 72; h++ {
+			w.loadHours(map[bool]string{true: "14"}[c.named(h)], "1", h, h+1, steadily)
+		}
+		if got := w.daysIncrease(digest.EachFeeder, "", "14"); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 // There are more meters than one look-up takes. Some have moved, and one id is on too many feeders to read.
 func TestIncreaseOfManyMetersComesOnceAndInOrder(t *testing.T) {
 	const meters = 2500

@@ -11,7 +11,7 @@ But a feeder that has every other reading, or one a day, sees a steady series wi
 
 **Fix.** The search of silences is gone. Every meter of a feeder's increase is looked up in the directory, 2,048 at a time. Keepers add up those that are on no other feeder,
 and the rest are read with their other feeders, whose readings are held against each step. Readings in turn count on neither feeder and are in doubt, since nothing says which one fed the meter.
-One misfiled reading takes nothing from its feeder.
+One misfiled reading takes nothing from its feeder. Nor do readings with no feeder, which the empty feeder used to count as well (`TestReadingsWithNoFeederAreNotBilledTwice`).
 
 **Cost.** A listing and a look-up before the read. The query fails if the directory, or a feeder that one of its meters was ever on, is down or marked. To put the steps in doubt then was tried before:
 a slow directory gave 200 with a low count, which two checkers took for wrong answers. An id on over 16 other feeders is still not looked into.
