@@ -340,7 +340,7 @@ func TestRestoreDrill(t *testing.T) {
 	}
 	port := freePorts(t, 5)
 	local := strings.NewReplacer("/mnt/backups", filepath.Join(c.dir, "backups"), "9420", strconv.Itoa(port))
-	prelude := fmt.Sprintf("export PATH=%q:$PATH METERLINE_ADDR=%s\n", filepath.Dir(binary), c.nodes[0].addr)
+	prelude := fmt.Sprintf("export PATH=%q:$PATH METERLINE_ADDR=%s METERLINE_CLUSTER=%s\n", filepath.Dir(binary), c.nodes[0].addr, c.id())
 	lines := local.Replace(strings.Join(script, "\n"))
 	check(t, run(t, t.TempDir(), "bash", "-c", prelude+lines).is(0, "is finished", "is sound", "is restored", "the drill passed"))
 

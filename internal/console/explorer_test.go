@@ -59,8 +59,8 @@ func (m *mock) survey(t *testing.T, centre, level int) map[int]client.RangeRepor
 	return reports
 }
 
+// It runs alone, since a survey takes a seat for silent after a second, and all thousand nodes share this process.
 func TestAtFullSize(t *testing.T) {
-	t.Parallel()
 	m := newMock(t)
 
 	t.Run("a survey costs about a call a range", func(t *testing.T) {
