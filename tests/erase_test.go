@@ -20,6 +20,7 @@ import (
 	"meterline/client"
 	"meterline/internal/batch"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
 )
@@ -207,22 +208,45 @@ func TestDeleteThroughEveryDoor(t *testing.T) {
 	eventually(t, "the purge", func() error { return n.get("/v1/purge").is(http.StatusOK, "[]") })
 }
 
+// deleteWithout has a delete fail while some nodes are down, and then repeats it. It says if the first did not get half way.
+func (c *cluster) deleteWithout(victims []*node) (notHalfWay error) {
+	t := c.t
+	kill(victims...)
+	c.awaitProblem("UNAVAILABLE")
+	remove := []string{"delete", "--feeder", "0..7", "--yes"}
+	first := c.command(append(remove, "--timeout", "3s")...)
+	check(t, first.is(1))
+	start(victims...)
+	c.awaitHealthy()
+	left, err := c.db.Count(t.Context(), wholeFleet().query)
+	check(t, err)
+	all := int64(c.filled / 8)
+	if left != all {
+		check(t, first.is(1, "unfinished", "safe to repeat", "points may remain in"))
+	}
+	notHalfWay = expect(left > 0 && left < all, "%d of %d points are left, after: %s", left, all, first.text)
+	check(t, c.command(remove...).is(0, "deleted"))
+	left, err = c.db.Count(t.Context(), wholeFleet().query)
+	check(t, errors.Join(err, expect(left == 0, "%d points are left", left)))
+	return notHalfWay
+}
+
 func TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
 	spans := c.settle()
-	victims := majorityOfSomeRanges(t, spans, spans[0]) // no delete begins without the empty feeder's range
-	kill(victims...)
-	c.awaitProblem("UNAVAILABLE")
-	remove := []string{"delete", "--feeder", "0..7", "--yes"}
-	check(t, c.command(append(remove, "--timeout", "3s")...).is(1, "unfinished", "safe to repeat", "points may remain in"))
-	start(victims...)
-	c.awaitHealthy()
-	left, err := c.db.Count(t.Context(), wholeFleet().query)
-	check(t, errors.Join(err, expect(left > 0 && left < int64(c.filled/8), "%d of %d points are left", left, c.filled/8)))
-	check(t, c.command(remove...).is(0, "deleted"))
-	left, err = c.db.Count(t.Context(), wholeFleet().query)
-	check(t, errors.Join(err, expect(left == 0, "%d points are left", left)))
+	check(t, c.deleteWithout(majorityOfSomeRanges(t, spans, spans[0]))) // the next test stops the first range
+}
+
+func TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown(t *testing.T) {
+	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
+	c.fill(2)
+	spans := c.settle()
+	stopped := func(trio []*node) int {
+		return len(slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return len(without(s.seats, trio...)) >= 3 }))
+	}
+	victims := slices.MinFunc(slices.Collect(trios(spans[0].seats)), func(a, b []*node) int { return stopped(a) - stopped(b) })
+	knownbug.Shows(t, c.deleteWithout(victims))
 }
 
 // The calls are those that a client or a gateway sends, and come again as a delayed copy would, after a blackout.

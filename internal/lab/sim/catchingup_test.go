@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,12 +10,12 @@ import (
 
 func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {
 	t.Parallel()
-	// It shows in about half of all seeds, and any change of timing picks others.
-	var symptom error
-	for seed := uint64(1); seed <= 12 && symptom == nil; seed++ {
-		symptom = serviceBesideLaggards(t, seed)
+	for seed := uint64(1); seed <= 12; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			knownbug.Shows(t, serviceBesideLaggards(t, seed))
+		})
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func serviceBesideLaggards(t *testing.T, seed uint64) (symptom error) {
@@ -23,6 +24,8 @@ func serviceBesideLaggards(t *testing.T, seed uint64) (symptom error) {
 		s := &w.shape
 		s.zones, s.policy.RepairAfter = 0, time.Hour
 		s.tuning.MessageBytes, s.tuning.MaxLogBytes, s.tuning.CheckpointBytes, s.tuning.CheckpointAge = 100, 1<<30, 1<<30, time.Hour
+		// A checkpoint would let the witnesses skip most of what they have missed.
+		s.tuning.MaxHeadBytes, s.log.SegmentBytes, s.log.RelogBytes = 1<<30, 1<<20, 1<<30
 		w.found()
 		w.holdDice(true)
 		w.requireHealth()

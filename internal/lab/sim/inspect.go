@@ -135,7 +135,9 @@ func (w *world) checkFloors(seats []seatView) {
 func (s *seatView) base() *rangestate.State {
 	state := s.on.bases[s.route.ID]
 	if state == nil || state.Applied != s.log.Base() {
-		state, _ = rangestate.Restore(s.log.Snapshot())
+		if state, _ = rangestate.Restore(s.log.Snapshot()); state != nil && !s.on.w.lossAccepted {
+			s.on.w.checkAppliedOnce(state)
+		}
 		s.on.bases[s.route.ID] = state
 	}
 	return state

@@ -171,6 +171,7 @@ func (m *machine) takeWrite(x *exchange) {
 					request.Pieces[i].Range, request.Pieces[i].Since, result.Fault.Code, result.Index, result.Fault.Message)
 			}
 			w.checkCopies(m, &request, reply)
+			w.noteReceipts(&request, reply)
 			m.writes.End(m.clock(), began, cost, call.Saved() > 0)
 			x.congested = m.writes.Load(m.clock()).Congested
 			m.spend(w.shape.prices.packet)

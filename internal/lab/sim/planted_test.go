@@ -177,6 +177,10 @@ var plantedBugs = []plantedBug{
 		new: "at, known := r.find(w.Writer)\nswitch {\ncase BUG:\nreturn Saved", story: "TestAfterASplitARetryReachesBothHalves",
 	},
 	{
+		name: "apply a retry twice in a storm", file: "replica/rangestate/retries.go", old: "case w.Sequence == r.Writers[at].Sequence:",
+		new: "case w.Sequence == r.Writers[at].Sequence && BUG:\nreturn Saved\ncase w.Sequence == r.Writers[at].Sequence:", sign: "applied twice",
+	},
+	{
 		name: "write a point before its directory entry", file: "replica/write.go", old: "case len(w.Unregistered) > 0:",
 		// The client still writes the entry, but the points no longer wait for it.
 		new:  "case len(w.Unregistered) > 0:\nif early := *w; BUG {\nearly.Done, early.Unregistered = func(protocol.WriteResult) {}, nil\nh.Write(h.now, early)\n}",

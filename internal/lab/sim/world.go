@@ -65,6 +65,7 @@ type world struct {
 	ledger   ledger
 	counts   Counts
 	commits  map[cluster.RangeID]*commit
+	receipts map[writerIn]receipt
 	partings map[place]*parting
 	seats    []seatView // reused by noteCommits
 	// lull holds every fault as it is: none begins and none ends.
@@ -88,7 +89,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, skipping: seed%2 == 1,
 		byAddr: map[string]*machine{}, ledger: newLedger(), counts: Counts{}, partings: map[place]*parting{},
-		commits: map[cluster.RangeID]*commit{}, weather: weather{cut: links{}, jammed: links{}},
+		commits: map[cluster.RangeID]*commit{}, receipts: map[writerIn]receipt{}, weather: weather{cut: links{}, jammed: links{}},
 	}
 	w.shape = drawShape(w)
 	return w
