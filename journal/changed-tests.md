@@ -153,7 +153,7 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 | The scan that passes over everything; ranges counted after a kill; the long closed loop | Stricter, and no longer expected to fail. |
 | The adapted history checker, for readings with no feeder | Read, not run. It gains the rule `unreplaced`, and by meter still owes one of the two copies. It allows a listing to name a replaced copy, a partial answer to show one whose replacement is in a gap, and a refused delete to remove one. Its new model of totals was only skimmed. |
 | `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated`, looked at again | Its assertions are the same, but **its fault was narrowed after it failed**: the first range is spared. That is a real cost, as no delete now begins while that range is down. The manual, the promises and the changelog say so, and `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` requires the refusal. |
-| `TestStayOnAnotherFeederCountsOnlyThere`; the fault run's spans; two of the checker's corruptions | As strict. The first wants an error where it took a figure in doubt. A new test shows that the spans select the same feeders. The corruptions aim at points that are owed. |
+| `TestStayOnAnotherFeederCountsOnlyThere`; the fault run's spans; two of the checker's corruptions | As strict. The first wants an error where it took a figure in doubt. A new test shows that the spans select the same feeders. That change to the spans has since been undone, as c56ed37 serves the old ones again. The corruptions aim at points that are owed. |
 
 With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two had to pick another target: a name that a delete may now remove, and a point whose write had been refused.
 The independent model of summaries still gives a total of two feeders a meter's stay on a third, so it differs from the product where a meter has moved twice (`-seed 4`).
@@ -163,7 +163,7 @@ The independent model of summaries still gives a total of two feeders a meter's 
 ## The last changes to the simulator
 
 A model that wrote neither checked both. Catching a failed disk while the simulated operator asks for a roster is as strict, since a real node's loop does the same.
-`TestARangeServesWhileTheSeatsThatAreLeftCatchUp` now looks for its bug in twelve seeds, as it shows in about half. Once that is fixed, it must require every one.
+`TestARangeServesWhileTheSeatsThatAreLeftCatchUp` now looks for its bug in twelve seeds, as it shows in about half. It has [since](#loosened-tests-made-strict-again) been made to require every one.
 
 ## Loosened tests, made strict again
 
@@ -171,6 +171,12 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 |---|---|
 | `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster` | Since d7ce31b it sent its write again after any answer but a 503, so a 204 could pass. It now does so only while the connection is refused. |
 | `TestASpareThatWasJustUpgradedNeverJoinsACopy` | It passed without its fix, since it looked only at the end. It now also fails if a spare sends the copy anything of the tree, or if the copy never calls. The start of all at once, which 76cdc59 dropped, is back. With either half of the fix removed, all 16 runs fail. |
+| `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated` | The fault that it had given up is in `TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown`, with the same checks. That one is expected to fail, as the delete removes nothing. It must still fail cleanly, and its repeat must remove all. |
+| `TestLastCopyIsRepairedFirstWithoutWaiting` | On processes a copy for balance cannot be ruled out, so the excuse stays. `TestALastCopyIsRepairedAtOnceWhileTwoCopiesWait` holds the balancer in the simulator, and has none. All 8 seeds fail if two copies do not wait, and all if one does. |
+| `TestFoldersOfEveryReleaseOpenWhole`, its eventful twin | Likewise: `TestFoldersOfEveryReleaseNeedNoCopy` opens the same archives in the simulator, and allows no copy at all. With the segments of `n0` left out, two of its three archives fail. |
+| The planted retry that is applied twice | Storms catch it again, in 16 of 100 seeds. Every run now requires that no snapshot has a write at a later entry than its first acknowledgement. The story stays. |
+| `TestARangeServesWhileTheSeatsThatAreLeftCatchUp` | Its bug must show in each of the twelve seeds. A checkpoint had let the witnesses skip all but 100 to 200 entries. With none, they are about 1,500 behind. |
+| `TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies` | Unchanged, and now seen to fail: with the old rule put back, that all ranges be whole in one pass, it never ends. |
 
 ## Increases and imports
 

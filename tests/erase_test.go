@@ -221,7 +221,7 @@ func (c *cluster) deleteWithout(victims []*node) (notHalfWay error) {
 	left, err := c.db.Count(t.Context(), wholeFleet().query)
 	check(t, err)
 	all := int64(c.filled / 8)
-	if left != all {
+	if left != all+fleetSize { // each meter also has a mark of its latest slot
 		check(t, first.is(1, "unfinished", "safe to repeat", "points may remain in"))
 	}
 	notHalfWay = expect(left > 0 && left < all, "%d of %d points are left, after: %s", left, all, first.text)
