@@ -153,7 +153,7 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 | The scan that passes over everything; ranges counted after a kill; the long closed loop | Stricter, and no longer expected to fail. |
 | The adapted history checker, for readings with no feeder | Read, not run. It gains the rule `unreplaced`, and by meter still owes one of the two copies. It allows a listing to name a replaced copy, a partial answer to show one whose replacement is in a gap, and a refused delete to remove one. Its new model of totals was only skimmed. |
 | `TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated`, looked at again | Its assertions are the same, but **its fault was narrowed after it failed**: the first range is spared. That is a real cost, as no delete now begins while that range is down. The manual, the promises and the changelog say so, and `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` requires the refusal. |
-| `TestStayOnAnotherFeederCountsOnlyThere`; the fault run's spans; two of the checker's corruptions | As strict. The first wants an error where it took a figure in doubt. A new test shows that the spans select the same feeders. That change to the spans has since been undone, as c56ed37 serves the old ones again. The corruptions aim at points that are owed. |
+| `TestStayOnAnotherFeederCountsOnlyThere`; the fault run's spans; two of the checker's corruptions | As strict. The first wants an error where it took a figure in doubt. A new test shows that the spans select the same feeders. That change to the spans has since been undone: c56ed37 serves the old ones again, and f8ba713 asks for them. The corruptions aim at points that are owed. |
 
 With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two had to pick another target: a name that a delete may now remove, and a point whose write had been refused.
 The independent model of summaries still gives a total of two feeders a meter's stay on a third, so it differs from the product where a meter has moved twice (`-seed 4`).
