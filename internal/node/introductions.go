@@ -7,10 +7,10 @@ import (
 	"meterline/internal/lineage"
 )
 
-// A copy of the folders that runs elsewhere calls at the addresses that it remembers, and to a node that has
-// stayed it looks just like its own cluster after a move. Only the operator knows which it is, and says so in --join.
-// So a caller at an unknown address cannot hand a node a later history, and a node that has moved deals with its cluster only once
-// --join has linked it. All the nodes of a copy have moved, and name only each other. So none is linked until the copy has a history of its own.
+// A folder at a new address may have been moved or copied. Only the operator knows which, and says so in --join.
+// So a node whose folder cannot show that it has stayed is astray, and deals only with those that --join leads to or from, in any number of steps.
+// It is linked once those include a node that is linked, or have run the root range, which gives them a history of their own.
+// No node takes a later history from an address that it does not know.
 
 // Standing says whether a node is known to be of the cluster that its folder remembers.
 type Standing uint8
@@ -21,7 +21,7 @@ const (
 	// Astray has moved, or has heard only from such nodes. The addresses that it remembers may be its
 	// original's, so it does not trust them, and gives them to no client.
 	Astray
-	// Linked has not moved since it ran or was separated, or --join leads from it to a node that is linked, or its cluster has run since.
+	// Linked has not moved since it ran, or --join leads from it to a node that is linked, or its cluster has run since.
 	Linked
 )
 
@@ -43,13 +43,13 @@ func (n *Node) isAstray() bool { return n.standing == Astray }
 func (n *Node) link() { n.index.Home, n.standing = n.Self.Addr, Linked }
 
 // judgeStanding is for a node that has just read its folder.
-func (n *Node) judgeStanding(hinted, separated bool) {
+func (n *Node) judgeStanding(hinted bool) {
 	switch home := n.index.Home; {
-	case home == n.Self.Addr || n.isListedWhereItIs() || separated:
+	case home == n.Self.Addr || n.isListedWhereItIs():
 		n.link()
 	case home != "" || n.hasMoved():
 		n.standing = Astray
-	case hinted && len(n.Seats.Ranges()) == 0 && len(n.seeds.addrs) > 0:
+	case hinted && len(n.Seats.Ranges()) == 0:
 		n.standing, n.mayHaveStayed = Astray, true
 	}
 }
@@ -59,8 +59,8 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	from := e.Header.From
 	ahead := verdict == lineage.Newer
 	if n.history.line.At == 0 {
-		// With no seat either, the node has nothing to lose, and its seed may know as little.
-		ahead = e.Lineage.At != 0 && len(n.Seats.Ranges()) > 0
+		// An emptied node has nothing to lose, and its seed may know as little. Separate takes the lineage of any folder.
+		ahead = e.Lineage.At != 0 && (len(n.Seats.Ranges()) > 0 || n.Seats.Separated && !n.isAstray())
 	}
 	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own. A node that is astray may get no other.
 	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && (!ahead || n.isAstray())) {
@@ -85,14 +85,16 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 
 // linkBy is for a welcome envelope, once its lineage has been followed.
 func (n *Node) linkBy(e *Envelope) {
-	if n.standing == Linked || e.Standing != Linked || !n.isIntroduced(e.Header.From) {
+	if n.standing == Linked || !n.isIntroduced(e.Header.From) {
 		return
 	}
+	if !n.index.Ready() {
+		n.index.AddContact(e.Header.From.Addr) // its seeds may know no range either
+	}
 	// With the lineage from before a copy's branch, the node would take the original for its future.
-	if line := n.history.line; e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin {
-		if n.link(); !n.index.Ready() {
-			n.index.AddContact(e.Header.From.Addr) // its seeds may know no range either
-		}
+	line := n.history.line
+	if e.Standing == Linked && (e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin) {
+		n.link()
 	}
 }
 

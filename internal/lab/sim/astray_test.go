@@ -116,7 +116,8 @@ func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
 }
 
 func TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
+		w.holdDice(true)
 		spare := w.addMachine()
 		spare.start()
 		w.runFor(20 * time.Second)
@@ -126,10 +127,9 @@ func TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal(t *testing.T) {
 		w.weather.cut = links{}
 		copied.start()
 		if w.runFor(10 * time.Second); copied.node.Ready() && len(copied.node.Seats.Ranges()) == 0 {
-			return errors.New("the copy's spare is a gateway of the original")
+			w.failf("the copy's spare is a gateway of the original")
 		}
-		return nil
-	}))
+	})
 }
 
 // hintsWithNoHome returns hints as an earlier release wrote them.
@@ -250,11 +250,7 @@ func TestSeedsWithNoSeatRejoinAfterAnUpgradeOrAMove(t *testing.T) {
 	}
 	t.Run("an upgrade", func(t *testing.T) {
 		withSpares(t, func(w *world, seated, spares []*machine) {
-			startAll(spares)
-			for _, m := range spares {
-				w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
-				m.stop(false)
-			}
+			w.forgetHomes(spares)
 			rejoin(w, seated, spares)
 		})
 	})
@@ -280,17 +276,39 @@ func TestAWholeClusterMovesThoughEachNodeNamesOnlyTheNext(t *testing.T) {
 }
 
 func TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated(t *testing.T) {
-	withSpares(t, func(w *world, seated, spares []*machine) {
+	t.Parallel()
+	goOn := func(w *world, seated, spares []*machine, seeds int) {
 		moved := w.copyOf(slices.Concat(seated[:2], spares))
 		for _, m := range moved {
 			_, _, err := node.Separate(m.disk, "moved")
 			w.complain(err)
+			m.seeds = m.seeds[len(moved)-seeds:]
 		}
 		startAll(moved)
 		if !w.consentAt(moved[:2], seated[2:]) {
 			w.failf("the cluster does not go on")
 		}
-	})
+	}
+	for _, seeds := range []int{5, 3, 1} {
+		t.Run(fmt.Sprint(seeds, " in --join"), func(t *testing.T) {
+			withSpares(t, func(w *world, seated, spares []*machine) { goOn(w, seated, spares, seeds) })
+		})
+		t.Run(fmt.Sprint(seeds, " in --join, after an upgrade"), func(t *testing.T) {
+			withSpares(t, func(w *world, seated, spares []*machine) {
+				w.forgetHomes(spares)
+				goOn(w, seated, spares, seeds)
+			})
+		})
+	}
+}
+
+// forgetHomes leaves the folders of stopped spares as an earlier release would.
+func (w *world) forgetHomes(spares []*machine) {
+	startAll(spares)
+	for _, m := range spares {
+		w.complain(m.node.SaveHints(hintsWithNoHome(m.node.Hints())))
+		m.stop(false)
+	}
 }
 
 func TestAWholeClusterMovesThoughJoinLeadsThroughTwoSpares(t *testing.T) {
@@ -345,7 +363,7 @@ func TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal(t *testing.T) {
 }
 
 func TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
 		separated := w.separateAll()
 		startAll(separated)
 		w.runFor(15 * time.Second) // so that the folders know these addresses
@@ -358,8 +376,8 @@ func TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal(t *testing.T) {
 		startAll(separated)
 		w.runFor(15 * time.Second)
 		separated[4].vanish()
-		return w.replacesItsOriginal(copied)
-	}))
+		w.complain(w.replacesItsOriginal(copied))
+	})
 }
 
 // Every disk, flag and message is as in TestACopyThatHasNotRunLeadsNobodyToItsOriginal, where they must stay out.
