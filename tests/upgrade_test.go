@@ -3,6 +3,7 @@ package tests
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"net"
 	"net/http"
@@ -14,11 +15,17 @@ import (
 	"meterline/internal/transport"
 )
 
-// earlierNodeAt listens as a node of the release before would, until it is closed.
-func earlierNodeAt(t *testing.T, addr string) *http.Server {
+// earlierNodeAt listens as a node of an earlier release would, until it is closed. Those of 0.1.0 name no cluster.
+func earlierNodeAt(t *testing.T, addr, cluster string) *http.Server {
 	listener, err := net.Listen("tcp", addr)
 	check(t, err)
-	server := &http.Server{Addr: listener.Addr().String(), ReadHeaderTimeout: patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := &http.Server{Addr: listener.Addr().String(), ReadHeaderTimeout: patience, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cluster != "" && r.Header.Get("Upgrade") == "meterline/2" {
+			w.Header().Set("Upgrade", "meterline/2")
+			w.Header().Set("Meterline-Cluster", cluster)
+			w.WriteHeader(http.StatusSwitchingProtocols)
+			return
+		}
 		transport.Refuse(w, http.StatusUpgradeRequired, "the node speaks meterline/2")
 	})}
 	go func() { _ = server.Serve(listener) }()
@@ -49,7 +56,7 @@ func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 			c.nodes[0].terminate()
 
 			last := c.nodes[4]
-			earlier := earlierNodeAt(t, "127.0.0.1:0")
+			earlier := earlierNodeAt(t, "127.0.0.1:0", "")
 			for _, n := range c.nodes[:4] {
 				n.join = append(n.join, earlier.Addr)
 				n.start()
@@ -73,15 +80,42 @@ func TestFolderIsNotConvertedUntilItsPeersAreUpgraded(t *testing.T) {
 	}
 }
 
-func TestCopyRefusesToStartBesideAnOriginalOfAnEarlierRelease(t *testing.T) {
-	live, drill := backUp(t)
-	n := drill.c.nodes[0]
-	folder{t, n.dir}.edit("identity.json", func(b []byte) []byte {
+// unconvert marks a node's folder as an earlier release's.
+func (n *node) unconvert() {
+	folder{n.t, n.dir}.edit("identity.json", func(b []byte) []byte {
 		return bytes.Replace(b, []byte(`"format": 2`), []byte(`"format": 1`), 1)
 	})
-	earlierNodeAt(t, live.c.nodes[0].addr)
-	n.start()
-	n.mustHaveRefused("another release is running at "+live.c.nodes[0].addr, separateAdvice)
+}
+
+func (n *node) storedCluster() string {
+	var identity struct{ Cluster string }
+	data, err := os.ReadFile(filepath.Join(n.dir, "identity.json"))
+	check(n.t, cmp.Or(err, json.Unmarshal(data, &identity)))
+	return identity.Cluster
+}
+
+func TestCopyRefusesToStartBesideAnOriginalOfAnEarlierRelease(t *testing.T) {
+	live, drill := backUp(t)
+	for i, cluster := range []string{"", live.c.nodes[0].storedCluster()} {
+		n := drill.c.nodes[i]
+		n.unconvert()
+		earlierNodeAt(t, live.c.nodes[i].addr, cluster)
+		n.start()
+		n.mustHaveRefused("another release is running at "+live.c.nodes[i].addr, separateAdvice)
+	}
+}
+
+func TestUpgradeIsRehearsedOnACopyThatTheEarlierReleaseSeparated(t *testing.T) {
+	live, drill := backUp(t)
+	for i, n := range drill.c.nodes {
+		earlierNodeAt(t, live.c.nodes[i].addr, n.storedCluster())
+		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0))
+		n.unconvert()
+	}
+	start(drill.c.nodes...)
+	drill.c.awaitHealthy()
+	drill.write("drill")
+	drill.verify()
 }
 
 func TestFolderThatRootSeparatesStaysItsOwners(t *testing.T) {

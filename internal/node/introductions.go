@@ -59,8 +59,8 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	from := e.Header.From
 	ahead := verdict == lineage.Newer
 	if n.history.line.At == 0 {
-		// An emptied node has nothing to lose, and its seed may know as little. Separate takes the lineage of any folder.
-		ahead = e.Lineage.At != 0 && (len(n.Seats.Ranges()) > 0 || n.Seats.Separated && !n.isAstray())
+		// With no seat either, the node has nothing to lose, and its seed may know as little.
+		ahead = e.Lineage.At != 0 && len(n.Seats.Ranges()) > 0
 	}
 	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own. A node that is astray may get no other.
 	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && (!ahead || n.isAstray())) {
@@ -70,7 +70,9 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 	}
 	// Only --join can have led one node that has moved to another.
 	apart := n.isAstray() != (e.Standing == Astray) || n.isAstray() && n.mayHaveStayed
-	if (ahead || apart) && !n.knows(from) {
+	// Separate removes the lineage, without which a copy that has run would not seem ahead.
+	blind := n.history.line.At == 0 && n.Seats.Separated && !n.isAstray()
+	if (ahead || apart || blind) && !n.knows(from) {
 		n.doubt(e, ahead)
 		n.noteTwinIn(e)
 		return false

@@ -47,7 +47,7 @@ func newUpgrade(security transport.Security, own node.Placement, self string, se
 	return u
 }
 
-// probe returns how many of the addresses have a node of this release and cluster, and which have one of another release.
+// probe returns how many of the addresses have a node of this release and cluster, and which have one of another release that may be of this cluster.
 func (u *upgrade) probe(ctx context.Context, addrs []string) (same int, other []string) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
@@ -59,6 +59,10 @@ func (u *upgrade) probe(ctx context.Context, addrs []string) (same int, other []
 			security.Member = transport.NewMember(nil)
 			if outcomes[i] = security.Probe(ctx, addr); outcomes[i] == nil && security.Member.Cluster() != u.own.Cluster {
 				outcomes[i] = transport.ErrForeign
+			} else if errors.Is(outcomes[i], transport.ErrOtherRelease) {
+				if theirs := security.ClusterOfEarlier(ctx, addr); theirs != "" && theirs != u.own.Cluster {
+					outcomes[i] = transport.ErrForeign
+				}
 			}
 		})
 	}
@@ -73,7 +77,7 @@ func (u *upgrade) probe(ctx context.Context, addrs []string) (same int, other []
 	return same, other
 }
 
-// checkFormerAddresses fails if the folder's original may be running. A node of another release does not say who it is.
+// checkFormerAddresses fails if the folder's original may be running. A node of another release names its cluster at most.
 func (u *upgrade) checkFormerAddresses(ctx context.Context) error {
 	if _, other := u.probe(ctx, u.own.Former); len(other) > 0 {
 		return fmt.Errorf("a node of another release is running at %s, where this folder's node %q ran; to move it, stop it there first; %s", other[0], u.own.Name, lineage.Advice)
