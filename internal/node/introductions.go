@@ -35,6 +35,7 @@ type introductions struct {
 	doubts   []doubt
 	standing Standing
 	// mayHaveStayed means that the node is Astray only because its folder records no address, so a copy may be calling at it.
+	// None calls at a separated one.
 	mayHaveStayed bool
 }
 
@@ -50,7 +51,7 @@ func (n *Node) judgeStanding(hinted bool) {
 	case home != "" || n.hasMoved():
 		n.standing = Astray
 	case hinted && len(n.Seats.Ranges()) == 0:
-		n.standing, n.mayHaveStayed = Astray, true
+		n.standing, n.mayHaveStayed = Astray, !n.Seats.Separated
 	}
 }
 

@@ -277,26 +277,26 @@ func TestAWholeClusterMovesThoughEachNodeNamesOnlyTheNext(t *testing.T) {
 
 func TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated(t *testing.T) {
 	t.Parallel()
-	goOn := func(w *world, seated, spares []*machine, seeds int) {
+	goOn := func(w *world, seated, spares []*machine, from, to int) {
 		moved := w.copyOf(slices.Concat(seated[:2], spares))
 		for _, m := range moved {
 			_, _, err := node.Separate(m.disk, "moved")
 			w.complain(err)
-			m.seeds = m.seeds[len(moved)-seeds:]
+			m.seeds = m.seeds[from:to]
 		}
 		startAll(moved)
 		if !w.consentAt(moved[:2], seated[2:]) {
 			w.failf("the cluster does not go on")
 		}
 	}
-	for _, seeds := range []int{5, 3, 1} {
-		t.Run(fmt.Sprint(seeds, " in --join"), func(t *testing.T) {
-			withSpares(t, func(w *world, seated, spares []*machine) { goOn(w, seated, spares, seeds) })
+	for name, seeds := range map[string][2]int{"all": {0, 5}, "the spares": {2, 5}, "the first spare": {2, 3}, "the last spare": {4, 5}} {
+		t.Run(name+" in --join", func(t *testing.T) {
+			withSpares(t, func(w *world, seated, spares []*machine) { goOn(w, seated, spares, seeds[0], seeds[1]) })
 		})
-		t.Run(fmt.Sprint(seeds, " in --join, after an upgrade"), func(t *testing.T) {
+		t.Run(name+" in --join, after an upgrade", func(t *testing.T) {
 			withSpares(t, func(w *world, seated, spares []*machine) {
 				w.forgetHomes(spares)
-				goOn(w, seated, spares, seeds)
+				goOn(w, seated, spares, seeds[0], seeds[1])
 			})
 		})
 	}
