@@ -36,7 +36,7 @@ type housekeeping struct {
 	gauges  Gauges
 	machine cluster.Machine
 	full    bool
-	// seatsKnownAt is when a node that started with no seat will have heard of all that it has.
+	// seatsKnownAt is when a node that started with no seat, or has missed a split, will have heard of all that it has.
 	seatsKnownAt  time.Duration
 	departure     departure
 	partnersStale bool

@@ -30,6 +30,8 @@ func (x *index) Released(id cluster.RangeID, successor cluster.Route) {
 	x.node.partnersStale = true
 }
 
+func (x *index) MissedSplit() { x.node.seatsKnownAt = x.node.now + seatsShowIn }
+
 func (x *index) Find(key keys.Key) { x.Tree.Find(x.node.now, key) }
 
 func (x *index) Spares() []cluster.Node {

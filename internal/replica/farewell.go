@@ -29,6 +29,8 @@ type farewells struct {
 	vouched map[cluster.SeatID]*Farewell
 	// blindTo is the last index that this process has had only as part of a snapshot.
 	blindTo uint64
+	// missedTo is how far the range had committed when this seat resumed. A split up to there makes a seat that has yet to recover.
+	missedTo uint64
 }
 
 type keptFarewell struct {
@@ -149,6 +151,7 @@ func (s *seat) resume(holder cluster.SeatID, f *Farewell, held *Holding) bool {
 		return false
 	}
 	s.farewells.vouched = nil
+	s.farewells.missedTo = s.splitsSeenTo
 	s.logger.Debug("resuming on the word of its peers")
 	s.oweBranch()
 	s.run()

@@ -78,6 +78,7 @@ func (h *Host) learn(route *cluster.Route) {
 			h.Index.Changed(s.rangeID)
 			return
 		}
+		s.noteNarrowed(route.Span)
 		s.retire(*route)
 	}
 	tombstone, buried := h.tombstones[route.ID]
@@ -91,6 +92,13 @@ func (h *Host) learn(route *cluster.Route) {
 			ID: self.ID, Known: *route, Intact: h.intactSpan(self.ID, &route.Descriptor), Earlier: tombstone.tenures(),
 			FedAs: tombstone.FedAs, FedIn: tombstone.FedIn,
 		})
+	}
+}
+
+// noteNarrowed is for a seat that skips the rest of its log, to where the range has the given span.
+func (s *seat) noteNarrowed(span keys.Span) {
+	if s.state != nil && span != s.state.Descriptor.Span {
+		s.host.Index.MissedSplit()
 	}
 }
 

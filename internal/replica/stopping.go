@@ -112,10 +112,11 @@ func (h *Host) Part(now time.Duration) (durable bool) {
 	return h.Durable(h.stop.ticket)
 }
 
-// Cleared reports whether every seat that has a vote is running, and will go on.
+// Cleared reports whether every seat that has a vote is running, has caught up with its own absence, and will go on.
 func (h *Host) Cleared() bool {
 	return h.stop == nil && !slices.ContainsFunc(h.ordered, func(s *seat) bool {
 		own, _ := s.known().Seat(s.id)
-		return (s.recovery != nil || !h.Durable(s.clearedTicket)) && own.Standing != cluster.Learner
+		waits := s.recovery != nil || !h.Durable(s.clearedTicket) || s.state.Applied.Index < s.farewells.missedTo
+		return waits && own.Standing != cluster.Learner
 	})
 }

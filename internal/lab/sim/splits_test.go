@@ -83,3 +83,48 @@ func TestASplitInARecoveredLogStartsItsRightHalf(t *testing.T) {
 		w.requireService("with two machines lost")
 	})
 }
+
+func TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	crash, stop := func(_ *world, m *machine) { m.stop(true) }, func(w *world, m *machine) { w.stopCleanly(m) }
+	for name, story := range map[string]struct {
+		stop     func(*world, *machine)
+		writes   int
+		replaced bool
+	}{
+		"after a crash, by a snapshot":      {crash, 100, false},
+		"after a clean stop, by a snapshot": {stop, 100, false},
+		"after a clean stop, by the log":    {stop, 0, false},
+		"with no seat left in the left":     {crash, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				heir := w.spare()
+				w.holdDice(true)
+				r := w.settled(pointsRange)
+				absent := r.witnesses[0]
+				story.stop(w, absent)
+				w.insist(pointsRange, "a split", (*target).split)
+				right := w.rightOf(r)
+				if story.replaced {
+					w.replace(pointsRange, absent, heir, false)
+				}
+				w.writeTimes(story.writes)
+				w.runFor(3 * time.Second)
+				// Nothing says in what order the ranges reach it.
+				w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+					e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+						return to == absent && w.now < absent.began+time.Second && (m.Range == right || m.Kind == replica.KindAppend && m.Range == pointsRange)
+					})
+					return false
+				}
+				absent.start()
+				w.until("it is cleared", absent.node.Cleared)
+				if !absent.serves(right) {
+					w.failf("%s is cleared, but does not run its seat in range %s", absent, right)
+				}
+			})
+		})
+	}
+}
