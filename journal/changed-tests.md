@@ -176,6 +176,7 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 | `TestFoldersOfEveryReleaseOpenWhole`, its eventful twin | Likewise: `TestFoldersOfEveryReleaseNeedNoCopy` opens the same archives in the simulator, and allows no copy at all. With the segments of `n0` left out, two of its three archives fail. |
 | The planted retry that is applied twice | Storms catch it again, in 16 of 100 seeds. Every run now requires that no snapshot has a write at a later entry than its first acknowledgement. The story stays. |
 | `TestARangeServesWhileTheSeatsThatAreLeftCatchUp` | Its bug must show in each of the twelve seeds. A checkpoint had let the witnesses skip all but 100 to 200 entries. With none, they are about 1,500 behind. |
+| `TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated`, `TestCopyRefusesToStartBesideAnOriginalOfAnEarlierRelease` | They keep their case, and gain others. |
 | `TestFilesAsideGoThoughSomeRangeIsAlwaysShortOfCopies` | Unchanged, and now seen to fail: with the old rule put back, that all ranges be whole in one pass, it never ends. |
 
 ## Increases and imports

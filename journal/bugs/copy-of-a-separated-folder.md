@@ -8,6 +8,6 @@
 
 **Fix.** A start at any other address ends that.
 
-**Still open.** Two copies of a folder that has not started since `node separate` are alike, so each takes itself for the original.
+**Second fix.** Two copies of a folder that had not started since `node separate` were still alike. Separation now [links nothing](../moves-and-copies.md).
 
-**Test.** `TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal`. `TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal` is expected to fail.
+**Test.** `TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal`, `TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal`.

@@ -15,7 +15,6 @@ This replaces the narrower rules for seats in ranges with no leader, and for spa
 **Cost.** A node that moves while its cluster runs now needs what the manual asks for, a live address in `--join`, and movers that name only each other stay out unless all have moved.
 They cannot be told from a copy of those folders.
 
-**What is left.** A spare with no `--join` whose folder is the release's records no address, so it cannot know that it has moved, and goes by its hints.
-Making it wait would strand it in a plain upgrade. `TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal` is expected to fail.
+**Second fix.** A spare with no `--join` whose folder is the release's records no address, and went by its hints to the original. It now [waits too](../moves-and-copies.md), also in a plain upgrade.
 
-**Test.** `TestACopyThatHasNotRunLeadsNobodyToItsOriginal`, `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster`, `TestASpareThatWasJustUpgradedNeverJoinsACopy`.
+**Test.** `TestACopyThatHasNotRunLeadsNobodyToItsOriginal`, `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster`, `TestACopiedSpareOfTheReleaseWithNoSeedServesNoOriginal`, `TestASpareThatWasJustUpgradedNeverJoinsACopy`.

@@ -4,6 +4,9 @@
 
 **How it showed.** The new program refused each folder, as another release ran at its former address. Separating it again under the same label changed nothing.
 
-**Cause.** A node of another release does not say which cluster it is of, so a folder that is not yet converted cannot rule out that it is the original.
+**Cause.** A node of another release refuses the handshake before it names its cluster, so a folder that is not yet converted could not rule out that it was the original.
 
-**Fix.** The refusal is safe, and stays. The manual now says to separate with the new program, under a new label. No test was added.
+**Fix.** The node shakes hands once more in the earlier protocol, and passes over a node of another cluster. One of 0.1.0 names none, and still counts.
+Letting `node separate` convert a folder that already has the label was not taken: that folder may be a copy of a cluster which has run under the label for years.
+
+**Test.** `TestUpgradeIsRehearsedOnACopyThatTheEarlierReleaseSeparated`; `TestCopyRefusesToStartBesideAnOriginalOfAnEarlierRelease` has the same cluster at the address.

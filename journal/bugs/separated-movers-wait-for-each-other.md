@@ -8,4 +8,6 @@
 
 **Fix.** A separated folder is linked at the address of its first start, as what it remembers is now another cluster's. One that an earlier release separated is not, since it may have run and been copied since.
 
+**Since.** That let a copy of such a folder pass for it, and [is gone](../moves-and-copies.md). Spares that are astray now take part in the tree with the others that are.
+
 **Test.** `TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated`.
