@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"meterline/internal/cluster"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 )
 
@@ -37,7 +38,11 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 		}
 		request := &protocol.ForgetRequest{Refound: new(gap.Refounding(&lost.Descriptor))}
 		if len(hosts) == 0 {
-			hosts = []string{nodes.chooseFounder(request.Refound, lost)}
+			founder := nodes.chooseFounder(request.Refound, lost)
+			if err := nodes.awaitNews(founder); err != nil {
+				return err
+			}
+			hosts = []string{founder}
 		}
 		requests := map[string]*protocol.ForgetRequest{}
 		for _, addr := range hosts {
@@ -67,6 +72,16 @@ func (r roster) chooseFounder(order *protocol.Refounding, lost *cluster.Route) (
 		}
 	}
 	return founder
+}
+
+// awaitNews fails while some node knows of a later history than the one at an address, which would then found a rival to it.
+func (r roster) awaitNews(addr string) error {
+	for _, reply := range r {
+		if r[addr].Lineage.Line().Judge(reply.Lineage) != lineage.Kin {
+			return unavailable(fmt.Sprintf("node %s is to start the first range again, but has yet to hear from node %s", r[addr].Node.Name, reply.Node.Name))
+		}
+	}
+	return nil
 }
 
 func (r roster) extents() (all []protocol.Extent) {

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 	"meterline/internal/protocol"
 	"meterline/internal/tree"
 )
@@ -34,8 +35,9 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 // Roster gives this machine's part of what an operator asks of all.
 func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	var extents []protocol.Extent
+	var line lineage.Line
 	if request.Extents {
-		extents = n.Seats.Extents()
+		extents, line = n.Seats.Extents(), n.Lineage()
 	}
 	seats := n.Seats.Naming(func(name string) bool {
 		return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
@@ -49,7 +51,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: seats, KeptApart: n.keptApart(), Start: n.start(),
+		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(),
 	}
 }
 

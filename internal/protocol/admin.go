@@ -3,6 +3,7 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/lineage"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -119,6 +120,8 @@ type RosterReply struct {
 	KeptApart []KeptApart
 	// Start is drawn anew each time that the node opens its folder.
 	Start uint64
+	// Lineage is the root range's as the node has heard it, if Extents were asked for.
+	Lineage lineage.Mark
 }
 
 // KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.

@@ -1184,9 +1184,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Node"
-	o = append(o, 0x8b, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8c, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1303,6 +1303,13 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Start"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 	o = msgp.AppendUint64(o, z.Start)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
 	return
 }
 
@@ -1608,6 +1615,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Start")
 				return
 			}
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1650,7 +1663,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
-	s += 6 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize()
 	return
 }
 

@@ -9,4 +9,9 @@
 **Fix.** Once its five nodes have answered with no log, the first of them makes the root range, empty and marked. The order holds only for that start of that node, and only while it has no log,
 so a repeated or late one makes no second. The other four are empty disks, whose loss is accepted as usual. The root range then founds the rest.
 
-**Test.** `TestLossOfEveryRangeCanBeAccepted`.
+**Again.** A model testing that fix emptied the founder just after it had begun. It founded a second time before it had heard of the first from the others, and they took each other for copies.
+The command now waits until no node knows of a later history than the founder.
+
+**What is left.** The five nodes are those of the newest route that anyone has. If every node that answers missed the range's move to five other machines, those are like the [old disks of a range that was given up](given-up-range-comes-back.md).
+
+**Test.** `TestLossOfEveryRangeCanBeAccepted`, `TestAFounderWaitsUntilItHasHeardOfAnEarlierFounding`.
