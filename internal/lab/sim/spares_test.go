@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/vfs"
 )
 
 // withSpares tells a story that begins in a blackout of eight machines, of which three have no seat.
@@ -88,5 +90,27 @@ func TestMachinesMoveWithOnlyASpareToJoin(t *testing.T) {
 		w.until("the ranges run", func() bool {
 			return !slices.ContainsFunc(seated, func(m *machine) bool { return !m.serves(cluster.RootRange) || !m.serves(pointsRange) })
 		})
+	})
+}
+
+// The spare remembers the name at its old address, and sends it no heartbeats.
+func TestAnEmptiedNodeJoinsThroughASpareAtANewAddress(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		seed, m := w.spare(), w.spare()
+		m.seeds = []string{seed.self.Addr}
+		for move := range 6 {
+			m.stop(false)
+			m.start()
+			w.runFor(w.upTo(time.Second) + 2*time.Second)
+			m.stop(false)
+			w.runFor(2 * time.Second)
+			w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
+			m.self.Addr, m.disk = fmt.Sprint("moved:", move), vfs.NewMemory()
+			w.byAddr[m.self.Addr] = m
+			if m.start(); !w.runUntil(5*time.Second, m.node.Ready) {
+				w.failf("%s stays out at %s", m, m.self.Addr)
+			}
+		}
 	})
 }
