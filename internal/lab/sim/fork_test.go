@@ -517,8 +517,8 @@ func TestFiveOldDisksServeNoRangeThatWasGivenUp(t *testing.T) {
 	}))
 }
 
-// giveUpEverySeat gives a range five machines of its own, and accepts their loss. It returns them and the first order.
-func (w *world) giveUpEverySeat(id cluster.RangeID) (five []*machine, first protocol.ForgetRequest) {
+// destroyEverySeat gives a range five machines of its own, and stops them for good.
+func (w *world) destroyEverySeat(id cluster.RangeID) (five []*machine, lost cluster.Descriptor) {
 	for _, m := range w.machines {
 		m.unlucky = true
 	}
@@ -531,12 +531,18 @@ func (w *world) giveUpEverySeat(id cluster.RangeID) (five []*machine, first prot
 		w.heal()
 	}
 	w.writeTimes(20)
-	lost := w.settled(id).Descriptor
+	lost = w.settled(id).Descriptor
 	w.lossAccepted = true
 	for _, m := range five {
 		m.stop(true)
 		m.lost = true
 	}
+	return five, lost
+}
+
+// giveUpEverySeat accepts the loss of all of a range's machines. It returns them and the first order.
+func (w *world) giveUpEverySeat(id cluster.RangeID) (five []*machine, first protocol.ForgetRequest) {
+	five, lost := w.destroyEverySeat(id)
 	w.until("the keys have a range", func() bool {
 		order := w.refoundOnce(&lost)
 		first.Refound = cmp.Or(first.Refound, order.Refound)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 )
 
@@ -168,4 +170,35 @@ func (w *world) stoppedWithSpares(folders string) []*machine {
 		w.complain(err)
 	}
 	return w.machines
+}
+
+// refoundRootAfterABlackout loses every seat of the root range, and separates the folders that are left, as the manual has it after a move.
+func (w *world) refoundRootAfterABlackout(move bool) error {
+	left := slices.Clone(w.machines)
+	_, lost := w.destroyEverySeat(cluster.RootRange)
+	w.blackout()
+	for _, m := range left {
+		_, _, err := node.Separate(m.disk, "moved")
+		if w.complain(err); move {
+			w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
+			m.self.Addr = "moved-" + m.self.Addr
+			w.byAddr[m.self.Addr] = m
+		}
+	}
+	startAll(left)
+	if !w.runUntil(30*time.Second, func() bool {
+		w.refoundOnce(&lost)
+		return left[0].serves(cluster.RootRange) && left[0].serves(pointsRange)
+	}) {
+		return errors.New("the range that would replace the root waits for it")
+	}
+	return nil
+}
+
+func TestTheRootRangeIsFoundedAgainAfterABlackout(t *testing.T) {
+	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(false)) })
+}
+
+func TestTheRootRangeIsFoundedAgainAfterAMove(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.refoundRootAfterABlackout(true) }))
 }
