@@ -9,7 +9,7 @@ or had resumed from a clean stop and was yet to apply the split.
 
 **Fix.** A seat that resumes counts only once it has applied what its range had committed by then. After a snapshot or a replacement that skips a split, the node waits 3 s for news of other seats, as an empty one does.
 
-**What is left.** The 3 s are no proof. A right half that cannot reach the node for that long is still missed.
+**What is left.** The 3 s are no proof. A right half that cannot reach the node for that long is still missed. `TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp` is expected to fail.
 
 **Cost.** `/ready` comes up to 3 s later after such an absence.
 

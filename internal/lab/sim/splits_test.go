@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
@@ -84,47 +86,59 @@ func TestASplitInARecoveredLogStartsItsRightHalf(t *testing.T) {
 	})
 }
 
+// absence is how a node misses a split.
+type absence struct {
+	clean, replaced bool
+	writes          int
+	// newsAfter is how long the right half takes to reach the node once it is back.
+	newsAfter time.Duration
+}
+
+// clearedTooSoon says if the node is cleared without its seat in the right half.
+func (a absence) clearedTooSoon(w *world) error {
+	w.holdDice(true)
+	heir := w.spare()
+	w.holdDice(true)
+	r := w.settled(pointsRange)
+	absent := r.witnesses[0]
+	if a.clean {
+		w.stopCleanly(absent)
+	} else {
+		absent.stop(true)
+	}
+	w.insist(pointsRange, "a split", (*target).split)
+	right := w.rightOf(r)
+	if a.replaced {
+		w.replace(pointsRange, absent, heir, false)
+	}
+	w.writeTimes(a.writes)
+	w.runFor(3 * time.Second)
+	w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+		e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+			return to == absent && w.now < absent.began+a.newsAfter && (m.Range == right || m.Kind == replica.KindAppend && m.Range == pointsRange)
+		})
+		return false
+	}
+	absent.start()
+	if w.until("it is cleared", absent.node.Cleared); !absent.serves(right) {
+		return fmt.Errorf("%s is cleared, but does not run its seat in range %s", absent, right)
+	}
+	return nil
+}
+
 func TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway(t *testing.T) {
 	t.Parallel()
-	crash, stop := func(_ *world, m *machine) { m.stop(true) }, func(w *world, m *machine) { w.stopCleanly(m) }
-	for name, story := range map[string]struct {
-		stop     func(*world, *machine)
-		writes   int
-		replaced bool
-	}{
-		"after a crash, by a snapshot":      {crash, 100, false},
-		"after a clean stop, by a snapshot": {stop, 100, false},
-		"after a clean stop, by the log":    {stop, 0, false},
-		"with no seat left in the left":     {crash, 0, true},
+	for name, a := range map[string]absence{
+		"after a crash, by a snapshot":      {writes: 100},
+		"after a clean stop, by a snapshot": {clean: true, writes: 100},
+		"after a clean stop, by the log":    {clean: true},
+		"with no seat left in the left":     {replaced: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			script(t, func(w *world) {
-				w.holdDice(true)
-				heir := w.spare()
-				w.holdDice(true)
-				r := w.settled(pointsRange)
-				absent := r.witnesses[0]
-				story.stop(w, absent)
-				w.insist(pointsRange, "a split", (*target).split)
-				right := w.rightOf(r)
-				if story.replaced {
-					w.replace(pointsRange, absent, heir, false)
-				}
-				w.writeTimes(story.writes)
-				w.runFor(3 * time.Second)
-				// Nothing says in what order the ranges reach it.
-				w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
-					e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
-						return to == absent && w.now < absent.began+time.Second && (m.Range == right || m.Kind == replica.KindAppend && m.Range == pointsRange)
-					})
-					return false
-				}
-				absent.start()
-				w.until("it is cleared", absent.node.Cleared)
-				if !absent.serves(right) {
-					w.failf("%s is cleared, but does not run its seat in range %s", absent, right)
-				}
-			})
-		})
+		a.newsAfter = time.Second
+		t.Run(name, func(t *testing.T) { script(t, func(w *world) { w.complain(a.clearedTooSoon(w)) }) })
 	}
+}
+
+func TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, absence{replaced: true, newsAfter: 10 * time.Second}.clearedTooSoon))
 }
