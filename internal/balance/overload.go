@@ -84,7 +84,8 @@ func (b *Balancer) unload(r *Range) bool {
 				continue
 			}
 			if c := b.handOver(r, i, to, 0); c.found && c.goal.exposure().total() <= present.exposure().total() {
-				best.consider(c.seat, c.goal, b.rand.Float64()-load) // other leaders see the same idle machines
+				// Other leaders see the same idle machines, and one that shares a range with this may just have been given its other half.
+				best.consider(c.seat, c.goal, b.rand.Float64()+float64(b.around.Self.Ties.Shared(to.Node.Name))-load)
 			}
 		}
 	}

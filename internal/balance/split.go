@@ -140,6 +140,9 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	at, ok := between(middle, r.Descriptor.Span, ok)
 	r.steady = r.steady || r.probes > 0 && !r.middle.Less(at)
 	r.probeAt, r.probes, r.middle = b.now+probeEvery, r.probes+1, at
+	if r.fillsKeepers() {
+		r.probeAt = b.now // its writes fail meanwhile, and each plan has new samples
+	}
 	floor := b.policy.MinSplitBytes / hotFloor
 	if r.Descriptor.Span.Start.Less(keys.Space(keys.SpacePoints).Start) {
 		floor = b.policy.MinSplitBytes / hotDirectoryFloor

@@ -40,7 +40,8 @@ func (b *Balancer) spread(r *Range) bool {
 	if r.fillsKeepers() && r.probes < hotProbes {
 		return false
 	}
-	if moved := b.unload(r); moved || b.now-r.since < reportsIn {
+	// A move would hold up the split that a hot range may be about to get.
+	if moved := b.unload(r); moved || b.now-r.since < reportsIn || r.probes > 0 && r.probes < hotProbes {
 		return moved
 	}
 	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }

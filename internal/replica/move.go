@@ -139,9 +139,10 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 			return false
 		}
 	}
-	// The right half can elect no leader until a majority has applied the split. In a flood, a seat that merely keeps up may be half a second behind.
+	// The right half can elect no leader until a majority has applied the split. In a flood, a seat that commits
+	// do not wait for may be half a second behind, and one that they do wait for may still be replaying the log.
 	prompt := func(other cluster.Seat) bool {
-		return s.keepsUp(other.ID) && s.leader.progressOf(other.ID).match+maxInflight/4 >= s.leader.lastAtCheck && !s.member(other).Replaying
+		return s.keepsUp(other.ID) && s.leader.progressOf(other.ID).match >= s.leader.commitAtCheck && !s.member(other).Replaying
 	}
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
