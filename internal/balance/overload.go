@@ -84,8 +84,9 @@ func (b *Balancer) unload(r *Range) bool {
 				continue
 			}
 			if c := b.handOver(r, i, to, 0); c.found && c.goal.exposure().total() <= present.exposure().total() {
-				// Other leaders see the same idle machines, and one that shares a range with this may just have been given its other half.
-				best.consider(c.seat, c.goal, b.rand.Float64()+float64(b.around.Self.Ties.Shared(to.Node.Name))-load)
+				// Other leaders see the same idle machines. One that is copying, or shares a range with this, may just have been given the range's other half.
+				_, copying := b.holdings(to)
+				best.consider(c.seat, c.goal, b.rand.Float64()+float64(copying+b.around.Self.Ties.Shared(to.Node.Name))-load)
 			}
 		}
 	}
@@ -101,6 +102,8 @@ func (b *Balancer) unload(r *Range) bool {
 			note(p.machine, -share)
 		} else if next.keeper && !stays {
 			note(next.machine, share)
+		} else if next.leader && !p.leader {
+			note(next.machine, fullLoad/2) // or both halves of a split would follow it from heir to heir
 		}
 	}
 	return true

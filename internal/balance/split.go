@@ -125,7 +125,9 @@ func (b *Balancer) hot(r *Range, apart replica.WriteWork) bool {
 
 // relieveHot splits a range that has stayed hot, or else gives it another keeper.
 func (b *Balancer) relieveHot(r *Range) bool {
-	if b.now < r.probeAt {
+	// One that fills its keepers is turning work away, so it is looked at in each plan. Only probes count as time.
+	due := b.now >= r.probeAt
+	if !due && !r.fillsKeepers() {
 		return false
 	}
 	if !b.hot(r, replica.WriteWork{}) {
@@ -139,9 +141,8 @@ func (b *Balancer) relieveHot(r *Range) bool {
 	}
 	at, ok := between(middle, r.Descriptor.Span, ok)
 	r.steady = r.steady || r.probes > 0 && !r.middle.Less(at)
-	r.probeAt, r.probes, r.middle = b.now+probeEvery, r.probes+1, at
-	if r.fillsKeepers() {
-		r.probeAt = b.now // its writes fail meanwhile, and each plan has new samples
+	if r.middle = at; due || r.probes == 0 {
+		r.probeAt, r.probes = b.now+probeEvery, r.probes+1
 	}
 	floor := b.policy.MinSplitBytes / hotFloor
 	if r.Descriptor.Span.Start.Less(keys.Space(keys.SpacePoints).Start) {
