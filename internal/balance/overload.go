@@ -84,9 +84,9 @@ func (b *Balancer) unload(r *Range) bool {
 				continue
 			}
 			if c := b.handOver(r, i, to, 0); c.found && c.goal.exposure().total() <= present.exposure().total() {
-				// Other leaders see the same idle machines. One that is copying, or shares a range with this, may just have been given the range's other half.
+				// Other leaders see the same idle machines. One that is copying may just have been given the range's other half.
 				_, copying := b.holdings(to)
-				best.consider(c.seat, c.goal, b.rand.Float64()+float64(copying+b.around.Self.Ties.Shared(to.Node.Name))-load)
+				best.consider(c.seat, c.goal, b.rand.Float64()+float64(copying)-load)
 			}
 		}
 	}
