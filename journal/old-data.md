@@ -63,6 +63,7 @@ and the first search for last readings walks all history (95 MB).
 
 **Past the disks' capacity the cluster still collapses.** At 400 cold meters a second on capped disks nearly all queries and writes failed, and went on failing for some 15 s after the load fell.
 No answer was wrong. The cause is not known. The test evicts every file each second, so once waits near a second, pages may leave between their fetch and their use, and faults hold the threads again.
+[A cause in the client](bugs/old-queries-spill-to-dearer-keepers.md) has since been found and mended.
 
 **A warm meter costs the store more.** Its 90 days take 0.32 to 0.35 ms against 0.20 to 0.25 in 0.1.0, and its last hour 4.8 µs against 2.2 (`-bench ScanFiles`, two runs in turn on a busy machine).
 The likely cause is the system call that asks whether each stretch is in memory. A feeder's hour is unchanged. Remembering the answers for a moment was not tried.

@@ -110,6 +110,11 @@ func (w *Window) flooded(now time.Duration) bool {
 // Silent reports whether nothing has been heard for long. It is for a window that is in use.
 func (w *Window) Silent(now time.Duration) bool { return now-w.heardAt > MaxPause }
 
+// Congested reports whether the node has said so in the last while, which is long since a client may call it seldom.
+func (w *Window) Congested(now time.Duration) bool {
+	return w.congestedUntil > 0 && now < w.congestedUntil+4*Memory
+}
+
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
 	if t.list == &w.out {

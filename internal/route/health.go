@@ -144,19 +144,20 @@ func (r *Router) avoids(now time.Duration, addr string) bool {
 	return suspect
 }
 
-// atWorkOn reports whether a call has been let in by a node that has since been heard, and lately. One that is quiet is probed.
-func (r *Router) atWorkOn(now time.Duration, call *Call) bool {
+// aliveAt returns when a call's node last answered anything.
+func (r *Router) aliveAt(call *Call) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call.sentAt == 0 || now < call.sentAt+flow.Silence {
-		return false
+	return max(call.node.heardAt, call.node.reachedAt)
+}
+
+// probe has a call's node asked whether it is alive, unless it just has been.
+func (r *Router) probe(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now >= call.node.askAt && r.health.probe(call.Addr) {
+		call.node.askAt = now + flow.Silence
 	}
-	n := call.node
-	aliveAt := max(n.heardAt, n.reachedAt)
-	if now >= max(aliveAt+r.patience/3, n.askAt) && r.health.probe(call.Addr) {
-		n.askAt = now + r.patience/3
-	}
-	return aliveAt > call.sentAt && now < aliveAt+r.patience
 }
 
 // Probes returns the nodes that are due a Hello, being avoided or slow. The driver sends it

@@ -189,7 +189,15 @@ func (l *leg) grace() time.Duration {
 		return 0
 	}
 	for _, call := range l.calls {
-		if !l.complaints.has(call.Addr) && r.atWorkOn(l.env.now, call.Call) {
+		sentAt, _ := r.progress(call.Call)
+		if sentAt == 0 || l.env.now < sentAt || l.complaints.has(call.Addr) {
+			continue
+		}
+		aliveAt := r.aliveAt(call.Call)
+		if l.env.now >= aliveAt+r.patience/3 {
+			r.probe(l.env.now, call.Call)
+		}
+		if aliveAt > sentAt && l.env.now < aliveAt+r.patience {
 			return r.grace
 		}
 	}
@@ -246,6 +254,12 @@ func (l *leg) call(at place) {
 			l.env.due(l.retryAt)
 		}
 		return
+	}
+	if len(l.calls) == 0 && l.crowded > 0 && l.env.trace.Points == 0 {
+		if keepers = l.spare(keepers); len(keepers) == 0 {
+			l.giveUp()
+			return
+		}
 	}
 	if len(l.calls) > 0 {
 		if !l.hedgeDue() {
@@ -333,27 +347,34 @@ func (l *leg) hedgeDue() bool {
 	if !l.env.due(since + l.hedgeDelay()) {
 		return false
 	}
-	sentAt, heardAt := r.progress(l.calls[len(l.calls)-1].Call)
-	if l.env.due(max(since, heardAt) + r.silence()) {
-		return true
+	call := l.calls[len(l.calls)-1].Call
+	sentAt, heardAt := r.progress(call)
+	if l.suited { // A race would cost another keeper several times the disk, and spread an overload. So a quiet keeper is probed first.
+		quietAt := max(since, r.aliveAt(call)) + r.silence()
+		if l.env.due(quietAt) {
+			r.probe(l.env.now, call)
+		}
+		return l.env.due(quietAt + flow.Silence)
 	}
-	if l.suited { // A race would cost another keeper several times the disk, and spread an overload.
-		return sentAt > 0 && l.env.due(max(since, sentAt)+max(r.silence(), reaskAfter))
-	}
-	return sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
+	return l.env.due(max(since, heardAt)+r.silence()) || sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }
 
 // relief returns the keepers to turn to when one busy node would otherwise use up the query's patience.
 // Only those with no line count, so an overload of all is not multiplied.
 func (l *leg) relief(keepers []string) []string {
 	r := l.env.router
-	if !l.env.due(l.owedSince() + r.patience/3) {
+	if !l.env.due(l.owedSince() + min(r.patience, defaultPatience)/3) {
 		return nil
 	}
-	if keepers = r.withRoom(keepers, l.class()); len(keepers) > 0 && l.suited && !r.afford() {
-		return nil
+	return l.spare(r.withRoom(keepers, l.class()))
+}
+
+// spare cuts keepers down to those that may take a busy one's work. In a dearer order it takes several times the disk, so they must be idle.
+func (l *leg) spare(keepers []string) []string {
+	if !l.suited {
+		return keepers
 	}
-	return keepers
+	return l.env.router.uncongested(l.env.now, keepers, l.class())
 }
 
 // unheard reports whether the newest call's node has said nothing since it was made.

@@ -212,6 +212,13 @@ func (r *Router) withRoom(addrs []string, class flow.Class) []string {
 	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Waiting() > 0 })
 }
 
+// uncongested cuts addrs down to the nodes that have not lately said that a class is behind.
+func (r *Router) uncongested(now time.Duration, addrs []string, class flow.Class) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Congested(now) })
+}
+
 // afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.
 func (r *Router) afford() bool {
 	r.mu.Lock()

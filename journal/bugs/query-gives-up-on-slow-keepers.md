@@ -8,7 +8,7 @@
 And a query asked each keeper again every 0.75 s, and closed its oldest call once eight were open. So it closed the very call that was about to be answered,
 and no patience, however long, outlasted keepers that took over about 2 s.
 
-**Fix.** A query closes only repeats, and repeats ever more seldom. With no patience set, it waits up to 30 s while a keeper has its call, has reported no fault, and has been heard within 3 s. A quiet one is sent a Hello each second.
+**Fix.** A query closes only repeats, and repeats ever more seldom. With no patience set, it waits up to 30 s while a keeper has its call, has reported no fault, and has been heard within 3 s. One that has been quiet for a second is sent a Hello.
 
 **Cost.** A range whose live keepers all hang on their disks fails a query after 30 s, not 3.
 

@@ -24,6 +24,8 @@ type Cluster struct {
 	BlockPoints, FrameBytes int
 	// Relays means that the seats reach their leaders, even those that clients do not.
 	Relays bool
+	// Orders are those of the keepers that are seated from now on.
+	Orders [cluster.Voters]cluster.Order
 
 	mu     sync.Mutex
 	rand   *rand.Rand
@@ -114,7 +116,7 @@ func (c *Cluster) seat(s *shard, nodes []int) {
 	former := s.route.Seats
 	s.route.Seats = nil
 	for i, node := range nodes {
-		s.route.Seats = append(s.route.Seats, cluster.Seat{ID: cluster.SeatID(c.rand.Uint64()), Node: c.nodes[node], Keeper: i < cluster.Copies})
+		s.route.Seats = append(s.route.Seats, cluster.Seat{ID: cluster.SeatID(c.rand.Uint64()), Node: c.nodes[node], Keeper: i < cluster.Copies, Order: c.Orders[i]})
 	}
 	s.route.Leader = s.route.Seats[0].ID
 	s.change()

@@ -1,0 +1,27 @@
+# Queries of old data collapsed past the disks' capacity
+
+**Found by** the project, [on capped disks](../old-data.md#not-mended) (K30).
+
+**How it showed.** At twice what the disks could serve, nearly all calls failed, and went on failing after the load fell.
+
+**Cause,** in a model of six disks with the measured costs of each order. A query left its best keeper in three ways: when that was too busy to take it, after a second in line, and after 0.2 s without a word.
+The next keeper needs 4 to 20 times the disk for it, and is the best for other ranges. Its own queries then left it in turn.
+
+**Fix.** A quiet keeper is sent a Hello, and is left only if that goes unanswered for 0.2 s. One that is alive is left only for a keeper that has not said for 5 s that it is congested.
+
+| clients | load | served of 1,870, before | after |
+|---|---|---|---|
+| 1 | 2 times; 5 times | 1,279; 864 | 1,870; 1,872 |
+| 6 | | 1,089; 971 | 1,853; 1,827 |
+| 40 | | 347; 561 | 1,645; 1,723 |
+
+Before, 53 to 343 queries also failed between 2 and 6 s after the flood. Now none do with 1 or 6 clients. With 40, up to 34 do, and none after 5 s.
+
+**What failed.** Never leaving a live keeper served as much, but one hung disk would then fail all queries of its ranges. Leaving it for a congested one after 2 s kept the collapse going.
+
+**Cost.** A query of old data turns from a silent keeper 0.2 s later.
+
+**Tests.** `TestQueriesOfOldDataAreServedAtTheDisksCapacity` and `TestOldDataIsReadBesideAHungDisk`.
+
+**What is left.** The run on real capped disks was not repeated, and the model has no writes. A page that is evicted between its fetch and its use still holds a core while it is read again.
+Only locking or copying every page would rule that out, and neither was built. `TestPagesEvictedWhileAScanAwaitsACoreHoldNoCore` is expected to fail.
