@@ -40,8 +40,9 @@ func (b *Balancer) spread(r *Range) bool {
 	if r.fillsKeepers() && r.probes < hotProbes {
 		return false
 	}
-	// A move would hold up the split that a hot range may be about to get.
-	if moved := b.unload(r); moved || b.now-r.since < reportsIn || r.probes > 0 && r.probes < hotProbes {
+	// A new keeper is slow to catch up with heavy writes, and would hold up the split that they may be about to get.
+	probing := r.probes > 0 && r.probes < hotProbes && r.Writes.Seat(true, true) > r.readWork()
+	if moved := b.unload(r); moved || b.now-r.since < reportsIn || probing {
 		return moved
 	}
 	due := func(period time.Duration) bool { return b.rand.Int64N(int64(period)) < int64(PlanEvery) }

@@ -19,10 +19,10 @@ Of 200 runs, 7 still failed, so any change of timing had about one chance in eig
 | cause | fix | test |
 |---|---|---|
 | Commits rested on a new keeper that was still replaying, and the seats counted on for a split were sixteen entries, or half a second, behind. The right half had no leader meanwhile. | A split waits for a majority that has all that is committed, and is not replaying. | `TestASplitWaitsWhileCommitsRestOnASeatThatReplays` |
-| A move for balance began between the probes of a hot range. | It waits for them. | `TestNoMoveForBalanceHoldsUpAHotRangesSplit` |
+| A move for balance began between the probes of a range that writes had made hot. | It waits for them. | `TestNoMoveForBalanceHoldsUpAHotRangesSplit` |
 | A range that was turning work away was looked at only every 0.75 s. | It is looked at in each plan. | `TestARangeThatFillsItsKeepersIsSplitInTheSecondPlan` |
 | Both halves passed the lead to one heir, or moved to one idle machine. | A leader allows for the lead that it has just passed, and prefers machines that are not copying. | `TestTwoHalvesLeaveAFullLeaderForDifferentMachines` |
 
 Keeping a new leader from passing the lead on made it worse (6 of 100). So did counting each plan as a probe (7 of 200), which let moves begin again. Preferring machines that share no range with the leader piled copies on the few that were left (4 of 240).
 
-**What is left.** RESULTS Two leaders can still choose the same idle machine at the same moment, and the range then spreads a round of moves later.
+**What is left.** Of 200 runs on new seeds 2 fail: one is slow to spread, and one to recover. No half went without a leader for over 0.2 s. Two leaders can still choose the same idle machine at the same moment, and the range then spreads a round of moves later.
