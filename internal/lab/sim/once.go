@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"meterline/internal/batch"
 	"meterline/internal/cluster"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/whereabouts"
 )
 
 // A write that is applied twice shows in an answer only if a correction came between, and most such repeats
@@ -21,10 +24,15 @@ type receipt struct{ sequence, index uint64 }
 func (w *world) noteReceipts(request *protocol.WriteRequest, reply *protocol.WriteReply) {
 	for i, result := range reply.Results {
 		key := writerIn{request.Pieces[i].Range, request.Writer}
-		if result.Fault.Code == protocol.OK && request.Sequence > w.receipts[key].sequence {
+		if result.Fault.Code == protocol.OK && !repeatable(&request.Pieces[i]) && request.Sequence > w.receipts[key].sequence {
 			w.receipts[key] = receipt{request.Sequence, result.Index.Index()}
 		}
 	}
+}
+
+// repeatable reports whether a client sends a piece again though the range has forgotten it. Directory entries and notices have no value to undo.
+func repeatable(piece *protocol.WritePiece) bool {
+	return piece.Kind != whereabouts.Points || len(piece.Batch) > 0 && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory))
 }
 
 func (w *world) checkAppliedOnce(state *rangestate.State) {
