@@ -207,3 +207,6 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 | `TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry`, `TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` | They were expected to fail. |
 | `TestPlantedBugs`, "call a store purged before it is rewritten" | The wait for the manifest hid the planted bug, which now switches that off too. |
 | `TestFilesAsideStayWhileOneRangeStaysShortOfCopies` | Its ranges now have a seat on the node, since others' are passed over. |
+
+The simulator's check that no write is applied twice failed a seed on a directory entry. Clients repeat those, and notices, on purpose once a range has forgotten the writer, since they have no value to undo.
+The check now passes over those two kinds. Its planted bug is still caught.
