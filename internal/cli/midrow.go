@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -16,22 +15,20 @@ import (
 // A kill or a full disk can stop one write at any page, which may be at a line end. Rows of text
 // that stop there would pass for a whole answer, so they are written in ways that cannot stop there.
 
-// midRow returns a writer whose writes, if they are cut short, leave no line end last. Call done after the last.
-func midRow(out io.Writer) (rows io.Writer, done func()) {
+// midRow returns a writer whose writes, if they are cut short, leave no line end last.
+func midRow(out io.Writer) io.Writer {
 	file, ok := out.(*os.File)
 	if !ok {
-		return out, func() {}
+		return out
 	}
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		return atomicPieces{file}, func() {}
+		return atomicPieces{file}
 	}
-	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil && flags&unix.O_APPEND == 0 {
-		return growFirst{file}, func() {}
+	// A file that is opened to append takes every write at its end.
+	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err != nil || flags&unix.O_APPEND != 0 {
+		return out
 	}
-	if w, err := openAppendFirst(file); err == nil {
-		return w, w.close
-	}
-	return out, func() {}
+	return growFirst{file}
 }
 
 // atomicPieces writes as much at a time as a pipe takes whole or not at all.
@@ -74,32 +71,3 @@ func (w growFirst) Write(p []byte) (int, error) {
 	}
 	return w.file.Write(p)
 }
-
-// appendFirst is growFirst for a file that was opened to append, and so takes every write at its end. It appends
-// zeros, which keeps their place whoever else appends, and writes over them through a handle that does not append.
-type appendFirst struct{ end, inPlace *os.File }
-
-// openAppendFirst fails on any system but Linux, and for a file that may only be appended to.
-func openAppendFirst(file *os.File) (w appendFirst, err error) {
-	path := fmt.Sprintf("/proc/self/fd/%d", file.Fd())
-	if w.end, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
-		return w, err
-	}
-	if w.inPlace, err = os.OpenFile(path, os.O_WRONLY, 0); err != nil {
-		_ = w.end.Close()
-	}
-	return w, err
-}
-
-func (w appendFirst) Write(p []byte) (int, error) {
-	if _, err := w.end.Write(make([]byte, len(p))); err != nil {
-		return 0, err
-	}
-	end, err := w.end.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return 0, err
-	}
-	return w.inPlace.WriteAt(p, end-int64(len(p)))
-}
-
-func (w appendFirst) close() { _, _ = w.end.Close(), w.inPlace.Close() }

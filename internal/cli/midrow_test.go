@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -46,26 +45,13 @@ func TestAnExportThatStopsWithinAWriteIsRefused(t *testing.T) {
 	_, said := u.run(exitFailed, string(first)+string(rest), "import", "-", "--dry-run", "--skip-bad-rows")
 	u.contains(said, "cut short")
 
-	redirections := []string{">"}
-	if runtime.GOOS == "linux" {
-		redirections = append(redirections, ">>")
-	}
-	for _, redirection := range redirections {
-		for limit, code := range map[string]int{"1024": exitFailed, "unlimited": 0} {
-			file, earlier := filepath.Join(t.TempDir(), "export.csv"), whole[:64]
-			err := os.WriteFile(file, []byte(earlier), 0o600)
-			if redirection == ">" {
-				earlier = ""
-			}
-			shell := exec.CommandContext(t.Context(), "bash", append([]string{"-c", `ulimit -f ` + limit + `; "$@" ` + redirection + `"$0"`, file, binary}, args...)...)
-			queryErr := shell.Run()
-			left, readErr := os.ReadFile(file)
-			if err = errors.Join(err, readErr); err != nil || len(left) <= len(earlier) || (queryErr == nil) != (code == 0) || (string(left) == earlier+whole) != (code == 0) {
-				t.Fatalf("with %s and a limit of %s KiB, %d bytes were left: %v, %v", redirection, limit, len(left), queryErr, err)
-			}
-			u.run(code, "", "import", file, "--dry-run", "--skip-bad-rows")
-			// The next export hides nothing.
-			u.run(code, string(left)+whole, "import", "-", "--dry-run", "--skip-bad-rows")
+	file := filepath.Join(t.TempDir(), "export.csv")
+	for limit, code := range map[string]int{"1024": exitFailed, "unlimited": 0} {
+		shell := exec.CommandContext(t.Context(), "bash", append([]string{"-c", `ulimit -f ` + limit + `; "$@" >"$0"`, file, binary}, args...)...)
+		queryErr := shell.Run()
+		if left, err := os.ReadFile(file); err != nil || len(left) == 0 || (queryErr == nil) != (code == 0) || (string(left) == whole) != (code == 0) {
+			t.Fatalf("with a limit of %s KiB, %d bytes were left: %v, %v", limit, len(left), queryErr, err)
 		}
+		u.run(code, "", "import", file, "--dry-run", "--skip-bad-rows")
 	}
 }

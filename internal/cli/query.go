@@ -105,9 +105,7 @@ func (o *queryOptions) run(cmd *cobra.Command, c *client.Client) error {
 	var partial *client.PartialError
 	write := func(out io.Writer) error {
 		if o.format == export.CSV || o.format == export.Table {
-			var done func()
-			out, done = midRow(out)
-			defer done()
+			out = midRow(out)
 		}
 		if _, err := copyTo(out); !errors.As(err, &partial) {
 			return err

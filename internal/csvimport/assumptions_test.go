@@ -270,6 +270,14 @@ func TestALastValueWithFewerDigitsThanAllAboveIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
+	for _, text := range []string{numbered("176722560%[1]d,1%[1]d.50\n", 0, 9) + "1767225610,9.75", numbered("176722560%[1]d,-%[1]d\n", 1, 9) + "1767225610,1"} {
+		if _, err := readText(strings.NewReader("t,w\n"+text), Options{Meter: "1"}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
 	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 8)+"1767225609,95\n1767225610,12"), Options{Meter: "1"})

@@ -58,7 +58,7 @@ func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q, meter %q: one of these looks like no id", s.Feeder, s.Meter))
 	case s.Feeder == "" && r.source.Feeder != "":
 		r.ids.feedersUnmerged = r.ids.feedersUnmerged || asExported
-		return doubt(&r.ids.sawNoFeeder, !r.ids.feedersUnmerged, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it", r.source.Feeder))
+		return doubt(&r.ids.sawNoFeeder, !r.ids.feedersUnmerged, fmt.Sprintf("the feeder is empty below %q, as merged cells leave it, or an earlier release's export by meter", r.source.Feeder))
 	case s.Channel == "" && r.isExport:
 		return doubt(&r.ids.sawNoChannel, false, fmt.Sprintf("meter %q has an empty channel", s.Meter))
 	case s.Channel == "" && r.source.Channel != "":

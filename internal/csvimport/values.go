@@ -151,10 +151,12 @@ func (r *reader) doubtLastValue(cells []string) error {
 	var decimals, lengths []int
 	for _, above := range r.sample {
 		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
-			decimals, lengths = append(decimals, decimalsOf(above.cells[column])), append(lengths, len(above.cells[column]))
+			decimals, lengths = append(decimals, decimalsOf(above.cells[column])), append(lengths, len(strings.TrimLeft(above.cells[column], "+-")))
 		}
 	}
-	if !isWord && len(decimals) >= enoughValues && (decimalsOf(cells[column]) < slices.Min(decimals) || len(cells[column]) < slices.Min(lengths)) {
+	// A cut takes the decimals first, so a value that has some has all its other digits.
+	own := decimalsOf(cells[column])
+	if !isWord && len(decimals) >= enoughValues && (own < slices.Min(decimals) || own == 0 && len(strings.TrimLeft(cells[column], "+-")) < slices.Min(lengths)) {
 		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
 	}
 	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])

@@ -35,6 +35,8 @@ const (
 	longestFalse = float64(registerMargin)
 	// breakReach is how many levels on each side of a break are stops, and maxPassed how many stops one step may pass over.
 	breakReach, maxPassed = 3, 32
+	// A series is no register if it slips over maxSlips times, and in over a slipShare-th of its changes.
+	maxSlips, slipShare = 128, 8
 	// maxFalseCost ends the search in a series that is no register, where it is repeated at every reading.
 	maxFalseCost = 6 * costFalse
 )
@@ -85,6 +87,9 @@ type accounts struct {
 // accountOf judges the steps after reading settled. inOneBucket says whether it would matter how growth is spread between two times.
 func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
 	a := accounts{levels: levelsOf(p), settled: settled}
+	if a.slips > maxSlips && a.slips*slipShare > a.count() {
+		return noRegister(p)
+	}
 	jumps := a.findStops()
 	if a.stops == nil {
 		return account{Points: p}
@@ -115,6 +120,17 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 		}
 	})
 	return best
+}
+
+// noRegister is the account of a series such as a voltage. Weighing others would take long, and decide nothing.
+func noRegister(p run.Points) account {
+	verdicts := make([]verdict, len(p.Times)-1)
+	for i := range verdicts {
+		if verdicts[i] = unknownGrowth; p.Values[i+1] >= p.Values[i] && finite(p.Values[i+1]-p.Values[i]) {
+			verdicts[i] = verdict{growth: p.Values[i+1] - p.Values[i], doubtful: true}
+		}
+	}
+	return account{Points: p, verdicts: verdicts}
 }
 
 // findStops finds none if there is no break. It returns the changes that are too steep for use, and not yet suspect.
@@ -168,6 +184,10 @@ func (a *accounts) eachPassage(at int, take func(passage)) {
 		return
 	}
 	pace := a.pace(k, 0)
+	small := 0
+	if a.value(k) <= heavyPace*pace.expected(a.change(k)) {
+		small = costSmallRegister
+	}
 	across := func(from, stop, cost int) {
 		to := a.first(a.stops[stop].level)
 		all, n := pace.meanings(readingAt(a.Points, from), readingAt(a.Points, to))
@@ -175,14 +195,10 @@ func (a *accounts) eachPassage(at int, take func(passage)) {
 			if stop == at+2 && m.kind == rolledOver && a.value(k+1) == 0 {
 				m.cost -= rebateAtRollover
 			}
-			if m.cost += cost; stop == at+1 || a.couldBeFalse(at, stop, m.verdict) {
+			if m.cost += cost; stop == at+1 || a.couldBeFalse(at, stop, m.verdict, small > 0) {
 				take(passage{meaning: m, from: from, to: to, stop: stop})
 			}
 		}
-	}
-	small := 0
-	if a.value(k) <= heavyPace*pace.expected(a.change(k)) {
-		small = costSmallRegister
 	}
 	a.eachFalseStretch(at, func(stop, cost int) { across(a.last(k), stop, cost+small) })
 	if !a.stops[at].breaks {
@@ -240,19 +256,41 @@ func (a *accounts) eachFalseStretch(at int, take func(stop, cost int)) {
 }
 
 // couldBeFalse reports whether a step could pass over the readings between two stops. Unless they are zeros,
-// the register must be back on its course, which none of them lies on. Few are needed to explain away a new meter as a rollover.
-func (a *accounts) couldBeFalse(at, end int, v verdict) bool {
+// the register must be back on its course, which none of them lies on, and must not have counted up from near zero meanwhile. Few are needed to explain away a new meter as a rollover.
+func (a *accounts) couldBeFalse(at, end int, v verdict, small bool) bool {
 	k, next := a.stops[at].level, a.stops[end].level
 	from, to := a.value(k), a.value(next)
 	switch {
 	case next == k+2 && a.value(k+1) == 0:
 		return true
-	case !v.goesOn(), v.kind == rolledOver && a.first(next)-a.first(k+1) > lead:
+	case from == 0, to == 0, next > k+2 && !a.falls(k) && a.justRestarted(k), !v.goesOn(), v.kind == rolledOver && a.first(next)-a.first(k+1) > lead:
 		return false
 	case v.kind == rolledOver:
 		from = 0
 	}
-	return !slices.ContainsFunc(a.stops[at+1:end], func(s stop) bool { return from < a.value(s.level) && a.value(s.level) < to })
+	// Each run of plain use among them rises from low to high.
+	for first := at + 1; first < end; first++ {
+		low := a.value(a.stops[first].level)
+		for first+1 < end && !a.stops[first].breaks {
+			first++
+		}
+		high := a.value(a.stops[first].level)
+		if countsUp := high <= a.value(k) && high > 2*low && (high-low)*smallShare > a.value(k); countsUp || small && low == 0 || from < high && low < to {
+			return false
+		}
+	}
+	return true
+}
+
+// justRestarted reports whether the register fell by over half shortly before a level, and has stayed low. A leap
+// from there and a fall back are what a burst of use and the next reset look like.
+func (a *accounts) justRestarted(k int) bool {
+	for earlier := k - 1; earlier >= max(k-context, 0); earlier-- {
+		if a.falls(earlier) {
+			return a.value(k) < a.value(earlier)/2
+		}
+	}
+	return false
 }
 
 // costOfFreezing is for the register having stuck at a level while the meter ran on.

@@ -3,6 +3,7 @@ package digest
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meterline/internal/keys"
@@ -39,7 +40,18 @@ func TestAnyReadingsCanBeBooked(t *testing.T) {
 	}
 }
 
-// A voltage that is asked for as a register is the worst case, as nearly every change is a break.
+func TestASeriesThatIsNoRegisterIsInDoubtAtOnce(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	var p run.Points
+	for i := range int64(1000) {
+		p.Times, p.Values = append(p.Times, i*10e9), append(p.Values, 2*r.Float64())
+	}
+	a := accountOf(p, 0, func(int64, int64) bool { return true })
+	if a.stops > 0 || len(a.verdicts) != 999 || slices.ContainsFunc(a.verdicts, func(v verdict) bool { return !v.doubtful }) {
+		t.Errorf("%d stops were weighed, for %+v", a.stops, a.verdicts)
+	}
+}
+
 func BenchmarkAccount(b *testing.B) {
 	for name, next := range map[string]func(last float64) float64{
 		"register": func(last float64) float64 { return last + rand.Float64() },

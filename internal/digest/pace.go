@@ -35,22 +35,32 @@ type levels struct {
 	// suspect changes show no pace: they are jumps, or near a fall, so that false readings may have made them.
 	suspect  []bool
 	everFell bool
+	// slips counts the falls by half or less.
+	slips int
 }
 
 func levelsOf(p run.Points) *levels {
 	l := &levels{Points: p, starts: make([]int, 0, len(p.Values)+1), suspect: make([]bool, len(p.Values)+reach)}
 	for i, value := range p.Values {
-		if i > 0 && value < p.Values[i-1] {
-			l.everFell = true
-			for k := max(len(l.starts)-1-reach, 0); k < len(l.starts)+reach; k++ {
-				l.suspect[k] = true
-			}
-		}
 		if i == 0 || value != p.Values[i-1] {
 			l.starts = append(l.starts, i)
 		}
 	}
 	l.starts = append(l.starts, len(p.Values))
+	for k := range l.count() - 1 {
+		if !l.falls(k) {
+			continue
+		}
+		if l.everFell = true; l.value(k+1) >= l.value(k)/2 {
+			l.slips++
+		}
+		// Zeros that it comes straight back from say nothing against the rises near them.
+		if l.value(k+1) != 0 || k+2 == l.count() || l.value(k+2) < l.value(k) {
+			for near := max(k-reach, 0); near <= k+reach; near++ {
+				l.suspect[near] = true
+			}
+		}
+	}
 	return l
 }
 
@@ -120,7 +130,7 @@ func (l *levels) pace(k int, enough float64) pace {
 	length := between(from.time, to.time)
 	var fastest pace
 	p, grown, took := pace{alone: len(l.Times) == 2}, 0.0, 0.0
-	for away := 1; away <= paceReach && (away <= k || k+away+1 < l.count()); away++ {
+	for away := 1; (away <= paceReach || l.seeksPrecedent(k, away, p)) && (away <= k || k+away+1 < l.count()); away++ {
 		for _, near := range [...]int{k - away, k + away} {
 			if near < 0 || near+1 >= l.count() || l.suspect[near] {
 				continue
@@ -142,6 +152,17 @@ func (l *levels) pace(k int, enough float64) pace {
 		p.mean = grown / took
 	}
 	return p.atLeast(l.usualPace(k, length))
+}
+
+// seeksPrecedent reports whether change k is still too steep for use, while one so far away is within the margin of a register's readings.
+// A load that runs for one step a day shows no pace nearer than that.
+func (l *levels) seeksPrecedent(k, away int, p pace) bool {
+	if k+1 >= l.count() || l.suspect[k] || l.value(k) == 0 {
+		return false
+	}
+	from, to := l.change(k)
+	return to.value-from.value > heavyPace*p.expected(from, to) &&
+		(away <= k && between(l.Times[l.last(k-away)], from.time) <= longestFalse || k+away+1 < l.count() && between(to.time, l.Times[l.first(k+away+1)]) <= longestFalse)
 }
 
 // likeTheLast is a quick way to tell that change k is no more than so many times the pace, since the one before sets that.

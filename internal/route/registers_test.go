@@ -140,6 +140,57 @@ func TestEveryRunOfWeatherKeepsASolarCountersDays(t *testing.T) {
 	}
 }
 
+// The home idles at 150 W, and is read every quarter of an hour. Each day is asked for with the others, and alone.
+func TestBurstsOfUseAreNotTakenForFalseReadings(t *testing.T) {
+	const days, perDay = 16, 96
+	for name, c := range map[string]struct {
+		burst       func(day, slot int) float64
+		reset, sure bool
+		// A coarse one idles at a thirtieth of that, and shows tenths.
+		coarse bool
+		zeros  []int
+	}{
+		"one every other day":              {burst: func(day, slot int) float64 { return when(day%2 == 0 && slot == 28+day%5, 1.75) }, sure: true},
+		"the same, on a counter":           {burst: func(day, slot int) float64 { return when(day%2 == 0 && slot == 28+day%5, 1.75) }, reset: true, sure: true},
+		"two days running, on a counter":   {burst: func(day, slot int) float64 { return when(day/2 == 4 && slot == 36-day, 1.75) }, reset: true},
+		"one that passes the day before":   {burst: func(day, slot int) float64 { return when(day == 8 && slot == 30, 2.75) }, reset: true},
+		"one just after a reset":           {burst: func(day, slot int) float64 { return when(day == 8 && slot == 1, 3) }, reset: true},
+		"an idle counter's only one":       {burst: func(day, slot int) float64 { return when(day == 8 && slot/2 == 20, 5) }, reset: true, coarse: true},
+		"a charge between two false zeros": {burst: func(day, slot int) float64 { return when(day == 8 && 72 < slot && slot < 77, 2.75) }, sure: true, zeros: []int{8*perDay + 72, 11*perDay + 5}},
+	} {
+		w := newWorld(t, 1, 5)
+		shown, used := []float64{when(!c.reset, 26_000)}, make([]float64, days)
+		for k := range days * perDay {
+			day, slot := k/perDay, k%perDay
+			use := 0.03 + 0.0005*float64(day) + 0.005*w.rand.Float64()*when(slot > 0, 1) + c.burst(day, slot)
+			if c.coarse {
+				use = when(slot == 80, 0.1) + c.burst(day, slot)
+			}
+			shown, used[day] = append(shown, when(!c.reset || slot > 0, shown[k])+use), used[day]+use
+		}
+		for _, k := range c.zeros {
+			shown[k+1] = 0
+		}
+		w.loadRegister(900, shown)
+		rows := w.increase(digest.EachMeter, dayLength, 5*dayLength, 12*dayLength)
+		for day := int64(5); day < 12; day++ {
+			rows = append(rows, w.increase(digest.EachMeter, dayLength, day*dayLength, (day+1)*dayLength)...)
+		}
+		for i, row := range rows {
+			if want := used[5+i%7]; len(rows) != 14 || math.Abs(row.Sum-want) > 1e-6 && row.Count > 0 || c.sure && row.Count == 0 {
+				t.Errorf("%s: row %d has %v by %d, and %v was used", name, i, row.Sum, row.Count, want)
+			}
+		}
+	}
+}
+
+func when(condition bool, value float64) float64 {
+	if condition {
+		return value
+	}
+	return 0
+}
+
 // Each register is sound, so every day's figure is its growth.
 func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 	const days = 8

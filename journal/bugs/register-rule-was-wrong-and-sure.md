@@ -12,15 +12,19 @@ Where another costs hardly more and gives other figures, the bucket is in doubt.
 
 | of 15,000 sites | before | after |
 |---|---|---|
-| Wrong and sure | 1,321 | 79 |
+| Wrong and sure | 1,321 | 70 |
 | Of the 600 with no mishap, with a day in doubt | 8 | 5 |
 
 On an earlier tester's generator, which the costs were not set by, 273 of 1,199 sites were wrong and sure, and now 179. Two of its kinds are worse: two swaps in a row (72, now 79) and a reset that loses the day's last step (21, now 23).
 
-**Cost.** More mishaps are marked though the figure is right: a false zero just after a new meter is fitted, for one. On a busy machine, a day's increase of 30 registers that report every 10 s took 0.09 s for 0.045,
-and that of 30 voltages, which are no registers, 10 s for 2. Keepers count that work towards a frame's end.
+**Cost.** More mishaps are marked though the figure is right: a false zero just after a new meter is fitted, for one. On a busy machine, a day's increase of 30 registers that report every 10 s took 0.09 s for 0.045.
 
-**What remains.** Most of the 79 report four times a day or less. A used meter that reads a little higher, two swaps in a row, and a new meter just below a rollover give the very readings of a sound meter
+**What the fix broke.** A model testing it found three regressions, all since mended. The earlier tester's generator was not run again.
+A lone burst cost as much as a swap, so days of a daily counter between two bursts, or of a register between two false zeros, were cheaper to call false. Readings that count up from near zero, that cross the course,
+or that lie between zeros can no longer be false. A steep step now looks four days out for its like. And a voltage took 30 times as long and held up other reads, so a series that often slips is put in doubt without being weighed.
+`TestBurstsOfUseAreNotTakenForFalseReadings` and `TestASeriesThatIsNoRegisterIsInDoubtAtOnce` show them.
+
+**What remains.** A counter whose first step or two after a reset reach the day before's total looks like a dip. Most of the 70 report four times a day or less. A used meter that reads a little higher, two swaps in a row, and a new meter just below a rollover give the very readings of a sound meter
 under a heavy load, so no fix exists. A register that sticks for over four days reads as idle in a window that does not reach its leap.
 
 **Test.** `TestADaysIncreaseIsRightOrInDoubt`. `TestASwapForAMeterThatReadsALittleHigherIsInDoubt` is expected to fail.
