@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"meterline/internal/protocol"
 )
@@ -70,16 +72,18 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {
 		return forgotten, err
 	}
+	// An attempt may wait for the very ranges that need the order again.
+	repeating, stop := context.WithTimeout(ctx, lossPatience)
+	var repeater sync.WaitGroup
+	repeater.Go(func() { c.repeatOrder(repeating, order) })
 	err = persist(ctx, func() error {
-		err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten))
-		if err == nil {
-			err = c.mendDirectory(ctx, nodes)
+		if err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten)); err != nil {
+			return err
 		}
-		if err != nil {
-			c.repeatOrder(ctx, order)
-		}
-		return err
+		return c.mendDirectory(ctx, nodes)
 	})
+	stop()
+	repeater.Wait()
 	if err != nil {
 		return forgotten, fmt.Errorf("the loss is accepted, but the meter directory is not yet rebuilt; "+
 			"forget any other lost nodes, and then run this again: %w", err)
@@ -121,10 +125,19 @@ func (o forgetOrder) requests(nodes roster) map[string]*protocol.ForgetRequest {
 	return requests
 }
 
-// repeatOrder reaches the seats that have appeared since, such as those that the survivors' last entries split off.
-// Its own failure adds nothing to that of the attempt before it.
+const repeatOrderEvery = time.Second
+
+// repeatOrder goes on until ctx ends. It reaches the seats that have appeared since, such as those that the survivors'
+// last entries split off, and those that had to wait for the root range. Its failures add nothing to those of the rebuild.
 func (c *Client) repeatOrder(ctx context.Context, order forgetOrder) {
-	if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Silent: true, Extents: true}); err == nil && nodes.divided(order.names) == nil {
-		_ = tell(ctx, c, protocol.MethodForget, order.requests(nodes))
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(repeatOrderEvery):
+		}
+		if nodes, err := c.roster(ctx, protocol.RosterRequest{Names: order.names, Silent: true, Extents: true}); err == nil && nodes.divided(order.names) == nil {
+			_ = tell(ctx, c, protocol.MethodForget, order.requests(nodes))
+		}
 	}
 }

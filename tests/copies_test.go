@@ -275,3 +275,20 @@ func TestMoversThatNameOnlyEachOtherAreToldTheStepThatWorks(t *testing.T) {
 	live.write("after")
 	live.verify()
 }
+
+// Seats that have moved take the consent only once the root range has run. A query would wait for them for all of the time-out.
+func TestALossIsAcceptedAtNewAddressesWithinAGivenTimeout(t *testing.T) {
+	_, copied := backUp(t)
+	c := copied.c
+	forget := []string{"node", "forget", "--accept-loss", "--timeout", "60s"}
+	for _, n := range c.nodes[:2] {
+		check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "drill").is(0))
+	}
+	for _, n := range c.nodes[2:] {
+		check(t, os.RemoveAll(n.dir))
+		forget = append(forget, n.name)
+	}
+	start(c.nodes...)
+	c.awaitProblem("UNAVAILABLE", "--accept-loss")
+	check(t, c.command(forget...).is(0))
+}
