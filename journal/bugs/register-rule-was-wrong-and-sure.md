@@ -15,11 +15,11 @@ Where another costs hardly more and gives other figures, the bucket is in doubt.
 | Wrong and sure | 1,321 | 70 |
 | Of the 600 with no mishap, with a day in doubt | 8 | 5 |
 
-On an earlier tester's generator, which the costs were not set by, 273 of 1,199 sites were wrong and sure, and now 179. Two of its kinds are worse: two swaps in a row (72, now 79) and a reset that loses the day's last step (21, now 23).
+On an earlier tester's generator, which the costs were not set by, 273 of 1,199 sites were wrong and sure, and now 176. One of its kinds is worse: two swaps in a row (72, now 79).
 
 **Cost.** More mishaps are marked though the figure is right: a false zero just after a new meter is fitted, for one. On a busy machine, a day's increase of 30 registers that report every 10 s took 0.09 s for 0.045.
 
-**What the fix broke.** A model testing it found three regressions, all since mended. The earlier tester's generator was not run again.
+**What the fix broke.** A model testing it found three regressions, all since mended.
 A lone burst cost as much as a swap, so days of a daily counter between two bursts, or of a register between two false zeros, were cheaper to call false. Readings that count up from near zero, that cross the course,
 or that lie between zeros can no longer be false. A steep step now looks four days out for its like. And a voltage took 30 times as long and held up other reads, so a series that often slips is put in doubt without being weighed.
 `TestBurstsOfUseAreNotTakenForFalseReadings` and `TestASeriesThatIsNoRegisterIsInDoubtAtOnce` show them.
