@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
 )
@@ -27,11 +28,15 @@ const (
 
 // deleting goes round three phases. Tickets are given out until one comes back. Those that have come back share
 // an entry, once no other is expected. Then comes a pause, in which no ticket is given and no write waits.
+//
+// A delete removes its copies on the empty feeder while it has its ticket. So those go ahead of the tickets that hold writes, and with no pause.
 type deleting struct {
 	tickets  []*ticket
 	asking   []eraseCall
 	proposal uint64
-	nextAt   time.Duration
+	// goesAhead says that the proposal is of that kind.
+	goesAhead bool
+	nextAt    time.Duration
 }
 
 type eraseCall struct {
@@ -103,7 +108,23 @@ func (t *ticket) isVoidedBy(points batch.Batch) bool {
 	return false
 }
 
-func (d *deleting) rests(now time.Duration) bool { return d.proposal != 0 || now < d.nextAt }
+func (d *deleting) rests(now time.Duration) bool {
+	return d.proposal != 0 && !d.goesAhead || now < d.nextAt
+}
+
+// awaitsTickets reports whether those that have come back are to wait for others, or else would go ahead of some.
+func (d *deleting) awaitsTickets(now time.Duration) (waits, goesAhead bool) {
+	named := func(t *ticket) bool { return keys.EmptyFeeder.End.Less(t.selects.Spans[len(t.selects.Spans)-1].End) }
+	onlyCopies := !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == returned && named(t) })
+	for _, t := range d.tickets {
+		if t.state == given && t.holdsWrites(now) {
+			if goesAhead = onlyCopies && named(t); !goesAhead {
+				return true, false
+			}
+		}
+	}
+	return false, goesAhead
+}
 
 func (d *deleting) anyReturned() bool {
 	return slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == returned })
@@ -162,14 +183,17 @@ func (s *seat) advanceDeletes() {
 	d, now := &s.leader.deleting, s.host.now
 	s.dropTickets(func(t *ticket) bool { return len(t.waiting) == 0 && now >= t.askedAt+ticketLife })
 	switch {
-	case d.rests(now):
+	case d.proposal != 0 || d.rests(now):
 	case !d.anyReturned():
 		for _, call := range d.asking {
 			s.drawTicket(call)
 		}
 		d.asking = nil
-	case !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.holdsWrites(now) }):
-		s.proposeDeletes()
+	default:
+		if waits, goesAhead := d.awaitsTickets(now); !waits {
+			d.goesAhead = goesAhead
+			s.proposeDeletes()
+		}
 	}
 	for _, t := range d.tickets {
 		if len(t.askers) > 0 && s.hasAppliedWritesTo(t) {
@@ -224,7 +248,9 @@ func (s *seat) proposeDeletes() {
 
 func (s *seat) deletesApplied(changed bool) {
 	d := &s.leader.deleting
-	d.proposal, d.nextAt = 0, s.host.now+deletePause
+	if d.proposal = 0; !d.goesAhead {
+		d.nextAt = s.host.now + deletePause
+	}
 	// A split or a change of retention has come first.
 	s.dropTickets(func(t *ticket) bool { return t.state == proposed && !changed })
 	for _, t := range d.tickets {
