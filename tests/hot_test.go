@@ -27,8 +27,13 @@ func TestHotRangeIsSplitAndSpread(t *testing.T) {
 		}
 	}
 	check(t, c.db.Write(t.Context(), points))
-	spans := c.stillFor(settleTime)
-	check(t, expect(len(spans) == 1, "there are %d ranges before the load", len(spans)))
+	// That write is a load too, and now and then is enough for a split.
+	spans, seatless := c.stillFor(settleTime), c.nodes
+	splits := c.logged("why=load")
+	for _, s := range spans {
+		seatless = without(seatless, s.seats...)
+	}
+	check(t, expect(len(spans) == 1+splits, "there are %d ranges before the load, and %d splits for load", len(spans), splits))
 
 	var readers sync.WaitGroup
 	var stopping atomic.Bool
@@ -49,7 +54,7 @@ func TestHotRangeIsSplitAndSpread(t *testing.T) {
 	eventually(t, "a split for load, and reads on a node that had no seat", func() error {
 		helps := func(n *node) bool { return n.metric("meterline_points_read_total") > 0 }
 		return errors.Join(
-			expect(len(c.ranges()) > 1 && c.logged("why=load") > 0, "it has not split"),
-			expect(slices.ContainsFunc(without(c.nodes, spans[0].seats...), helps), "none has any"))
+			expect(len(c.ranges()) > len(spans) && c.logged("why=load") > splits, "it has not split"),
+			expect(slices.ContainsFunc(seatless, helps), "none has any"))
 	})
 }
