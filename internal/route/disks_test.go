@@ -119,3 +119,14 @@ func TestOldDataIsReadBesideAHungDisk(t *testing.T) {
 		t.Errorf("%d queries failed", failed)
 	}
 }
+
+func TestASilentKeeperDelaysOldDataNoLongerThanNew(t *testing.T) {
+	w := coldWorld(t)
+	w.serve = nil
+	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
+	w.paused[w.addrs[0]] = true
+	k := w.startQuery(feeders(0, 0))
+	if w.run(); k.op.Err() != nil || k.took > flow.Silence+ms {
+		t.Errorf("the query took %v: %v", k.took, k.op.Err())
+	}
+}

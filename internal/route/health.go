@@ -156,7 +156,7 @@ func (r *Router) probe(now time.Duration, call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now >= call.node.askAt && r.health.probe(call.Addr) {
-		call.node.askAt = now + flow.Silence
+		call.node.askAt = now + flow.Silence/2
 	}
 }
 

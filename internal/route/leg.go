@@ -337,7 +337,11 @@ func (l *leg) untried(at place, keepers []string) []string {
 	return keepers
 }
 
+// hedgeDelay is when to look at a silent call. One that is suited is then probed, with time for the answer before a race.
 func (l *leg) hedgeDelay() time.Duration {
+	if l.suited {
+		return l.env.router.silence() / 2
+	}
 	return min(l.env.router.hedgeDelay()<<min(len(l.calls)-1, 8), l.env.router.silence())
 }
 
@@ -350,11 +354,11 @@ func (l *leg) hedgeDue() bool {
 	call := l.calls[len(l.calls)-1].Call
 	sentAt, heardAt := r.progress(call)
 	if l.suited { // A race would cost another keeper several times the disk, and spread an overload. So a quiet keeper is probed first.
-		quietAt := max(since, r.aliveAt(call)) + r.silence()
-		if l.env.due(quietAt) {
+		quietFrom := max(since, r.aliveAt(call))
+		if l.env.due(quietFrom + l.hedgeDelay()) {
 			r.probe(l.env.now, call)
 		}
-		return l.env.due(quietAt + flow.Silence)
+		return l.env.due(quietFrom + r.silence())
 	}
 	return l.env.due(max(since, heardAt)+r.silence()) || sentAt > 0 && (l.env.due(max(since, sentAt)+r.silence()) || r.afford())
 }
