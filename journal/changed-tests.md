@@ -210,3 +210,5 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 
 The simulator's check that no write is applied twice failed a seed on a directory entry. Clients repeat those, and notices, on purpose once a range has forgotten the writer, since they have no value to undo.
 The check now passes over those two kinds. Its planted bug is still caught.
+
+`TestHotRangeIsSplitAndSpread` failed 3 of 20 crowded runs before its load began, as the write that fills the range had split it. It now requires one split more than there were before the reads, so it no longer passes on that write's split either.

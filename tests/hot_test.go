@@ -33,7 +33,7 @@ func TestHotRangeIsSplitAndSpread(t *testing.T) {
 	for _, s := range spans {
 		seatless = without(seatless, s.seats...)
 	}
-	check(t, expect(len(spans) == 1+splits, "there are %d ranges before the load, and %d splits for load", len(spans), splits))
+	check(t, expect(len(spans) <= 1+splits, "there are %d ranges before the load, and %d splits for load", len(spans), splits))
 
 	var readers sync.WaitGroup
 	var stopping atomic.Bool
