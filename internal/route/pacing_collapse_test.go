@@ -2,12 +2,14 @@ package route_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/flow"
 	"meterline/internal/knownbug"
 	"meterline/internal/route"
+	"meterline/internal/route/routetest"
 )
 
 // In turn, each query would wait 2 s of its 3.
@@ -98,4 +100,23 @@ func TestScatteredCollectorsAreServedPastCapacity(t *testing.T) {
 		symptom = fmt.Errorf("at twice capacity %d writes were saved, where the nodes have time for %d", saved, capacity)
 	}
 	knownbug.Shows(t, symptom)
+}
+
+// A node refuses at its door without reading the call, so it cannot say that the lead has moved.
+func TestAWriteLeavesABusyNodeThatNoLongerLeads(t *testing.T) {
+	w := warmWorld(t)
+	w.write(row(2, 20, 100, 1))
+	former := w.cluster.Route(feederKey(2)).Seats[0].Node.Addr
+	w.cluster.Elect(feederKey(2), 1)
+	w.serve = func(call *route.Call) reply {
+		if call.Addr == former {
+			return reply{busy: 100 * ms}
+		}
+		return w.honest(call)
+	}
+	k := w.startWrite([]routetest.Row{row(2, 20, 101, 1)}, 3500*ms)
+	if w.run(); k.op.Err() != nil && !strings.Contains(k.op.Err().Error(), "busy") {
+		t.Fatal(k.op.Err())
+	}
+	knownbug.Shows(t, k.op.Err())
 }
