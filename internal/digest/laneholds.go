@@ -18,6 +18,9 @@ const evenGaps = 1.5
 // One meter's noise can do that, so they are in doubt up to unlikeLoads.
 const likeLoads, unlikeLoads = 1.5, 2.5
 
+// leastTurns is how many it takes to suggest a second meter. Fewer are a move, or a misfiled reading.
+const leastTurns = 6
+
 // hold is how far a meter's latest reading holds.
 type hold struct {
 	end int64
@@ -51,21 +54,30 @@ func (l *Lanes) holdOf(i int) hold {
 	case !followed || r.shared || next.lane.feeder == "":
 		return hold{end: next.time}
 	case l.inRhythm(i, likeLoads):
-		return hold{end: next.time, doubtful: l.onlyTakeTurns(i)}
+		turns, stays := l.turnsAround(i)
+		return hold{end: next.time, doubtful: turns >= leastTurns && stays == 0}
+	case l.inRhythm(i, unlikeLoads):
+		turns, _ := l.turnsAround(i)
+		return hold{end, followed, turns >= leastTurns}
 	}
-	return hold{end: end, followed: followed, doubtful: l.inRhythm(i, unlikeLoads)}
+	return hold{end: end, followed: followed}
 }
 
-// onlyTakeTurns reports whether no feeder has two readings in a row near one. Several meters with like loads would give the same.
-func (l *Lanes) onlyTakeTurns(i int) bool {
+// turnsAround counts the readings near one that keep its rhythm: those that follow one of another feeder, and those that follow one of their own.
+// Several meters with like loads would give only turns.
+func (l *Lanes) turnsAround(i int) (turns, stays int) {
 	near := l.around(i, rhythmReach, rhythmReach)
 	interval := between(l.readings[i].time, l.readings[i+1].time)
 	for k := 1; k < len(near); k++ {
-		if near[k-1].lane == near[k].lane && between(near[k-1].time, near[k].time) <= evenGaps*interval {
-			return false
+		switch gap := between(near[k-1].time, near[k].time); {
+		case gap > evenGaps*interval:
+		case near[k-1].lane == near[k].lane:
+			stays++
+		default:
+			turns++
 		}
 	}
-	return true
+	return turns, stays
 }
 
 func (l *Lanes) fillsGap(i int) bool {

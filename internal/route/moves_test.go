@@ -218,3 +218,17 @@ func TestAMeterThatIsFiledInTurnIsNeverSurelyTwo(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewReadingsOnTwoFeedersInTurnAreOneMeter(t *testing.T) {
+	for readings := int64(3); readings <= 5; readings++ {
+		w := newWorld(t, 1, 5)
+		for k := range readings {
+			w.cluster.Load(keys.Series{Feeder: fmt.Sprint(k % 2), Meter: "7", Channel: "kw"}, []int64{k * 900 * second}, []float64{5})
+		}
+		var rows []routetest.Summary
+		k := w.startDigest(totalOfAll(900, 0, 1800, "7"), &rows)
+		if w.run(); k.op.Err() != nil || len(rows) != 2 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum != 5 || r.Count != 1 }) {
+			t.Errorf("%d readings: got %+v and %v", readings, rows, k.op.Err())
+		}
+	}
+}

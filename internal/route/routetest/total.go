@@ -134,10 +134,12 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		}
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
 			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i, 1.5)) {
-				h.doubtful = h.followed && !h.shared && next.Feeder != "" && !everStays(around(all, i, 32, 32), next.Time-h.Time)
+				turns, stays := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
+				h.doubtful = h.followed && !h.shared && next.Feeder != "" && turns >= 6 && stays == 0
 				h.end, h.followed = next.Time, false
 			} else if next.Time < h.end {
-				h.doubtful = oneRhythm(all, i, 2.5)
+				turns, _ := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
+				h.doubtful = turns >= 6 && oneRhythm(all, i, 2.5)
 			}
 		}
 	}
@@ -149,14 +151,16 @@ func around(all []hold, i, before, after int) []hold {
 	return all[max(i-before, 0):min(i+after+1, len(all))]
 }
 
-// everStays reports whether a feeder has two readings in a row, about so far apart.
-func everStays(near []hold, interval int64) bool {
+// turnsAmong counts the readings that follow another within about an interval, on another feeder and on the same.
+func turnsAmong(near []hold, interval int64) (turns, stays int) {
 	for k, h := range near[1:] {
-		if h.Feeder == near[k].Feeder && 2*(h.Time-near[k].Time) <= 3*interval {
-			return true
+		if soon := 2*(h.Time-near[k].Time) <= 3*interval; soon && h.Feeder == near[k].Feeder {
+			stays++
+		} else if soon {
+			turns++
 		}
 	}
-	return false
+	return turns, stays
 }
 
 // oneRhythm reports whether the readings around one look like those of one meter.
