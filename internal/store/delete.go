@@ -106,6 +106,9 @@ func (v *view) settleDeletions() {
 		if done {
 			v.retired = max(v.retired, d.Index)
 		}
+		if done && !d.Lazy {
+			v.purged = max(v.purged, d.Index)
+		}
 		return done
 	})
 }

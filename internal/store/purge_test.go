@@ -133,3 +133,21 @@ func TestAPurgeWaitsUntilTheManifestNamesNoDelete(t *testing.T) {
 		t.Errorf("in the end the name is there: %v, and a remnant is reported: %v", named(), r.engine.HasRemnants())
 	}
 }
+
+// A file's first and last series are in every edit that lists it.
+func TestTheManifestKeepsNoNameOfAFileThatWentWhole(t *testing.T) {
+	for how, remove := range map[string]func(*rig){
+		"deleted": func(r *rig) { r.delete(Deletion{Selection: keys.All(keys.Everything)}) },
+		"dropped": func(r *rig) { r.engine.Drop(r.store.ID()) },
+	} {
+		r, _ := twins(t, Options{})
+		r.write(at(seriesKey(1, 99, "dialysis"), epoch, 1))
+		r.flush()
+		remove(r)
+		settle(t, r.engine)
+		content, err := vfs.ReadFile(r.disk, path.Join(storeDir, manifest.Name))
+		if must(t, err); bytes.Contains(content, []byte("dialysis")) {
+			t.Errorf("%s: the manifest has the name", how)
+		}
+	}
+}

@@ -84,6 +84,8 @@ func editOf(saves []pendingSave) *manifest.Edit {
 	edit := &manifest.Edit{}
 	for _, p := range saves {
 		v := p.view
+		// Each edit has the first and last series of its files. A store that is dropped would not hear of a later delete.
+		edit.Anew = edit.Anew || v.dropped || v.purged > p.store.savedPurged
 		if v.dropped {
 			edit.Dropped = append(edit.Dropped, p.store.id)
 			continue
@@ -132,7 +134,7 @@ func (e *Engine) finishSaves(saves []pendingSave, ties [][2]cluster.RangeID, err
 			continue
 		}
 		releaseFiles(s.saved)
-		s.saved = files
+		s.saved, s.savedPurged = files, p.view.purged
 		if v := s.view.Load().edit(); !v.dropped {
 			v.flushed = p.view.inFiles()
 			v.whole = v.whole || len(p.view.holes) == 0 && v.epoch == p.view.epoch

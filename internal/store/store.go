@@ -26,6 +26,8 @@ type Store struct {
 
 	// saved is the files that the manifest lists, held so that they stay. Guarded by Engine.saveMu.
 	saved []*file
+	// savedPurged is view.purged as it was last saved. Engine.saveMu guards it.
+	savedPurged uint64
 }
 
 // Status describes a store.

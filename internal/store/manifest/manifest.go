@@ -113,7 +113,7 @@ func (m *Manifest) Damaged() bool { return m.damaged }
 // Commit makes an edit durable, and keeps it. After an error the edit may or
 // may not survive a crash, and Commit may be called again with any edit.
 func (m *Manifest) Commit(edit *Edit) error {
-	if m.file == nil || m.size >= m.limit || m.endsADelete(edit) {
+	if m.file == nil || m.size >= m.limit || edit.Anew || m.endsADelete(edit) {
 		return m.rewrite(edit)
 	}
 	frames, err := encode(m.sequence, edit)

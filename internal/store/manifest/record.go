@@ -16,6 +16,8 @@ import (
 type Edit struct {
 	Dropped []cluster.RangeID `msg:"dropped"`
 	Stores  []Store           `msg:"stores"`
+	// Anew has the file written anew, since earlier edits may name what has been deleted.
+	Anew bool `msg:"-"`
 }
 
 // Store is the whole durable state of one store. It replaces any earlier one.
