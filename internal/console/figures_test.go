@@ -79,6 +79,14 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 		b.visit("#outage?feeder=m&tz=UTC&to=2025-05-05T01:00")
 		b.see("#silent-table tbody", "m0 m 2025-05-05 00:10:00")
 	})
+	b.run("a last reading with no feeder hides no move", func(b tab) {
+		points := steady("n", 1, 0, 3, time.Minute, 1)
+		points[1].Feeder, points[2].Feeder = "o", ""
+		s.save(b.t, points[:2], points[2:])
+		b.visit("#outage?feeder=n&tz=UTC&to=2025-05-05T01:00")
+		b.see("#silent-figures", "Moved to other feeders 1")
+		b.see("#silent-title", "0 silent meters")
+	})
 	b.run("a window that begins in the dark", func(b tab) {
 		s.save(b.t, steady("c", 20, 0, 90, quick, 1), steady("c", 20, 150, 240, quick, 1))
 		b.look("feeder=c", "02:00", "03:00")

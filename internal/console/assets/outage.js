@@ -12,6 +12,7 @@ const FIELDS = ["feeder", "last", "to", "tz"];
 const USUAL_SILENCE = "5m";
 const MAX_ROWS = 2000;
 const REFRESH_MS = 10_000;
+const METERS_IN_AN_ADDRESS = 200;
 
 const form = byId("silence");
 const loading = new Latest();
@@ -67,6 +68,18 @@ function lastHeard(points) {
   return meters;
 }
 
+// lastPlaced asks for the last readings that these meters sent with a feeder.
+async function lastPlaced(meters, question, signal) {
+  const answers = [];
+  for (let first = 0; first < meters.length; first += METERS_IN_AN_ADDRESS) {
+    const meter = meters.slice(first, first + METERS_IN_AN_ADDRESS).map(literal).join();
+    const listed = await read("/v1/meters", { meter }, signal);
+    const feeder = [...new Set(listed.meters.map(({ feeder }) => feeder))].filter((id) => id !== "").map(literal).join();
+    answers.push(listed, feeder === "" ? {} : await read("/v1/points", { ...question, feeder, meter }, signal));
+  }
+  return { points: answers.flatMap(({ points }) => points ?? []), missing: answers.flatMap(({ missing }) => missing ?? []) };
+}
+
 async function findSilent(view, signal) {
   const window = await fetchWindow({ last: USUAL_SILENCE, ...view }, signal);
   if (window.to > window.now) throw new Refusal(`to: ${window.clock.text(window.to)} is in the future, when every meter is silent`);
@@ -77,7 +90,10 @@ async function findSilent(view, signal) {
   // A meter that has moved is silent only on its old feeder. The heading lets a meter be named "meter".
   const anywhere = quiet.length === 0 ? { points: [] } : await get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined,
     ["meter", ...quiet.map(({ meter }) => literal(meter))].join("\n"));
-  const heard = lastHeard(anywhere.points), placed = lastHeard(anywhere.points.filter(({ feeder }) => feeder !== ""));
+  // A reading with no feeder stands in front of the one that would show a move.
+  const unplaced = anywhere.points.filter(({ feeder, meter, time }) => feeder === "" && Date.parse(time) > meters.get(meter).at);
+  const behind = await lastPlaced([...lastHeard(unplaced).keys()], question, signal);
+  const heard = lastHeard(anywhere.points), placed = lastHeard([...anywhere.points, ...behind.points].filter(({ feeder }) => feeder !== ""));
   // A later reading is no move if it names no feeder, or the same one, having come between the two requests.
   const stayed = quiet.flatMap((here) => {
     const later = placed.get(here.meter);
@@ -85,7 +101,7 @@ async function findSilent(view, signal) {
   });
   const silent = stayed.filter(({ at }) => at < window.from).sort((a, b) => b.at - a.at), moved = quiet.length - stayed.length;
   const { clock } = silent.length === 0 ? window : await fetchWindow({ from: new Date(silent.at(-1).at).toISOString(), to: window.exact.to, tz: view.tz }, signal);
-  return { window, clock, question, silent, reporting: meters.size - silent.length - moved, moved, missing: [...(here.missing ?? []), ...(anywhere.missing ?? [])] };
+  return { window, clock, question, silent, reporting: meters.size - silent.length - moved, moved, missing: [here, anywhere, behind].flatMap(({ missing }) => missing ?? []) };
 }
 
 function lengthText(ms) {
