@@ -2,15 +2,19 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
 
 // Prune removes all but the last keep finished backups, of which newest is one, and all that only the others hold.
-// It removes nothing unless it can read the manifests and indexes of all that stay.
+// It removes nothing unless it can read the manifest and indexes of newest.
 func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
 	entries, err := a.listIfNewest(ctx, newest)
 	if err != nil {
@@ -31,61 +35,134 @@ func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) e
 	return a.prune(ctx, entries, newest, keep)
 }
 
+// keptBackup is one that pruning spares.
+type keptBackup struct {
+	id ID
+	// follows is the kept backup before it, if there is one.
+	follows ID
+	// indexes are by folder. They are unknown if the manifest has damage.
+	indexes map[string]string
+	damage  error
+}
+
 func (a *Archive) prune(ctx context.Context, entries []Entry, newest ID, keep int) error {
-	indexes, manifests := map[string][]string{}, map[string]bool{}
-	for _, e := range entries {
-		if e.Finished && len(manifests) < keep {
-			m, err := a.Manifest(ctx, e)
-			if err != nil {
-				return err
-			}
-			manifests[string(e.ID)+finishedSuffix] = true
-			for _, part := range m.Parts {
-				indexes[part.Span.folder()] = append(indexes[part.Span.folder()], part.Index)
-			}
-		}
+	kept, err := a.lastBackups(ctx, entries, keep)
+	if err != nil {
+		return err
 	}
-	if !manifests[string(newest)+finishedSuffix] {
+	if len(kept) == 0 || kept[0].id != newest {
 		return invalidf("%s no longer lists number %d as finished", a.Place.Path, newest.Number())
+	}
+	if kept[0].damage != nil {
+		return kept[0].damage
 	}
 	folders, err := a.partFolders(ctx)
 	if err != nil {
 		return err
 	}
-	// The indexes are read twice, since the names in all of them might not fit in memory.
-	if err := sideBySide(ctx, slices.Collect(maps.Keys(indexes)), func(ctx context.Context, folder string) error {
-		_, err := a.objectsOf(ctx, folder, indexes[folder])
-		return err
+	// The newest one's indexes are read twice, since the names in all of them might not fit in memory.
+	if err := sideBySide(ctx, slices.Collect(maps.Keys(kept[0].indexes)), func(ctx context.Context, folder string) error {
+		return a.addObjects(ctx, map[string]bool{}, folder, kept[0].indexes[folder])
 	}); err != nil {
 		return err
+	}
+	manifests := map[string]bool{}
+	for _, b := range kept {
+		manifests[string(b.id)+finishedSuffix] = true
 	}
 	// Manifests go first, so that none is left without its objects.
 	if err := a.sweep(ctx, manifestsFolder, newest, manifests); err != nil {
 		return err
 	}
-	return sideBySide(ctx, folders, func(ctx context.Context, folder string) error {
-		kept, err := a.objectsOf(ctx, folder, indexes[folder])
+	var leftover atomic.Pointer[error]
+	err = sideBySide(ctx, folders, func(ctx context.Context, folder string) error {
+		names, doubt, err := a.needed(ctx, folder, kept)
 		if err != nil {
 			return err
+		} else if doubt != nil {
+			leftover.Store(&doubt)
 		}
-		return a.sweep(ctx, folder, newest, kept)
+		return a.sweep(ctx, folder, newest, names)
 	})
+	if doubt := leftover.Load(); err == nil && doubt != nil {
+		return fmt.Errorf("files of removed backups stay for as long as number %d is kept, since it may need them: %w", kept[len(kept)-1].id.Number(), *doubt)
+	}
+	return err
 }
 
-// objectsOf returns the names of some indexes and of their pieces.
-func (a *Archive) objectsOf(ctx context.Context, folder string, indexes []string) (map[string]bool, error) {
-	names := map[string]bool{}
-	for _, name := range indexes {
-		x, err := getIndex(ctx, a.store, folder, name)
-		if err != nil {
-			return nil, err
+// lastBackups returns up to so many finished ones, newest first.
+func (a *Archive) lastBackups(ctx context.Context, entries []Entry, most int) (kept []keptBackup, err error) {
+	for _, e := range entries {
+		if !e.Finished || len(kept) == most {
+			continue
 		}
-		names[name] = true
-		for p := range x.pieces {
-			names[p.Name] = true
+		b := keptBackup{id: e.ID, indexes: map[string]string{}}
+		if m, err := a.Manifest(ctx, e); errors.Is(err, ErrDamaged) {
+			b.damage = err
+		} else if err != nil {
+			return nil, err
+		} else {
+			for _, part := range m.Parts {
+				b.indexes[part.Span.folder()] = part.Index
+			}
+		}
+		if len(kept) > 0 {
+			kept[len(kept)-1].follows = b.id
+		}
+		kept = append(kept, b)
+	}
+	return kept, nil
+}
+
+// needed returns the objects in a folder that the kept backups may need. doubt is the damage, if any, for which that takes in some of removed ones.
+//
+// Damage may pass or be mended, so it costs a backup no object. A backup has only what the one before it has, and what was stored since that began.
+func (a *Archive) needed(ctx context.Context, folder string, kept []keptBackup) (names map[string]bool, doubt, err error) {
+	names = map[string]bool{}
+	for _, b := range kept {
+		damage := b.damage
+		if index, ok := b.indexes[folder]; ok {
+			damage = a.addObjects(ctx, names, folder, index)
+		}
+		if damage == nil {
+			continue
+		} else if !errors.Is(damage, ErrDamaged) {
+			return nil, nil, damage
+		}
+		stored, err := a.store.List(ctx, folder)
+		if err != nil {
+			return nil, nil, err
+		}
+		for name := range stored {
+			id := idOf(name)
+			if id == "" || id < b.follows || id > b.id || names[name] {
+				continue
+			}
+			if names[name] = true; b.follows == "" && id < b.id {
+				doubt = damage
+			}
+			// A task that was repeated leaves an index which no manifest names, and the next backup may build on that.
+			if id == b.follows && strings.HasSuffix(name, indexSuffix) {
+				if err := a.addObjects(ctx, names, folder, name); err != nil && !errors.Is(err, ErrDamaged) {
+					return nil, nil, err
+				}
+			}
 		}
 	}
-	return names, nil
+	return names, doubt, nil
+}
+
+// addObjects adds the names of an index and of its pieces.
+func (a *Archive) addObjects(ctx context.Context, names map[string]bool, folder, index string) error {
+	x, err := getIndex(ctx, a.store, folder, index)
+	if err != nil {
+		return err
+	}
+	names[index] = true
+	for p := range x.pieces {
+		names[p.Name] = true
+	}
+	return nil
 }
 
 // sweep removes what attempts up to newest have stored in a folder, unless it is kept.
