@@ -68,9 +68,11 @@ message names the flag that settles it. It is safe to import a file again.`,
 		}
 		defer done()
 		o.Note = func(note string) { sayf(cmd.ErrOrStderr(), "note: %s", note) }
-		if *dryRun {
+		switch err = checkNotKilled(in); {
+		case err != nil:
+		case *dryRun:
 			err = preview(cmd.OutOrStdout(), in, o)
-		} else {
+		default:
 			err = load(cmd, c, in, o)
 		}
 		if err != nil {

@@ -2,32 +2,17 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 )
 
-// The header and the rows have 32 bytes each, so every page ends with a line end.
 func TestAnExportThatStopsWithinAWriteIsRefused(t *testing.T) {
 	t.Parallel()
-	_, u := startCluster(t)
-	var lines strings.Builder
-	for second := range 40_000 {
-		fmt.Fprintf(&lines, "p,feeder=1,meter=22 w=1 %d000000000\n", 1767225600+second)
-	}
-	u.run(0, lines.String(), "write")
-	args := []string{"query", "--feeder", "1", "--format", "csv"}
-	whole, _ := u.run(0, "", args...)
-	if len(whole) != 32*40_001 {
-		t.Fatalf("the rows are not of 32 bytes: %.100s", whole)
-	}
-	args = append(args, "--addr", u.addr)
-
+	u, args, whole := startEvenRows(t)
 	killed := exec.CommandContext(t.Context(), binary, args...)
 	pipe, err := killed.StdoutPipe()
 	if err = errors.Join(err, killed.Start()); err != nil {

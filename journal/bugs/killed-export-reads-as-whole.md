@@ -9,10 +9,9 @@
 **Fix.** Each piece of text stops before its last row's last comma, so strict CSV readers and `import` refuse what a kill leaves. Lenient readers, and Arrow's, cannot be helped without changing the formats.
 
 A kill could still stop one piece at a page boundary, which is a line end about once in as many times as a row has bytes. So the command gives a pipe only what it takes atomically, each time up to mid-row.
-A file it first extends with zeros to where the piece will end, which also covers a full disk.
-The same was tried for a file that is opened to append, through a second handle, and undone: a tester's `tail -f` read the zeros and lost 5% of the rows, with no fault at all. An append cannot avoid ending at a page's edge.
+A file is marked during each write. Extending it with zeros first was tried, and [undone](growing-export-shows-zeros.md).
 
-**What remains.** An export that is cut at a line end is, byte for byte, the whole export of fewer readings. Such a file can still be cut there, and so can a download, which the network ends at any byte.
+**What remains.** An export that is cut at a line end is, byte for byte, the whole export of fewer readings. A file that has lost its mark can still be cut there, and so can a download, which the network ends at any byte.
 So a whole export would have to differ from a cut one at its end, and also at its start, to tell it from earlier exports and hand-written files. Both marks must be bytes of the CSV. A comment or a closing row is a bad row
 to pandas, DuckDB and spreadsheets. Quotes round a cell, or another line end, are not, but they break every script that splits the documented rows at commas or counts lines, and `import` would refuse any export that was filtered.
 
