@@ -76,8 +76,7 @@ func TestAFileWhoseQueryIsKilledWithinAWriteIsRefused(t *testing.T) {
 				break
 			}
 		}
-		_ = query.Kill() // it may have ended
-		<-ended
+		_, _ = query.Kill(), <-ended // it may have ended by itself
 		if left, err := os.ReadFile(path); err != nil {
 			t.Fatal(err)
 		} else if string(left) != whole {
