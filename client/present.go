@@ -116,8 +116,8 @@ func (c *Client) medianClock() (epoch int64, err error) {
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		if !c.spawn(func() {
-			hello, err := c.hello(c.closed, addr)
-			answers <- answer{hello.Node.Name, hello.Time - int64(c.now()), err}
+			node, epoch, err := c.readClock(func() (protocol.HelloReply, error) { return c.hello(c.closed, addr) })
+			answers <- answer{node, epoch, err}
 		}) {
 			return 0, ErrClosed
 		}
@@ -139,6 +139,17 @@ func (c *Client) medianClock() (epoch int64, err error) {
 		return 0, tooFewClocks(len(epochs), failures)
 	}
 	return slices.Sorted(maps.Values(epochs))[len(epochs)/2], nil
+}
+
+// readClock refuses a late answer, which a pause of this process can leave: the time in it may be that much out of date.
+func (c *Client) readClock(ask func() (protocol.HelloReply, error)) (node string, epoch int64, err error) {
+	sent := c.now()
+	hello, err := ask()
+	took := c.now() - sent
+	if err == nil && took > quickAnswer {
+		err = unavailable(fmt.Sprintf("node %s: its clock was read %s after it was asked", hello.Node.Name, took.Round(time.Millisecond)))
+	}
+	return hello.Node.Name, hello.Time - int64(sent+took/2), err
 }
 
 func tooFewClocks(answered int, failures []error) error {
