@@ -270,6 +270,13 @@ func TestALastValueWithFewerDigitsThanAllAboveIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestALastValueThatIsCutAtAGroupOfThousandsIsNotSaved(t *testing.T) {
+	for _, group := range []string{".", ",", "'"} {
+		text := "t;w\n" + numbered("176722560%[1]d;1_234_50%[1]d\n", 0, 9) + "1767225610;1_234"
+		checkFiles(t, []fileCase{{strings.ReplaceAll(text, "_", group), Options{}, "!cut short"}})
+	}
+}
+
 func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
 	for _, text := range []string{numbered("176722560%[1]d,1%[1]d.50\n", 0, 9) + "1767225610,9.75", numbered("176722560%[1]d,-%[1]d\n", 1, 9) + "1767225610,1"} {
 		if _, err := readText(strings.NewReader("t,w\n"+text), Options{Meter: "1"}); err != nil {

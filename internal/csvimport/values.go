@@ -151,11 +151,11 @@ func (r *reader) doubtLastValue(cells []string) error {
 	var decimals, lengths []int
 	for _, above := range r.sample {
 		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
-			decimals, lengths = append(decimals, decimalsOf(above.cells[column])), append(lengths, len(strings.TrimLeft(above.cells[column], "+-")))
+			decimals, lengths = append(decimals, r.numbers.decimalsOf(above.cells[column])), append(lengths, len(strings.TrimLeft(above.cells[column], "+-")))
 		}
 	}
 	// A cut takes the decimals first, so a value that has some has all its other digits.
-	own := decimalsOf(cells[column])
+	own := r.numbers.decimalsOf(cells[column])
 	if !isWord && len(decimals) >= enoughValues && (own < slices.Min(decimals) || own == 0 && len(strings.TrimLeft(cells[column], "+-")) < slices.Min(lengths)) {
 		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
 	}
@@ -163,9 +163,8 @@ func (r *reader) doubtLastValue(cells []string) error {
 	return nil
 }
 
-func decimalsOf(number string) int {
-	if mark := strings.LastIndexAny(number, ".,"); mark >= 0 {
-		return len(number) - mark - 1
-	}
-	return 0
+// decimalsOf counts no group of thousands. While the mark is unknown, no number has shown a comma.
+func (p *numberParser) decimalsOf(number string) int {
+	_, decimals, _ := strings.Cut(number, string(rune(cmp.Or(p.mark, '.'))))
+	return len(decimals)
 }
