@@ -279,9 +279,7 @@ func TestBrowserAtFullSize(t *testing.T) {
 	// With more than 16 nodes in view there is no row for each, but every leader is named.
 	b.see("#tree", "nodes in view")
 	for i := range 10 {
-		if column := b.text("#range-" + m.routes[i].ID.String() + " text"); !strings.Contains(column, m.routes[i].Seats[0].Node.Name) {
-			t.Errorf("range %d is led by %s, and its column says %q", i, m.routes[i].Seats[0].Node.Name, column)
-		}
+		b.see("#range-"+m.routes[i].ID.String()+" text", m.routes[i].Seats[0].Node.Name)
 	}
 	m.stopSeats(3, 1)
 	b.see("#range-"+m.routes[3].ID.String()+" text", "no leader")
