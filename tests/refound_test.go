@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,14 +29,24 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	c.fill(2).verify()
 }
 
-// Only nodes with no seat are left, so no range can found the others again. Now and then balancing gives the spare one first.
+// Only nodes with no seat are left, so no range can found the others again.
 func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
-	c := startCluster(t, setup{})
+	c := startCluster(t, setup{faultyDisks: true})
+	check(t, c.nodes[0].post(copyLines("1", "9@0=1")).is(http.StatusNoContent))
 	c.settle()
-	lost := slices.Clone(c.nodes)
-	spare := c.add()
-	c.awaitHealthy()
+	lost, spare := slices.Clone(c.nodes), c.newNode()
+	spare.join = addrs(lost[4:])
+	spare.setDisk(diskHasReserve) // so that balancing gives it no seat
+	spare.start()
+	spare.awaitMetric("meterline_ready", positive)
+	for _, n := range c.nodes {
+		eventually(t, n.name+" to see all six", func() error {
+			s, err := c.status(n)
+			return cmp.Or(err, expect(s.Nodes == 6 && s.Ranges > 0, "it reports %+v", s))
+		})
+	}
 	destroy(lost...)
+	spare.setDisk(diskSound)
 	for _, n := range lost {
 		n.join = []string{spare.addr}
 	}
@@ -48,6 +59,7 @@ func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
 	check(t, c.command(forget...).is(0))
 	check(t, c.command("query", "--meter", "1").is(1, "meterline loss resent"))
 	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+	c.wantCopies("1", "")
 	c.awaitHealthy()
 	c.fill(2).verify()
 }

@@ -188,6 +188,28 @@ func TestRetentionCanBeSetWhileDisksAreFull(t *testing.T) {
 	})
 }
 
+// So it is when whatever fills the disks goes on, and takes the room of the ballast too.
+func TestRetentionCanBeSetWhileDisksTakeNoByte(t *testing.T) {
+	c := startCluster(t, setup{faultyDisks: true})
+	c.fill(2)
+	for _, n := range c.nodes {
+		n.setDisk(diskHasNone)
+	}
+	for _, n := range c.nodes {
+		n.awaitMetric("meterline_disk_full", positive)
+	}
+	set := c.command("retention", "1h", "--yes", "--timeout", "3s")
+	if set.code != 0 {
+		check(t, set.is(1))
+	}
+	knownbug.Shows(t, set.is(0, "retention: 1h"))
+	for _, n := range c.nodes {
+		n.setDisk(diskSound)
+	}
+	c.awaitHealthy()
+	check(t, c.command("retention", "1h", "--yes").is(0, "retention: 1h"))
+}
+
 func TestTheBucketsThatWereReadCanBePutBackWithOneMore(t *testing.T) {
 	c := newCluster(t, setup{}).found()
 	check(t, c.command("buckets", "set", "raw").is(0))

@@ -281,6 +281,10 @@ func TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut(t *testing.T) {
 	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 1; " {
 		t.Error(got)
 	}
+	w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(23*hour + 6) * second}, []float64{1023})
+	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 24 by 1; " {
+		t.Errorf("with a reading elsewhere that is not of this register, got %s", got)
+	}
 	w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(23*hour + 6) * second}, []float64{1023 + 6.0/hour})
 	if got := w.daysIncrease(digest.EachFeeder, "14"); got != "14/: 23.9991667 by 1; " {
 		t.Errorf("with a reading elsewhere, got %s", got)

@@ -197,7 +197,7 @@ func TestTwoLikeMetersWithOneIDAreTwoOrInDoubt(t *testing.T) {
 			t.Fatal(rows, k.op.Err())
 		}
 		for _, row := range rows {
-			if got := fmt.Sprintf("%.6f by %d", row.Sum, row.Count); got != "10.000000 by 2" && (row.Count != 0 || offset < 360 || offset > 540) {
+			if got := fmt.Sprintf("%.6f by %d", row.Sum, row.Count); got != "10.000000 by 2" && (row.Count != 0 || offset < 360 || offset > 540 || row.Sum < 5-1e-9 || row.Sum > 10+1e-9) {
 				t.Errorf("two loads of 5, %d s apart, total %s at %d s", offset, got, row.Time/second)
 			}
 		}
@@ -213,7 +213,7 @@ func TestAMeterThatIsFiledInTurnIsNeverSurelyTwo(t *testing.T) {
 		}
 		var rows []routetest.Summary
 		k := w.startDigest(totalOfAll(hour, hour, 9*hour), &rows)
-		if w.run(); k.op.Err() != nil || len(rows) != 8 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum > 4 && r.Count > 1 }) {
+		if w.run(); k.op.Err() != nil || len(rows) != 8 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum > 4 && r.Count > 0 }) {
 			t.Fatalf("seed %d: got %+v and %v", seed, rows, k.op.Err())
 		}
 	}
