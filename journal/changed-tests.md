@@ -167,6 +167,8 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 
 ## Loosened tests, made strict again
 
+From here on, a reviewer who wrote none of the changes has read each. They are as strict unless a verdict in bold says otherwise. *Planted* means that the reviewer put the bug back, and the test failed.
+
 | test | now |
 |---|---|
 | `TestCopyOfNodesThatAreDownChangesNothingInTheirCluster` | Since d7ce31b it sent its write again after any answer but a 503, so a 204 could pass. It now does so only while the connection is refused. |
@@ -183,32 +185,40 @@ A model that wrote neither checked both. Catching a failed disk while the simula
 
 | test | change |
 |---|---|
-| `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere` | It pinned a limit of 4,096 silences, past which any reading elsewhere put all in doubt. The limit is gone. `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut` requires that just that gap is left out. |
+| `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere` | It pinned a limit of 4,096 silences, past which any reading elsewhere put all in doubt. The limit is gone. `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut` requires that just that gap is left out. **Its reading had been changed too;** the first is back beside it, as another register's. |
 | The history checker's `no-service` | A feeder's increase is owed only while its meters' part of the directory serves, as the promises already said. |
 
 ## Deletes of replaced copies
 
 | test | change |
 |---|---|
-| `TestAQueryThatOverlapsADeleteGivesNoReplacedCopy` | It was expected to fail. Its fake had lost the replacement and kept the copy for good, which no delete does. It now removes both, in order, before any call of the query, in 400 seeds with splits and faults. It also requires every other point. |
-| `TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced` | It was expected to fail, against a fake leader. The fix is in the leader, so it now runs in the simulator, and requires that no ticket is given while such a write is being synced. |
+| `TestAQueryThatOverlapsADeleteGivesNoReplacedCopy` | It was expected to fail. Its fake had lost the replacement and kept the copy for good, which no delete does. It now removes both, in order, before any call of the query, in 400 seeds with splits and faults. It also requires every other point. Planted. |
+| `TestAReplacementThatIsBeingSyncedAtADeleteStaysReplaced` | It was expected to fail, against a fake leader. The fix is in the leader, so it now runs in the simulator, and requires that no ticket is given while such a write is being synced. Planted. |
 | The tests of `leftByDelete`, and `TestADeleteThatCannotLookForReplacedCopiesRemovesNothing` | A delete's first Ticket call now only shuts out writes. Their fakes grant it, and act at the first call for a ticket, as before. |
 | `TestALostReplacementUncoversNoCopy` | It was expected to fail. It now also has a long history, a lost directory, partial answers, and losses that must not mark. |
 | The generator of false zeros for `TestIncreaseIsWhatWasUsedWhateverBefallsTheMeter` | Its reach is restored: zeros may end just past a rollover. Only the buckets of those zeros may be wrong, and only if they are marked. |
 | `TestRegisterThatMisreads`, "zeros to the end" | Stricter. The second day, which reads zero while 24 were used, must now be in doubt too. |
 | `TestLoadDoesNotDependOnHowAMeterIsFiled`, and the plain twin of a total | A meter that takes strict turns must now be left out of `count`, as two meters give the same readings. Its figures must still be exact. |
+| `TestTwoLikeMetersWithOneIDAreTwoOrInDoubt`, `TestAMeterThatIsFiledInTurnIsNeverSurelyTwo` | **Too loose, and mended.** The first took any sum that was in doubt, and now one from 5 to 10. The second took a doubled load with a count of 1, which looks sure. It now passes 20,000 seeds without that. |
+| The independent history checker's totals | The rule for turns is honest: the same readings can be one meter or two, and the answer says so, though only as a dip in `count`. The checker allows it only near six even turns with like values, and in plain cases requires it, with an exact sum. Its load now has such ids, and `--doctor` five more corruptions. |
 | `TestACutLastValueAmongUnevenOnesIsNotSaved` | Its file is now refused, which `TestALastValueWithFewerDigitsThanAllAboveIsNotSaved` requires. It shows the bug with one that has a short value above. |
 
-## Full disks and files aside
+## Full disks, files aside and others
 
 | test | change |
 |---|---|
-| `TestRetentionCanBeSetWhileDisksAreFull` | It failed in 1 of about 140 runs. A node was flushing as its disk was filled, and the junk took the room of its ballast too, which is not the case under test. Each node is now paused while its disk is filled. |
-| `TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry`, `TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` | They were expected to fail. |
-| `TestPlantedBugs`, "call a store purged before it is rewritten" | The wait for the manifest hid the planted bug, which now switches that off too. |
-| `TestFilesAsideStayWhileOneRangeStaysShortOfCopies` | Its ranges now have a seat on the node, since others' are passed over. |
+| `TestRetentionCanBeSetWhileDisksAreFull` | It failed in 1 of about 140 runs. A node was flushing as its disk was filled, and the junk took the room of its ballast too, so each node is now paused while its disk is filled. **The fault was narrowed after it failed.** The manual promises only nearly full disks, but a runaway log does just that. It is back as `TestRetentionCanBeSetWhileDisksTakeNoByte`, expected to fail. |
+| `TestAPowerCutWhileAFullDiskOpensTakesNoSyncedEntry`, `TestFilesAsideGoThoughARangeOnOtherMachinesStaysShort` | They were expected to fail. The first was planted. |
+| `TestPlantedBugs`, "call a store purged before it is rewritten" | The wait for the manifest hid the planted bug, which now switches that off too. The old form harms no purge any more, and the store's own tests catch it, as they do the loss of the wait. |
+| `TestFilesAsideStayWhileOneRangeStaysShortOfCopies` | Its ranges now have a seat on the node, since others' are passed over. Planted. **That left a gap:** no test noticed a survey that names no former keeper, whose files would then go. `TestARangesReportNamesItsFormerKeepers` does. |
+| `TestLossOfEveryRangeCanBeAccepted` | **Loosened after it failed, and restored.** It had dropped its check that the lost point is gone, and missed its case whenever the spare got a seat. The spare's disk now reports no room until the loss. Planted. |
+| `TestAFounderWaitsUntilItHasHeardOfAnEarlierFounding` | **It could not fail** if the command left the wait out, as it called only the helper. It now goes through `ForgetNodes`. Planted. |
+| `TestAnswerThatLostAPieceNeverLooksWhole` | Its answer begins before the first deadline, and the error must now come promptly. Planted; only the TLS case fails, and the plain one did not before either. |
+| The two tests that kill a restore | They stop it first, so that it cannot finish. They also wait for a part of this run, and assert all that they did. |
+| `TestAtFullSize`; `TestRestoreDrill` | The first runs alone, as other tests starved its thousand nodes; it has no fault of timing, and the same bounds. The second also runs with its cluster named. |
+| The fake nodes' clocks; the route tests' probes | They follow the real ones: a node tells its time, and a client probes during a query. |
 
 The simulator's check that no write is applied twice failed a seed on a directory entry. Clients repeat those, and notices, on purpose once a range has forgotten the writer, since they have no value to undo.
-The check now passes over those two kinds. Its planted bug is still caught.
+The check now passes over those two kinds. Its planted bug is still caught. Those are just the pieces that the client marks as repeatable, and the check is itself new.
 
-`TestHotRangeIsSplitAndSpread` failed 3 of 20 crowded runs before its load began, as the write that fills the range had split it. It now requires one split more than there were before the reads, so it no longer passes on that write's split either.
+`TestHotRangeIsSplitAndSpread` failed 3 of 20 crowded runs before its load began, as the write that fills the range had split it. It now requires one split more than there were before the reads, so it no longer passes on that write's split either. Planted.

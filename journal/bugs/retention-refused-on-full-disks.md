@@ -8,4 +8,4 @@
 
 **Fix.** They may use the room that a node keeps back, as a delete does. A disk that takes no byte at all, even once the ballast has gone, can still log nothing.
 
-**Test.** `TestRetentionCanBeSetWhileDisksAreFull`.
+**Test.** `TestRetentionCanBeSetWhileDisksAreFull`. `TestRetentionCanBeSetWhileDisksTakeNoByte` is expected to fail.
