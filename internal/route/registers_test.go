@@ -176,8 +176,11 @@ func TestBurstsOfUseAreNotTakenForFalseReadings(t *testing.T) {
 		for day := int64(5); day < 12; day++ {
 			rows = append(rows, w.increase(digest.EachMeter, dayLength, day*dayLength, (day+1)*dayLength)...)
 		}
+		if len(rows) != 14 {
+			t.Fatalf("%s: got %+v", name, rows)
+		}
 		for i, row := range rows {
-			if want := used[5+i%7]; len(rows) != 14 || math.Abs(row.Sum-want) > 1e-6 && row.Count > 0 || c.sure && row.Count == 0 {
+			if want := used[5+i%7]; math.Abs(row.Sum-want) > 1e-6 && row.Count > 0 || c.sure && row.Count == 0 {
 				t.Errorf("%s: row %d has %v by %d, and %v was used", name, i, row.Sum, row.Count, want)
 			}
 		}
