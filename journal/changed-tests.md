@@ -200,7 +200,7 @@ From here on, a reviewer who wrote none of the changes has read each. They are a
 | `TestRegisterThatMisreads`, "zeros to the end" | Stricter. The second day, which reads zero while 24 were used, must now be in doubt too. |
 | `TestLoadDoesNotDependOnHowAMeterIsFiled`, and the plain twin of a total | A meter that takes strict turns must now be left out of `count`, as two meters give the same readings. Its figures must still be exact. |
 | `TestTwoLikeMetersWithOneIDAreTwoOrInDoubt`, `TestAMeterThatIsFiledInTurnIsNeverSurelyTwo` | **Too loose, and mended.** The first took any sum that was in doubt, and now one from 5 to 10. The second took a doubled load with a count of 1, which looks sure. It now passes 20,000 seeds without that. |
-| The independent history checker's totals | The rule for turns is honest: the same readings can be one meter or two, and the answer says so, though only as a dip in `count`. The checker allows it only near six even turns with like values, and in plain cases requires it, with an exact sum. Its load now has such ids, and `--doctor` five more corruptions. |
+| The independent history checker's totals | The rule for turns is honest: the same readings can be one meter or two, and the answer says so, though only as a dip in `count`. The checker allows it only near six even turns with like values, and in plain cases requires it, with an exact sum. Its load now has such ids, and `--doctor` five more corruptions. It had also missed a point with no feeder that is acknowledged though too old, and no longer does. |
 | `TestACutLastValueAmongUnevenOnesIsNotSaved` | Its file is now refused, which `TestALastValueWithFewerDigitsThanAllAboveIsNotSaved` requires. It shows the bug with one that has a short value above. |
 
 ## Full disks, files aside and others
