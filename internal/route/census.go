@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/protocol"
 )
 
 // maxCensus bounds the meters that a census remembers. Past it, reading the whole cluster's
@@ -27,6 +28,9 @@ const maxReads = 3
 //
 // A meter may move after that. So the census is taken again at the end, and the total is read again
 // if it finds more to cut out. Past maxCut or maxReads, a roll takes over.
+//
+// A delete may hide such a move from the second census. So the total is also read again if some keys have had one
+// since the first. If that happens to a later read, the census goes by the directory, whose entries no delete removes.
 type census struct {
 	cursor
 	query *Query
@@ -44,8 +48,17 @@ type census struct {
 	// reads counts how often the total has been read, and wasCut is what the last of them cut out.
 	reads  int
 	wasCut []keys.Span
+	// eras ascend, and are those in which the keys were listed. wasIn is those of the census before.
+	eras, wasIn []era
+	// deleted says that the two differ.
+	deleted bool
 	// ended says that the total is being read by what the census found.
 	ended bool
+}
+
+type era struct {
+	span keys.Span
+	protocol.Era
 }
 
 func newCensus(q *Query) *census {
@@ -56,7 +69,7 @@ func newCensus(q *Query) *census {
 
 func (c *census) begin() {
 	q := c.query
-	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, moved: map[string][]string{}}
+	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, wasIn: c.wasIn, moved: map[string][]string{}}
 	if c.inDirectory {
 		c.scan = newEntryScan(q)
 		return
@@ -69,6 +82,29 @@ func (c *census) begin() {
 		}
 	}
 	c.scan, c.first = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))...), map[uint64]int32{}
+	c.scan.opened = c.noteEra
+}
+
+func (c *census) noteEra(f *frame) {
+	span := f.selection.Span
+	if n := len(c.eras); n > 0 && c.eras[n-1].Era == f.at.Era {
+		c.eras[n-1].span.End = span.End
+	} else {
+		c.eras = append(c.eras, era{span, f.at.Era})
+	}
+	for len(c.wasIn) > 0 && !span.Start.Less(c.wasIn[0].span.End) {
+		c.wasIn = c.wasIn[1:]
+	}
+	for i := 0; i < len(c.wasIn) && c.wasIn[i].span.Overlaps(span); i++ {
+		c.deleted = c.deleted || c.wasIn[i].Era != f.at.Era
+	}
+}
+
+func (c *census) turnToDirectory() {
+	c.scan.close()
+	c.inDirectory = true
+	c.begin()
+	c.scan.step()
 }
 
 // newEntryScan lists the directory. An entry's key has the meter first, so its two names come swapped.
@@ -94,13 +130,12 @@ func (c *census) step() {
 		if c.inDirectory {
 			c.countEntry(p.Meter, p.Feeder)
 		} else if c.count(p.Feeder, p.Meter); len(c.first) > maxCensus {
-			c.scan.close()
-			c.inDirectory = true
-			c.begin()
-			c.scan.step()
+			c.turnToDirectory()
 		}
 	}
-	if state == finished || len(c.cut) > maxCut {
+	if state == finished && c.deleted && c.reads > 1 {
+		c.turnToDirectory()
+	} else if state == finished || len(c.cut) > maxCut {
 		c.end()
 	}
 }
@@ -113,7 +148,7 @@ func (c *census) end() {
 		return !found && (i == 0 || !c.wasCut[i-1].Covers(span)) || found && !c.wasCut[i].Covers(span)
 	}
 	tooMany := len(c.cut) > maxCut
-	if c.reads > 0 && !tooMany && !slices.ContainsFunc(cut, isNew) {
+	if c.reads > 0 && !tooMany && !c.deleted && !slices.ContainsFunc(cut, isNew) {
 		q.census = nil
 		return
 	}
@@ -125,7 +160,7 @@ func (c *census) end() {
 	}
 	q.readSpans(without(q.spans, cut))
 	q.readMeters(slices.Collect(maps.Keys(c.moved)))
-	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, moved: c.moved, ended: true}
+	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, wasIn: c.eras, moved: c.moved, ended: true}
 }
 
 // roll has a total read every meter as a query by meter would, in the directory's order.

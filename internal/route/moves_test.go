@@ -121,6 +121,40 @@ func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 	}
 }
 
+// Each read finds a meter on its second feeder too, and by the next listing a delete has taken it from one or both.
+func TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce(t *testing.T) {
+	const meters = 6
+	for _, moves := range []int{1, 2, meters} {
+		for _, deleted := range [][]string{{""}, {"2"}, {"", "2"}} {
+			w := newWorld(t, 1, 5)
+			for meter := range meters {
+				w.loadHours("", fmt.Sprint(meter), 0, 25, steadily)
+			}
+			moved, listed := 0, false
+			w.serve = func(call *route.Call) reply {
+				var scan protocol.ScanRequest
+				if _, err := scan.UnmarshalMsg(call.Request); err == nil && call.Method == protocol.MethodScan && scan.Digest != nil {
+					if scan.Digest.Kind == digest.Totals && listed && moved < moves {
+						w.loadHours("2", fmt.Sprint(moved), 0, 25, steadily)
+						moved++
+					}
+					if listed = scan.Digest.Kind == digest.Meters; listed {
+						w.cluster.Remove(func(row routetest.Row) bool {
+							return row.Meter == fmt.Sprint(moved-1) && slices.Contains(deleted, row.Feeder)
+						})
+					}
+				}
+				return w.honest(call)
+			}
+			rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour)
+			least := meters - moved*(len(deleted)-1)
+			if moved == 0 || len(rows) != 1 || rows[0].Sum > 24*meters || rows[0].Sum < float64(24*least) || rows[0].Sum != 24*float64(rows[0].Count) {
+				t.Errorf("after %d moves, and deletes on %q: %+v", moved, deleted, rows)
+			}
+		}
+	}
+}
+
 func TestTotalOfMoreSharedIDsThanACensusKeeps(t *testing.T) {
 	route.SetMaxCut(t, 10)
 	w := newWorld(t, 1, 5)

@@ -56,6 +56,7 @@ func (c *Cluster) Remove(gone func(Row) bool) {
 			s := c.series[at]
 			i, _ := slices.BinarySearch(s.times, row.Time)
 			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
+			c.removed++
 			c.mu.Unlock()
 		}
 	}
@@ -176,7 +177,7 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 		return [][]byte{Encode(&protocol.ScanFrame{Last: true, Fault: fault})}
 	}
 	selection.Span = selection.Span.Intersect(s.route.Span)
-	start := selection.Span.Start
+	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: c.removed}}
 	var body []byte
 	at, _ := c.find(start.Series)
 	for ; at < len(c.series) && c.series[at].key <= selection.Span.End.Series; at++ {
@@ -190,13 +191,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}
