@@ -1,9 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"meterline/internal/route"
 )
 
 // Explanation says how a query was answered.
@@ -37,6 +41,14 @@ type Visit struct {
 
 // Explain says what the query has done so far.
 func (r *Rows) Explain() Explanation {
+	if s := r.sieve; s != nil {
+		e := s.spent
+		if s.rows != nil {
+			e.add(s.rows.Explain())
+		}
+		e.Elapsed, e.Points = cmp.Or(r.ended, s.client.now())-r.began, s.given
+		return e
+	}
 	if r.query == nil {
 		return Explanation{}
 	}
@@ -49,6 +61,13 @@ func (r *Rows) Explain() Explanation {
 		e.Visits = append(e.Visits, Visit{Range: v.Range.String(), Node: v.Node, Keys: v.Asked.String(), Wait: v.Wait})
 	}
 	return e
+}
+
+// add counts the calls of a later read.
+func (e *Explanation) add(later Explanation) {
+	e.Hops, e.Scans, e.Hedges, e.Retries = e.Hops+later.Hops, e.Scans+later.Scans, e.Hedges+later.Hedges, e.Retries+later.Retries
+	e.Bytes, e.Followed = e.Bytes+later.Bytes, e.Followed || later.Followed
+	e.Visits = slices.Concat(e.Visits, later.Visits[:min(len(later.Visits), route.MaxVisits-len(e.Visits))])
 }
 
 // String gives a line of totals, and a line for each visit.

@@ -1,10 +1,20 @@
 package client
 
-import "time"
+import (
+	"testing"
+	"time"
+)
 
 // AsIfSuspended leaves the client as a suspension does, in which only the time of day moves on.
 func (c *Client) AsIfSuspended(length time.Duration) {
 	last := *c.clock.last.Load()
 	last.epoch, last.ownEpoch = last.epoch-int64(length), last.ownEpoch-int64(length)
 	c.clock.last.Store(&last)
+}
+
+// NarrowSieve sets a sieve's two bounds for one test, which must not be parallel.
+func NarrowSieve(t *testing.T, batch, claims int) {
+	oldBatch, oldClaims := pointsPerBatch, maxClaims
+	pointsPerBatch, maxClaims = batch, claims
+	t.Cleanup(func() { pointsPerBatch, maxClaims = oldBatch, oldClaims })
 }

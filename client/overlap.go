@@ -23,6 +23,8 @@ type stretch struct{ from, to int64 }
 
 func (a stretch) empty() bool { return a.from >= a.to }
 
+func (a stretch) has(t int64) bool { return a.from <= t && t < a.to }
+
 func (a stretch) within(b stretch) stretch { return stretch{max(a.from, b.from), min(a.to, b.to)} }
 
 func (a stretch) hull(b stretch) stretch {

@@ -54,7 +54,18 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 		}
 		request.Doubted = []route.Gap{{Span: s.doubted, Lost: true, Reason: lostReplacements}}
 	}
+	switch {
+	case !s.inUse:
+		// What lands there from now on has not been searched, and is not owed.
+		request.Without = []keys.Span{{Start: keys.Space(keys.SpacePoints).Start, End: keys.EmptyFeeder.End}}
+	case canSift(&request):
+		return c.sift(ctx, request)
+	}
 	return c.read(ctx, request)
+}
+
+func unsearched(span keys.Span, cause error) route.Gap {
+	return route.Gap{Span: span, Reason: "these readings may since have been sent with a feeder: " + cause.Error()}
 }
 
 // mergesEveryFeeder reports whether the request is one total of the whole cluster, which sees each meter's copies side by side.
@@ -168,6 +179,8 @@ type replacedSearch struct {
 	gaps []route.Gap
 	// doubted covers the meters whose replacements may be among what a loss took.
 	doubted keys.Span
+	// inUse is false if the empty feeder was seen to have no point, and no mark.
+	inUse bool
 }
 
 func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool) *replacedSearch {
@@ -189,12 +202,13 @@ func (s *replacedSearch) run(ctx context.Context, afterEach func() error) error 
 		if err != nil || len(meters) == 0 {
 			return err
 		}
+		s.inUse = true
 		if err = s.inMeters(ctx, meters); err == nil {
 			err = afterEach()
 		}
 		if rest.Start = keys.Meter("", meters[0]).Start; s.partial && errors.Is(err, ErrUnavailable) {
 			s.gaps = slices.DeleteFunc(s.gaps, func(gap route.Gap) bool { return rest.Covers(gap.Span) })
-			s.gaps = append(s.gaps, route.Gap{Span: rest, Reason: "these readings may since have been sent with a feeder: " + err.Error()})
+			s.gaps = append(s.gaps, unsearched(rest, err))
 			return nil
 		}
 		if rest.Start = keys.Meter("", meters[len(meters)-1]).End; err != nil || len(meters) < metersPerLook {
@@ -219,6 +233,7 @@ func (s *replacedSearch) listMeters(ctx context.Context, most int, spans ...keys
 	for len(meters) < most && rows.Next() {
 		meters = append(meters, rows.query.Digested().Meter)
 	}
+	s.inUse = s.inUse || len(rows.query.Gaps()) > 0
 	if err := rows.end(); !s.partial || rows.query.Err() != nil {
 		return meters, err
 	}

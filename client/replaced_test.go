@@ -388,7 +388,6 @@ func TestADeleteLooksUpOnlyItsOwnMetersAmongManyWithNoFeeder(t *testing.T) {
 func TestAQueryThatOverlapsAReplacementHasTheReadingOnce(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("", "1", "kw", 0, 1)
-	nine := keys.Feeders("9", "9")
 	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
 		if nine.Covers(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span) {
 			f.put("9", "1", "kw", 0, 2)
@@ -397,9 +396,8 @@ func TestAQueryThatOverlapsAReplacementHasTheReadingOnce(t *testing.T) {
 	})
 	rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("9")}})
 	if must(t, err); len(rows) != 1 {
-		err = fmt.Errorf("a whole answer has %v", rows)
+		t.Errorf("a whole answer has %v", rows)
 	}
-	knownbug.Shows(t, err)
 }
 
 // The reading gets its feeder after the look-up, and a delete there gets its ticket and finds no copy. Only then does the copy land.

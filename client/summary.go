@@ -130,7 +130,7 @@ func (s *Summaries) Next() bool {
 	if !s.rows.Next() {
 		return false
 	}
-	d := s.rows.query.Digested()
+	d := s.rows.digested()
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]

@@ -68,11 +68,12 @@ type Trace struct {
 	Points, Bytes                int64
 	// Followed means that the answer came from the client's copy, after a read check that it shared.
 	Followed bool
-	// Visits lists the first maxVisits replies that were used.
+	// Visits lists the first MaxVisits replies that were used.
 	Visits []Visit
 }
 
-const maxVisits = 256
+// MaxVisits bounds a trace.
+const MaxVisits = 256
 
 // Visit is one keeper's reply to a scan.
 type Visit struct {

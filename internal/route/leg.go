@@ -488,7 +488,7 @@ func (l *leg) win(winner int) {
 	if !call.used {
 		call.used = true
 		l.env.router.served(l.env.now, call.Call)
-		if trace := &l.env.trace; len(trace.Visits) < maxVisits {
+		if trace := &l.env.trace; len(trace.Visits) < MaxVisits {
 			seat, _ := seatAt(call.route, call.Addr)
 			trace.Visits = append(trace.Visits, Visit{Range: call.route.ID, Node: seat.Node.Name, Asked: call.asked, Wait: call.answeredAt - call.started})
 		}

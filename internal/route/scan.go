@@ -174,28 +174,34 @@ func (q *Query) skip(gap Gap) bool {
 	if q.losses != nil {
 		q.losses[gap.loss] = true
 	}
-	switch n := len(q.gaps); {
-	case n >= MaxGaps:
-		q.lumpGap(gap)
-	case n > 0 && q.gaps[n-1].extend(gap):
 	// A census meets the same gaps as the read after it.
-	case q.reduction == nil || !slices.ContainsFunc(q.gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) }):
-		q.gaps = append(q.gaps, gap)
-	}
+	q.gaps = AddGap(q.gaps, gap, q.reduction != nil)
 	return true
 }
 
 // MaxGaps is how many gaps a query names one by one. A list of meters may meet one for each.
 const MaxGaps = 1000
 
+// AddGap returns an answer's gaps with one more. mayRepeat says that they may have it already.
+func AddGap(gaps []Gap, gap Gap, mayRepeat bool) []Gap {
+	switch n := len(gaps); {
+	case n >= MaxGaps:
+		return lumpGap(gaps, gap)
+	case n > 0 && gaps[n-1].extend(gap):
+	case !mayRepeat || !slices.ContainsFunc(gaps, func(known Gap) bool { return known.Span.Covers(gap.Span) && (gap.Lost || !known.Lost) }):
+		return append(gaps, gap)
+	}
+	return gaps
+}
+
 // lumpGap has the gaps beyond MaxGaps covered by one for each kind.
-func (q *Query) lumpGap(gap Gap) {
-	for i := MaxGaps; i < len(q.gaps); i++ {
-		if lump := &q.gaps[i]; lump.Lost == gap.Lost && directory.Contains(lump.Span.Start) == directory.Contains(gap.Span.Start) {
+func lumpGap(gaps []Gap, gap Gap) []Gap {
+	for i := MaxGaps; i < len(gaps); i++ {
+		if lump := &gaps[i]; lump.Lost == gap.Lost && directory.Contains(lump.Span.Start) == directory.Contains(gap.Span.Start) {
 			lump.cover(gap)
-			return
+			return gaps
 		}
 	}
 	gap.Reason = fmt.Sprintf("this covers all gaps after the first %d, and the keys between them; the first of them: %s", MaxGaps, gap.Reason)
-	q.gaps = append(q.gaps, gap)
+	return append(gaps, gap)
 }

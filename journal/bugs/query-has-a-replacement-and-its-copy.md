@@ -1,19 +1,24 @@
-# A query by feeder that overlaps a replacement has the reading twice
+# A query by feeder that overlapped a replacement had the reading twice
 
 **Found by** a model testing queries, 98 times in 38,705 reads.
 
-**How it shows.** An export of all feeders has a reading with no feeder. That is sent again with one before the export gets there, and the export has it too.
+**How it showed.** An export of all feeders had a reading with no feeder. That was sent again with one before the export got there, and the export had it too.
 
 **Cause.** The answer is in key order, so the empty feeder is given out first, when its reading is still current. Stored points have no versions, so the later range cannot leave out what was written since.
 
-**Not fixed.** These were weighed, and none was built:
+**Fix.** The client can tell what was written since (`client/sieve.go`). After it has read a batch of the empty feeder, it reads those meters' other feeders at the same times.
+It leaves out the copies that are replaced by then, and remembers each stretch that it gives, in which the others had no point. The other feeders are begun only afterwards, so they have those replacements.
+Whatever they have inside a remembered stretch is newer than the query, and is left out. A summary or last reading that either step touches is made again from its points.
 
-| way | why not |
+A series takes one stretch, however many points it has, unless it takes turns with another feeder. Past 250,000 the query searches again at its end, and fails if a forgotten one was replaced.
+Where the empty feeder has no points, the query is one read as before.
+
+| rejected | why |
 |---|---|
-| Remember the readings that were given, and drop their replacements | The memory has no bound, and keepers' summaries do not name their points. |
-| Look each later point up on the empty feeder | The same for summaries, and a look-up for every point of such meters. |
-| Search again at the end, and fail if more is replaced | It cannot tell whether the answer had the replacement. Where readings get their feeder as a matter of course, no long export would ever finish. |
+| Always search again at the end, and retry or fail | Where readings get their feeder as a matter of course, no query would ever pass. |
+| Look each later point up on the empty feeder | A copy that is there now may not have been given, and an acknowledged point would be left out for it. |
+| Cut the copies' times out of the other feeders' scans | Two scans for each stretch in every query, and the feeder may be one that the meter has never had. |
 
-`import` makes one reading of the two rows. A query by meter, and a total of all feeders, merge a meter's feeders and have it once.
+**Still open.** An increase by meter and a total by feeder. Their rows depend on readings outside the bucket, and a feeder's total does not name its meters, so neither can be made again in this way.
 
-**Test.** `TestAQueryThatOverlapsAReplacementHasTheReadingOnce`, which is expected to fail.
+**Test.** `TestAQueryThatOverlapsAReplacementHasTheReadingOnce`, and those of `client/sieve_test.go`. `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce` is expected to fail.

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"meterline/internal/keys"
+	"meterline/internal/route"
+)
+
+// maxClaims bounds a query's memory, at some 60 bytes each. A series takes one, unless its readings take turns with another feeder's.
+var maxClaims = 250_000
+
+var errReplacedMeanwhile = unavailable("readings with no feeder were sent again with one during the query, and it has too many such series to be sure of giving each once; " +
+	"ask again, or for fewer channels or a shorter window")
+
+// claim is times of a meter's channel that an answer has given from the empty feeder. No other feeder had a point in them when it began.
+type claim struct {
+	meter, channel string
+	stretch
+}
+
+func (c *claim) compareSeries(meter, channel string) int {
+	return cmp.Or(cmp.Compare(c.meter, meter), cmp.Compare(c.channel, channel))
+}
+
+// claims are disjoint.
+type claims struct {
+	all    []claim
+	sorted bool
+	// unwanted says that the answer has no other feeder.
+	unwanted bool
+	// forgotten covers those that there was no room for.
+	forgotten keys.Span
+}
+
+func (c *claims) add(p *piece, times stretch) {
+	switch {
+	case c.unwanted:
+	case len(c.all) < maxClaims:
+		c.all = append(c.all, claim{p.Meter, p.Channel, times})
+	default:
+		c.forgotten = c.forgotten.Hull(p.span(times))
+	}
+}
+
+// within returns those of a piece's meter and channel that meet some times, ascending. It must follow the last add.
+func (c *claims) within(p *piece, times stretch) []claim {
+	if !c.sorted {
+		c.sorted = true
+		slices.SortFunc(c.all, func(a, b claim) int { return cmp.Or(a.compareSeries(b.meter, b.channel), cmp.Compare(a.from, b.from)) })
+	}
+	rest := c.all[sort.Search(len(c.all), func(i int) bool {
+		return cmp.Or(c.all[i].compareSeries(p.Meter, p.Channel), cmp.Compare(c.all[i].to, times.from)) > 0
+	}):]
+	n := 0
+	for n < len(rest) && rest[n].compareSeries(p.Meter, p.Channel) == 0 && rest[n].from < times.to {
+		n++
+	}
+	return rest[:n]
+}
+
+// rivals is where a piece of the empty feeder has points on other feeders, within its extent.
+type rivals struct {
+	extent, hull stretch
+	// at says, for each of the piece's points, that one has its time. before says that one lies between it and the last.
+	at, before []bool
+}
+
+// findRivals must follow the reading of the batch.
+func (s *sieve) findRivals(batch []piece) ([]rivals, error) {
+	found, index := make([]rivals, len(batch)), make(map[keys.Series]int, len(batch))
+	var ends, meters []Reading
+	for i := range batch {
+		p := &batch[i]
+		extent := s.extent(p)
+		found[i], index[p.series()] = rivals{extent: extent, at: make([]bool, len(p.Times)), before: make([]bool, len(p.Times))}, i
+		ends = append(ends, Reading{p.Meter, p.Channel, extent.from}, Reading{p.Meter, p.Channel, extent.to - 1})
+		meters = append(meters, Reading{Meter: p.Meter, Time: keys.MaxTime})
+	}
+	feeders, err := (&lookUp{client: s.client}).namedFeedersOfMeters(s.ctx, meters)
+	if err != nil {
+		return nil, err
+	}
+	ends = slices.DeleteFunc(ends, func(r Reading) bool { return len(feeders[r.Meter]) == 0 })
+	for request := range requestsFor(ends, feeders, false) {
+		request.Channels = s.request.Channels
+		rows := s.client.readWhatIsLeft(s.ctx, request)
+		for rows.Next() {
+			run := rows.Columns()
+			if i, wanted := index[keys.Series{Meter: run.Meter, Channel: run.Channel}]; wanted {
+				found[i].add(batch[i].Times, run.Times)
+			}
+		}
+		if err := rows.end(); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+func (r *rivals) add(own, others []int64) {
+	for _, t := range others {
+		if !r.extent.has(t) {
+			continue
+		}
+		r.hull = r.hull.hull(stretch{t, t + 1})
+		if i, same := slices.BinarySearch(own, t); same {
+			r.at[i] = true
+		} else if i < len(own) {
+			r.before[i] = true
+		}
+	}
+}
+
+// claim returns what is to be given of a batch of the empty feeder. A partial answer that cannot tell gives up the rest of that feeder.
+func (s *sieve) claim(batch []piece) (kept []piece, goOn bool, err error) {
+	found, err := s.findRivals(batch)
+	if s.request.Partial && errors.Is(err, ErrUnavailable) {
+		rest := keys.Span{Start: batch[0].span(s.window()).Start, End: s.unnamed.Hull().End}
+		s.noteGaps([]route.Gap{unsearched(rest, err)})
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	for i, p := range batch {
+		switch r := &found[i]; {
+		case r.hull.empty():
+			s.claims.add(&p, r.extent)
+			kept = append(kept, p)
+		case s.request.Digest == nil:
+			s.claimPoints(&p, r)
+			kept = append(kept, p)
+		default:
+			for _, part := range s.doubt(p, r.hull) {
+				if kept = append(kept, part); part.again.empty() {
+					s.claims.add(&part, s.extent(&part))
+				}
+			}
+		}
+	}
+	return kept, true, nil
+}
+
+func (s *sieve) claimPoints(p *piece, r *rivals) {
+	var open stretch
+	for i, t := range p.Times {
+		if (r.at[i] || r.before[i]) && !open.empty() {
+			s.claims.add(p, open)
+			open = stretch{}
+		}
+		if !r.at[i] {
+			open = open.hull(stretch{t, t + 1})
+		}
+	}
+	if !open.empty() {
+		s.claims.add(p, open)
+	}
+	p.dropPoints(func(i int) bool { return r.at[i] })
+}
+
+// withoutClaimed returns what is to be given of a batch of the other feeders.
+func (s *sieve) withoutClaimed(batch []piece) (kept []piece) {
+	for _, p := range batch {
+		switch met := s.claims.within(&p, s.extent(&p)); {
+		case len(met) == 0:
+			kept = append(kept, p)
+		case s.request.Digest == nil:
+			p.dropPoints(func(i int) bool {
+				for len(met) > 1 && met[0].to <= p.Times[i] {
+					met = met[1:]
+				}
+				return met[0].has(p.Times[i])
+			})
+			kept = append(kept, p)
+		default:
+			kept = append(kept, s.doubt(p, met[0].hull(met[len(met)-1].stretch))...)
+		}
+	}
+	return kept
+}
+
+// dropPoints asks about each point in order.
+func (p *piece) dropPoints(drop func(i int) bool) {
+	n := 0
+	for i := range p.Times {
+		if !drop(i) {
+			p.Times[n], p.Values[n] = p.Times[i], p.Values[i]
+			n++
+		}
+	}
+	p.Times, p.Values = p.Times[:n], p.Values[:n]
+}
+
+// checkForgotten follows the last part. It fails if one of the answer's feeders has replaced a copy whose claim was forgotten.
+func (s *sieve) checkForgotten() error {
+	if s.claims.forgotten.Empty() {
+		return nil
+	}
+	search := s.client.newReplacedSearch(&s.request, func(feeder string) bool {
+		return keys.Spans(s.request.Spans).Overlaps(keys.Feeders(feeder, feeder))
+	})
+	if err := search.run(s.ctx, func() error { return nil }); err != nil {
+		return fmt.Errorf("looking again for readings that were sent with a feeder: %w", err)
+	}
+	s.noteGaps(search.gaps)
+	request := search.request(keys.Spans(search.runs).Within(s.claims.forgotten), search.times)
+	request.Without = s.request.Without
+	copies := s.client.readWhatIsLeft(s.ctx, request)
+	found := copies.Next()
+	if err := copies.end(); !found {
+		return err
+	}
+	return errReplacedMeanwhile
+}
