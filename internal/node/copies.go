@@ -13,11 +13,11 @@ import (
 	"meterline/internal/vfs"
 )
 
-// CopyError says that the node is running elsewhere, so this folder is a copy.
+// CopyError says that the node is running elsewhere, so this folder is a copy, or has a name that is in use.
 type CopyError struct{ Original cluster.Node }
 
 func (e CopyError) Error() string {
-	return fmt.Sprintf("node %q of this cluster is already running at %s; to move it, stop it there first; %s", e.Original.Name, e.Original.Addr, lineage.Advice)
+	return fmt.Sprintf("node %q of this cluster is already running at %s; to move it, stop it there first; to add a machine, give that a --name of its own and an empty folder; %s", e.Original.Name, e.Original.Addr, lineage.Advice)
 }
 
 // Refusal returns a CopyError once a peer has shown that the node must stop.
@@ -32,6 +32,17 @@ func (n *Node) dismissTwins() {
 			n.logger.Error("two processes have one name; stop the one that should not, before the other restarts",
 				"name", twin.Of.Name, "serving", twin.Of.Addr, "ignored", twin.Addr)
 		}
+	}
+}
+
+// meetNamesake stops a process with an empty folder whose --join leads to the node that has its name.
+func (n *Node) meetNamesake(e *Envelope) {
+	switch g := e.Greeting; {
+	case g == nil:
+	case e.Cluster == "" && g.Knock != 0 && n.Ready():
+		n.greet(cluster.Node{Addr: e.Header.From.Addr}, Greeting{Answer: g.Knock, Original: new(n.Self)})
+	case g.Original != nil && n.seeds.sent(g.Answer) && n.mayBelongTo(e.Cluster):
+		n.noteOriginal(*g.Original)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/lineage"
+	"meterline/internal/tree"
 )
 
 // A folder at a new address may have been moved or copied. Only the operator knows which, and says so in --join.
@@ -98,6 +99,19 @@ func (n *Node) linkBy(e *Envelope) {
 	line := n.history.line
 	if e.Standing == Linked && (e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin) {
 		n.link()
+	}
+}
+
+// suggestRelays takes the addresses in a reply of the tree. Envelopes go by name, so they would otherwise keep to those of routes from before a move.
+func (n *Node) suggestRelays(reply *tree.Reply) {
+	if reply == nil {
+		return
+	}
+	for _, relay := range reply.Path {
+		n.peers.Suggest(relay.Node)
+	}
+	if reply.Instead != nil {
+		n.peers.Suggest(*reply.Instead)
 	}
 }
 

@@ -62,6 +62,9 @@ type founding struct {
 func (n *Node) admit(e *Envelope) bool {
 	from, ours := e.Header.From, n.settings.ID
 	switch {
+	case from.Name == n.Self.Name && from.Addr != n.Self.Addr:
+		n.meetNamesake(e)
+		return false
 	case from.Name == n.Self.Name:
 		if e.Greeting != nil {
 			n.seeds.noteAnswer(e.Greeting.Knock, false)
@@ -71,6 +74,9 @@ func (n *Node) admit(e *Envelope) bool {
 	case e.Cluster == ours:
 	case e.Cluster == "":
 		n.greet(from, Greeting{})
+	case ours == "" && e.Greeting != nil && e.Greeting.Original != nil && n.mayBelongTo(e.Cluster):
+		n.noteOriginal(*e.Greeting.Original) // the sender answers no knock of a second process
+		return false
 	case ours == "" && !n.follows(e):
 		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
 			n.warnRarely("ignoring a cluster that --join does not lead to, or that --cluster rules out; to join it, add the address of a live node", "cluster", e.Cluster, "node", from.Name, "address", from.Addr)

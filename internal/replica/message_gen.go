@@ -393,8 +393,8 @@ func (z *Farewell) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -425,6 +425,7 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Excused {
 		o = msgp.AppendUint64(o, z.Excused[za0002])
 	}
+	o = msgp.AppendBool(o, z.Separated)
 	return
 }
 
@@ -436,8 +437,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -525,6 +526,11 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Separated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Separated")
+		return
+	}
 	o = bts
 	return
 }
@@ -540,7 +546,7 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

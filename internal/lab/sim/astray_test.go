@@ -302,6 +302,32 @@ func TestALossIsAcceptedOnceMovedNodesAndTheirSparesAreSeparated(t *testing.T) {
 	}
 }
 
+func TestEmptiedNodesAdviseSeparatingOnlyUntilThatIsDone(t *testing.T) {
+	t.Parallel()
+	for _, separated := range []bool{false, true} {
+		t.Run(fmt.Sprint("separated ", separated), func(t *testing.T) {
+			script(t, func(w *world) {
+				w.blackout()
+				moved := w.copyOf(w.machines)
+				for i, m := range moved {
+					if i < cluster.Quorum { // the first name speaks for a range with no leader
+						m.disk = vfs.NewMemory()
+					} else if separated {
+						_, _, err := node.Separate(m.disk, "moved")
+						w.complain(err)
+					}
+				}
+				startAll(moved)
+				w.runFor(15 * time.Second)
+				problems := strings.Join(moved[4].node.Status().Status.Problems, "\n")
+				if strings.Contains(problems, "node separate") == separated || strings.Contains(problems, "--accept-loss") != separated {
+					w.failf("status says %q", problems)
+				}
+			})
+		})
+	}
+}
+
 // forgetHomes leaves the folders of stopped spares as an earlier release would.
 func (w *world) forgetHomes(spares []*machine) {
 	startAll(spares)

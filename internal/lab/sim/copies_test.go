@@ -2,14 +2,17 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
 	"meterline/internal/lineage"
 	"meterline/internal/node"
+	"meterline/internal/vfs"
 )
 
 // copyOf gives each machine's folder to a new machine that is cut off from the world's.
@@ -148,6 +151,43 @@ func TestASecondProcessUnderALiveNameIsToldToStop(t *testing.T) {
 		}
 		w.requireService("beside a second process")
 	})
+}
+
+// emptyTwinOf starts a process with an empty folder under a running node's name, and reports whether it is told to stop.
+func (w *world) emptyTwinOf(original *machine, seeds []string) error {
+	twin := w.copyOf([]*machine{original})[0]
+	twin.disk, twin.seeds, w.weather.cut = vfs.NewMemory(), seeds, links{}
+	twin.start()
+	w.runUntil(30*time.Second, func() bool { return twin.node.Refusal() != nil })
+	if want := (node.CopyError{Original: original.self}); !errors.Is(twin.node.Refusal(), want) || original.node.Refusal() != nil {
+		return fmt.Errorf("the second process is told %v, and the first %v", twin.node.Refusal(), original.node.Refusal())
+	}
+	return nil
+}
+
+func TestAnEmptyProcessUnderALiveNameIsToldToStop(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]int{"the node itself": 0, "another": 1} {
+		t.Run(name+" in --join", func(t *testing.T) {
+			script(t, func(w *world) {
+				w.complain(w.emptyTwinOf(w.machines[0], []string{w.machines[seed].self.Addr}))
+				w.requireService("beside a second process")
+			})
+		})
+	}
+}
+
+func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
+	t.Parallel()
+	var symptoms []error
+	for seed := range 2 * cluster.Voters {
+		symptoms = append(symptoms, symptomOf(t, calm, func(w *world) error {
+			spare := w.spare()
+			w.runFor(time.Duration(5+seed) * time.Second)
+			return w.emptyTwinOf(spare, []string{w.machines[seed%cluster.Voters].self.Addr})
+		}))
+	}
+	knownbug.Shows(t, errors.Join(symptoms...))
 }
 
 func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {

@@ -119,6 +119,8 @@ func (l *layout) play(w *world, all []*machine) {
 		switch {
 		case isIn(m) && whole && (!m.node.Ready() || i < cluster.Voters && !m.serves(pointsRange)):
 			w.failf("%s does not serve: %s", m, m.node.Status().Fault.Message)
+		case isIn(m) && whole && m.node.Status().Status.Nodes != len(together):
+			w.failf("%s does not count the %d nodes: %+v", m, len(together), m.node.Status())
 		case isIn(m) && whole && m.node.Lineage().Head() != nodes[0].node.Lineage().Head():
 			w.failf("%s is on another branch", m)
 		case !isIn(m) && !l.knowsItStayed(i) && m.node.Ready():
