@@ -3,6 +3,7 @@ package tests
 import (
 	"cmp"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -27,6 +28,30 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	check(t, c.command("query", "--meter", "0").is(1, "meterline loss resent"))
 	check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 	c.fill(2).verify()
+}
+
+func TestLossOfTheFirstRangeCanBeAcceptedAfterAMove(t *testing.T) {
+	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
+	c.fill(2)
+	c.settle()
+	lost := c.directory()[0].seats
+	kill(c.nodes...)
+	moved := c.copyFolders()
+	forget := []string{"node", "forget", "--accept-loss"}
+	for i, n := range moved.nodes {
+		if slices.Contains(lost, c.nodes[i]) {
+			check(t, os.RemoveAll(n.dir))
+			forget = append(forget, n.name)
+		} else {
+			check(t, meterline(t, "node", "separate", "--dir", n.dir, "--as", "moved").is(0))
+		}
+	}
+	start(moved.nodes...)
+	moved.awaitProblem("UNAVAILABLE", "nodes            9")
+	check(t, moved.command(forget...).is(0))
+	check(t, moved.command("query", "--meter", "0").is(1, "meterline loss resent"))
+	check(t, moved.command("loss", "resent", "--all").is(0, "no range is marked"))
+	moved.fill(2).verify()
 }
 
 // Only nodes with no seat are left, so no range can found the others again.

@@ -36,8 +36,9 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	var extents []protocol.Extent
 	var line lineage.Line
+	var root *cluster.Descriptor
 	if request.Extents {
-		extents, line = n.Seats.Extents(), n.Lineage()
+		extents, line, root = n.Seats.Extents(), n.Lineage(), n.awaitedRoot()
 	}
 	seats := n.Seats.Naming(func(name string) bool {
 		return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
@@ -51,8 +52,21 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(),
+		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), AwaitedRoot: root,
 	}
+}
+
+func (n *Node) awaitedRoot() *cluster.Descriptor {
+	known := n.index.RangeAt(keys.Everything.Start)
+	if known == nil || !n.isAstray() {
+		return nil
+	}
+	root := *known
+	root.Seats, root.Former = slices.Clone(root.Seats), nil
+	for i := range root.Seats {
+		root.Seats[i].Node.Addr = ""
+	}
+	return &root
 }
 
 func (n *Node) start() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) }

@@ -122,6 +122,8 @@ type RosterReply struct {
 	Start uint64
 	// Lineage is the root range's as the node has heard it, if Extents were asked for.
 	Lineage lineage.Mark
+	// AwaitedRoot comes with Extents from a node that has moved, and so gives no route. It has no addresses.
+	AwaitedRoot *cluster.Descriptor
 }
 
 // KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.

@@ -1184,9 +1184,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Node"
-	o = append(o, 0x8c, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8d, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1309,6 +1309,17 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lineage")
 		return
+	}
+	// string "AwaitedRoot"
+	o = append(o, 0xab, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x52, 0x6f, 0x6f, 0x74)
+	if z.AwaitedRoot == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.AwaitedRoot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitedRoot")
+			return
+		}
 	}
 	return
 }
@@ -1621,6 +1632,23 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage")
 				return
 			}
+		case "AwaitedRoot":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AwaitedRoot = nil
+			} else {
+				if z.AwaitedRoot == nil {
+					z.AwaitedRoot = new(cluster.Descriptor)
+				}
+				bts, err = z.AwaitedRoot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedRoot")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1663,7 +1691,12 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
-	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize()
+	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12
+	if z.AwaitedRoot == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.AwaitedRoot.Msgsize()
+	}
 	return
 }
 

@@ -393,8 +393,8 @@ func (z *Farewell) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -426,6 +426,7 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Excused[za0002])
 	}
 	o = msgp.AppendBool(o, z.Separated)
+	o = msgp.AppendBool(o, z.ReplacesRoot)
 	return
 }
 
@@ -437,8 +438,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -531,6 +532,11 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Separated")
 		return
 	}
+	z.ReplacesRoot, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplacesRoot")
+		return
+	}
 	o = bts
 	return
 }
@@ -546,7 +552,7 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -1,4 +1,4 @@
-# The root range cannot be founded again after a move
+# The root range could not be founded again after a move
 
 **Found by** a model checking [the rule for moves](../moves-and-copies.md) on real processes. It was there before that change.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The range beside the root must have a leader to replace it. A seat that has moved does not recover until the root range has.
 
-**Still open.** No fix was tried. An order to replace the root could end that wait in a separated folder. The command would also need the lost range's route from nodes that are astray, which give none.
+**Fix.** The order to replace the root ends that wait, for the one range that is to do it, and only in a separated folder. Nodes that are astray give the command the lost range's names, without addresses.
+That passed in the simulator and failed on processes, where that range had emptied seats too. Those now take the order from a separated seat's report.
 
-**Test.** `TestTheRootRangeIsFoundedAgainAfterAMove` is expected to fail. `TestTheRootRangeIsFoundedAgainAfterABlackout` is the same story at the old addresses, and passes.
+**Test.** `TestTheRootRangeIsFoundedAgainAfterAMove`, `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove`, and `TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy`.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
 	"meterline/internal/node"
 )
 
@@ -174,14 +173,17 @@ func (w *world) stoppedWithSpares(folders string) []*machine {
 	return w.machines
 }
 
-// refoundRootAfterABlackout loses every seat of the root range, and separates the folders that are left, as the manual has it after a move.
-func (w *world) refoundRootAfterABlackout(move bool) error {
+// refoundRootAfterABlackout loses every seat of the root range, and starts the folders that are left.
+func (w *world) refoundRootAfterABlackout(move, separate bool) error {
 	left := slices.Clone(w.machines)
 	_, lost := w.destroyEverySeat(cluster.RootRange)
 	w.blackout()
 	for _, m := range left {
-		_, _, err := node.Separate(m.disk, "moved")
-		if w.complain(err); move {
+		if separate {
+			_, _, err := node.Separate(m.disk, "moved")
+			w.complain(err)
+		}
+		if move {
 			w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
 			m.self.Addr = "moved-" + m.self.Addr
 			w.byAddr[m.self.Addr] = m
@@ -198,9 +200,17 @@ func (w *world) refoundRootAfterABlackout(move bool) error {
 }
 
 func TestTheRootRangeIsFoundedAgainAfterABlackout(t *testing.T) {
-	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(false)) })
+	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(false, true)) })
 }
 
 func TestTheRootRangeIsFoundedAgainAfterAMove(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.refoundRootAfterABlackout(true) }))
+	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(true, true)) })
+}
+
+func TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy(t *testing.T) {
+	script(t, func(w *world) {
+		if w.refoundRootAfterABlackout(true, false) == nil || slices.ContainsFunc(w.running(), func(m *machine) bool { return m.serves(pointsRange) }) {
+			w.failf("folders that have moved go on without being separated")
+		}
+	})
 }
