@@ -1,0 +1,68 @@
+package route_test
+
+import (
+	"fmt"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+func (w *world) digested(request route.Request) (rows []routetest.Summary) {
+	k := w.startDigest(request, &rows)
+	if w.run(); k.op.Err() != nil {
+		w.t.Fatal(k.op.Err())
+	}
+	return rows
+}
+
+func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
+	const day = 24 * hour
+	w := newWorld(t, 1, 5)
+	for d := range int64(10) {
+		w.loadHours("1", "1", 24*d, 24*d+1, func(int64) float64 { return 6 })
+	}
+	whole := w.digested(totalOfAll(hour, 5*day, 6*day))
+	if len(whole) != 24 || whole[0].Sum != 6 {
+		t.Fatalf("the whole day: %+v", whole)
+	}
+	var symptom error
+	if first := w.digested(totalOfAll(hour, 5*day, 5*day+hour)); len(first) != 1 || first[0].Sum != 6 {
+		symptom = fmt.Errorf("its first hour alone: %+v", first)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// correctedOnAnotherFeeder has a reading of 5 on feeder 1, which was then sent as 7 with feeder 2.
+func correctedOnAnotherFeeder(t *testing.T) (*world, route.Request) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("1", "1", 0, 1, func(int64) float64 { return 5 })
+	w.loadHours("2", "1", 0, 1, func(int64) float64 { return 7 })
+	return w, route.Request{Meters: []string{"1"}, Spans: []keys.Span{keys.Space(keys.SpacePoints)}, ManyFeeders: true, From: 0, To: hour * second}
+}
+
+func TestAReadingThatIsCorrectedUnderAnotherFeederComesOnce(t *testing.T) {
+	w, request := correctedOnAnotherFeeder(t)
+	var symptom error
+	if rows := w.expect(request).rows; len(rows) != 1 {
+		symptom = fmt.Errorf("the meter has %v", rows)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestASummaryHasACorrectionUnderAnotherFeeder(t *testing.T) {
+	w, request := correctedOnAnotherFeeder(t)
+	request.Digest = spec(digest.Summaries, hour)
+	rows := w.digested(request)
+	if len(rows) != 1 {
+		t.Fatalf("got %+v", rows)
+	}
+	var symptom error
+	if rows[0].Max != 7 {
+		symptom = fmt.Errorf("the summary is %+v", rows[0])
+	}
+	knownbug.Shows(t, symptom)
+}
