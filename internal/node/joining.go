@@ -79,7 +79,7 @@ func (n *Node) admit(e *Envelope) bool {
 		return false
 	case ours == "" && !n.follows(e):
 		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
-			n.warnRarely("ignoring a cluster that --join does not lead to, or that --cluster rules out; to join it, add the address of a live node", "cluster", e.Cluster, "node", from.Name, "address", from.Addr)
+			n.warnRarely("ignoring a cluster that --join does not lead to, or that --cluster rules out; to join it, add the address of a live node, and use a --name that no running node has", "cluster", e.Cluster, "node", from.Name, "address", from.Addr)
 		}
 		return false
 	case ours == "":

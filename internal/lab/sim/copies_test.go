@@ -160,7 +160,7 @@ func (w *world) emptyTwinOf(original *machine, seeds []string) error {
 	twin.start()
 	w.runUntil(30*time.Second, func() bool { return twin.node.Refusal() != nil })
 	if want := (node.CopyError{Original: original.self}); !errors.Is(twin.node.Refusal(), want) || original.node.Refusal() != nil {
-		return fmt.Errorf("the second process is told %v, and the first %v", twin.node.Refusal(), original.node.Refusal())
+		return fmt.Errorf("the second process is told %q, and the first %q", fmt.Sprint(twin.node.Refusal()), fmt.Sprint(original.node.Refusal()))
 	}
 	return nil
 }
