@@ -35,11 +35,12 @@ type Builder struct {
 	from, to int64
 	rows     []Row
 	// start is where this frame's keys begin.
-	start   keys.Key
-	totaler totaler
-	last    lastReading
-	key     []byte
-	// wanted is the meters whose entries may still come.
+	start    keys.Key
+	totaler  totaler
+	last     lastReading
+	outliner outliner
+	key      []byte
+	// wanted is the meters whose keys may still come.
 	wanted []string
 }
 
@@ -67,8 +68,14 @@ func (b *Builder) Begin(start keys.Key) {
 
 // Add takes the next run. No series before skipTo is of any more use.
 func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
+	if b.kind.Picks() {
+		if skipTo = b.skipUnwanted(r.Series); skipTo != nil {
+			return skipTo, nil
+		}
+	}
 	if b.kind == Entries {
-		return b.addEntry(r.Series), nil
+		b.body = appendRecord(b.body, r.Series, nil)
+		return nil, nil
 	}
 	if b.kind.Lists() {
 		b.body = appendRecord(b.body, r.Series, nil)
@@ -103,6 +110,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return nil, err
 	}
 	b.work += bytesPerRun + r.Count()/pointsPerByte
+	if b.kind == Courses {
+		return nil, b.outliner.addRun(r, b.from, b.to)
+	}
 	if b.passHours && r.Hours != nil && b.from <= r.First && r.Last < b.to {
 		if count, _, _ := r.Hours.Extent(); count > 0 {
 			b.sendRows()
@@ -135,6 +145,8 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		b.work += len(b.totaler.series.list)/pointsPerByte + b.totaler.series.register.work
 	case b.kind == Latest:
 		b.body, err = b.last.endSeries(b.body, b.series)
+	case b.kind == Courses:
+		b.body = b.outliner.endSeries(b.body, b.series)
 	default:
 		b.sendRows()
 	}
@@ -163,7 +175,7 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 // Close gives the builder's memory to the next one.
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
-	b.last, b.wanted = lastReading{decoded: b.last.decoded}, nil
+	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)
 }

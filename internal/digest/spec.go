@@ -33,10 +33,15 @@ const (
 	Latest
 	// Entries gives the keys of the directory entries of Meters.
 	Entries
+	// Courses gives the Course of each series of Meters.
+	Courses
 )
 
 // Lists reports whether the kind gives names alone.
 func (k Kind) Lists() bool { return Feeders <= k && k <= Channels }
+
+// Picks reports whether the kind leaves out all but the Meters of its spec.
+func (k Kind) Picks() bool { return k >= Entries }
 
 // Buckets reports whether the kind cuts time into buckets.
 func (k Kind) Buckets() bool { return k <= Totals }
@@ -52,7 +57,7 @@ type Spec struct {
 	Increase bool
 	// Absences says that the meters may have been on other feeders, so that a step over a silence is in doubt. A query clears it for those that it has looked into.
 	Absences bool
-	// Meters is for Entries. Each is the start of a meter's keys in the directory, and they ascend.
+	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and for Courses under a feeder.
 	Meters []string
 }
 
@@ -108,9 +113,9 @@ const (
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
 	switch {
-	case s.Kind < Summaries || s.Kind > Entries:
+	case s.Kind < Summaries || s.Kind > Courses:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
-	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !keys.IsDirectoryPrefix(meter) }):
+	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")
 	case !s.Kind.Buckets():
 		return nil

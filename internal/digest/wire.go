@@ -138,6 +138,8 @@ func Check(body []byte, kind Kind, covered keys.Span) error {
 			sound = r.soundInTotal(covered) && (sound || r.key[0] == totalTag)
 		case kind == Latest:
 			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*pointWords
+		case kind == Courses:
+			sound = sound && r.within(covered) && len(r.rows) == 0 && len(r.payload) == 8*courseWords
 		case kind.Lists() || kind == Entries:
 			sound = sound && r.within(covered) && len(r.rows)+len(r.payload) == 0
 		default:

@@ -118,9 +118,9 @@ func (l *leg) method() protocol.Method {
 	return protocol.MethodScan
 }
 
-// skipUnwanted moves a look-up's leg on to the next meter that it is for, so that ranges with none need not even be up.
+// skipUnwanted moves the leg of a look-up or a sifting on to the next meter that it is for, so that ranges with none need not even be up.
 func (l *leg) skipUnwanted() {
-	if l.digest == nil || l.digest.Kind != digest.Entries || len(l.calls) > 0 {
+	if l.digest == nil || !l.digest.Kind.Picks() || len(l.calls) > 0 {
 		return
 	}
 	span := &l.selection.Span

@@ -15,16 +15,18 @@ const (
 )
 
 // survey reads the increase of some spans. Nothing on a feeder shows that a meter was also on another, so it lists the meters,
-// some at a time, and looks them up in the directory. Keepers add up those that are on no other. The rest are read with their other feeders.
+// some at a time, and looks them up in the directory. Keepers add up those that are on no other, or on none that a sifting leaves.
+// The rest are read with their other feeders.
 type survey struct {
 	query *Query
 	// rest is the keys that are in no read yet.
 	rest    []keys.Span
 	listing cursor
 	listed  bool
-	// batch is in key order. While entries is set, the directory is adding to feeders.
+	// batch is in key order. While entries is set, the directory is adding to feeders. Then sifting is set.
 	batch   []keys.Series
 	entries *cursor
+	sifting *sifting
 	feeders map[string][]string
 	crowded map[string]bool
 	// reads are in key order, and only the first few have begun.
@@ -53,11 +55,17 @@ func newSurvey(q *Query, spans []keys.Span) *survey {
 }
 
 func (s *survey) step() {
-	if s.entries == nil && len(s.rest) > 0 && len(s.reads) < scansAhead {
+	if s.entries == nil && s.sifting == nil && len(s.rest) > 0 && len(s.reads) < scansAhead {
 		s.list()
 	}
 	if s.entries != nil {
 		s.lookUp()
+	}
+	if s.sifting != nil && s.sifting.read() {
+		s.sifting.close()
+		s.plan()
+		s.batch, s.sifting, s.feeders = s.batch[:0], nil, nil
+		s.query.stepAgain()
 	}
 	for i, scans := 0, 0; i < len(s.reads) && scans < scansAhead && s.query.err == nil; i++ {
 		r := s.reads[i]
@@ -115,12 +123,33 @@ func (s *survey) lookUp() {
 			s.feeders[meter] = append(s.feeders[meter], feeder)
 		}
 	}
-	if state == finished {
-		s.entries.close()
-		s.plan()
-		s.batch, s.entries, s.feeders = s.batch[:0], nil, nil
-		s.query.stepAgain()
+	if state != finished {
+		return
 	}
+	s.entries.close()
+	var meters []keys.Series
+	for _, name := range s.batch {
+		others, _ := s.othersOf(name)
+		for _, feeder := range others {
+			meters = append(meters, keys.Series{Feeder: feeder, Meter: name.Meter})
+		}
+		if len(others) > 0 {
+			meters = append(meters, name)
+		}
+	}
+	s.entries, s.sifting = nil, newSifting(s.query, meters)
+}
+
+// othersOf returns none of a meter's other feeders if they are too many to read.
+func (s *survey) othersOf(name keys.Series) (others []string, crowded bool) {
+	others = slices.DeleteFunc(slices.Clone(s.feeders[name.Meter]), func(feeder string) bool { return feeder == name.Feeder })
+	if len(s.feeders[name.Meter]) > maxOtherFeeders+1 && len(s.crowded) < maxCrowded {
+		s.crowded[name.Meter] = true
+	}
+	if len(others) > maxOtherFeeders || s.crowded[name.Meter] {
+		return nil, true
+	}
+	return others, false
 }
 
 // plan turns the keys up to the batch's end into reads.
@@ -128,13 +157,11 @@ func (s *survey) plan() {
 	spec, end := s.query.digest, keys.Everything.End
 	for _, name := range s.batch {
 		span, next := keys.Meter(name.Feeder, name.Meter), s.query.digest
-		others := slices.DeleteFunc(slices.Clone(s.feeders[name.Meter]), func(feeder string) bool { return feeder == name.Feeder })
-		if len(s.feeders[name.Meter]) > maxOtherFeeders+1 && len(s.crowded) < maxCrowded {
-			s.crowded[name.Meter] = true
+		others, crowded := s.othersOf(name)
+		if crowded {
+			next = s.query.unsurveyed
 		}
-		if len(others) > maxOtherFeeders || s.crowded[name.Meter] {
-			next, others = s.query.unsurveyed, nil
-		}
+		others = slices.DeleteFunc(others, func(feeder string) bool { return s.sifting.rulesOut(name, feeder) })
 		if next != spec || len(others) > 0 {
 			s.readUpTo(span.Start, spec)
 		}
@@ -186,6 +213,9 @@ func (s *survey) close() {
 	s.listing.close()
 	if s.entries != nil {
 		s.entries.close()
+	}
+	if s.sifting != nil {
+		s.sifting.close()
 	}
 	for _, r := range s.reads {
 		if r.reader != nil {
