@@ -13,7 +13,7 @@ But a feeder that has every other reading, or one a day, sees a steady series wi
 and the rest are read with their other feeders, whose readings are held against each step. Readings in turn count on neither feeder and are in doubt, since nothing says which one fed the meter.
 One misfiled reading takes nothing from its feeder. Nor do readings with no feeder, which the empty feeder used to count as well (`TestReadingsWithNoFeederAreNotBilledTwice`).
 
-**Cost.** A listing and a look-up before the read. A meter that was ever on another feeder is read by itself, since the directory has no times: a tester measured 3.7 to 5.3 s for 10,000 such meters, and 0.02 s before.
+**Cost.** A listing and a look-up before the read. A meter that was ever on another feeder is read by itself, since the directory has no times: a tester measured 3.7 to 5.3 s for 10,000 such meters, and 0.02 s before. That has since been [narrowed](increase-reads-moved-meters-one-by-one.md).
 The query fails if the directory, or a feeder that one of its meters was ever on, is down or marked. To put the steps in doubt then was tried before:
 a slow directory gave 200 with a low count, which two checkers took for wrong answers. An id on over 16 other feeders is still not looked into.
 
