@@ -88,8 +88,13 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 		if !e.named && spans(other, from, to) {
 			return unknownGrowth, true
 		}
-		if n := fitting(other.Between(from.time+1, to.time), from, to, v); n > 0 && (silent || !e.named || !strays(other, from, to)) && !runsAlongside(other, near) {
+		switch n := fitting(other.Between(from.time+1, to.time), from, to, v); {
+		case n == 0, !silent && e.named && strays(other, from, to):
+		case !runsAlongside(other, near):
 			away += n
+		case silent && !keepsReporting(other.Times, own.Times, i):
+			// It may be a stay whose changeovers overlap.
+			return unknownGrowth, true
 		}
 	}
 	if away == 0 {
@@ -152,6 +157,26 @@ func runsAlongside(other, own run.Points) bool {
 		}
 	}
 	return copies+clashes > 2 && (copies*copyShare >= len(own.Times) || clashes*clashShare > beside || (copies+clashes)*copyShare >= max(len(own.Times), beside))
+}
+
+// keepsReporting reports whether another feeder is not silent at most of own's readings on each side of step i,
+// for a day and for absenceReach readings.
+func keepsReporting(other, own []int64, i int) bool {
+	first, _ := slices.BinarySearch(own, before(own[i], longestInterval))
+	end, _ := slices.BinarySearch(own, after(own[i+1], longestInterval))
+	for _, side := range [...][]int64{own[max(min(first, i+1-absenceReach), 0) : i+1], own[i+1 : min(max(end, i+1+absenceReach), len(own))]} {
+		samples, heard := min(len(side), absenceReach), 0
+		for sample := range samples {
+			k, same := slices.BinarySearch(other, side[sample*len(side)/samples])
+			if same || 0 < k && k < len(other) && !silenceAfter(other, k-1) {
+				heard++
+			}
+		}
+		if 2*heard <= samples {
+			return false
+		}
+	}
+	return true
 }
 
 // silenceAfter reports whether reading i would stop holding before the next one comes.

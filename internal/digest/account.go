@@ -112,14 +112,18 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	}
 	best := a.cheapest()
 	a.eachDispute(func(from, to int64, sameGrowth bool) {
-		if sameGrowth && inOneBucket(from, to) {
-			return
-		}
-		for i, _ := slices.BinarySearch(best.Times, from); i < len(best.verdicts) && best.Times[i] < to; i++ {
-			best.verdicts[i].doubtful = true
+		if !sameGrowth || !inOneBucket(from, to) {
+			best.doubt(from, to)
 		}
 	})
+	a.eachDipAmongResets(best.doubt)
 	return best
+}
+
+func (a *account) doubt(from, to int64) {
+	for i, _ := slices.BinarySearch(a.Times, from); i < len(a.verdicts) && a.Times[i] < to; i++ {
+		a.verdicts[i].doubtful = true
+	}
 }
 
 // noRegister is the account of a series such as a voltage. Weighing others would take long, and decide nothing.

@@ -290,3 +290,37 @@ func TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut(t *testing.T) {
 		t.Errorf("with a reading elsewhere, got %s", got)
 	}
 }
+
+// The meter uses 24 a day, and is on feeder 15 for half of each period. Both feeders have its readings around each changeover.
+func TestAnOverlapAtAChangeoverMakesNoMirror(t *testing.T) {
+	for _, every := range []int64{10, 900, hour} {
+		for _, period := range []int64{4 * hour, dayLength, 20 * dayLength} {
+			for _, overlap := range []int64{0, 1, 2, 3, 4, 10, 40, 500} {
+				for _, skew := range []int64{0, 2} {
+					if overlap*every > min(period/10, 8*hour) || period < 8*every {
+						continue
+					}
+					w := newWorld(t, 1, 5)
+					w.cluster.BlockPoints, w.cluster.FrameBytes = 1000, 1<<16
+					stay, owed := min(period/2, 12*hour), 24.0
+					for at := int64(-2 * dayLength); at <= 3*dayLength; at += every {
+						since, value := (at-6*hour+20*dayLength+overlap*every)%period-overlap*every, []float64{5000 + float64(at)/hour}
+						if since <= 0 || since >= stay {
+							w.cluster.Load(keys.Series{Feeder: "14", Meter: "1", Channel: "kwh"}, []int64{at * second}, value)
+						}
+						if since <= stay+overlap*every {
+							w.cluster.Load(keys.Series{Feeder: "15", Meter: "1", Channel: "kwh"}, []int64{(at + skew) * second}, value)
+						}
+						if 0 <= at && at < dayLength && 0 <= since && since < stay {
+							owed -= float64(every) / hour
+						}
+					}
+					rows, err := w.feedersIncrease(digest.EachFeeder, 1, nil, "14")
+					if err != nil || len(rows) != 1 || rows[0].Sum > owed+1e-6 || rows[0].Count > 0 && rows[0].Sum < owed-1e-6 {
+						t.Errorf("every %d s, period %d s, overlap %d, skew %d: got %+v and %v, and it fed %v", every, period, overlap, skew, rows, err, owed)
+					}
+				}
+			}
+		}
+	}
+}

@@ -24,7 +24,7 @@ A lone burst cost as much as a swap, so days of a daily counter between two burs
 or that lie between zeros can no longer be false. A steep step now looks four days out for its like. And a voltage took 30 times as long and held up other reads, so a series that often slips is put in doubt without being weighed.
 `TestBurstsOfUseAreNotTakenForFalseReadings` and `TestASeriesThatIsNoRegisterIsInDoubtAtOnce` show them.
 
-**What remains.** A counter whose first step or two after a reset reach the day before's total looks like a dip. Most of the 70 report four times a day or less. A used meter that reads a little higher, two swaps in a row, and a new meter just below a rollover give the very readings of a sound meter
+**What remains.** A counter whose first step or two after a reset reach the day before's total looked like a dip, which is [now in doubt](counter-resets-taken-for-a-dip.md). Most of the 70 report four times a day or less. A used meter that reads a little higher, two swaps in a row, and a new meter just below a rollover give the very readings of a sound meter
 under a heavy load, so no fix exists. A register that sticks for over four days reads as idle in a window that does not reach its leap.
 
 **Test.** `TestADaysIncreaseIsRightOrInDoubt`. `TestASwapForAMeterThatReadsALittleHigherIsInDoubt` is expected to fail.

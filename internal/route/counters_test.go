@@ -1,0 +1,90 @@
+package route_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"meterline/internal/digest"
+	"meterline/internal/knownbug"
+)
+
+// loadCounter stores one that is read hourly and begins again after each midnight. It returns each day's use.
+func (w *world) loadCounter(days int, use func(day, hour int) float64) (used []float64) {
+	shown := []float64{0}
+	for day := range days {
+		total := 0.0
+		for hour := range 24 {
+			total += use(day, hour)
+			shown = append(shown, total)
+		}
+		used = append(used, total)
+	}
+	w.loadRegister(hour, shown)
+	return used
+}
+
+// wrongAndSure asks for some days together, and for each alone.
+func (w *world) wrongAndSure(used []float64, first, end int64) error {
+	rows := w.increase(digest.EachMeter, dayLength, first*dayLength, end*dayLength)
+	for day := first; day < end; day++ {
+		rows = append(rows, w.increase(digest.EachMeter, dayLength, day*dayLength, (day+1)*dayLength)...)
+	}
+	if len(rows) != 2*int(end-first) {
+		w.t.Fatalf("got %+v", rows)
+	}
+	for _, row := range rows {
+		if day := row.Time / second / dayLength; row.Count > 0 && math.Abs(row.Sum-used[day]) > 1e-6 {
+			return fmt.Errorf("day %d has %v as sure, and %v was used", day, row.Sum, used[day])
+		}
+	}
+	return nil
+}
+
+// A timer switches the load on, so the counter leaps from zero to about where it stood the day before.
+func TestACountersNightsAreNotSurelyFalseZeros(t *testing.T) {
+	for seed := range uint64(5 * *seeds) {
+		r, w := rand.New(rand.NewPCG(seed, 1)), newWorld(t, seed, 5)
+		spread, afterwards, skipped := []float64{0, 0.2, 4, 15}[r.IntN(4)], []float64{0, 0, 0.01, 0.2}[r.IntN(4)], r.IntN(2)
+		begins, hours := 1+r.IntN(20), 1+r.IntN(2)
+		used := w.loadCounter(16, func(day, hour int) float64 {
+			switch {
+			case hour < begins || skipped*day%3 == 1:
+				return 0
+			case hour < begins+hours:
+				return 18 + spread*r.Float64()
+			}
+			return afterwards
+		})
+		if err := w.wrongAndSure(used, 5, 11); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// burstAfterAReset has a counter that reaches 2.4 a day use more in the first hours of one.
+func burstAfterAReset(t *testing.T, burst ...float64) error {
+	w := newWorld(t, 1, 5)
+	return w.wrongAndSure(w.loadCounter(16, func(day, hour int) float64 {
+		if day == 8 && hour < len(burst) {
+			return burst[hour]
+		}
+		return 0.1
+	}), 5, 11)
+}
+
+func TestAResetThatABurstFollowsIsNotSurelyADip(t *testing.T) {
+	for first := 0.0; first < 2.4; first += 0.25 {
+		for _, reached := range []float64{2.45, 2.6, 3, 5} {
+			if err := burstAfterAReset(t, first, reached-first); err != nil {
+				t.Errorf("with %v and then %v: %v", first, reached, err)
+			}
+		}
+	}
+}
+
+// The counter never reads less, so these are also the readings of a day on which it was not reset.
+func TestAResetThatABurstHidesIsInDoubt(t *testing.T) {
+	knownbug.Shows(t, burstAfterAReset(t, 2.5))
+}
