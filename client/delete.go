@@ -175,10 +175,6 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	return spans, err
 }
 
-func (c *Client) erase(ctx context.Context, request protocol.EraseRequest) error {
-	return c.tellRanges(ctx, request).Err()
-}
-
 func (c *Client) tellRanges(ctx context.Context, request protocol.EraseRequest) *route.Erase {
 	return c.runErase(ctx, func(net route.Network) *route.Erase { return c.router.Erase(net, request, c.timeout) })
 }

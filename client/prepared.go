@@ -72,7 +72,7 @@ func (c *Client) PrepareRetention(ctx context.Context, period time.Duration, at 
 		return Prepared{}, unfinished{ErrRefused, "the retention is unchanged", err}
 	}
 	return Prepared{Fence: fenceOf(fmt.Sprint("keep ", period, state.Claimed), tickets), do: func(ctx context.Context) error {
-		return c.changeRetention(ctx, period, func(ctx context.Context, log setting.Log, value string) error {
+		return c.changeRetention(ctx, period, at, func(ctx context.Context, log setting.Log, value string) error {
 			return replaceOnce(ctx, log, state, value)
 		})
 	}}, nil

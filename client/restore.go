@@ -348,7 +348,8 @@ func (r *restore) giveSettings(ctx context.Context) error {
 	if _, ok := r.manifest.Settings[retentionSetting]; !ok {
 		return nil
 	}
-	return r.client.spreadRetention(ctx)
+	_, err := r.client.spreadRetention(ctx)
+	return err
 }
 
 // giveSetting makes sure of its marks between its claim and its value. Whoever lifts them after that shuts out the claim.

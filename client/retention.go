@@ -14,6 +14,9 @@ import (
 
 const retentionSetting = "retention"
 
+// lateExpiry is how far a new retention may fall short of the time by which its points were counted.
+const lateExpiry = time.Minute
+
 // lostRetention is the setting's value when nothing can say what it was.
 const lostRetention = "lost"
 
@@ -70,10 +73,10 @@ func (c *Client) SetRetention(ctx context.Context, period time.Duration) error {
 	if err := checkRetention(period); err != nil {
 		return err
 	}
-	return c.changeRetention(ctx, period, setting.Set)
+	return c.changeRetention(ctx, period, time.Now(), setting.Set)
 }
 
-func (c *Client) changeRetention(ctx context.Context, period time.Duration, change func(context.Context, setting.Log, string) error) error {
+func (c *Client) changeRetention(ctx context.Context, period time.Duration, counted time.Time, change func(context.Context, setting.Log, string) error) error {
 	setCtx, cancel := c.bounded(ctx)
 	defer cancel()
 	if err := change(setCtx, settingLog{c, retentionSetting}, period.String()); errors.Is(err, ErrUnknown) {
@@ -81,11 +84,16 @@ func (c *Client) changeRetention(ctx context.Context, period time.Duration, chan
 	} else if err != nil {
 		return unfinished{ErrRefused, "the retention is unchanged", err}
 	}
-	return c.spreadRetention(ctx)
+	reached, err := c.spreadRetention(ctx)
+	if short := counted.Sub(reached); err == nil && !reached.IsZero() && short > lateExpiry {
+		return unfinished{ErrUnknown, "the retention is set, but points that are past it remain", unavailable(fmt.Sprintf(
+			"some range's clocks are %s behind the one that counted them; put the clocks right, or start its nodes that are down, and set the same period again", short.Round(time.Second)))}
+	}
+	return err
 }
 
-// spreadRetention has every range follow the setting.
-func (c *Client) spreadRetention(ctx context.Context) error {
+// spreadRetention has every range follow the setting. It returns the time of day that all have reached, or zero if none tells.
+func (c *Client) spreadRetention(ctx context.Context) (reached time.Time, err error) {
 	latest, err := c.RetentionInForce(ctx)
 	var until int64
 	if err == nil {
@@ -97,15 +105,19 @@ func (c *Client) spreadRetention(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		err = c.erase(ctx, protocol.EraseRequest{
+		told := c.tellRanges(ctx, protocol.EraseRequest{
 			Note: "keep " + latest.Period.String(), Spans: []keys.Span{keys.Space(keys.SpacePoints)},
 			Retention: &protocol.Retention{Version: latest.Version, Period: latest.Period, Until: until},
 		})
+		if horizon := told.EarliestHorizon(); horizon != nil {
+			reached = time.Unix(0, *horizon).Add(latest.Period)
+		}
+		err = told.Err()
 	}
 	if err != nil {
-		return unfinished{ErrUnknown, "the retention is set, but some ranges go by the old one until they can be reached", err}
+		return reached, unfinished{ErrUnknown, "the retention is set, but some ranges go by the old one until they can be reached", err}
 	}
-	return nil
+	return reached, nil
 }
 
 var errRetentionChanged = unavailable("the empty feeder's range goes by a later retention")

@@ -2,9 +2,11 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -220,4 +222,16 @@ func TestTheBucketsThatWereReadCanBePutBackWithOneMore(t *testing.T) {
 	after, err := c.db.Buckets(t.Context())
 	check(t, err)
 	check(t, expect(after.Accepts("staging") && after.FirstOrg, "got %+v", after))
+}
+
+func TestARetentionThatLeavesWhatItCountedFails(t *testing.T) {
+	c, day := startCluster(t, setup{}), 24*time.Hour
+	check(t, c.db.Write(t.Context(), []client.Point{{Feeder: "1", Meter: "1", Channel: "kw", Time: time.Now().UnixNano()}}))
+	// To one who counts by this time, the nodes' clocks are 100 days slow.
+	prepared, err := c.db.PrepareRetention(t.Context(), 30*day, time.Now().Add(100*day))
+	check(t, err)
+	if err := prepared.Do(t.Context()); !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "clocks") {
+		t.Errorf("the point that was counted remains, and the error is %v", err)
+	}
+	check(t, c.db.SetRetention(t.Context(), 30*day))
 }

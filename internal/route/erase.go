@@ -53,6 +53,8 @@ type Erase struct {
 	touched, done bool
 	err           error
 	found         Restores
+	// earliest is the lowest horizon that a range has answered with.
+	earliest *int64
 	// inOrder is set by StepInOrder.
 	inOrder bool
 }
@@ -97,6 +99,9 @@ func (r *Router) StepInOrder(net Network, request protocol.EraseRequest, patienc
 
 // Reached returns the time that the ranges of such a step have all reached, or zero if one holds a later setting.
 func (e *Erase) Reached() int64 { return e.request.Retention.Until }
+
+// EarliestHorizon is that of the range which a retention has taken least far, or nil if none holds that setting.
+func (e *Erase) EarliestHorizon() *int64 { return e.earliest }
 
 func (e *Erase) noteReached(horizon *int64) {
 	if setting := e.request.Retention; horizon == nil {
@@ -270,6 +275,9 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	switch fault.Code {
 	case protocol.OK:
 		e.router.heardFromLeader(a.route, leader, result.Index)
+		if result.Horizon != nil && (e.earliest == nil || *result.Horizon < *e.earliest) {
+			e.earliest = result.Horizon
+		}
 		if e.found.add(&result); e.inOrder {
 			e.noteReached(result.Horizon)
 		}
