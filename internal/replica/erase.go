@@ -95,6 +95,7 @@ func (s *seat) eraseApplied(proposal uint64, changed bool) {
 		return
 	}
 	if e.request.Mark != nil {
+		s.voidTicketsOfHeldPoints()
 		s.leader.erasing = erasing{nextAt: e.nextAt, expireAt: e.expireAt}
 		e.done(s.stepResult(e.request, changed))
 		return
