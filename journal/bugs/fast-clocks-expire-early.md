@@ -8,4 +8,4 @@
 
 **Fix.** The time must have been reached by a majority of the descriptor. Each machine also counts from the last believed time, starting from the admin's, and clocks that get a minute ahead of the count are not believed. A jump across a blackout cannot be told from real time: an hour and a step are believed, and more waits for an admin to set the period again, which `status` asks for. So three fast clocks can still be early by that much, or by creeping ahead under a minute a step. The slowest clock was not taken, since one seat could then stop retention.
 
-**Test.** `TestASeatThatMovesInAddsNoThirdFastClock`, `TestClocksThatJumpTogetherRemoveNothingEarly`.
+**Test.** `TestASeatThatMovesInAddsNoThirdFastClock`, `TestClocksThatJumpTogetherRemoveNothingEarly`. `TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly` is expected to fail.
