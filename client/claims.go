@@ -11,8 +11,11 @@ import (
 	"meterline/internal/route"
 )
 
-// maxClaims bounds a query's memory, at some 60 bytes each. A series takes one, unless its readings take turns with another feeder's.
+// maxClaims bounds a query's memory. A series takes one, unless its readings take turns with another feeder's.
 var maxClaims = 250_000
+
+// claimBytes is about the size of a claim. One with longer names counts as several.
+const claimBytes = 64
 
 var errReplacedMeanwhile = unavailable("readings with no feeder were sent again with one during the query, and it has too many such series to be sure of giving each once; " +
 	"ask again, or for fewer channels or a shorter window")
@@ -31,6 +34,8 @@ func (c *claim) compareSeries(meter, channel string) int {
 type claims struct {
 	all    []claim
 	sorted bool
+	// counted is what they take of maxClaims.
+	counted int
 	// unwanted says that the answer has no other feeder.
 	unwanted bool
 	// forgotten covers those that there was no room for.
@@ -40,7 +45,8 @@ type claims struct {
 func (c *claims) add(p *piece, times stretch) {
 	switch {
 	case c.unwanted:
-	case len(c.all) < maxClaims:
+	case c.counted < maxClaims:
+		c.counted += 1 + (len(p.Meter)+len(p.Channel))/claimBytes
 		c.all = append(c.all, claim{p.Meter, p.Channel, times})
 	default:
 		c.forgotten = c.forgotten.Hull(p.span(times))

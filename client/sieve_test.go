@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -287,4 +288,19 @@ func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
 		symptom = fmt.Errorf("the total is %v", each)
 	}
 	knownbug.Shows(t, symptom)
+}
+
+func TestLongNamesCountTowardsWhatAQueryRemembers(t *testing.T) {
+	client.NarrowSieve(t, 1000, 3)
+	f, c := start(t, 5)
+	long := strings.Repeat("x", 200)
+	f.put("", "1", long, 0, 1)
+	f.put("", "2", long, 0, 1)
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scan.Selection.Span.Covers(nine) {
+			f.put("9", "2", long, 0, 1)
+		}
+	})
+	_, err := read(t.Context(), c, client.Query{All: true})
+	wantError(t, err, client.ErrUnavailable)
 }

@@ -13,6 +13,8 @@ Whatever they have inside a remembered stretch is newer than the query, and is l
 A series takes one stretch, however many points it has, unless it takes turns with another feeder. Past 250,000 the query searches again at its end, and fails if a forgotten one was replaced.
 Where the empty feeder has no points, the query is one read as before.
 
+On five processes, 40 writers sent readings with no feeder and then with one for 25 s. Before the fix, 826 of 963 answers of points, last readings and summaries had a reading twice. After it none of 505 did, and none failed.
+
 | rejected | why |
 |---|---|
 | Always search again at the end, and retry or fail | Where readings get their feeder as a matter of course, no query would ever pass. |
@@ -20,5 +22,6 @@ Where the empty feeder has no points, the query is one read as before.
 | Cut the copies' times out of the other feeders' scans | Two scans for each stretch in every query, and the feeder may be one that the meter has never had. |
 
 **Still open.** An increase by meter and a total by feeder. Their rows depend on readings outside the bucket, and a feeder's total does not name its meters, so neither can be made again in this way.
+Failing them after a second search would also fail the sound ones, wherever readings get their feeder as a matter of course.
 
 **Test.** `TestAQueryThatOverlapsAReplacementHasTheReadingOnce`, and those of `client/sieve_test.go`. `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce` is expected to fail.
