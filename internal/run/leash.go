@@ -6,8 +6,8 @@ import "bytes"
 // as there is data. Each may look through so many bytes, and is then ended between two series.
 // Together they have given all that they hold before the least such series, and nothing after it counts.
 type Leash struct {
-	// from is the series in which they start, and are never ended.
-	from  string
+	// begun is the series in which they start, or the last that has passed. They are never ended in it.
+	begun []byte
 	leads []Lead
 	end   []byte
 }
@@ -22,7 +22,7 @@ type Lead struct {
 
 // Reset is for so many cursors that start in the series from. Allow must follow.
 func (l *Leash) Reset(cursors int, from string) {
-	l.from, l.end, l.leads = from, nil, append(l.leads[:0], make([]Lead, cursors)...)
+	l.begun, l.end, l.leads = append(l.begun[:0], from...), nil, append(l.leads[:0], make([]Lead, cursors)...)
 }
 
 // Allow shares out the bytes that the cursors may look through from now on.
@@ -43,6 +43,15 @@ func (l *Leash) Lead(i int) *Lead {
 // End returns the least series before which a cursor was ended, or nil.
 func (l *Leash) End() []byte { return l.end }
 
+// Passes reports whether a run of the cursors' merge counts. If so, End will be after its series, whichever cursor gave it and whether or not that had asked its Lead.
+func (l *Leash) Passes(series []byte) bool {
+	if l.end != nil && bytes.Compare(series, l.end) >= 0 {
+		return false
+	}
+	l.begun = append(l.begun[:0], series...)
+	return true
+}
+
 // Ends is asked before the cursor looks at so many bytes of a series. A nil Lead never ends.
 func (l *Lead) Ends(series []byte, bytes int) bool {
 	if l == nil {
@@ -56,7 +65,7 @@ func (l *Lead) endsBefore(series []byte) bool {
 	if l.spentIn == nil {
 		l.spentIn = append([]byte{}, series...)
 	}
-	if string(series) <= l.leash.from || bytes.Compare(series, l.spentIn) <= 0 {
+	if bytes.Compare(series, l.leash.begun) <= 0 || bytes.Compare(series, l.spentIn) <= 0 {
 		return false
 	}
 	if end := &l.leash.end; *end == nil || bytes.Compare(series, *end) < 0 {

@@ -151,6 +151,30 @@ func TestStoredHoursFollowCorrections(t *testing.T) {
 	}
 }
 
+// Pages with stored hours are given unread, and take none of a piece's reach. So that may run out in the midst of a series.
+func TestAPieceThatRunsOutOfReachGivesNoRunTwice(t *testing.T) {
+	for seed := range uint64(12) {
+		rng := rand.New(rand.NewPCG(seed, 12))
+		r := newRig(t, Options{PageBytes: 1 << (6 + 2*rng.IntN(4)), ReachBytes: 1 << seed})
+		r.write(feederReadings(9, 50, epoch, epoch+20*second, 10*second)...)
+		for meter := range 12 {
+			var points []point
+			for slot, dense := int64(0), rng.Int64N(2)*rng.Int64N(9000); slot < 3*24*360; slot++ {
+				if slot < dense || slot%2000 == 0 {
+					points = append(points, at(seriesKey(1, meter, ""), epoch-40*24*hour+slot*10*second, float64(rng.IntN(1000))))
+				}
+			}
+			r.write(points...)
+		}
+		r.flush()
+		sel, spec := keys.All(keys.Everything), utcSpec(digest.Summaries, 86400)
+		if got, want := digested(t, r.store, sel, spec), modelDigest(r.model.selected(sel), spec); !slices.Equal(got, want) {
+			t.Errorf("seed %d:\n got %.60q\nwant %.60q", seed, got, want)
+		}
+		must(t, r.engine.Close())
+	}
+}
+
 // Meters begin and end in different buckets, and lie in one block or several, with plain values or not.
 func TestTotalsAgreeWithThePoints(t *testing.T) {
 	for seed := range uint64(20) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -164,7 +163,7 @@ func (r *reader) start() error {
 // next is r.runs.Next for a reader with a reach. It returns nil also where the leash ends.
 func (r *reader) next() *run.Run {
 	next := r.runs.Next()
-	if end := r.leash.End(); next != nil && end != nil && bytes.Compare(next.Series, end) >= 0 {
+	if next != nil && !r.leash.Passes(next.Series) {
 		return nil
 	}
 	return next
