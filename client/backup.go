@@ -149,7 +149,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if task.Base, err = archive.Begin(ctx, m, bounds, cuts...); err != nil {
 		return report, err
 	}
-	task.Backup = m.ID
+	task.Backup, task.Resumes = m.ID, m.Resumes
 	results, err := crew.Run(ctx, task, m.Parts)
 	for i, result := range results {
 		m.Parts[i], report.Moved = result.Part, report.Moved+result.Moved

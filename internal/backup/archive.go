@@ -137,9 +137,13 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	}
 	var parts []Part
 	// Pruning spares higher numbers than its own, which a removed manifest may have left.
-	highest, err := a.highestStored(ctx)
+	stored, err := a.attemptsStored(ctx)
 	if err != nil {
 		return "", err
+	}
+	var highest ID
+	for id := range stored {
+		highest = max(highest, id)
 	}
 	chance := make([]byte, 4)
 	if rand.Read(chance); len(entries) > 0 {
@@ -161,10 +165,12 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	}
 	// An earlier attempt that is not finished by now will find this one, and give way.
 	entries, err = a.List(ctx)
-	m.Follows = []ID{}
+	m.Follows, m.Resumes = []ID{}, m.ID
 	for _, e := range entries {
 		if e.Finished {
 			m.Follows = append(m.Follows, e.ID)
+		} else if len(m.Follows) == 0 {
+			m.Resumes = min(m.Resumes, e.ID)
 		}
 	}
 	return LastFinished(entries), err
@@ -238,7 +244,7 @@ func cutAt(parts []Part, key keys.Key) []Part {
 // Finish stores a manifest whose parts are all filled in, if the place has their objects.
 // Those who stored them have read them back, but perhaps from another folder with the same path.
 func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
-	if _, err := a.listIfNewest(ctx, m.ID); err != nil {
+	if err := a.mayFinish(ctx, m.ID); err != nil {
 		return err
 	}
 	if err := sideBySide(ctx, m.Parts, a.confirm); err != nil {
@@ -248,11 +254,24 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 	if err := a.store.Put(ctx, finished, encode(m)); err != nil {
 		return err
 	}
-	// A later attempt may have pruned the objects while the manifest was on its way.
-	if _, err := a.listIfNewest(ctx, m.ID); err != nil {
+	// The objects may have been pruned while the manifest was on its way.
+	if err := a.mayFinish(ctx, m.ID); err != nil {
 		return errors.Join(err, a.store.Remove(context.WithoutCancel(ctx), finished))
 	}
 	return a.store.Remove(ctx, Entry{ID: m.ID}.name())
+}
+
+// mayFinish fails if an attempt has been overtaken, or ended by PruneWithoutAdding.
+func (a *Archive) mayFinish(ctx context.Context, id ID) error {
+	names, err := a.store.List(ctx, manifestsFolder)
+	if err != nil {
+		return err
+	}
+	if _, begun := names[string(id)+begunSuffix]; !begun {
+		return invalidf("%s no longer has number %d, as after a pruning", a.Place.Path, id.Number())
+	}
+	_, err = a.listIfNewest(ctx, id)
+	return err
 }
 
 func (a *Archive) confirm(ctx context.Context, part Part) error {

@@ -119,7 +119,7 @@ func attempt(ctx context.Context, a *Archive, w *Worker, bounds ...keys.Key) (m 
 	if err != nil {
 		return nil, 0, err
 	}
-	results, err := crewOf(w).Run(ctx, Task{Action: Copy, Place: a.Place, Backup: m.ID, Base: base}, m.Parts)
+	results, err := crewOf(w).Run(ctx, Task{Action: Copy, Place: a.Place, Backup: m.ID, Base: base, Resumes: m.Resumes}, m.Parts)
 	for i, result := range results {
 		m.Parts[i], moved = result.Part, moved+result.Moved
 	}

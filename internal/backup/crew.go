@@ -179,4 +179,4 @@ func (b *board) report(i int, result Result, err error) {
 }
 
 // lasting lists the errors that another try will not mend.
-var lasting = []error{ErrDamaged, ErrInvalid, ErrUnseen}
+var lasting = []error{ErrDamaged, ErrInvalid, ErrUnseen, errFull}

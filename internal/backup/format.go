@@ -74,6 +74,8 @@ type Manifest struct {
 	Starts []string `json:"starts,omitempty"`
 	// Follows lists the earlier backups that were finished when it began. It is nil only if that was not recorded.
 	Follows []ID `json:"follows,omitzero"`
+	// Resumes is set by Begin, for Task.Resumes.
+	Resumes ID `json:"-"`
 	// FeederTag and MeterTag are those of `meterline init`.
 	FeederTag string            `json:"feeder_tag"`
 	MeterTag  string            `json:"meter_tag"`

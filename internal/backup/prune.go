@@ -23,7 +23,7 @@ func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
 	return a.prune(ctx, entries, newest, keep)
 }
 
-// PruneWithoutAdding is Prune for a place that is too full to finish another backup. It spares the attempts after newest, which build on no earlier one.
+// PruneWithoutAdding is Prune for a place that is too full to finish another backup. It also ends the attempts after newest, and removes what they have stored.
 func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) error {
 	entries, err := a.List(ctx)
 	if err != nil {
@@ -32,7 +32,36 @@ func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) e
 	if LastFinished(entries) != newest {
 		return invalidf("number %d is no longer the last finished backup in %s", newest.Number(), a.Place.Path)
 	}
+	if err := a.removeUnfinished(ctx, entries, newest); err != nil {
+		return err
+	}
 	return a.prune(ctx, entries, newest, keep)
+}
+
+// removeUnfinished takes away the beginnings first. An attempt neither finishes without its own, nor builds on one that has none.
+// So once the place is seen to list no attempt after newest, nobody needs what those had stored by then.
+func (a *Archive) removeUnfinished(ctx context.Context, entries []Entry, newest ID) error {
+	for _, e := range entries {
+		if e.ID > newest {
+			if err := a.store.Remove(ctx, e.name()); err != nil {
+				return err
+			}
+		}
+	}
+	stored, err := a.attemptsStored(ctx)
+	if err != nil {
+		return err
+	}
+	folders, err := a.partFolders(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := a.listIfNewest(ctx, newest); err != nil {
+		return err
+	}
+	return sideBySide(ctx, folders, func(ctx context.Context, folder string) error {
+		return a.remove(ctx, folder, func(name string) bool { return idOf(name) > newest && stored[idOf(name)] })
+	})
 }
 
 // keptBackup is one that pruning spares.
@@ -167,32 +196,37 @@ func (a *Archive) addObjects(ctx context.Context, names map[string]bool, folder,
 
 // sweep removes what attempts up to newest have stored in a folder, unless it is kept.
 func (a *Archive) sweep(ctx context.Context, folder string, newest ID, kept map[string]bool) error {
+	return a.remove(ctx, folder, func(name string) bool { return idOf(name) != "" && idOf(name) <= newest && !kept[name] })
+}
+
+func (a *Archive) remove(ctx context.Context, folder string, chosen func(name string) bool) error {
 	names, err := a.store.List(ctx, folder)
 	for name := range names {
-		if id := idOf(name); err == nil && id != "" && id <= newest && !kept[name] {
+		if err == nil && chosen(name) {
 			err = a.store.Remove(ctx, folder+"/"+name)
 		}
 	}
 	return err
 }
 
-// highestStored returns the latest attempt that has left an object of a part.
-func (a *Archive) highestStored(ctx context.Context) (highest ID, err error) {
+// attemptsStored returns those that have left an object of a part.
+func (a *Archive) attemptsStored(ctx context.Context) (map[ID]bool, error) {
 	folders, err := a.partFolders(ctx)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	var mu sync.Mutex
+	stored := map[ID]bool{}
 	err = sideBySide(ctx, folders, func(ctx context.Context, folder string) error {
 		names, err := a.store.List(ctx, folder)
 		mu.Lock()
 		defer mu.Unlock()
 		for name := range names {
-			highest = max(highest, idOf(name))
+			stored[idOf(name)] = true
 		}
 		return err
 	})
-	return highest, err
+	return stored, err
 }
 
 func (a *Archive) partFolders(ctx context.Context) (folders []string, err error) {

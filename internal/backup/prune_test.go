@@ -1,12 +1,18 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"meterline/internal/objects"
 )
 
 // damagedPlace has five backups. Only the first has an erased meter, the rest share its oldest points, and a file of the third is damaged.
@@ -88,5 +94,74 @@ func TestPruneSaysThatFilesStayForADamagedOldestBackup(t *testing.T) {
 				t.Errorf("these remain of removed backups: %q", left)
 			}
 		})
+	}
+}
+
+// withUnfinished has one finished backup, and an attempt that has stored other points.
+func withUnfinished(t *testing.T) (a *Archive, first, unfinished *Manifest, live model) {
+	a, live = openArchive(t, t.TempDir()), someReadings()
+	first, _ = backUp(t, a, live)
+	live.report(4, 100, 200)
+	unfinished, _, err := attempt(t.Context(), a, &Worker{Points: live})
+	check(t, err)
+	return a, first, unfinished, live
+}
+
+func TestPruningAFullPlaceRemovesWhatFailedRunsStored(t *testing.T) {
+	a, first, _, _ := withUnfinished(t)
+	check(t, a.PruneWithoutAdding(t.Context(), first.ID, 1))
+	names, _ := filesOf(t, a.Place.Path)
+	if left := slices.DeleteFunc(names, func(name string) bool { return idOf(filepath.Base(name)) == first.ID }); len(left) > 0 {
+		t.Errorf("these remain: %q", left)
+	}
+	mustRestore(t, a, 0, someReadings())
+}
+
+func TestABackupThatIsPrunedAsItFinishesIsNotListed(t *testing.T) {
+	a, first, running, _ := withUnfinished(t)
+	slow := openArchive(t, a.Place.Path)
+	slow.store = watched{slow.store, func(string) error { return a.PruneWithoutAdding(t.Context(), first.ID, 1) }}
+	if err := slow.Finish(t.Context(), running); err == nil {
+		t.Error("it has finished")
+	}
+	mustRestore(t, a, 0, someReadings())
+}
+
+// slowToRemove calls a function before each Remove.
+type slowToRemove struct {
+	objects.Store
+	before func(name string)
+}
+
+func (s slowToRemove) Remove(ctx context.Context, name string) error {
+	s.before(name)
+	return s.Store.Remove(ctx, name)
+}
+
+func TestABackupThatRunsDuringAPruningLosesNothing(t *testing.T) {
+	for _, at := range []string{manifestsFolder, partsFolder} {
+		a, first, _, live := withUnfinished(t)
+		slow, ran := openArchive(t, a.Place.Path), false
+		slow.store = slowToRemove{slow.store, func(name string) {
+			if !ran && strings.HasPrefix(name, at) {
+				ran = true
+				backUp(t, a, live)
+			}
+		}}
+		if err := slow.PruneWithoutAdding(t.Context(), first.ID, 1); !ran || err != nil && !errors.Is(err, ErrInvalid) {
+			t.Fatalf("ran is %t, and pruning gave %v", ran, err)
+		}
+		mustRestore(t, a, 0, live)
+	}
+}
+
+func TestAFullPlaceEndsABackupAtOnce(t *testing.T) {
+	a, tries := openArchive(t, t.TempDir()), 0
+	_, _, err := attempt(t.Context(), a, &Worker{Points: someReadings(), Pause: func() (time.Duration, error) {
+		tries++
+		return 0, syscall.ENOSPC
+	}})
+	if !errors.Is(err, errFull) || tries != 1 {
+		t.Errorf("%d tries gave %v", tries, err)
 	}
 }

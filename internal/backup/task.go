@@ -51,6 +51,8 @@ type Task struct {
 	Part   Part `json:",omitzero"`
 	// Base is the last finished backup, for Copy. Nothing is reused that only earlier ones hold, since they may be being removed.
 	Base ID
+	// Resumes is the first attempt after Base whose objects may be reused. Those of any between may be being removed too.
+	Resumes ID
 	// Partial lets Copy go on past keys that are marked as possibly lost.
 	Partial bool
 	// Only, unless it is empty, narrows Check, Load and Count to some whole feeders.
@@ -78,6 +80,8 @@ type Result struct {
 // ErrUnseen means that a place does not show the backup to this machine, as with a folder that is not shared,
 // or does not let it do its task.
 var ErrUnseen = errors.New("the backup cannot be reached from here")
+
+var errFull = errors.New("the place is full; make room, as with `meterline backup prune`")
 
 // Worker carries out tasks. If a task's context has an admission.Turn, the work takes turns with the node's.
 type Worker struct {
@@ -133,6 +137,9 @@ func (j *job) do() (err error) {
 	// If the place has gone meanwhile, then what was stored or missed says nothing of the backup.
 	if unseen := j.see(); errors.Is(unseen, ErrUnseen) || err == nil {
 		return unseen
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", errFull, err)
 	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		return fmt.Errorf("%w: %w", ErrUnseen, err)
