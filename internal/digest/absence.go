@@ -112,7 +112,12 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 func spans(other run.Points, from, to reading) bool {
 	next, _ := slices.BinarySearch(other.Times, to.time)
 	earlier, _ := slices.BinarySearch(other.Times, from.time+1)
-	return earlier > 0 && next < len(other.Times) && other.Values[earlier-1] <= from.value && to.value <= other.Values[next]
+	if earlier == 0 || next == len(other.Times) {
+		return false
+	}
+	// One that falls has rolled over or begun again, and may have had any value meanwhile.
+	low, high := other.Values[earlier-1], other.Values[next]
+	return high < low || low <= from.value && to.value <= high
 }
 
 // fitting counts the readings that a register could have had within a step.

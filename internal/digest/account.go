@@ -116,7 +116,7 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 			best.doubt(from, to)
 		}
 	})
-	a.eachDipAmongResets(best.doubt)
+	a.eachUnclearFall(best.doubt)
 	return best
 }
 

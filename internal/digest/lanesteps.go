@@ -99,12 +99,16 @@ func (m meeting) compare(other meeting) int {
 }
 
 func meet(own, other *levels) meeting {
-	m := meeting{nearest: math.Inf(1)}
+	m, differing := meeting{nearest: math.Inf(1)}, 0
 	for i := 0; i < len(own.Times) && len(other.Times) > 0 && (m.clashes < enoughClashes || m.oneMeter()); i++ {
 		r := readingAt(own.Points, i)
 		k, atOnce := slices.BinarySearch(other.Times, r.time)
 		if atOnce {
-			m.steps, m.clashes, m.atOnce = m.steps+1, m.clashes+1, true
+			if m.steps++; mayBeCopies(own, i, other, k) {
+				differing++
+			} else {
+				m.clashes, m.atOnce = m.clashes+1, true
+			}
 			continue
 		}
 		if k > 0 && (i == 0 || own.Times[i-1] < other.Times[k-1]) {
@@ -114,7 +118,18 @@ func meet(own, other *levels) meeting {
 			m.add(own, i, other, k)
 		}
 	}
+	// Two like registers differ so all along, and the copies of one only around a changeover.
+	if 2*differing > min(len(own.Times), len(other.Times)) {
+		m.clashes, m.atOnce = m.clashes+differing, true
+	}
 	return m
+}
+
+// mayBeCopies reports whether two series' readings at one time could be one reading, of which one copy is false or has been corrected.
+func mayBeCopies(own *levels, i int, other *levels, k int) bool {
+	a, b := readingAt(own.Points, i), readingAt(other.Points, k)
+	pace := own.pace(own.of(i), 0).atLeast(other.pace(other.of(k), 0))
+	return math.Abs(a.value-b.value) <= heavyPace*pace.expected(a, b) || !own.fits(own.of(i)) || !other.fits(other.of(k))
 }
 
 // add takes the step from reading i of one series to reading k of the other. A clash shows two

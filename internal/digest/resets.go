@@ -8,19 +8,19 @@ import (
 // A counter that is reset, and then passes its old reading in a burst, reads just as a register that dips for a time.
 // Costs cannot tell them apart, but a counter is reset again and again.
 
-// eachDipAmongResets gives the times of low readings that the cheapest account calls false, if two falls within four days may be resets.
-func (a *accounts) eachDipAmongResets(take func(from, to int64)) {
-	var dips []passage
+// eachUnclearFall gives the times of low readings that the cheapest account calls false though the register is reset often,
+// and of those that it calls a reset though there is no other, and the register is back at once.
+func (a *accounts) eachUnclearFall(take func(from, to int64)) {
+	var falls []passage
 	var resets []int64
 	previous := -1
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
 		p, start := a.stops[at].best, a.stops[at].level
-		if p.plain {
+		if p.plain || p.kind == rolledOver {
 			continue
 		}
-		isDip := false
 		for k := start; k < a.stops[p.stop].level; k++ {
-			if !a.falls(k) || a.value(k+1) >= a.value(start) || p.kind == rolledOver {
+			if !a.falls(k) || a.value(k+1) >= a.value(start) {
 				continue
 			}
 			switch {
@@ -30,18 +30,23 @@ func (a *accounts) eachDipAmongResets(take func(from, to int64)) {
 			case a.Values[p.to] < a.Values[p.from] || a.pace(start, 0).rate == 0:
 				resets = append(resets, a.Times[a.last(k)])
 			}
-			previous, isDip = k, p.to > p.from+1
+			previous = k
 		}
-		if isDip {
-			dips = append(dips, p)
+		if previous >= start {
+			falls = append(falls, p)
 		}
 	}
 	resets = slices.Compact(resets)
-	for _, p := range dips {
+	for _, p := range falls {
 		from, to := a.Times[p.from], a.Times[p.to]
 		first, _ := slices.BinarySearch(resets, before(from, registerMargin))
-		if first+1 < len(resets) && resets[first+1] <= after(to, registerMargin) {
+		if often := first+1 < len(resets) && resets[first+1] <= after(to, registerMargin); often && p.to > p.from+1 {
 			take(from, to)
+		} else if !often && p.kind == newMeter {
+			next := a.Values[p.to:min(p.to+lead, len(a.Values))]
+			if back := slices.IndexFunc(next, func(value float64) bool { return value >= a.Values[p.from] }); back > 0 {
+				take(from, a.Times[p.to+back])
+			}
 		}
 	}
 }

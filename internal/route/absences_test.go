@@ -324,3 +324,34 @@ func TestAnOverlapAtAChangeoverMakesNoMirror(t *testing.T) {
 		}
 	}
 }
+
+// The meter uses 24 a day, and is on feeder 15 from 06:00 to 18:00. The two feeders differ about the readings that both have.
+func TestCopiesThatDifferAtAChangeoverMakeNoSecondMeter(t *testing.T) {
+	for _, by := range []float64{0.01, -0.01, 0.9, 3, 4000} {
+		for _, overlap := range [][2]int64{{1, 0}, {0, 1}, {1, 1}, {3, 3}} {
+			if by > 1 && overlap[0] > 1 {
+				continue
+			}
+			w := newWorld(t, 1, 5)
+			w.loadHours("14", "1", -120, 7, steadily)
+			w.loadHours("14", "1", 18, 144, steadily)
+			w.loadHours("15", "1", 7-overlap[0], 18+overlap[1], func(h int64) float64 { return steadily(h) + when(h < 7 || h >= 18, by) })
+			if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != "/: 24 by 1; " {
+				t.Errorf("with %v copies that are off by %v, got %s", overlap, by, got)
+			}
+		}
+	}
+}
+
+// The meter uses 24 a day. Its readings name no feeder from 07:00 to 17:00, and at noon it begins again.
+func TestAFallAmongReadingsWithNoFeederIsBilledOnceOrInDoubt(t *testing.T) {
+	for start, want := range map[float64]string{99_988: "/: 0 by 0; 14/: 24 by 1; ", 5000: "/: 0 by 0; 14/: 18 by 0; "} {
+		w := newWorld(t, 1, 5)
+		for h := int64(-48); h <= 72; h++ {
+			w.loadHours(map[bool]string{true: "14"}[h <= 6 || h >= 18], "1", h, h+1, func(h int64) float64 { return float64(h-12) + when(h < 12, start+12) })
+		}
+		if got := w.daysIncrease(digest.EachFeeder, "", "14"); got != want {
+			t.Errorf("from %v, got %s, want %s", start, got, want)
+		}
+	}
+}

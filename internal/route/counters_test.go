@@ -88,3 +88,25 @@ func TestAResetThatABurstFollowsIsNotSurelyADip(t *testing.T) {
 func TestAResetThatABurstHidesIsInDoubt(t *testing.T) {
 	knownbug.Shows(t, burstAfterAReset(t, 2.5))
 }
+
+// The register is young, so one burst of use would take it from near zero to where it stands.
+func TestALowReadingOfASmallRegisterIsNotSurelyAReset(t *testing.T) {
+	for seed := range uint64(20 * *seeds) {
+		r, w := rand.New(rand.NewPCG(seed, 1)), newWorld(t, seed, 5)
+		every := []int{1, 1, 6, 24}[r.IntN(4)]
+		shown, idle, used := []float64{1 + 30*r.Float64()}, []float64{0, 0.005}[r.IntN(2)], make([]float64, 16)
+		for k := range 16 * 24 / every {
+			use := idle + when(r.IntN(72/every) == 0, 5+30*r.Float64())
+			shown, used[k*every/24] = append(shown, shown[k]+use), used[k*every/24]+use
+		}
+		at := (7*24 + r.IntN(48)) / every
+		shown[at] /= []float64{10, 1000}[r.IntN(2)]
+		w.loadRegister(int64(every)*hour, shown)
+		for _, row := range w.increase(digest.EachMeter, 4*dayLength, 4*dayLength, 12*dayLength) {
+			day := row.Time / second / dayLength
+			if want := used[day] + used[day+1] + used[day+2] + used[day+3]; row.Count > 0 && math.Abs(row.Sum-want) > 1e-6 && at*every != 8*24 {
+				t.Errorf("seed %d: got %+v, and %v was used, around %v", seed, row, want, shown[at-2:at+3])
+			}
+		}
+	}
+}
