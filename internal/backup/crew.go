@@ -50,12 +50,29 @@ type board struct {
 	results  []Result
 	done     int
 	lastDone time.Time
+	// dry sums up the failures since then, and failing has the positions of the machines that had them.
+	dry     failures
+	failing map[int]bool
 }
 
 type taskState struct {
-	taken       bool
-	failures    int
-	firstFailed time.Time
+	taken bool
+	failures
+}
+
+type failures struct {
+	count int
+	first time.Time
+}
+
+func (f *failures) add() {
+	if f.count++; f.count == 1 {
+		f.first = time.Now()
+	}
+}
+
+func (b *board) outlasted(f failures) bool {
+	return f.count >= leastTries && min(time.Since(f.first), time.Since(b.lastDone)) > b.Patience
 }
 
 var errDone = errors.New("every task is done")
@@ -71,7 +88,7 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
-	b.changed = sync.NewCond(&b.mu)
+	b.changed, b.failing = sync.NewCond(&b.mu), map[int]bool{}
 	for i, part := range parts {
 		// A replaced copy is removed before its replacement, so one that is read later has not lost it.
 		if task.Action == Copy && !keys.EmptyFeeder.End.Less(part.Span.End) {
@@ -82,7 +99,7 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	}
 	b.offerLast()
 	var machines sync.WaitGroup
-	for _, machine := range c.Machines {
+	for machine := range c.Machines {
 		machines.Go(func() { b.work(ctx, machine) })
 	}
 	<-ctx.Done()
@@ -113,16 +130,16 @@ func (b *board) offerLast() {
 	}
 }
 
-func (b *board) work(ctx context.Context, machine string) {
+func (b *board) work(ctx context.Context, machine int) {
 	for rest := firstRest; ; {
-		i, ok := b.take(ctx, machine)
+		i, ok := b.take(ctx, b.Machines[machine])
 		if !ok {
 			return
 		}
 		task := b.task
 		task.Part = b.parts[i]
-		result, err := b.Do(ctx, machine, task)
-		if b.report(i, result, err); err == nil {
+		result, err := b.Do(ctx, b.Machines[machine], task)
+		if b.report(machine, i, result, err); err == nil {
 			rest = firstRest
 		} else {
 			sleep(ctx, rest)
@@ -152,11 +169,12 @@ func (b *board) take(ctx context.Context, machine string) (int, bool) {
 	return 0, false
 }
 
-func (b *board) report(i int, result Result, err error) {
+func (b *board) report(machine, i int, result Result, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
-		b.results[i], b.lastDone = result, time.Now()
+		b.results[i], b.lastDone, b.dry = result, time.Now(), failures{}
+		clear(b.failing)
 		if b.done++; b.Progress != nil {
 			b.Progress(b.task.Action, b.done, len(b.parts))
 		}
@@ -166,11 +184,12 @@ func (b *board) report(i int, result Result, err error) {
 		return
 	}
 	state := &b.states[i]
-	if state.failures++; state.failures == 1 {
-		state.firstFailed = time.Now()
-	}
+	state.add()
+	b.dry.add()
+	b.failing[machine] = true
+	// When every machine fails, the parts' turns come round too seldom for any to use up its tries.
 	if slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) ||
-		state.failures >= leastTries && min(time.Since(state.firstFailed), time.Since(b.lastDone)) > b.Patience {
+		b.outlasted(state.failures) || len(b.failing) == len(b.Machines) && b.outlasted(b.dry) {
 		b.stop(err)
 		return
 	}

@@ -1,0 +1,11 @@
+# A failing backup or restore outlasted its `--timeout`
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A restore onto full disks with `--timeout 5s` ran for over 150 s.
+
+**Cause.** A run ended only when one part had failed five times. Parts take turns, and a machine rests for up to 8 s after each failure, so that took longer the more parts there were.
+
+**Fix.** It also ends when every machine has failed, and no part has been done for that long.
+
+**Test.** `TestACrewThatGetsNothingDoneEndsWithItsPatience`.
