@@ -29,6 +29,8 @@ type entry struct {
 	index whereabouts.Stamp
 	// staleAt is when index is too old to begin a write with.
 	staleAt time.Duration
+	// doubtAt is when a write may next ask whether a busy node still leads.
+	doubtAt time.Duration
 	lastUse uint64
 	// shunned is a keeper that lately refused to serve this range, perhaps
 	// because it is still copying history.

@@ -264,6 +264,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	}
 	if !answered {
 		if p.complaints.failed(call); call.failure == Busy {
+			p.doubtLeader(&e.env)
 			p.pause(&e.env, flow.MaxPause)
 		} else {
 			p.passOver(call.Addr)

@@ -2,7 +2,6 @@ package route_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -115,8 +114,7 @@ func TestAWriteLeavesABusyNodeThatNoLongerLeads(t *testing.T) {
 		return w.honest(call)
 	}
 	k := w.startWrite([]routetest.Row{row(2, 20, 101, 1)}, 3500*ms)
-	if w.run(); k.op.Err() != nil && !strings.Contains(k.op.Err().Error(), "busy") {
+	if w.run(); k.op.Err() != nil {
 		t.Fatal(k.op.Err())
 	}
-	knownbug.Shows(t, k.op.Err())
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"meterline/internal/protocol"
 	"meterline/internal/whereabouts"
 )
+
+// doubtEvery parts a client's searches for a range whose leader is busy, since they add to a flood.
+const doubtEvery = time.Second
 
 // piece is the points of one round that go to one range.
 type piece struct {
@@ -56,10 +60,12 @@ type piece struct {
 	// vouched means that a seat has named a leader which this client does not reach, and relayed that one has since been asked to relay.
 	vouched, relayed bool
 	forgiveAt        time.Duration
-	failures         int
-	nextAt           time.Duration
-	search           *search
-	complaints       complaints
+	// heldAt is when a node first had no room for it, or zero.
+	heldAt     time.Duration
+	failures   int
+	nextAt     time.Duration
+	search     *search
+	complaints complaints
 }
 
 // maybeSaved reports whether any attempt so far could have taken effect, or still can.
@@ -148,12 +154,32 @@ func (p *piece) leaderIsBusy(e *env) bool {
 	if call == nil {
 		return false
 	}
+	if e.router.heldBack(call) {
+		p.doubtLeader(e)
+	}
 	aliveAt := e.router.lastSignOfLife(call)
 	if aliveAt == 0 {
 		return false
 	}
 	p.nextAt = aliveAt + e.router.leaderPatience()
 	return !e.due(p.nextAt)
+}
+
+// doubtLeader is for when a node has no room for the piece. It refuses a call unread, and so cannot say that the lead has moved.
+// A search can. To send the piece to another seat would have it relayed past a true leader's door.
+func (p *piece) doubtLeader(e *env) {
+	if p.heldAt = cmp.Or(p.heldAt, e.now); p.route == nil || e.now < p.heldAt+doubtEvery {
+		return
+	}
+	due := false
+	e.router.update(p.route, func(known *entry) {
+		if due = e.now >= known.doubtAt; due {
+			known.doubtAt = e.now + doubtEvery
+		}
+	})
+	if due {
+		p.locate(e)
+	}
 }
 
 // referred notes that a seat has named the leader. If that has the piece already, it is given more time.

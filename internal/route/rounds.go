@@ -286,6 +286,7 @@ func (r *rounds) receive(a *attempt) {
 			r.settle(p, a.addr, a.routes[i], &reply.Results[i])
 		case call.failure == Busy:
 			p.complaints.failed(call)
+			p.doubtLeader(r.env)
 			p.pause(r.env, flow.MaxPause)
 		default:
 			p.complaints.failed(call)
