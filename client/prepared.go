@@ -43,8 +43,8 @@ func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
 	fence := fenceOf("delete", tickets)
 	return Prepared{Fence: fence, do: func(ctx context.Context) error {
 		err := d.settleCopies(ctx)
-		// That may have outlasted the hold on writes, and it is better that no range takes its part than only some.
-		if err == nil && d.begun {
+		// That may have used up the hold on writes, and it is better that no range takes its part than only some.
+		if err == nil {
 			if tickets, err = c.tickets(ctx, d.request); err == nil && fenceOf("delete", tickets) != fence {
 				err = ErrOvertaken
 			}

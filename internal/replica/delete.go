@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -20,24 +22,33 @@ const (
 	// deletePause parts a range's deletes. Each costs a flush and turns back the writes in flight, which must then get through.
 	deletePause = 250 * time.Millisecond
 	ticketLife  = 10 * time.Minute
+	// longestDelete is time enough for a ticket to come back, and then for the pause to end.
+	longestDelete = protocol.MaxHold + deletePause
 	// maxTickets bounds those that a leader remembers, and the calls that wait for one.
 	maxTickets = 256
 	// maxSpansTogether bounds the deletes that share an entry.
 	maxSpansTogether = 4 * protocol.MaxEraseSpans
 )
 
-// deleting goes round three phases. Tickets are given out until one comes back. Those that have come back share
-// an entry, once no other is expected. Then comes a pause, in which no ticket is given and no write waits.
+// deleting is a leader's tickets. Those that have come back share an entry, and a pause follows it.
 //
-// A delete removes its copies on the empty feeder while it has its ticket. So those go ahead of the tickets that hold writes, and with no pause.
+// A delete over HTTP cannot renew a ticket, and needs those of all its ranges to stand at once. So a ticket
+// holds its writes whatever other deletes do, and none waits for another to come back.
 type deleting struct {
-	tickets  []*ticket
+	tickets []*ticket
+	// asking wait for writes that the last delete held to get through.
 	asking   []eraseCall
 	proposal uint64
-	// goesAhead says that the proposal is of that kind.
-	goesAhead bool
-	nextAt    time.Duration
+	nextAt   time.Duration
+	// heldSince outlasts an attempt, as each delete turns the write back, and it would wait anew for the next.
+	heldSince map[writeID]time.Duration
+	// putOffAt is when a split or a hand-over began to wait for the deletes under way, or zero.
+	putOffAt time.Duration
+	// split is the proposal of the latest.
+	split uint64
 }
+
+type writeID struct{ writer, sequence uint64 }
 
 type eraseCall struct {
 	request *protocol.EraseRequest
@@ -59,17 +70,25 @@ type ticket struct {
 	state              ticketState
 	askedAt, holdUntil time.Duration
 	hold               time.Duration
+	// heldWrites says that some have waited for it, and restUntil is the end of the pause after its delete.
+	heldWrites bool
+	restUntil  time.Duration
 	// askers wait to be handed the ticket, and waiting for its delete.
 	askers, waiting []func(protocol.WriteResult)
 }
 
 func (t *ticket) holdsWrites(now time.Duration) bool {
-	return len(t.askers) > 0 || t.state == returned || now < t.holdUntil
+	return t.state == returned || t.state == given && (len(t.askers) > 0 || now < t.holdUntil)
 }
 
 func (t *ticket) isFor(r *protocol.EraseRequest) bool {
 	own := t.selects
 	return own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
+}
+
+func (t *ticket) hull() keys.Span {
+	spans := t.selects.Spans
+	return spans[0].Hull(spans[len(spans)-1])
 }
 
 func (t *ticket) answer(result protocol.WriteResult) {
@@ -108,37 +127,38 @@ func (t *ticket) isVoidedBy(points batch.Batch) bool {
 	return false
 }
 
-func (d *deleting) rests(now time.Duration) bool {
-	return d.proposal != 0 && !d.goesAhead || now < d.nextAt
-}
-
-// awaitsTickets reports whether those that have come back are to wait for others, or else would go ahead of some.
-func (d *deleting) awaitsTickets(now time.Duration) (waits, goesAhead bool) {
-	named := func(t *ticket) bool { return keys.EmptyFeeder.End.Less(t.selects.Spans[len(t.selects.Spans)-1].End) }
-	onlyCopies := !slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == returned && named(t) })
-	for _, t := range d.tickets {
-		if t.state == given && t.holdsWrites(now) {
-			if goesAhead = onlyCopies && named(t); !goesAhead {
-				return true, false
-			}
-		}
-	}
-	return false, goesAhead
-}
-
 func (d *deleting) anyReturned() bool {
 	return slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.state == returned })
+}
+
+// owesWrites reports whether a new ticket would hold up writes again that have just waited for a delete.
+func (d *deleting) owesWrites(request *protocol.EraseRequest, now time.Duration) bool {
+	return slices.ContainsFunc(d.tickets, func(t *ticket) bool {
+		return t.heldWrites && (t.state == proposed || now < t.restUntil) && slices.ContainsFunc(t.selects.Spans, keys.Spans(request.Spans).Overlaps)
+	})
+}
+
+func (d *deleting) underWay(now time.Duration) bool {
+	return d.proposal != 0 || slices.ContainsFunc(d.tickets, func(t *ticket) bool { return t.holdsWrites(now) })
+}
+
+// putsOff reports whether a split or a hand-over is to wait. It would void the tickets, and a delete that has used others would stop half-way.
+func (d *deleting) putsOff(now time.Duration) bool {
+	if !d.underWay(now) {
+		return false
+	}
+	d.putOffAt = cmp.Or(d.putOffAt, now)
+	return now < d.putOffAt+longestDelete
 }
 
 func (s *seat) takeDelete(call eraseCall) {
 	d := &s.leader.deleting
 	s.touch()
-	if call.request.Ticket == 0 && len(d.asking) < maxTickets {
-		d.asking = append(d.asking, call)
-		return
-	}
+	maps.DeleteFunc(d.heldSince, func(_ writeID, since time.Duration) bool { return s.host.now > since+2*longestDelete })
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.id == call.request.Ticket && t.isFor(call.request) })
 	switch {
+	case call.request.Ticket == 0 && len(d.asking) < maxTickets:
+		d.asking = append(d.asking, call)
 	case call.request.Ticket == 0:
 		call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "it is busy with other deletes")})
 	case at < 0:
@@ -170,9 +190,20 @@ func (s *seat) dropTickets(drop func(*ticket) bool) {
 // waitsForDelete reports whether a write is to stay in the queue for now, so as to void no ticket.
 func (s *seat) waitsForDelete(w *Write) bool {
 	d, now := &s.leader.deleting, s.host.now
-	return !d.rests(now) && now < w.queuedAt+protocol.MaxHold && slices.ContainsFunc(d.tickets, func(t *ticket) bool {
-		return t.holdsWrites(now) && w.voids(t)
-	})
+	if len(d.tickets) == 0 {
+		return false
+	}
+	id := writeID{w.Writer, w.Sequence}
+	since := cmp.Or(d.heldSince[id], w.queuedAt)
+	waits := false
+	for _, t := range d.tickets {
+		// Once a ticket is back, other ranges may have taken their parts.
+		patient := now < since+protocol.MaxHold || t.state == returned && now < since+longestDelete
+		if patient && t.holdsWrites(now) && w.voids(t) {
+			waits, t.heldWrites, d.heldSince[id] = true, true, since
+		}
+	}
+	return waits
 }
 
 func (w *Write) voids(t *ticket) bool {
@@ -181,26 +212,29 @@ func (w *Write) voids(t *ticket) bool {
 
 func (s *seat) advanceDeletes() {
 	d, now := &s.leader.deleting, s.host.now
-	s.dropTickets(func(t *ticket) bool { return len(t.waiting) == 0 && now >= t.askedAt+ticketLife })
-	switch {
-	case d.proposal != 0 || d.rests(now):
-	case !d.anyReturned():
-		for _, call := range d.asking {
-			s.drawTicket(call)
-		}
-		d.asking = nil
-	default:
-		if waits, goesAhead := d.awaitsTickets(now); !waits {
-			d.goesAhead = goesAhead
-			s.proposeDeletes()
-		}
+	d.asking = slices.DeleteFunc(d.asking, s.drawTicket)
+	s.dropTickets(func(t *ticket) bool {
+		splitOff := t.state <= returned && !s.state.Descriptor.Span.Covers(t.hull())
+		return splitOff || len(t.waiting) == 0 && now >= t.askedAt+ticketLife
+	})
+	if d.proposal == 0 && now >= d.nextAt && d.anyReturned() {
+		s.proposeDeletes()
+	}
+	if !d.underWay(now) {
+		d.putOffAt = 0
 	}
 	for _, t := range d.tickets {
-		if len(t.askers) > 0 && s.hasAppliedWritesTo(t) {
+		if len(t.askers) > 0 && !s.isVoidingTickets() && s.hasAppliedWritesTo(t) {
 			t.askedAt, t.holdUntil = now, now+t.hold
 			answerAll(&t.askers, protocol.WriteResult{Index: s.state.Stamp(), Ticket: t.id})
 		}
 	}
+}
+
+// isVoidingTickets reports whether a split or a hand-over has begun.
+func (s *seat) isVoidingTickets() bool {
+	_, stays := s.commitToProposeOn()
+	return !stays || s.leader.changing != 0 && s.leader.changing == s.leader.deleting.split
 }
 
 func (s *seat) hasAppliedWritesTo(t *ticket) bool {
@@ -210,10 +244,13 @@ func (s *seat) hasAppliedWritesTo(t *ticket) bool {
 }
 
 // drawTicket draws the same ticket for as long as it stands, which shows that nothing has been written meanwhile.
-func (s *seat) drawTicket(call eraseCall) {
+func (s *seat) drawTicket(call eraseCall) (drawn bool) {
 	d, request := &s.leader.deleting, call.request
 	at := slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == given && t.isFor(request) })
 	if at < 0 {
+		if d.owesWrites(request, s.host.now) {
+			return false
+		}
 		if len(d.tickets) == maxTickets {
 			oldest := d.tickets[max(0, slices.IndexFunc(d.tickets, func(t *ticket) bool { return t.state == used }))]
 			s.dropTickets(func(t *ticket) bool { return t == oldest })
@@ -222,6 +259,7 @@ func (s *seat) drawTicket(call eraseCall) {
 	}
 	t := d.tickets[at]
 	t.askedAt, t.hold, t.askers = s.host.now, min(request.Hold, protocol.MaxHold), append(t.askers, call.done)
+	return true
 }
 
 func (s *seat) proposeDeletes() {
@@ -248,14 +286,12 @@ func (s *seat) proposeDeletes() {
 
 func (s *seat) deletesApplied(changed bool) {
 	d := &s.leader.deleting
-	if d.proposal = 0; !d.goesAhead {
-		d.nextAt = s.host.now + deletePause
-	}
+	d.proposal, d.nextAt = 0, s.host.now+deletePause
 	// A split or a change of retention has come first.
 	s.dropTickets(func(t *ticket) bool { return t.state == proposed && !changed })
 	for _, t := range d.tickets {
 		if t.state == proposed {
-			t.state = used
+			t.state, t.restUntil = used, d.nextAt
 			t.answer(protocol.WriteResult{Index: s.state.Stamp()})
 		}
 	}

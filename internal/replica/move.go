@@ -147,12 +147,19 @@ func (r *LedRange) SplitAt(at keys.Key, level uint8) bool {
 	if !s.state.Settled() || s.store == nil || s.behindOnFeed() || s.wholeKeepers(0) < cluster.Copies || !s.state.Descriptor.Majority(prompt) {
 		return false
 	}
+	if s.leader.deleting.putsOff(s.host.now) {
+		return false
+	}
 	right := s.host.newRangeID()
 	change := rangestate.Change{Action: rangestate.Split, At: at, Number: right, Level: level}
 	if r.Stats.Bytes < cheapToReorder {
 		change.Seats = s.state.Descriptor.Turned(right)
 	}
-	return s.proposeChange(&change)
+	if !s.proposeChange(&change) {
+		return false
+	}
+	s.leader.deleting.split = s.leader.changing
+	return true
 }
 
 // The right half of a range of under cheapToReorder bytes deals its keepers' orders anew. A

@@ -16,8 +16,8 @@ import (
 // erasesAtOnce bounds the ranges that an Erase deals with at a time.
 const erasesAtOnce = 64
 
-// firstHold is how long writes wait for a delete. It doubles each time that they overtake it.
-const firstHold = protocol.MaxHold / 4
+// firstHold is how long writes wait for a delete. It outlasts the pause that another delete may cause, and doubles once they have overtaken it.
+const firstHold = protocol.MaxHold / 2
 
 // ErrOvertaken is the cause of a delete whose tickets no longer stand.
 var ErrOvertaken = errors.New("what it would change may have changed since it was prepared")
@@ -223,7 +223,7 @@ func (e *Erase) advance(p *erasePart) error {
 	request := e.request
 	request.Range, request.Relay, request.Since, request.Ticket = p.sinceIn, to.relay, p.since, p.ticket
 	if request.Method() == protocol.MethodTicket {
-		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 2)
+		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
 	}
 	covered := min(len(p.spans), protocol.MaxEraseSpans)
 	if request.Spans = p.spans[:covered]; request.Mark != nil {

@@ -7,5 +7,6 @@
 **Cause.** The removal of the copies waited until the delete's own ticket had stopped holding writes, and a pause followed it. The writes then voided that ticket, and replaced more copies.
 
 **Fix.** A delete of the empty feeder alone goes ahead of other tickets that hold writes. They go on holding them, and there is no pause.
+That exception went when [no delete waited for a ticket any more](consent-lapses-beside-other-deletes.md).
 
 **Test.** `TestATicketOutlastsTheDeleteOfItsCopiesBesideAWriter`.

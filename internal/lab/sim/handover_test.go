@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
+	"meterline/internal/protocol"
 )
 
 // Raft declines proposals while the lead is being passed on, which here takes a while.
@@ -16,6 +17,7 @@ func TestADeleteThatMeetsAHandOverHangsNoNode(t *testing.T) {
 		request.From, request.To = 1, 2 // no point is there, so the ledger need not be told
 		asked := c.router.GetTickets(c, request, queryPatience)
 		w.complain(w.finish(c, asked))
+		w.runFor(protocol.MaxHold) // or the hand-over would wait for the delete
 		until := w.now + 150*time.Millisecond
 		w.weather.withhold = func(from, _ *machine, _ *node.Envelope) bool { return from == r.leader && w.now < until }
 		r.leader.do(func() { r.leader.node.Seats.BeginStop(r.leader.clock()) })

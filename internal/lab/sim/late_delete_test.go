@@ -190,21 +190,12 @@ func TestAWriteThatOnlyShutsOutVoidsATicket(t *testing.T) {
 func TestATicketOutlastsTheDeleteOfItsCopiesBesideAWriter(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
-		w.complain(w.write(w.clients[0], w.spread()))
-		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
-		c, writing := w.newClient(), true
-		var write func(error)
-		write = func(err error) {
-			if w.complain(err); writing {
-				w.after(0, func() { w.clients[0].write(w.spread(), write) })
-			}
-		}
-		write(nil)
+		defer w.writeWithoutRest()()
+		c := w.newClient()
 		tickets, copies := c.router.GetTickets(c, deleteOfAll, queryPatience), deleteOfAll
 		copies.Spans = []keys.Span{keys.EmptyFeeder}
 		w.complain(w.finish(c, tickets))
 		w.complain(w.finish(c, c.router.Erase(c, copies, queryPatience)))
 		w.complain(w.finish(c, c.router.UseTickets(c, deleteOfAll, tickets.Tickets(), queryPatience)))
-		writing = false
 	})
 }

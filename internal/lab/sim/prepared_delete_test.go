@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
+	"meterline/internal/route"
+)
+
+// writeWithoutRest writes points that the story may delete, until stop is called.
+func (w *world) writeWithoutRest() (stop func()) {
+	w.complain(w.write(w.clients[0], w.spread()))
+	w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+	writing := true
+	var write func(error)
+	write = func(err error) {
+		if w.complain(err); writing {
+			w.after(0, func() { w.clients[0].write(w.spread(), write) })
+		}
+	}
+	write(nil)
+	return func() { writing = false }
+}
+
+// deleteAsAGateway gets the tickets for the question and again for the answer, and may renew none.
+func (w *world) deleteAsAGateway(request protocol.EraseRequest, afterQuestion, beforeUse func()) {
+	c := w.newClient()
+	tickets := func() ([]route.Ticket, []protocol.Ticket) {
+		erase := c.router.GetTickets(c, request, queryPatience)
+		w.complain(w.finish(c, erase))
+		var ids []protocol.Ticket
+		for _, t := range erase.Tickets() {
+			ids = append(ids, t.ID)
+		}
+		slices.Sort(ids)
+		return erase.Tickets(), ids
+	}
+	tickets() // so that the question needs no search
+	_, asked := tickets()
+	afterQuestion()
+	given, answered := tickets()
+	if !slices.Equal(asked, answered) {
+		w.failf("the consent has lapsed")
+	}
+	beforeUse()
+	w.complain(w.finish(c, c.router.UseTickets(c, request, given, queryPatience)))
+}
+
+func deleteOfNothing(spans ...keys.Span) protocol.EraseRequest {
+	return protocol.EraseRequest{Spans: spans, From: 1, To: 2}
+}
+
+func TestAConsentOutlastsAnotherDeleteInItsRange(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		defer w.writeWithoutRest()()
+		other := w.newClient()
+		w.complain(w.finish(other, other.router.GetTickets(other, deleteOfNothing(allPoints.Spans...), queryPatience)))
+		w.runFor(protocol.MaxHold)
+		w.deleteAsAGateway(deleteOfAll, func() {
+			erase := other.router.Erase(other, deleteOfNothing(allPoints.Spans...), queryPatience)
+			other.run(erase, math.MaxInt64/2, func() {}, func() { w.complain(erase.Err()) })
+			w.runFor(100 * time.Millisecond)
+		}, func() {})
+	})
+}
+
+// A delete by meter has a ticket for the empty feeder, where its copies go first.
+func TestAConsentOutlastsTheDeleteOfItsCopiesInAnotherRange(t *testing.T) {
+	script(t, func(w *world) {
+		w.splitAt(pointsRange, keys.EmptyFeeder.End)
+		w.requireHealth()
+		w.holdDice(true)
+		defer w.writeWithoutRest()()
+		c := w.newClient()
+		w.deleteAsAGateway(deleteOfAll, func() {
+			w.complain(w.finish(c, c.router.Erase(c, deleteOfNothing(keys.EmptyFeeder), queryPatience)))
+		}, func() {})
+	})
+}
+
+func TestASplitOrAHandOverWaitsForADeleteUnderWay(t *testing.T) {
+	for name, change := range map[string]func(*replica.LedRange) bool{
+		"split": func(r *replica.LedRange) bool { return r.SplitAt(keys.Feeders("3", "3").Start, 0) },
+		"hand-over": func(r *replica.LedRange) bool {
+			return slices.ContainsFunc(r.Members, func(m replica.Member) bool { return r.Transfer(m.ID) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				r, request := w.quietRange(), deleteOfNothing(allPoints.Spans...)
+				w.deleteAsAGateway(request, func() {}, func() {
+					r.order(change)
+					w.runFor(200 * time.Millisecond)
+				})
+				// It does not wait for ever.
+				c, began := w.newClient(), w.now
+				for !r.order(change) {
+					if w.complain(w.finish(c, c.router.GetTickets(c, request, queryPatience))); w.now > began+5*time.Second {
+						w.failf("questions keep it from beginning")
+					}
+					w.runFor(50 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+// Each delete turns the write back, and by then another has a ticket.
+func TestOverlappingDeletesHoldAWriteOnlyOnce(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		deleting := true
+		var remove func(c *client, request protocol.EraseRequest)
+		remove = func(c *client, request protocol.EraseRequest) {
+			erase := c.router.Erase(c, request, queryPatience)
+			c.run(erase, math.MaxInt64/2, func() {}, func() {
+				if w.complain(erase.Err()); deleting {
+					w.after(0, func() { remove(c, request) })
+				}
+			})
+		}
+		for i := range 8 {
+			request := deleteOfAll
+			request.Channels = []string{"kw", strconv.Itoa(i)}
+			remove(w.newClient(), request)
+		}
+		for range 20 {
+			began := w.now
+			if w.complain(w.write(w.clients[0], w.spread())); w.now > began+2*protocol.MaxHold {
+				w.failf("a write took %v", w.now-began)
+			}
+		}
+		deleting = false
+	})
+}
+
+func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		w.deleteAsAGateway(deleteOfAll, func() {}, func() {
+			w.clients[0].write(w.spread(), w.complain)
+			w.runFor(100 * time.Millisecond)
+		})
+		c, saved := w.newClient(), false
+		w.after(20*time.Millisecond, func() { w.clients[0].write(w.spread(), func(err error) { saved = err == nil }) })
+		if w.complain(w.finish(c, c.router.GetTickets(c, deleteOfAll, queryPatience))); !saved {
+			w.failf("the next delete has a ticket before the writes have had their pause")
+		}
+	})
+}

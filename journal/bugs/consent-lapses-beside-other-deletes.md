@@ -1,0 +1,25 @@
+# HTTP deletes failed beside other deletes, splits and hand-overs
+
+**Found by** the independent history checker, as `no-service`.
+
+**How it showed.** With at most two machines down, a delete of points that were being written got a 409 for each new `yes`, or a 503 half-way. No answer was wrong.
+At 15 deletes a second, through rolling restarts and pauses, 101 of 54,451 owed calls failed at 488cc7c, all of them such deletes. With the fix, none of 51,376 did. Each was one run on a shared machine.
+
+**Cause.** A gateway may renew no ticket, so those of all its ranges must stand from the question to the end. The leader's rules suited only the Go client, which renews them one by one.
+
+- Once one ticket had come back, the leader answered no call for another until it had waited for the rest. But an answer must ask for its ticket again before it can bring it back. So each waited for the other until the hold ended, and writes voided the ticket.
+- In the pause after a delete no ticket held writes, and none was given. The pause in one range was as long as the hold in the others.
+- A delete's copies with no feeder waited for its own ticket, if that was for the empty feeder alone.
+- The search for copies used up the hold, which was renewed only if it found some.
+- A split or a planned hand-over voided tickets at any moment. One that was out of range after a split also voided those that shared its entry.
+
+**Fix.** Tickets no longer depend on each other. Each holds its writes through other deletes, and is proposed as soon as the pause allows. The hold is half a second, and the gateway renews it just before it uses the tickets.
+The pause no longer frees writes, so the leader remembers since when it has held each one, across its attempts. It also gives no new ticket in the pause for keys whose writes have just waited:
+without that, three writes to contended keys failed at 15 deletes a second. Splits and hand-overs by a sound leader wait for deletes that are under way.
+What voids a ticket is unchanged, so a late delete still takes no later write.
+
+**Cost.** A write, a split or a hand-over waits up to 1.25 s. A leader that fails between two ranges' parts still leaves a delete unfinished.
+
+**Rejected.** A 409 in place of the 503 for a delete that stops half-way would only rename the failure. A gateway that renewed a ticket could not know that its caller is still there.
+
+**Test.** `TestAConsentOutlastsAnotherDeleteInItsRange`, `TestAConsentOutlastsTheDeleteOfItsCopiesInAnotherRange`, `TestASplitOrAHandOverWaitsForADeleteUnderWay`, `TestOverlappingDeletesHoldAWriteOnlyOnce`, `TestWritesThatWaitedForADeleteGoAheadOfTheNext`.
