@@ -198,7 +198,7 @@ func TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated(t *testing.T) {
 	}
 	startWithThreeEmpty()
 	c.awaitProblem("UNAVAILABLE", separateAdvice)
-	check(t, c.command(append(forget, "--timeout", "5s")...).is(1))
+	check(t, c.command(append(forget, "--timeout", "5s")...).is(1, "may need another step first"))
 	c.awaitProblem("UNAVAILABLE", separateAdvice)
 
 	kill(c.nodes...)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,9 +83,15 @@ func forgetCommand() *cobra.Command {
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
 		if options.AcceptLoss {
 			sayf(cmd.ErrOrStderr(), "warning: %s", cutOffWarning)
-			printAtRisk(ctx, cmd.OutOrStdout(), c)
+			printUnavailable(ctx, cmd.OutOrStdout(), c, "may lose points")
 		}
 		names, err := c.ForgetNodes(ctx, options)
+		if err != nil && options.AcceptLoss && !errors.Is(err, client.ErrInvalid) {
+			// The error says only which call failed last, and may have used up the time.
+			ctx, cancel := context.WithTimeout(cmd.Context(), diagnosisPatience)
+			defer cancel()
+			printUnavailable(ctx, cmd.ErrOrStderr(), c, "may need another step first")
+		}
 		switch {
 		case err != nil:
 			return "", err
@@ -103,11 +110,13 @@ func forgetCommand() *cobra.Command {
 	})
 }
 
-// printAtRisk names the ranges that may lose points, as far as status lists them.
+const diagnosisPatience = 5 * time.Second
+
+// printUnavailable names the ranges that are down, as far as status lists them.
 // A cluster that cannot describe itself must still be recoverable, so a failure is passed over.
-func printAtRisk(ctx context.Context, out io.Writer, c *client.Client) {
+func printUnavailable(ctx context.Context, out io.Writer, c *client.Client, verdict string) {
 	if status, err := c.Status(ctx); err == nil && status.RangesUnavailable > 0 {
-		sayf(out, "%s may lose points:", count(status.RangesUnavailable, "unavailable range"))
+		sayf(out, "%s %s:", count(status.RangesUnavailable, "unavailable range"), verdict)
 		for _, problem := range status.Problems[:min(status.RangesUnavailable, len(status.Problems))] {
 			sayf(out, "  %s", safetext.Line(problem))
 		}
