@@ -277,6 +277,16 @@ func TestALastValueThatIsCutAtAGroupOfThousandsIsNotSaved(t *testing.T) {
 	}
 }
 
+func TestALastValueThatIsCutInItsExponentIsNotSaved(t *testing.T) {
+	for _, above := range []string{"176722560%[1]d,1.23452%[1]de+06\n", "176722560%[1]d,1%[1]de+06\n"} {
+		text := "t,w\n" + numbered(above, 0, 9)
+		checkFiles(t, []fileCase{{strings.TrimSuffix(text, "6\n"), Options{}, "!cut short"}})
+		if _, err := readText(strings.NewReader(strings.TrimSuffix(text, "\n")), Options{Meter: "1"}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
 	for _, text := range []string{numbered("176722560%[1]d,1%[1]d.50\n", 0, 9) + "1767225610,9.75", numbered("176722560%[1]d,-%[1]d\n", 1, 9) + "1767225610,1"} {
 		if _, err := readText(strings.NewReader("t,w\n"+text), Options{Meter: "1"}); err != nil {

@@ -147,7 +147,7 @@ func (r *reader) doubtLastValue(cells []string) error {
 	if !slices.ContainsFunc(r.values, func(v valueColumn) bool { return v.index == column }) {
 		return nil
 	}
-	isWord := strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
+	isWord := !strings.ContainsFunc(cells[column], unicode.IsDigit) && strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
 	var decimals, lengths []int
 	for _, above := range r.sample {
 		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
