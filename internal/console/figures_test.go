@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -86,6 +87,22 @@ func TestBrowserShowsTheFiguresAndWarningsOfTheManual(t *testing.T) {
 		b.visit("#outage?feeder=n&tz=UTC&to=2025-05-05T01:00")
 		b.see("#silent-figures", "Moved to other feeders 1")
 		b.see("#silent-title", "0 silent meters")
+	})
+	b.run("the outage page's addresses fit through a proxy", func(b tab) {
+		placed := steady("p", 300, 0, 1, time.Minute, 1)
+		for i := range placed {
+			placed[i].Meter = "0f8fad5b-d9cb-469f-a165-70867728" + placed[i].Meter
+		}
+		unplaced := slices.Clone(placed)
+		for i := range unplaced {
+			unplaced[i].Feeder, unplaced[i].Time = "", unplaced[i].Time+int64(time.Minute)
+		}
+		s.save(b.t, placed, unplaced)
+		b.evaluate(`(() => { const real = fetch; window.longest = 0; window.fetch = (url, options) => { longest = Math.max(longest, url.length); return real(url, options) }; location.hash = "#outage?feeder=p&tz=UTC&to=2025-05-05T01:00"; return "" })()`)
+		b.see("#silent-title", "300 silent meters")
+		if longest, _ := strconv.Atoi(b.evaluate(`String(longest)`)); longest == 0 || longest > 8000 {
+			b.t.Errorf("the longest address has %d bytes", longest)
+		}
 	})
 	b.run("a window that begins in the dark", func(b tab) {
 		s.save(b.t, steady("c", 20, 0, 90, quick, 1), steady("c", 20, 150, 240, quick, 1))

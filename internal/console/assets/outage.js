@@ -12,7 +12,8 @@ const FIELDS = ["feeder", "last", "to", "tz"];
 const USUAL_SILENCE = "5m";
 const MAX_ROWS = 2000;
 const REFRESH_MS = 10_000;
-const METERS_IN_AN_ADDRESS = 200;
+// Proxies refuse an address of 8 KB, and one may have two lists.
+const LIST_BYTES = 3000;
 
 const form = byId("silence");
 const loading = new Latest();
@@ -68,14 +69,31 @@ function lastHeard(points) {
   return meters;
 }
 
+// lists writes ids as parameters that are short enough for an address.
+function lists(ids) {
+  const all = [];
+  let bytes = Infinity;
+  for (const id of ids.map(literal)) {
+    const own = String(new URLSearchParams({ id })).length;
+    if (bytes + own > LIST_BYTES) {
+      all.push([]);
+      bytes = 0;
+    }
+    all.at(-1).push(id);
+    bytes += own;
+  }
+  return all.map((list) => list.join());
+}
+
 // lastPlaced asks for the last readings that these meters sent with a feeder.
 async function lastPlaced(meters, question, signal) {
   const answers = [];
-  for (let first = 0; first < meters.length; first += METERS_IN_AN_ADDRESS) {
-    const meter = meters.slice(first, first + METERS_IN_AN_ADDRESS).map(literal).join();
+  for (const meter of lists(meters)) {
     const listed = await read("/v1/meters", { meter }, signal);
-    const feeder = [...new Set(listed.meters.map(({ feeder }) => feeder))].filter((id) => id !== "").map(literal).join();
-    answers.push(listed, feeder === "" ? {} : await read("/v1/points", { ...question, feeder, meter }, signal));
+    answers.push(listed);
+    for (const feeder of lists([...new Set(listed.meters.map(({ feeder }) => feeder))].filter((id) => id !== ""))) {
+      answers.push(await read("/v1/points", { ...question, feeder, meter }, signal));
+    }
   }
   return { points: answers.flatMap(({ points }) => points ?? []), missing: answers.flatMap(({ missing }) => missing ?? []) };
 }
