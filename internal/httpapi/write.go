@@ -21,6 +21,8 @@ const (
 	// maxBatchBytes is the most that goes to the cluster at once. A larger body
 	// goes in parts, each with its own time limit, so that size alone never fails it.
 	maxBatchBytes = 2 << 20
+	// maxFeederless bounds a part too, since each point with no feeder takes look-ups.
+	maxFeederless = 5000
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
 )
@@ -49,7 +51,7 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	}
 	defer keepBody(body)
 
-	parser := lineproto.Parser{Precision: options.precision}
+	parser := lineproto.Parser{Precision: options.precision, MaxFeederless: maxFeederless}
 	if options.stamp {
 		parser.Now = time.Now()
 	}

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type Parser struct {
 	Stream *Stream
 	// Yield, if set, is called after every few kilobytes of text.
 	Yield func()
+	// MaxFeederless, if set, has Parse stop at the first line end after so many points with no feeder, refused ones too.
+	MaxFeederless int
 
 	// Points counts the points given to sinks so far.
 	Points int
@@ -43,6 +46,9 @@ type Parser struct {
 	Stamped int
 	// Refused lists the lines that were refused, in whole or in part.
 	Refused Refusals
+
+	// feederless counts towards MaxFeederless.
+	feederless int
 
 	linesRead int
 	line      line
@@ -78,8 +84,9 @@ const pointOverhead = 40
 // Unless text is the final piece, it leaves a last line that may be unfinished.
 func (p *Parser) Parse(text []byte, final bool, sink Sink, maxBytes int) (rest []byte) {
 	const yieldBytes = 4 << 10
-	p.PartBytes = 0
-	for yieldAt := len(text) - yieldBytes; len(text) > 0 && maxBytes > 0; {
+	p.PartBytes, p.feederless = 0, 0
+	maxFeederless := cmp.Or(p.MaxFeederless, math.MaxInt)
+	for yieldAt := len(text) - yieldBytes; len(text) > 0 && maxBytes > 0 && p.feederless < maxFeederless; {
 		if len(text) < yieldAt && p.Yield != nil {
 			p.Yield()
 			yieldAt = len(text) - yieldBytes
@@ -182,6 +189,9 @@ type point struct {
 
 // add notes why a point was refused, so that its line can go on.
 func (p *Parser) add(sink Sink, pt point, refused *fieldErrors) (addedBytes int) {
+	if len(pt.feeder) == 0 {
+		p.feederless++
+	}
 	var err error
 	if pt.stamped {
 		err = p.Stream.claim(&pt, p.linesRead+1)

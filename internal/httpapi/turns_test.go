@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+type turn struct {
+	points   int
+	deadline time.Time
+}
+
+// turnsOf sends a line for each of 12,000 meters. The outcome is given the turn's number.
+func turnsOf(t *testing.T, tags string, outcome func(int) error) (r reply, turns []turn) {
+	var body strings.Builder
+	for meter := range 12_000 {
+		fmt.Fprintf(&body, "p,%smeter=%d w=1 5\n", tags, meter)
+	}
+	l, saved := defaultLimits, make(chan turn, 100)
+	l.patience = time.Hour
+	g := newGateway(t, l, func(a *API) {
+		a.save = func(ctx context.Context, b *client.Batch) error {
+			deadline, _ := ctx.Deadline()
+			saved <- turn{b.Len(), deadline}
+			return outcome(len(saved))
+		}
+	})
+	r = g.do("POST", "/write", "", body.String())
+	for len(saved) > 0 {
+		turns = append(turns, <-saved)
+	}
+	return r, turns
+}
+
+func sizesOf(turns []turn) (sizes []int) {
+	for _, turn := range turns {
+		sizes = append(sizes, turn.points)
+	}
+	return sizes
+}
+
+func TestPointsWithNoFeederGoInSmallTurnsThatEachHaveTheirOwnTime(t *testing.T) {
+	r, turns := turnsOf(t, "", func(int) error { return nil })
+	if r.status != 204 || !slices.Equal(sizesOf(turns), []int{5000, 5000, 2000}) {
+		t.Fatalf("got %d %s, after turns of %v", r.status, r.body, sizesOf(turns))
+	}
+	if !turns[2].deadline.After(turns[0].deadline) {
+		t.Errorf("the turns share a deadline: %v", turns)
+	}
+	if _, turns = turnsOf(t, "feeder=1,", func(int) error { return nil }); len(turns) != 1 {
+		t.Errorf("points with a feeder went in turns of %v", sizesOf(turns))
+	}
+}
+
+func TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers(t *testing.T) {
+	r, turns := turnsOf(t, "", func(turn int) error {
+		if turn > 1 {
+			return nil
+		}
+		return &client.AmbiguousError{Feeders: map[client.Reading][]string{{Meter: "7", Channel: "p.w", Time: 5}: {"1", "2"}}}
+	})
+	if r.status != 400 || !strings.Contains(r.body, "line 8:") || !slices.Equal(sizesOf(turns), []int{5000, 4999, 5000, 2000}) {
+		t.Errorf("got %d %s, after turns of %v", r.status, r.body, sizesOf(turns))
+	}
+}
