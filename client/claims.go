@@ -1,41 +1,52 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"sort"
+	"unsafe"
 
+	"meterline/internal/admission"
 	"meterline/internal/keys"
 	"meterline/internal/route"
 )
 
-// maxClaims bounds a query's memory. A series takes one, unless its readings take turns with another feeder's.
-var maxClaims = 250_000
+// A series takes one claim, unless its readings take turns with another feeder's.
+// ownClaims are part of any query's memory. The rest, up to maxClaims, are borrowed.
+var ownClaims, maxClaims = 1 << 14, 250_000
 
-// claimBytes is about the size of a claim. One with longer names counts as several.
-const claimBytes = 64
+const claimBytes = int(unsafe.Sizeof(claim{}))
 
-var errReplacedMeanwhile = unavailable("readings with no feeder were sent again with one during the query, and it has too many such series to be sure of giving each once; " +
+var errReplacedMeanwhile = unavailable("readings with no feeder were sent again with one during the query, and it has too many such series for its memory to be sure of giving each once; " +
 	"ask again, or for fewer channels or a shorter window")
 
 // claim is times of a meter's channel that an answer has given from the empty feeder. No other feeder had a point in them when it began.
 type claim struct {
-	meter, channel string
+	series seriesHash
 	stretch
 }
 
-func (c *claim) compareSeries(meter, channel string) int {
-	return cmp.Or(cmp.Compare(c.meter, meter), cmp.Compare(c.channel, channel))
+// seriesHash stands for a meter and a channel, whose names may take 640 bytes.
+type seriesHash [16]byte
+
+func hashOf(p *piece) seriesHash {
+	sum := sha256.Sum256(keys.AppendSeries(make([]byte, 0, 256), "", p.Meter, p.Channel))
+	return seriesHash(sum[:])
 }
+
+func (h seriesHash) compare(other seriesHash) int { return bytes.Compare(h[:], other[:]) }
 
 // claims are disjoint.
 type claims struct {
 	all    []claim
 	sorted bool
-	// counted is what they take of maxClaims.
-	counted int
+	// borrowed is the bytes that spare has lent.
+	spare    admission.Spare
+	borrowed int
 	// unwanted says that the answer has no other feeder.
 	unwanted bool
 	// forgotten covers those that there was no room for.
@@ -45,25 +56,43 @@ type claims struct {
 func (c *claims) add(p *piece, times stretch) {
 	switch {
 	case c.unwanted:
-	case c.counted < maxClaims:
-		c.counted += 1 + (len(p.Meter)+len(p.Channel))/claimBytes
-		c.all = append(c.all, claim{p.Meter, p.Channel, times})
+	case len(c.all) < cap(c.all) || c.grow():
+		c.all = append(c.all, claim{hashOf(p), times})
 	default:
 		c.forgotten = c.forgotten.Hull(p.span(times))
 	}
 }
 
+func (c *claims) grow() bool {
+	room := min(max(2*cap(c.all), 1), maxClaims)
+	owed := max(room-ownClaims, 0) * claimBytes
+	if room == cap(c.all) || owed > 0 && !c.spare(owed-c.borrowed) {
+		return false
+	}
+	c.all, c.borrowed = append(make([]claim, 0, room), c.all...), owed
+	return true
+}
+
+func (c *claims) release() {
+	c.spare(-c.borrowed)
+	c.all, c.borrowed = nil, 0
+}
+
 // within returns those of a piece's meter and channel that meet some times, ascending. It must follow the last add.
 func (c *claims) within(p *piece, times stretch) []claim {
+	if len(c.all) == 0 {
+		return nil
+	}
 	if !c.sorted {
 		c.sorted = true
-		slices.SortFunc(c.all, func(a, b claim) int { return cmp.Or(a.compareSeries(b.meter, b.channel), cmp.Compare(a.from, b.from)) })
+		slices.SortFunc(c.all, func(a, b claim) int { return cmp.Or(a.series.compare(b.series), cmp.Compare(a.from, b.from)) })
 	}
+	series := hashOf(p)
 	rest := c.all[sort.Search(len(c.all), func(i int) bool {
-		return cmp.Or(c.all[i].compareSeries(p.Meter, p.Channel), cmp.Compare(c.all[i].to, times.from)) > 0
+		return cmp.Or(c.all[i].series.compare(series), cmp.Compare(c.all[i].to, times.from)) > 0
 	}):]
 	n := 0
-	for n < len(rest) && rest[n].compareSeries(p.Meter, p.Channel) == 0 && rest[n].from < times.to {
+	for n < len(rest) && rest[n].series == series && rest[n].from < times.to {
 		n++
 	}
 	return rest[:n]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/admission"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/route"
@@ -20,8 +21,11 @@ import (
 //
 // A summary or a last reading that either step touches is made again from its points.
 
-// A batch ends at about pointsPerBatch points or rows, or at metersPerLook series.
+// A batch ends at about pointsPerBatch points, or at seriesPerBatch series. Either takes about 1 MiB, which is part of any query's memory.
 var pointsPerBatch = 1 << 16
+
+// A row of a summary counts as pointsPerRow.
+const seriesPerBatch, pointsPerRow = 512, 4
 
 // sieve reads points, last readings or summaries by series, and gives each reading once.
 type sieve struct {
@@ -76,7 +80,7 @@ func (c *Client) sift(ctx context.Context, request route.Request) *Rows {
 		request.Without = append(request.Without, gap.Span)
 	}
 	request.Without, request.Skipped, request.Doubted = keys.Spans(request.Without).Disjoint(), nil, nil
-	s := c.newSieve(ctx, request, new(claims))
+	s := c.newSieve(ctx, request, &claims{spare: admission.SpareOf(ctx)})
 	s.claims.unwanted, s.gaps = s.named == nil, gaps
 	return &Rows{sieve: s, began: c.now()}
 }
@@ -140,7 +144,7 @@ func (s *sieve) fill() error {
 
 // gather returns the next runs, with one piece for each series.
 func (s *sieve) gather() (batch []piece, more bool) {
-	for size := 0; size < pointsPerBatch && len(batch) < metersPerLook; {
+	for size := 0; size < pointsPerBatch && len(batch) < seriesPerBatch; {
 		if !s.rows.Next() {
 			return batch, false
 		}
@@ -157,7 +161,7 @@ func (s *sieve) gather() (batch []piece, more bool) {
 		}
 		p := &batch[len(batch)-1]
 		p.Times, p.Values, p.rows = append(p.Times, run.Times...), append(p.Values, run.Values...), append(p.rows, run.rows...)
-		size += run.size()
+		size += len(run.Times) + pointsPerRow*len(run.rows)
 	}
 	return batch, true
 }

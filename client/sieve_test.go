@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/admission"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/knownbug"
@@ -290,17 +292,72 @@ func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestLongNamesCountTowardsWhatAQueryRemembers(t *testing.T) {
-	client.NarrowSieve(t, 1000, 3)
+// A query that has given all of the empty feeder holds no more than it has borrowed, beside what any query may.
+func TestWhatAQueryRemembersIsBorrowedAndDoesNotGrowWithNames(t *testing.T) {
+	const series, own = 20_000, 2 << 20
 	f, c := start(t, 5)
-	long := strings.Repeat("x", 200)
-	f.put("", "1", long, 0, 1)
-	f.put("", "2", long, 0, 1)
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Selection.Span.Covers(nine) {
-			f.put("9", "2", long, 0, 1)
+	long := strings.Repeat("x", 500)
+	for i := range series {
+		f.put("", "1", fmt.Sprint(long, i), 0, 1)
+	}
+	f.put("9", "2", "kw", 0, 1)
+	borrowed := 0
+	rows := c.Query(admission.WithSpare(t.Context(), func(bytes int) bool { borrowed += bytes; return true }), client.Query{All: true})
+	for range series + 1 {
+		if !rows.Next() {
+			t.Fatalf("the answer is short: %v", rows.Err())
 		}
-	})
-	_, err := read(t.Context(), c, client.Query{All: true})
-	wantError(t, err, client.ErrUnavailable)
+	}
+	held, lent := liveBytes(), borrowed
+	rows.Close()
+	must(t, rows.Err())
+	if held -= liveBytes(); lent == 0 || lent > own || held > lent+own || borrowed != 0 {
+		t.Errorf("it held %d bytes, borrowed %d and kept %d", held, lent, borrowed)
+	}
+}
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for what lay in pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced(t *testing.T) {
+	client.BorrowEveryClaim(t)
+	for _, room := range []bool{false, true} {
+		for _, meter := range []string{"1", "2"} {
+			f, c := start(t, 5)
+			f.put("", "1", "kw", 0, 1)
+			f.beforeScans(func(scan *protocol.ScanRequest) {
+				if scan.Selection.Span.Covers(nine) {
+					f.put("9", meter, "kw", 0, 1)
+				}
+			})
+			rows, err := read(admission.WithSpare(t.Context(), func(int) bool { return room }), c, client.Query{All: true})
+			if !room && meter == "1" {
+				wantError(t, err, client.ErrUnavailable)
+				wantMention(t, err.Error(), "memory")
+			} else if must(t, err); once(t, rows)[meterMinute{"1", 0}] != "" || rows[0].Meter != "1" {
+				t.Errorf("got %v", rows)
+			}
+		}
+	}
+}
+
+func TestFewSeriesAreHeldAtATime(t *testing.T) {
+	f, c := start(t, 5)
+	for meter := range 2000 {
+		f.put("", fmt.Sprint(meter), "kw", 0, 1)
+	}
+	f.put("9", "a", "kw", 0, 1)
+	client.BorrowEveryClaim(t)
+	borrowed := 0
+	rows := c.Query(admission.WithSpare(t.Context(), func(bytes int) bool { borrowed += bytes; return true }), client.Query{All: true})
+	defer rows.Close()
+	// Each series of a batch is claimed, in 32 bytes, before the first is given.
+	if !rows.Next() || borrowed == 0 || borrowed > 512*32 {
+		t.Errorf("%d series were held: %v", borrowed/32, rows.Err())
+	}
 }

@@ -131,6 +131,11 @@ func (l *lease) grow(bytes int) error {
 	return nil
 }
 
+// spare is grow for what a request can do without. It never makes the pool short, which would cost others their time or place.
+func (l *lease) spare(bytes int) bool {
+	return (bytes <= 0 || l.pool.bytes.Load()+int64(bytes) <= l.pool.limit/2) && l.grow(bytes) == nil
+}
+
 // The least budget has room for only one total. So a few may wait for those before them, of which the last may already have been answered.
 const maxWaiting, roomWait, roomPoll = 16, 2 * time.Second, 5 * time.Millisecond
 

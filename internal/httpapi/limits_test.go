@@ -14,6 +14,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/admission"
+	"meterline/internal/export"
 	"meterline/internal/flow"
 	"meterline/internal/lineproto"
 )
@@ -153,5 +154,22 @@ func TestSendersWhoTryAgainAtOnceAreRefusedSeldom(t *testing.T) {
 	senders.Wait()
 	if most := int64((time.Since(began) + flow.Silence) / refusalGap); refused.Load() == 0 || refused.Load() > most {
 		t.Errorf("%d refusals, where there was time for %d", refused.Load(), most)
+	}
+}
+
+func TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed(t *testing.T) {
+	var lent, used atomic.Int64
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.queries.limit = 4 * queryMemory
+		a.query = func(ctx context.Context, _ client.Query) export.Rows {
+			for lent.Load() < 100 && admission.SpareOf(ctx)(1<<20) {
+				lent.Add(1)
+			}
+			used.Store(a.queries.bytes.Load())
+			return &scriptedRows{runs: 1}
+		}
+	})
+	if r := g.do("GET", "/v1/points?all=true", "", ""); r.status != 200 || lent.Load() != 8 || used.Load() != 2*queryMemory {
+		t.Errorf("got %d; %d MiB were lent, and %d bytes in use", r.status, lent.Load(), used.Load())
 	}
 }
