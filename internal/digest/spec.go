@@ -59,6 +59,8 @@ type Spec struct {
 	Absences bool
 	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and for Courses under a feeder.
 	Meters []string
+	// Erasures has each frame of a listing name the deletes that may have taken points from it.
+	Erasures bool
 }
 
 // Group says which series of a channel are added up.

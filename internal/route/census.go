@@ -19,6 +19,9 @@ var maxCensus = 1_000_000
 // maxCut bounds the spans that a census cuts out, each of which takes a scan.
 var maxCut = 50_000
 
+// maxErased bounds the deleted meters that a census looks up one by one.
+const maxErased = 1024
+
 // maxReads bounds how often a total is read by spans while meters keep moving.
 const maxReads = 3
 
@@ -29,8 +32,9 @@ const maxReads = 3
 // A meter may move after that. So the census is taken again at the end, and the total is read again
 // if it finds more to cut out. Past maxCut or maxReads, a roll takes over.
 //
-// A delete may hide such a move from the second census. So the total is also read again if some keys have had one
-// since the first. If that happens to a later read, the census goes by the directory, whose entries no delete removes.
+// A delete may hide such a move from the second census. So the total is also read again if its keys and times have had one
+// since the first. If that happens to a later read, the census goes by the directory, whose entries no delete removes,
+// unless the deletes were of single meters that have only ever been on one of its feeders.
 type census struct {
 	cursor
 	query *Query
@@ -50,8 +54,11 @@ type census struct {
 	wasCut []keys.Span
 	// eras ascend, and are those in which the keys were listed. wasIn is those of the census before.
 	eras, wasIn []era
-	// deleted says that the two differ.
+	// erased are the single meters that have had a delete between the two. deleted says that any other may have.
+	erased  map[string]bool
 	deleted bool
+	// clearing says that the scan is of the directory's entries for the erased.
+	clearing bool
 	// ended says that the total is being read by what the census found.
 	ended bool
 }
@@ -69,9 +76,9 @@ func newCensus(q *Query) *census {
 
 func (c *census) begin() {
 	q := c.query
-	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, wasIn: c.wasIn, moved: map[string][]string{}}
+	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, wasIn: c.wasIn, moved: map[string][]string{}, erased: map[string]bool{}}
 	if c.inDirectory {
-		c.scan = newEntryScan(q)
+		c.scan = newEntryScan(q, directory)
 		return
 	}
 	// What a partial answer has given up is not waited for again.
@@ -81,7 +88,7 @@ func (c *census) begin() {
 			gaps = append(gaps, gap.Span)
 		}
 	}
-	c.scan, c.first = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))...), map[uint64]int32{}
+	c.scan, c.first = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters, Erasures: c.reads > 0}, without(q.spans, union(gaps))...), map[uint64]int32{}
 	c.scan.opened = c.noteEra
 }
 
@@ -96,8 +103,34 @@ func (c *census) noteEra(f *frame) {
 		c.wasIn = c.wasIn[1:]
 	}
 	for i := 0; i < len(c.wasIn) && c.wasIn[i].span.Overlaps(span); i++ {
-		c.deleted = c.deleted || c.wasIn[i].Era != f.at.Era
+		c.noteErasures(c.wasIn[i].Era, f)
 	}
+}
+
+func (c *census) noteErasures(was protocol.Era, f *frame) {
+	if now := f.at.Era; now.Epoch != was.Epoch || now.Branch != was.Branch || now.Deletion < was.Deletion {
+		c.deleted = true
+	}
+	for _, e := range f.erasures {
+		switch {
+		case e.Index <= was.Deletion:
+		case e.Meter == "" || len(c.erased) == maxErased:
+			c.deleted = true
+		default:
+			c.erased[e.Meter] = true
+		}
+	}
+}
+
+// clearErased looks the erased up. A meter that has been on only one feeder cannot have counted twice.
+func (c *census) clearErased() {
+	var entries []keys.Span
+	for meter := range c.erased {
+		entries = append(entries, keys.Directory(meter))
+	}
+	c.scan.close()
+	c.cursor, c.erased, c.clearing = cursor{scan: newEntryScan(c.query, union(entries)...)}, nil, true
+	c.scan.step()
 }
 
 func (c *census) turnToDirectory() {
@@ -108,8 +141,8 @@ func (c *census) turnToDirectory() {
 }
 
 // newEntryScan lists the directory. An entry's key has the meter first, so its two names come swapped.
-func newEntryScan(q *Query) *scan {
-	return newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, directory)
+func newEntryScan(q *Query, spans ...keys.Span) *scan {
+	return newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, spans...)
 }
 
 func (c *census) counting() bool { return c != nil && !c.ended }
@@ -127,15 +160,18 @@ func (c *census) step() {
 	var p part
 	q, state := c.query, c.nextPart(&p)
 	for ; state == ready && q.err == nil && len(c.cut) <= maxCut; state = c.nextPart(&p) {
-		if c.inDirectory {
+		if c.inDirectory || c.clearing {
 			c.countEntry(p.Meter, p.Feeder)
 		} else if c.count(p.Feeder, p.Meter); len(c.first) > maxCensus {
 			c.turnToDirectory()
 		}
 	}
-	if state == finished && c.deleted && c.reads > 1 {
+	switch again := state == finished && c.reads > 1; {
+	case again && c.deleted:
 		c.turnToDirectory()
-	} else if state == finished || len(c.cut) > maxCut {
+	case again && len(c.erased) > 0:
+		c.clearErased()
+	case state == finished || len(c.cut) > maxCut:
 		c.end()
 	}
 }
@@ -148,14 +184,14 @@ func (c *census) end() {
 		return !found && (i == 0 || !c.wasCut[i-1].Covers(span)) || found && !c.wasCut[i].Covers(span)
 	}
 	tooMany := len(c.cut) > maxCut
-	if c.reads > 0 && !tooMany && !c.deleted && !slices.ContainsFunc(cut, isNew) {
+	if c.reads > 0 && !tooMany && !c.deleted && len(c.erased) == 0 && !slices.ContainsFunc(cut, isNew) {
 		q.census = nil
 		return
 	}
 	q.reduction.totals = newTotals(q)
 	q.closeSpans()
 	if tooMany || c.reads == maxReads {
-		q.census, q.all, q.survey, q.roll = nil, nil, nil, &roll{cursor: cursor{scan: newEntryScan(q)}}
+		q.census, q.all, q.survey, q.roll = nil, nil, nil, &roll{cursor: cursor{scan: newEntryScan(q, directory)}}
 		return
 	}
 	q.readSpans(without(q.spans, cut))
@@ -200,7 +236,9 @@ func (c *census) count(feeder, meter string) {
 
 func (c *census) countEntry(feeder, meter string) {
 	if c.query.admits(keys.Meter(feeder, meter)) {
-		if c.previous.Meter == meter {
+		if c.previous.Meter == meter && c.clearing {
+			c.deleted = true
+		} else if c.previous.Meter == meter {
 			c.note(meter, c.previous.Feeder, feeder)
 		}
 		c.previous = keys.Series{Feeder: feeder, Meter: meter}

@@ -266,3 +266,39 @@ func TestAFewReadingsOnTwoFeedersInTurnAreOneMeter(t *testing.T) {
 		}
 	}
 }
+
+// Before each listing, a point of one more meter is deleted. Meter 0 moved long ago.
+func TestDeletesThatCanHideNoMoveDoNotSlowATotal(t *testing.T) {
+	for name, c := range map[string]struct {
+		at    int64
+		reads int
+	}{"outside its times": {-1000, 1}, "of meters that never moved": {1, 2}} {
+		w := newWorld(t, 1, 5)
+		w.loadHours("1", "0", -1000, -999, steadily)
+		w.loadHours("2", "0", 0, 25, steadily)
+		for junk := range 10 {
+			w.loadHours("2", fmt.Sprint("junk", junk), c.at, c.at+1, steadily)
+		}
+		listings, reads, others, last := 0, 0, 0, digest.Totals
+		w.serve = func(call *route.Call) reply {
+			var scan protocol.ScanRequest
+			if _, err := scan.UnmarshalMsg(call.Request); err != nil || call.Method != protocol.MethodScan {
+				return w.honest(call)
+			}
+			switch span := scan.Selection.Span; {
+			case scan.Digest == nil || span.Covers(keys.Space(keys.SpaceDirectory)):
+				others++
+			case scan.Digest.Kind == digest.Meters && last == digest.Totals:
+				w.cluster.Remove(func(row routetest.Row) bool { return row.Meter == fmt.Sprint("junk", listings) })
+				listings, last = listings+1, digest.Meters
+			case scan.Digest.Kind == digest.Totals && last == digest.Meters:
+				reads, last = reads+1, digest.Totals
+			}
+			return w.honest(call)
+		}
+		rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour)
+		if len(rows) != 1 || rows[0].Sum != 24 || reads != c.reads || others > 0 {
+			t.Errorf("%s: %+v, after %d reads and %d scans of the directory or single meters", name, rows, reads, others)
+		}
+	}
+}

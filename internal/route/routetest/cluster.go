@@ -37,8 +37,8 @@ type Cluster struct {
 	notes  map[string][]cluster.Route
 	saves  map[uint64]int
 	faults []string
-	// removed counts the deleted points. Each begins a new era in every range.
-	removed uint64
+	// removed has the deleted points. Each begins a new era in every range.
+	removed []Row
 }
 
 // shard is a range.
