@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/route"
@@ -159,4 +161,31 @@ func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
 			w.failf("the next delete has a ticket before the writes have had their pause")
 		}
 	})
+}
+
+// The questions stand for deletes that overlap. A write that has waited its second goes ahead of every ticket.
+func TestAFreshConsentStandsAmongManyDeletesOfBusyKeys(t *testing.T) {
+	var symptom error
+	_, err := play(1, nil, func(w *world) {
+		calm(w)
+		w.found()
+		w.requireHealth()
+		w.holdDice(true)
+		defer w.writeWithoutRest()()
+		c := w.newClient()
+		ask := func() protocol.Ticket {
+			erase := c.router.GetTickets(c, deleteOfAll, queryPatience)
+			w.complain(w.finish(c, erase))
+			return erase.Tickets()[0].ID
+		}
+		for asked, end := ask(), w.now+3*protocol.MaxHold; symptom == nil && w.now < end; {
+			if ask() != asked {
+				symptom = errors.New("a consent lapsed within its hold")
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, symptom)
 }
