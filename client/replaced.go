@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meterline/internal/admission"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
@@ -17,8 +18,10 @@ import (
 // and only on the way to removing that; and a copy is read after the place where its replacement would be.
 
 const (
-	// maxReplacedRuns bounds the stretches of replaced points that a query goes round. Each takes a scan, and some 200 bytes.
+	// maxReplacedRuns bounds the stretches of replaced points that a query goes round. Each takes a scan.
 	maxReplacedRuns = 500_000
+	// Each also takes about runBytes beside its name. Those after the first ownRuns are charged to the query's memory.
+	runBytes, ownRuns = 200, 4096
 	// runsPerDrop share a round of tickets.
 	runsPerDrop = 16 * protocol.MaxEraseSpans
 	// A search holds so many meters, and about so many points, at a time.
@@ -319,6 +322,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 		if err != nil {
 			return err
 		}
+		had := len(s.runs)
 		for i, r := range readings {
 			if i == 0 || r.Meter != readings[i-1].Meter || r.Channel != readings[i-1].Channel {
 				series := keys.Series{Meter: r.Meter, Channel: r.Channel}.Key()
@@ -337,10 +341,28 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 		if len(s.runs) > maxReplacedRuns {
 			return errManyReplaced
 		}
+		if err := s.charge(ctx, had); err != nil {
+			return err
+		}
 		if len(readings) < pointsPerLook {
 			break
 		}
 		rest = keys.Spans(spans).Within(keys.Span{Start: key.Next(), End: keys.EmptyFeeder.End})
+	}
+	return nil
+}
+
+// charge pays for the runs that follow those it had.
+func (s *replacedSearch) charge(ctx context.Context, had int) error {
+	bytes := 0
+	for i := max(had, ownRuns); i < len(s.runs); i++ {
+		bytes += runBytes + len(s.runs[i].Start.Series)
+	}
+	if bytes == 0 {
+		return nil
+	}
+	if err := admission.Charge(ctx, bytes); err != nil {
+		return fmt.Errorf("keeping %d stretches of readings with no feeder that were since sent with one: %w", len(s.runs), err)
 	}
 	return nil
 }

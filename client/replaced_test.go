@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/admission"
 	"meterline/internal/batch"
 	"meterline/internal/keys"
 	"meterline/internal/knownbug"
@@ -415,5 +416,21 @@ func TestACopyThatLandsBehindItsReplacementVoidsThatOnesDelete(t *testing.T) {
 	})
 	if must(t, c.Write(t.Context(), []client.Point{{Meter: "1", Channel: "kw", Time: newYear.UnixNano(), Value: 1}})); !voided.Load() {
 		t.Error("the write was acknowledged while a delete could still uncover it")
+	}
+}
+
+func TestAQueryIsChargedForManyStretchesOfReplacedCopies(t *testing.T) {
+	errFull := errors.New("no memory")
+	for stretches, want := range map[int]error{100: nil, 5000: errFull} {
+		f, c := start(t, 5)
+		for i := range 2 * stretches {
+			if f.put("", "1", "kw", i, 1); i%2 == 0 {
+				f.put("9", "1", "kw", i, 2)
+			}
+		}
+		ctx := admission.WithCharge(t.Context(), func(int) error { return errFull })
+		if _, err := read(ctx, c, client.Query{All: true}); !errors.Is(err, want) {
+			t.Errorf("%d stretches: %v", stretches, err)
+		}
 	}
 }

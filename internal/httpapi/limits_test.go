@@ -173,3 +173,17 @@ func TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed(t *testing.T) {
 		t.Errorf("got %d; %d MiB were lent, and %d bytes in use", r.status, lent.Load(), used.Load())
 	}
 }
+
+func TestWhatAQueryMustKeepIsChargedToThePool(t *testing.T) {
+	var used atomic.Int64
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.query = func(ctx context.Context, _ client.Query) export.Rows {
+			err := admission.Charge(ctx, queryMemory)
+			used.Store(a.queries.bytes.Load())
+			return &scriptedRows{1, err}
+		}
+	})
+	if r := g.do("GET", "/v1/points?all=true", "", ""); r.status != 200 || used.Load() != 2*queryMemory {
+		t.Errorf("got %d, with %d bytes in use", r.status, used.Load())
+	}
+}

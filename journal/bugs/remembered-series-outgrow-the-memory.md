@@ -9,6 +9,9 @@
 **Fix.** A series is remembered by 128 bits of a SHA-256, in 32 bytes whatever its names. The first 16,384 take 512 KiB. Room for more is borrowed from the queries' memory, while that is under half used.
 A query that gets none goes on, searches again at its end, and fails only if a reading that it forgot was replaced meanwhile. A batch has 512 series, and a summary's row counts as four points.
 
+The search for replaced copies had the same fault, with up to 500,000 stretches. Those after the first 4,096 are now charged, and the query gets 503 if there is no room.
+
 The same twelve queries all passed, with 173 MB of live heap in the largest of four samples and a peak of 407 MiB resident.
 
-**Test.** `TestWhatAQueryRemembersIsBorrowedAndDoesNotGrowWithNames`, `TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced`, `TestFewSeriesAreHeldAtATime`, `TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed`.
+**Test.** `TestWhatAQueryRemembersIsBorrowedAndDoesNotGrowWithNames`, `TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced`, `TestFewSeriesAreHeldAtATime`, `TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed`,
+`TestAQueryIsChargedForManyStretchesOfReplacedCopies`, `TestWhatAQueryMustKeepIsChargedToThePool`.

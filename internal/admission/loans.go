@@ -20,3 +20,18 @@ func SpareOf(ctx context.Context) Spare {
 	}
 	return func(int) bool { return true }
 }
+
+type chargeKey struct{}
+
+// WithCharge has work that is given ctx pay charge for the memory that it cannot do without. Only the work's own goroutine may.
+func WithCharge(ctx context.Context, charge func(bytes int) error) context.Context {
+	return context.WithValue(ctx, chargeKey{}, charge)
+}
+
+// Charge takes memory until the work ends. It never fails if ctx has no budget.
+func Charge(ctx context.Context, bytes int) error {
+	if charge, ok := ctx.Value(chargeKey{}).(func(int) error); ok {
+		return charge(bytes)
+	}
+	return nil
+}
