@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -73,6 +74,10 @@ func (r roster) losses() (all []protocol.Loss) {
 // up, so that their answers count as whole. With no range it speaks for all of them.
 // The directory's marks need no word: they go with the last mark on points.
 func (c *Client) Resent(ctx context.Context, ranges ...string) error {
+	// The settings' range must be back first, or it would have yet to be marked.
+	if _, err := lossOnly(c.read(ctx, route.Request{Spans: []keys.Span{settingsSpace}, From: 1, To: 2, Partial: true}).Drain()); err != nil {
+		return err
+	}
 	nodes, err := c.roster(ctx, protocol.RosterRequest{})
 	if err != nil {
 		return err
@@ -84,6 +89,13 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	for _, id := range ranges {
 		if !slices.ContainsFunc(chosen, func(loss protocol.Loss) bool { return loss.Range.String() == id }) {
 			return fmt.Errorf("%w: no range of points named %q is marked; see `meterline loss list`", ErrInvalid, id)
+		}
+	}
+	// A fork may have taken a range back to an old retention, which would pass for the last once its mark is gone.
+	// An earlier release made no forks, and has gone by the settings that were left.
+	if slices.ContainsFunc(marked, func(loss protocol.Loss) bool { return loss.Epoch >= cluster.ForkEpoch(0) }) {
+		if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
+			return err
 		}
 	}
 	if err := c.lift(ctx, chosen, false); err != nil {

@@ -111,6 +111,9 @@ func (d *deletion) dropReplaced(ctx context.Context) (err error) {
 	})
 	if len(read.Meters) == 0 {
 		meters, few, err := d.fewMeters(ctx, s)
+		if err == nil && s.unrestored {
+			err = errUnrestored // they may be older copies of the delete's points
+		}
 		if err != nil || few && len(meters) == 0 {
 			return err
 		} else if few {
@@ -184,6 +187,8 @@ type replacedSearch struct {
 	doubted keys.Span
 	// inUse is false if the empty feeder was seen to have no point, and no mark.
 	inUse bool
+	// unrestored means that a restore has yet to write points of those times on the empty feeder.
+	unrestored bool
 }
 
 func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool) *replacedSearch {
@@ -237,6 +242,9 @@ func (s *replacedSearch) listMeters(ctx context.Context, most int, spans ...keys
 		meters = append(meters, rows.query.Digested().Meter)
 	}
 	s.inUse = s.inUse || len(rows.query.Gaps()) > 0
+	s.unrestored = s.unrestored || slices.ContainsFunc(rows.query.Gaps(), func(gap route.Gap) bool {
+		return gap.Unfilled != nil && gap.Unfilled.Span.Overlaps(keys.EmptyFeeder)
+	})
 	if err := rows.end(); !s.partial || rows.query.Err() != nil {
 		return meters, err
 	}

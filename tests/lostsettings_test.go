@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+
+	"meterline/internal/protocol"
+	"meterline/internal/transport"
 )
 
 // loseSettings has the settings made while two seats of their range are down, and then loses the other three.
@@ -57,4 +60,32 @@ func TestARangeThatLostNothingBringsBackTheRetention(t *testing.T) {
 	c.awaitProblem("--accept-loss")
 	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
 	check(t, c.command("retention").is(0, "36500d"))
+}
+
+// The order is given, as by a command that is then interrupted, and so nothing mends the settings.
+func TestResentAfterAnInterruptedLossRevivesNoOldRetention(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.command("retention", "36500d", "--yes").is(0))
+	lost, survivors := c.nodes[:3], c.nodes[3:]
+	c.settle()
+	kill(survivors...)
+	eventually(t, "the retention", func() error { return c.command("retention", "off").is(0) })
+	destroy(lost...)
+	start(c.nodes...)
+	c.awaitProblem("--accept-loss")
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	order, err := (&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: 1}, {Range: 2}}}).MarshalMsg(nil)
+	check(t, err)
+	eventually(t, "the loss to be marked", func() error {
+		for _, n := range c.nodes {
+			if stream, err := pool.Call(t.Context(), n.addr, protocol.MethodForget, order); err == nil {
+				_, _ = stream.Recv() // the status shows whether it was taken
+				stream.Close()
+			}
+		}
+		return c.command("status").is(0, "PARTIAL", "0 under-replicated, 0 unavailable")
+	})
+	check(t, c.command("loss", "resent", "--all").is(0))
+	check(t, c.command("retention").is(0, "unknown"))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -260,4 +261,30 @@ func TestLossListDoesNotCallSilentRangesUnmarked(t *testing.T) {
 	spare.join = addrs(c.nodes[:5])
 	spare.start()
 	eventually(t, "a refusal", func() error { return c.command("loss", "list").is(1, "cannot tell") })
+}
+
+func TestADeleteByFeederWaitsForARestoreOfReadingsWithNoFeeder(t *testing.T) {
+	live, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, live.nodes[0].post(copyLines("1", "@0=1")).is(204))
+	live.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(dest, client.RestoreOptions{}, "check")
+	check(t, c.nodes[0].post(copyLines("1", "7@0=2 7@9=2")).is(204))
+	check(t, c.command("delete", "--feeder", "7", "--yes").is(1, "restore"))
+	check(t, c.command("delete", "--feeder", "7", "--from", atSecond(9), "--yes").is(0))
+	check(t, c.command("restore", dest).is(0))
+	check(t, c.command("delete", "--feeder", "7", "--yes").is(0))
+	c.wantCopies("1", "")
+}
+
+func TestOverwriteUndoesACorrectionThatNamedAFeeder(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.nodes[0].post(copyLines("1", "@0=1")).is(204))
+	c.backUp(dest)
+	check(t, c.nodes[0].post(copyLines("1", "7@0=999")).is(204))
+	check(t, c.command("restore", dest, "--overwrite").is(0))
+	knownbug.Shows(t, expect(!strings.Contains(c.export("--meter", "1"), ",999\n"), "the correction stands"))
+	check(t, c.command("delete", "--feeder", "7", "--yes").is(0))
+	check(t, c.command("restore", dest, "--overwrite").is(0))
+	c.wantCopies("1", "@0=1")
 }
