@@ -18,6 +18,9 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	c.settle()
 	lost := c.directory()[0].seats
 	destroy(lost...)
+	for _, n := range lost {
+		n.join = addrs(c.nodes) // the lost may be the very five that it named
+	}
 	start(lost...)
 	forget := []string{"node", "forget", "--accept-loss"}
 	for _, n := range lost {
