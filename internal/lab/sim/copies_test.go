@@ -190,6 +190,27 @@ func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
 	knownbug.Shows(t, errors.Join(symptoms...))
 }
 
+func TestANodeWhoseNameWasTakenInAPauseRejoinsOrIsToldToStop(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		first := w.machines[0]
+		twin := w.copyOf([]*machine{first})[0]
+		twin.disk, twin.seeds, w.weather.cut = vfs.NewMemory(), []string{w.machines[1].self.Addr}, links{}
+		first.paused = true
+		w.runFor(3 * time.Second)
+		twin.start()
+		// The world's checks do not count the twin's disk, so it stops before it holds anything.
+		w.until("the twin is a member", twin.isMember)
+		w.runFor(100 * time.Millisecond)
+		twin.stop(false)
+		first.resume()
+		w.runFor(30 * time.Second)
+		if first.node.Refusal() == nil && first.missesAPartner() {
+			return errors.New("it runs alone under its name, and no peer deals with it")
+		}
+		return nil
+	}))
+}
+
 func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
