@@ -9,4 +9,7 @@
 **Fix.** The order to replace the root ends that wait, for the one range that is to do it, and only in a separated folder. Nodes that are astray give the command the lost range's names, without addresses.
 That passed in the simulator and failed on processes, where that range had emptied seats too. Those now take the order from a separated seat's report.
 
+**What is left.** A model testing that fix left only spares, and moved them. A spare that has moved drops its hints, so no node can name the lost range. No fix was tried: no data is left, and a new cluster serves as well.
+`TestSparesThatHaveMovedCanNameTheRootRange` is expected to fail.
+
 **Test.** `TestTheRootRangeIsFoundedAgainAfterAMove`, `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove`, and `TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy`.

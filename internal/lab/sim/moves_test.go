@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
+	"meterline/internal/protocol"
 )
 
 // A folder at a new address may have been moved or copied, and nothing but --join tells which. So one table serves for both:
@@ -213,4 +215,29 @@ func TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy(t *testing.T) {
 			w.failf("folders that have moved go on without being separated")
 		}
 	})
+}
+
+// The command must learn the lost range's names from some node.
+func TestSparesThatHaveMovedCanNameTheRootRange(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		spare := w.spare()
+		w.runFor(10 * time.Second)
+		w.complain(spare.node.SaveHints(spare.node.Hints()))
+		w.blackout()
+		_, _, err := node.Separate(spare.disk, "moved")
+		w.complain(err)
+		namesRoot := func(m *machine) bool {
+			m.start()
+			w.runFor(5 * time.Second)
+			return len(m.node.Locate(&protocol.LocateRequest{}).Routes) > 0 || m.node.Roster(&protocol.RosterRequest{Extents: true}).AwaitedRoot != nil
+		}
+		moved := w.copyOf([]*machine{spare})[0]
+		if !namesRoot(spare) {
+			w.failf("the spare knows no range at its old address either")
+		}
+		if !namesRoot(moved) {
+			return errors.New("the spare knows no range at its new address")
+		}
+		return nil
+	}))
 }
