@@ -1,17 +1,17 @@
-# A total of a short window has too little of a meter that reports seldom
+# A total of a short window had too little of a meter that reports seldom
 
 **Found by** a model comparing the manual with the promises.
 
-**How it shows.** A meter reports 6 kW once a day. A day's total by hour has 6 in each. The first hour alone has 0.1, with the meter in `count`.
+**How it showed.** A meter reports 6 kW once a day. A day's total by hour had 6 in each. The first hour alone had 0.1, with the meter in `count`.
 
-**Cause.** An hour's total reads four hours before and one after. That shows one reading, which has no interval and so holds for a minute.
+**Cause.** An hour's total read four hours before and one after. That shows one reading, which has no interval and so holds for a minute.
 
-**What was tried.** Every total read what a day's does: four days before and one after. That mends this case, and was undone, since it harms every total of meters that report often.
+**Fix.** Every total reads what a day's does: four days before and one after. A live one still spreads over the keepers, though its margin is old data.
+This was first undone for its cost, and put back, since a right figure comes first.
 
 - A keeper took 80 to 282 ms for an hour of 1,000 meters with six days of readings at 10 s, against 7 to 33 ms (four pairs of runs, on a busy machine).
-- By the code, a total of live readings then counts as a query of old data, which keeps to one keeper however busy. A hot feeder's totals would no longer spread.
-- It would also meet the hold of any restore from the last four days, and fail.
+- A total now meets the hold of any restore from the four days before it, and fails.
 
-A meter that reports less than once a day would still have depended on the window. A fix needs the store to find a series' nearest readings outside a window without a scan.
+**What remains.** A meter that reports less than once a day still depends on the window. That, and the cost, need the store to find a series' nearest readings outside a window without a scan.
 
-**Test.** `TestADailyMetersLoadIsTheSameInAShortWindow` is expected to fail.
+**Test.** `TestADailyMetersLoadIsTheSameInAShortWindow`. `TestAWeeklyMetersLoadIsTheSameInAShortWindow` is expected to fail.
