@@ -122,7 +122,14 @@ func TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement(t *testing.
 	forRacingSites(t, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
 		rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})
 		must(t, err)
-		once(t, rows)
+		given := once(t, rows)
+		rows, err = read(t.Context(), c, client.Query{All: true})
+		must(t, err)
+		for m, feeder := range once(t, rows) {
+			if _, found := given[m]; feeder == "" && !found {
+				t.Errorf("%v still has no feeder, and was left out", m)
+			}
+		}
 	})
 }
 

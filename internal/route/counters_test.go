@@ -102,9 +102,15 @@ func TestALowReadingOfASmallRegisterIsNotSurelyAReset(t *testing.T) {
 		at := (7*24 + r.IntN(48)) / every
 		shown[at] /= []float64{10, 1000}[r.IntN(2)]
 		w.loadRegister(int64(every)*hour, shown)
-		for _, row := range w.increase(digest.EachMeter, 4*dayLength, 4*dayLength, 12*dayLength) {
+		rows := w.increase(digest.EachMeter, 4*dayLength, 4*dayLength, 12*dayLength)
+		if len(rows) != 2 {
+			t.Fatalf("seed %d: got %+v", seed, rows)
+		}
+		// With no true reading between the two buckets, what was used around it may count in either.
+		slack := when(at*every == 8*24, shown[at+1]-shown[at-1])
+		for _, row := range rows {
 			day := row.Time / second / dayLength
-			if want := used[day] + used[day+1] + used[day+2] + used[day+3]; row.Count > 0 && math.Abs(row.Sum-want) > 1e-6 && at*every != 8*24 {
+			if want := used[day] + used[day+1] + used[day+2] + used[day+3]; row.Count > 0 && math.Abs(row.Sum-want) > slack+1e-6 {
 				t.Errorf("seed %d: got %+v, and %v was used, around %v", seed, row, want, shown[at-2:at+3])
 			}
 		}

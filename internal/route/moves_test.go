@@ -123,10 +123,16 @@ func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 
 // Each read finds a meter on its second feeder too, and by the next listing a delete has taken it from one or both.
 func TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce(t *testing.T) {
+	t.Run("by meter", func(t *testing.T) { moveAndDeleteDuringATotal(t, false) })
+	t.Run("by feeder", func(t *testing.T) { moveAndDeleteDuringATotal(t, true) })
+}
+
+func moveAndDeleteDuringATotal(t *testing.T, wide bool) {
 	const meters = 6
 	for _, moves := range []int{1, 2, meters} {
 		for _, deleted := range [][]string{{""}, {"2"}, {"", "2"}} {
 			w := newWorld(t, 1, 5)
+			w.cluster.WideDeletes = wide
 			for meter := range meters {
 				w.loadHours("", fmt.Sprint(meter), 0, 25, steadily)
 			}

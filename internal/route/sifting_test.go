@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -114,4 +115,20 @@ func TestAnIncreaseNeedsOnlyTheFeedersOfMetersThatReportNearItsWindow(t *testing
 			t.Errorf("with feeder %d down, got %s and %v", down, got, err)
 		}
 	}
+}
+
+func TestAFeedersIncreaseIsServedWhileTheDirectoryIsDown(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("1", "1", -2, 27, steadily)
+	w.serve = func(call *route.Call) reply {
+		if scan := scanOf(call); scan != nil && keys.Space(keys.SpaceDirectory).Contains(scan.Selection.Span.Start) {
+			return reply{}
+		}
+		return w.honest(call)
+	}
+	got, err := w.tryDaysIncrease(digest.EachFeeder, "1")
+	if !errors.Is(err, route.ErrUnavailable) && got != "1/: 24 by 1; " {
+		t.Fatalf("got %s and %v", got, err)
+	}
+	knownbug.Shows(t, err)
 }

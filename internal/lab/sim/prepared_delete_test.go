@@ -104,7 +104,7 @@ func TestASplitOrAHandOverWaitsForADeleteUnderWay(t *testing.T) {
 				})
 				// It does not wait for ever.
 				c, began := w.newClient(), w.now
-				for !r.order(change) {
+				for begun := false; !begun; begun = r.order(change) {
 					if w.complain(w.finish(c, c.router.GetTickets(c, request, queryPatience))); w.now > began+5*time.Second {
 						w.failf("questions keep it from beginning")
 					}

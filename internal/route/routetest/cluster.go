@@ -24,6 +24,8 @@ type Cluster struct {
 	BlockPoints, FrameBytes int
 	// Relays means that the seats reach their leaders, even those that clients do not.
 	Relays bool
+	// WideDeletes means that listings name no meter for a delete, as for one of a whole feeder.
+	WideDeletes bool
 	// Orders are those of the keepers that are seated from now on.
 	Orders [cluster.Voters]cluster.Order
 

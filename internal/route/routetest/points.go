@@ -181,7 +181,11 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	var erasures []protocol.Erasure
 	for i, row := range c.removed {
 		if from, to := selection.Window([]byte(row.Key())); request.Digest != nil && request.Digest.Erasures && from <= row.Time && row.Time < to {
-			erasures = append(erasures, protocol.NewErasure(uint64(i+1), keys.Meter(row.Feeder, row.Meter)))
+			span := keys.Meter(row.Feeder, row.Meter)
+			if c.WideDeletes {
+				span = keys.Feeders(row.Feeder, row.Feeder)
+			}
+			erasures = append(erasures, protocol.NewErasure(uint64(i+1), span))
 		}
 	}
 	var body []byte

@@ -11,7 +11,7 @@ import (
 // checkCall checks how a read ended.
 func (c *checker) checkCall(r *history.Read) {
 	c.report.Reads.count(r.Call, r.Runs)
-	c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, func() []interval { return c.readNeeds(r.Query) })
+	c.checkService(&c.report.Reads, r.Call, r.Outcome == history.Complete, func() []interval { return c.readNeeds(r) })
 	c.report.countAnswer(r)
 	if r.Garbled {
 		c.report.violate(Garbled, r.ID, "read %s: %s", r.Call, r.Error)

@@ -62,12 +62,15 @@ func (c *checker) writeNeeds(w *history.Write) []interval {
 	return needs
 }
 
-func (c *checker) readNeeds(q history.Query) []interval {
+func (c *checker) readNeeds(r *history.Read) []interval {
+	q := r.Query
 	if len(q.Meters) == 0 {
 		needs := []interval{under(points, []string{q.FirstFeeder}, []string{q.LastFeeder})}
 		if q.Increase {
 			for _, s := range c.model.selected(q) {
-				needs = append(needs, keysOf(directory, s.Meter))
+				if slices.ContainsFunc(s.versions, func(v version) bool { return v.write.Start <= r.End }) {
+					needs = append(needs, keysOf(directory, s.Meter))
+				}
 			}
 		}
 		return needs

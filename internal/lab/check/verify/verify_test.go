@@ -313,6 +313,15 @@ func TestDoctoredHistories(t *testing.T) {
 		{"gateway is down", "", func(s *story) { cutTwo(s); failedRead(s, 120, "9").Gateway = "a" }},
 		{"three seats down", "", func(s *story) { cutThree(s); failedRead(s, 120, "9") }},
 		{"three nodes but two seats down", NoService, func(s *story) { cutThree(s); failedRead(s, 120, "10") }},
+		{"increase with its directory down", "", func(s *story) { cutThree(s); failedRead(s, 120, "10").Query.Increase = true }},
+		{"increase with its directory up", NoService, func(s *story) { cutTwo(s); failedRead(s, 120, "10").Query.Increase = true }},
+		{"total with the directory down", NoService, func(s *story) { cutThree(s); failedRead(s, 120, "10").Query.Total = true }},
+		{"increase of meters that come later", NoService, func(s *story) {
+			cutThree(s)
+			failedRead(s, 120, "100").Query.Increase = true
+			s.write(300, 301, ack, point("100", "8", 10, 1))
+			s.read(902, 903, byMeter("8"), point("100", "8", 10, 1))
+		}},
 		{"recovering", "", func(s *story) { cutThree(s); failedRead(s, 214.9, "9") }},
 		{"not recovered", NoService, func(s *story) { cutThree(s); failedRead(s, 215.1, "9") }},
 		{"fails in a planned stop", NoService, func(s *story) { s.fault(100, 200, two[:1]); s.Faults[0].Planned = true; failedRead(s, 100, "9") }},
