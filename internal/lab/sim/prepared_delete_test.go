@@ -146,6 +146,33 @@ func TestOverlappingDeletesHoldAWriteOnlyOnce(t *testing.T) {
 	})
 }
 
+// A delete turns the write back once it has waited its second, and questions keep a ticket standing for its return.
+func TestAWriteThatADeleteTurnsBackDoesNotWaitAnew(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		w.complain(w.write(w.clients[0], w.spread()))
+		w.ledger.beginErasure(route.Request{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime})
+		asker, deleter, question, asking := w.newClient(), w.newClient(), deleteOfAll, true
+		question.Channels = []string{"kw", "other"}
+		var ask func()
+		ask = func() {
+			if asking {
+				asker.run(asker.router.GetTickets(asker, question, queryPatience), math.MaxInt64/2, func() {}, func() { w.after(0, ask) })
+			}
+		}
+		ask()
+		w.runFor(100 * time.Millisecond)
+		leader, took := w.settled(pointsRange).leader, time.Duration(0)
+		began := leader.clock()
+		w.clients[0].write(w.spread(), func(err error) { w.complain(err); took = leader.clock() - began })
+		w.complain(w.finish(deleter, deleter.router.Erase(deleter, deleteOfAll, queryPatience)))
+		w.until("the write ends", func() bool { return took > 0 })
+		if asking = false; took < protocol.MaxHold || took >= 2*protocol.MaxHold {
+			w.failf("the write took %v", took)
+		}
+	})
+}
+
 func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
