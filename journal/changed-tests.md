@@ -186,7 +186,7 @@ From here on, a reviewer who wrote none of the changes has read each. They are a
 | test | change |
 |---|---|
 | `TestManyShortGapsAreInDoubtOnlyIfTheMeterWasElsewhere` | It pinned a limit of 4,096 silences, past which any reading elsewhere put all in doubt. The limit is gone. `TestOfManyShortGapsOnlyOneSpentElsewhereIsLeftOut` requires that just that gap is left out. **Its reading had been changed too;** the first is back beside it, as another register's. |
-| The history checker's `no-service` | A feeder's increase is owed only while its meters' part of the directory serves, as the promises already said. **Looser:** it excuses a failure that was a violation. |
+| The history checker's `no-service` | A feeder's increase is owed only while its meters' part of the directory serves. **Looser:** 5a2adf5 promised it without. The fix for stays needs the directory, so the excuse remains, but it no longer covers meters that were first written after the query. Four cases pin it. What it gave up is in `TestAFeedersIncreaseIsServedWhileTheDirectoryIsDown`, expected to fail. |
 
 ## Deletes of replaced copies
 
@@ -225,3 +225,18 @@ The simulator's check that no write is applied twice failed a seed on a director
 The check now passes over those two kinds. Its planted bug is still caught. Those are just the pieces that the client marks as repeatable, and the check is itself new.
 
 `TestHotRangeIsSplitAndSpread` failed 3 of 20 crowded runs before its load began, as the write that fills the range had split it. It now requires one split more than there were before the reads, so it no longer passes on that write's split either. Planted.
+
+## Consents, totals and memory
+
+| test | change |
+|---|---|
+| `TestADeleteThatMeetsAHandOverHangsNoNode` | It waits out its ticket's hold, or the hand-over would. Planted: all 8 seeds fail. |
+| `TestAWriteLeavesABusyNodeThatNoLongerLeads`, `TestADailyMetersLoadIsTheSameInAShortWindow` | Stricter, and no longer expected to fail. The first was planted. |
+| `TestLongNamesCountTowardsWhatAQueryRemembers` | Names are no longer kept. Its successor measures the heap. Planted. |
+| The backup tests' `attempt`; `writeWithoutRest`; `openScan`; the refusal of a copy's loss | The first passes what the client passes, the next two only moved, and the last gained an assertion. |
+| `TestLossOfAllFiveSeatsCanBeAccepted` | Its set-up changed [after it failed](bugs/test-emptied-all-its-seeds.md), to what the manual requires. `TestAnEmptiedNodeRejoinsThoughItsSeedsAreDown` has the other case. |
+| The mock's deletes | **They left a gap:** each named its meter, so no test of the router failed when a total ignored a delete by feeder. `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce` now has both kinds. Planted. |
+| `TestASplitOrAHandOverWaitsForADeleteUnderWay` | **Its second half could not fail,** as the change began before any question. It now asks first. Both halves were planted. |
+| `TestOverlappingDeletesHoldAWriteOnlyOnce` | **It passed without its fix,** a leader's memory of since when it has held a write. `TestAWriteThatADeleteTurnsBackDoesNotWaitAnew` fails without it, in all 8 seeds. |
+| `TestALowReadingOfASmallRegisterIsNotSurelyAReset`, `TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement` | **Both took an empty answer,** and no longer do. The first also took any figure if the low reading lay between two buckets, and now only one within that reading's two steps. |
+| The independent script for a damaged manifest | It expected a delete's edit to be appended. [Since the file is written anew](bugs/manifest-keeps-a-deleted-name.md), it spoils both that file and the one before. It shows its bug at 5a2adf5, and when planted. |

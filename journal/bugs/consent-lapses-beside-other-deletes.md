@@ -25,4 +25,4 @@ A write that has waited its second voids every ticket, however fresh, and a new 
 
 **Rejected.** A 409 in place of the 503 for a delete that stops half-way would only rename the failure. A gateway that renewed a ticket could not know that its caller is still there.
 
-**Test.** `TestAConsentOutlastsAnotherDeleteInItsRange`, `TestAConsentOutlastsTheDeleteOfItsCopiesInAnotherRange`, `TestASplitOrAHandOverWaitsForADeleteUnderWay`, `TestOverlappingDeletesHoldAWriteOnlyOnce`, `TestWritesThatWaitedForADeleteGoAheadOfTheNext`.
+**Test.** `TestAConsentOutlastsAnotherDeleteInItsRange`, `TestAConsentOutlastsTheDeleteOfItsCopiesInAnotherRange`, `TestASplitOrAHandOverWaitsForADeleteUnderWay`, `TestOverlappingDeletesHoldAWriteOnlyOnce`, `TestAWriteThatADeleteTurnsBackDoesNotWaitAnew`, `TestWritesThatWaitedForADeleteGoAheadOfTheNext`.
