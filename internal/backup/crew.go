@@ -50,8 +50,7 @@ type board struct {
 	results  []Result
 	done     int
 	lastDone time.Time
-	// dry sums up the failures since then, and failing has the positions of the machines that had them.
-	dry     failures
+	// failing has the positions of the machines that have only failed since then, for longer than the patience.
 	failing map[int]bool
 }
 
@@ -131,6 +130,7 @@ func (b *board) offerLast() {
 }
 
 func (b *board) work(ctx context.Context, machine int) {
+	var streak failures
 	for rest := firstRest; ; {
 		i, ok := b.take(ctx, b.Machines[machine])
 		if !ok {
@@ -138,8 +138,15 @@ func (b *board) work(ctx context.Context, machine int) {
 		}
 		task := b.task
 		task.Part = b.parts[i]
+		began := time.Now()
 		result, err := b.Do(ctx, b.Machines[machine], task)
-		if b.report(machine, i, result, err); err == nil {
+		if err == nil || time.Since(began) > max(b.Patience, longestRest) {
+			streak = failures{}
+		}
+		if err != nil {
+			streak.add()
+		}
+		if b.report(machine, streak, i, result, err); err == nil {
 			rest = firstRest
 		} else {
 			sleep(ctx, rest)
@@ -169,11 +176,11 @@ func (b *board) take(ctx context.Context, machine string) (int, bool) {
 	return 0, false
 }
 
-func (b *board) report(machine, i int, result Result, err error) {
+func (b *board) report(machine int, streak failures, i int, result Result, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
-		b.results[i], b.lastDone, b.dry = result, time.Now(), failures{}
+		b.results[i], b.lastDone = result, time.Now()
 		clear(b.failing)
 		if b.done++; b.Progress != nil {
 			b.Progress(b.task.Action, b.done, len(b.parts))
@@ -185,11 +192,12 @@ func (b *board) report(machine, i int, result Result, err error) {
 	}
 	state := &b.states[i]
 	state.add()
-	b.dry.add()
-	b.failing[machine] = true
+	if delete(b.failing, machine); b.outlasted(streak) {
+		b.failing[machine] = true
+	}
 	// When every machine fails, the parts' turns come round too seldom for any to use up its tries.
 	if slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) ||
-		b.outlasted(state.failures) || len(b.failing) == len(b.Machines) && b.outlasted(b.dry) {
+		b.outlasted(state.failures) || len(b.failing) == len(b.Machines) {
 		b.stop(err)
 		return
 	}

@@ -4,10 +4,28 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
+
+func TestACrewOutlastsARollingRestartDuringSlowTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, crew := time.Now(), Crew{Machines: []string{"a", "b", "c", "d", "e"}, Patience: time.Minute}
+		crew.Do = func(_ context.Context, machine string, _ Task) (Result, error) {
+			down := began.Add(time.Duration(1+slices.Index(crew.Machines, machine)) * crew.Patience)
+			if time.Since(down) < time.Second {
+				time.Sleep(time.Until(down))
+				return Result{}, fs.ErrClosed
+			}
+			time.Sleep(10 * crew.Patience)
+			return Result{}, nil
+		}
+		_, err := crew.Run(t.Context(), Task{}, make([]Part, 100))
+		check(t, err)
+	})
+}
 
 func TestACrewThatGetsNothingDoneEndsWithItsPatience(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

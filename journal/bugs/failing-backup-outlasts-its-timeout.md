@@ -6,6 +6,6 @@
 
 **Cause.** A run ended only when one part had failed five times. Parts take turns, and a machine rests for up to 8 s after each failure, so that took longer the more parts there were.
 
-**Fix.** It also ends when every machine has failed, and no part has been done for that long.
+**Fix.** It also ends when every machine has done nothing but fail for that long. A first form took one failure of each for that, and a tester ended a slow backup with a rolling restart.
 
-**Test.** `TestACrewThatGetsNothingDoneEndsWithItsPatience`.
+**Test.** `TestACrewThatGetsNothingDoneEndsWithItsPatience`, `TestACrewOutlastsARollingRestartDuringSlowTasks`.
