@@ -145,6 +145,7 @@ func (d *deleting) underWay(now time.Duration) bool {
 // putsOff reports whether a split or a hand-over is to wait. It would void the tickets, and a delete that has used others would stop half-way.
 func (d *deleting) putsOff(now time.Duration) bool {
 	if !d.underWay(now) {
+		d.putOffAt = 0
 		return false
 	}
 	d.putOffAt = cmp.Or(d.putOffAt, now)
@@ -220,7 +221,8 @@ func (s *seat) advanceDeletes() {
 	if d.proposal == 0 && now >= d.nextAt && d.anyReturned() {
 		s.proposeDeletes()
 	}
-	if !d.underWay(now) {
+	// Not at once, since whoever was put off may never ask in a gap between two deletes.
+	if !d.underWay(now) && now >= d.putOffAt+2*longestDelete {
 		d.putOffAt = 0
 	}
 	for _, t := range d.tickets {

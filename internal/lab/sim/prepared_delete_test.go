@@ -115,6 +115,23 @@ func TestASplitOrAHandOverWaitsForADeleteUnderWay(t *testing.T) {
 	}
 }
 
+// Whenever the split is asked for, a delete is under way, but none is in between.
+func TestOneDeleteAfterAnotherPutsOffNoSplitForGood(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r, begun := w.quietRange(), false
+		for began := w.now; !begun; w.runFor(300 * time.Millisecond) {
+			if w.now > began+3*time.Second {
+				w.failf("the split has yet to begin")
+			}
+			c := w.newClient()
+			tickets := c.router.GetTickets(c, deleteOfNothing(allPoints.Spans...), queryPatience)
+			w.complain(w.finish(c, tickets))
+			begun = r.order(func(r *replica.LedRange) bool { return r.SplitAt(keys.Feeders("3", "3").Start, 0) })
+		}
+	})
+}
+
 // Each delete turns the write back, and by then another has a ticket.
 func TestOverlappingDeletesHoldAWriteOnlyOnce(t *testing.T) {
 	script(t, func(w *world) {
