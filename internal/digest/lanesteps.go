@@ -104,7 +104,7 @@ func meet(own, other *levels) meeting {
 		r := readingAt(own.Points, i)
 		k, atOnce := slices.BinarySearch(other.Times, r.time)
 		if atOnce {
-			if m.steps++; mayBeCopies(own, i, other, k) {
+			if m.steps++; nearAnEdge(own.Times, i) && nearAnEdge(other.Times, k) && mayBeCopies(own, i, other, k) {
 				differing++
 			} else {
 				m.clashes, m.atOnce = m.clashes+1, true
@@ -123,6 +123,16 @@ func meet(own, other *levels) meeting {
 		m.clashes, m.atOnce = m.clashes+differing, true
 	}
 	return m
+}
+
+// nearAnEdge reports whether a series begins, ends or has a silence within a few readings of reading i, as both do at a changeover.
+func nearAnEdge(times []int64, i int) bool {
+	for k := i - lead; k < i+lead; k++ {
+		if k < 0 || k+1 >= len(times) || silenceAfter(times, k) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeCopies reports whether two series' readings at one time could be one reading, of which one copy is false or has been corrected.

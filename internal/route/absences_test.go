@@ -355,3 +355,23 @@ func TestAFallAmongReadingsWithNoFeederIsBilledOnceOrInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// Each meter uses 24 a day, and both report for two days.
+func TestLikeMetersWhoseLivesOverlapAreTwo(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", -216, 49, steadily)
+	w.loadHours("15", "1", 0, 216, func(h int64) float64 { return steadily(h) + 5 })
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != "/: 48 by 2; " {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestACounterThatSleepsOverItsResetIsSure(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for day := int64(-6); day < 7; day++ {
+		w.loadHours("14", "1", 24*day+6, 24*day+19, func(h int64) float64 { return float64(min(h-24*day-6, 11)) })
+	}
+	if got := w.daysIncrease(digest.AllTogether, "14"); got != "/: 11 by 1; " {
+		t.Errorf("got %s", got)
+	}
+}

@@ -9,3 +9,5 @@
 **Fix.** They may be copies if they differ by under ten steps' use, or if one does not fit its own series. They clash only if they are most of the shorter feeder's readings.
 
 **Test.** `TestCopiesThatDifferAtAChangeoverMakeNoSecondMeter`.
+
+**What failed.** A model testing this fix found that it took two like meters with one id for one: 24 kWh of 48. Now copies may differ only near an end or a silence of both series. `TestLikeMetersWhoseLivesOverlapAreTwo` shows it.

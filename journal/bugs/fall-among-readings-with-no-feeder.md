@@ -9,3 +9,5 @@
 **Fix.** A step that falls takes in all that lie within its time. A reset across a silence is in doubt, for any cause of the silence.
 
 **Test.** `TestAFallAmongReadingsWithNoFeederIsBilledOnceOrInDoubt`.
+
+**What failed.** A model testing this fix found that it put an inverter's daily yield in doubt every day. Now a counter that had all but stopped, and comes back at zero, is sure. `TestACounterThatSleepsOverItsResetIsSure` shows it.
