@@ -125,10 +125,11 @@ func meet(own, other *levels) meeting {
 	return m
 }
 
-// nearAnEdge reports whether a series begins, ends or has a silence within a few readings of reading i, as both do at a changeover.
+// nearAnEdge reports whether a series begins, ends or has a silence within a few readings and half a day of reading i, as both do at a changeover.
 func nearAnEdge(times []int64, i int) bool {
-	for k := i - lead; k < i+lead; k++ {
-		if k < 0 || k+1 >= len(times) || silenceAfter(times, k) {
+	for k := max(i-lead+1, 0); k < min(i+lead, len(times)); k++ {
+		begins, ends := k <= i && (k == 0 || silenceAfter(times, k-1)), k >= i && (k+1 == len(times) || silenceAfter(times, k))
+		if (begins || ends) && uint64(max(times[k]-times[i], times[i]-times[k])) < longestInterval/2 {
 			return true
 		}
 	}

@@ -375,3 +375,16 @@ func TestACounterThatSleepsOverItsResetIsSure(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// A total reads ten readings of each, so all are within a few of an end.
+func TestLikeDailyMetersAreTwo(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for day := int64(-9); day <= 9; day++ {
+		late := min((day+9)%3, 1)
+		w.loadHours("14", "1", 24*day, 24*day+1, steadily)
+		w.loadHours("15", "1", 24*day+late, 24*day+late+1, func(h int64) float64 { return steadily(h) + 100 })
+	}
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != "/: 48 by 2; " {
+		t.Errorf("got %s", got)
+	}
+}

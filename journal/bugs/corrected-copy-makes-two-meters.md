@@ -10,4 +10,4 @@
 
 **Test.** `TestCopiesThatDifferAtAChangeoverMakeNoSecondMeter`.
 
-**What failed.** A model testing this fix found that it took two like meters with one id for one: 24 kWh of 48. Now copies may differ only near an end or a silence of both series. `TestLikeMetersWhoseLivesOverlapAreTwo` shows it.
+**What failed.** A model testing this fix found that it took two like meters with one id for one: 24 kWh of 48. Now copies may differ only near an end or a silence of both series. `TestLikeMetersWhoseLivesOverlapAreTwo`, `TestLikeDailyMetersAreTwo` shows it.
