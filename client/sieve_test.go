@@ -353,6 +353,26 @@ func TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAForgottenReadingThatIsReplacedAndDeletedComesOnce(t *testing.T) {
+	client.BorrowEveryClaim(t)
+	f, c := start(t, 5)
+	f.put("", "1", "kw", 0, 1)
+	replaced := false
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if replaced {
+			f.Remove(func(routetest.Row) bool { return true })
+		} else if replaced = scan.Selection.Span.Covers(nine); replaced {
+			f.put("9", "1", "kw", 0, 1)
+		}
+	})
+	rows, err := read(admission.WithSpare(t.Context(), func(int) bool { return false }), c, client.Query{All: true})
+	var symptom error
+	if err == nil && len(rows) > 1 {
+		symptom = fmt.Errorf("the answer is %v", rows)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 func TestFewSeriesAreHeldAtATime(t *testing.T) {
 	f, c := start(t, 5)
 	for meter := range 2000 {
