@@ -25,3 +25,5 @@ func NarrowSieve(t *testing.T, batch, claims int) {
 	pointsPerBatch, maxClaims = batch, claims
 	t.Cleanup(func() { pointsPerBatch, maxClaims = oldBatch, oldClaims })
 }
+
+func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) { return c.someRangeIsWhole(t.Context()) }

@@ -69,6 +69,8 @@ func (c *Client) someRangeIsWhole(ctx context.Context) (bool, error) {
 	for _, gap := range query.Gaps() {
 		rest = rest.Without(gap.Span)
 	}
+	// A range that lies inside one series has no key at that time, so it was not asked.
+	rest = slices.DeleteFunc(rest, func(span keys.Span) bool { return span.Start.Series == span.End.Series })
 	if err == nil || len(query.Gaps()) > 0 && len(rest) > 0 {
 		return true, nil
 	}
