@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/knownbug"
 )
 
 type turn struct {
@@ -68,4 +69,25 @@ func TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers(t *testing.T) {
 	if r.status != 400 || !strings.Contains(r.body, "line 8:") || !slices.Equal(sizesOf(turns), []int{5000, 4999, 5000, 2000}) {
 		t.Errorf("got %d %s, after turns of %v", r.status, r.body, sizesOf(turns))
 	}
+}
+
+// The saver stands for a cluster that can look up only 500 such points in a turn's time, as when each id has been on many feeders.
+func TestPointsWithNoFeederThatAreDearToLookUpAreSaved(t *testing.T) {
+	g := newGateway(t, defaultLimits, func(a *API) {
+		a.save = func(_ context.Context, b *client.Batch) error {
+			if b.Len() > 500 {
+				return fmt.Errorf("%w: %w", client.ErrRefused, context.DeadlineExceeded)
+			}
+			return nil
+		}
+	})
+	var body strings.Builder
+	for meter := range 5000 {
+		fmt.Fprintf(&body, "p,meter=%d w=1 5\n", meter)
+	}
+	var symptom error
+	if r := g.do("POST", "/write", "", body.String()); r.status != 204 {
+		symptom = fmt.Errorf("%d %s", r.status, r.body)
+	}
+	knownbug.Shows(t, symptom)
 }

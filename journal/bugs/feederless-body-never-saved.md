@@ -9,3 +9,6 @@
 **Fix.** A turn also ends after 5,000 points with no feeder. The time of a turn is unchanged, and a body still stops when a turn ends late or its sender hangs up, so a write that was held up gains nothing.
 
 **Test.** `TestPointsWithNoFeederGoInSmallTurnsThatEachHaveTheirOwnTime`, `TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers`.
+
+**What remains.** A look-up costs a scan for each reading and each feeder of its id, and a turn counts only readings. A tester's 5,000 were never saved on four cores once each id had been on 12 feeders.
+`TestPointsWithNoFeederThatAreDearToLookUpAreSaved` models that, and is expected to fail.

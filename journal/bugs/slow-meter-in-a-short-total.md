@@ -10,6 +10,8 @@
 This was first undone for its cost, and put back, since a right figure comes first.
 
 - A keeper took 80 to 282 ms for an hour of 1,000 meters with six days of readings at 10 s, against 7 to 33 ms (four pairs of runs, on a busy machine).
+- A tester found that for four days after 2,000 meters have moved, an hour's total of both feeders takes 12.7 s against 0.03. A day of 1,000 meters that was sent again with its feeder made one by feeder take 30 s against 0.04.
+  By the code, the search for moves and copies takes the whole margin, and a moved meter's every reading in it is weighed. That is not mended.
 - A total now meets the hold of any restore from the four days before it, and fails.
 
 **What remains.** A meter that reports less than once a day still depends on the window. That, and the cost, need the store to find a series' nearest readings outside a window without a scan.
