@@ -158,7 +158,7 @@ A reviewer who wrote none of the changes read every test and rule of the simulat
 With `--doctor` the adapted checker catches 38 corruptions, and skips one. Two had to pick another target: a name that a delete may now remove, and a point whose write had been refused.
 The independent model of summaries gave a total increase of two feeders a meter's stay on a third: 3,970 kWh where 0.17 were used on them (`-seed 4`). A model that wrote neither judged it wrong, and adapted it.
 It now gives such a step no growth, requires the manual's doubt, and reads as far around a total as the manual says. Doubt may go either way only where the median and the mean interval disagree on it, which no run met.
-With `-strict-moved`, seeds 1 to 6 pass at a8273c8, in runs of 40 to 90 s, and seed 6 still fails at 5a2adf5, as it does if the product is made to book such a stay.
+With `-strict-moved`, seeds 1 to 6 pass at e933228, in runs of 100 s, and seed 6 still fails at 5a2adf5. It also failed when the product, then with wider margins, was made to book such a stay.
 
 `TestStayOnAnotherFeederCountsOnlyThere` required a figure in doubt when the directory is down. It now requires an error and no figure.
 

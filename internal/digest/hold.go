@@ -62,13 +62,16 @@ func steadyBand(times []int64) band {
 func (b band) has(gap int64) bool { return uint64(gap)-b.least <= b.width }
 
 // Margins returns the times to read for a total, since readings outside the window decide what happens inside it.
-// For a load they cover a meter that reports once a day. A register's step may span an outage, so an increase looks as far ahead as back.
+// For a load they cover a meter that reports once in the window's length, or once an hour, up to once a day.
+// A register's step may span an outage, so for an increase they are always the widest, both ways.
 func (s *Spec) Margins() (from, to int64) {
-	later := longestInterval
+	w := s.Window
+	later := min(max(uint64(w.To-w.From), uint64(time.Hour)), longestInterval)
+	earlier := reach * later
 	if s.Increase {
-		later = registerMargin
+		earlier, later = registerMargin, registerMargin
 	}
-	return before(s.Window.From, reach*longestInterval), after(s.Window.To, later)
+	return before(w.From, earlier), after(w.To, later)
 }
 
 func before(t int64, length uint64) int64 {

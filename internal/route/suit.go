@@ -34,8 +34,6 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *costs {
 		return end > sel.From && uint64(end-sel.From) > uint64(d)
 	}
 	switch one := keys.OneMeter(sel.Span); {
-	case spec != nil && spec.Kind == digest.Totals && !spec.Increase && spec.Window.From >= now-int64(alikeFor):
-		return nil // Its margin is old, but is the same for all who watch a feeder, and they must spread.
 	case sel.From >= now-int64(alikeFor), one && !longer(time.Hour):
 		return nil
 	case one, longer(longSeries), spec != nil && spec.Kind.Lists() && longer(longListing):

@@ -14,8 +14,6 @@ import (
 func TestCostsFollowTheShapeOfAScan(t *testing.T) {
 	const now, hour = 1800000000e9, int64(time.Hour)
 	meter, feeder := keys.Meter("1", "7"), keys.Feeders("1", "1")
-	live := &digest.Spec{Kind: digest.Totals}
-	live.Window.From, live.Window.To = now-hour, now
 	for name, c := range map[string]struct {
 		span     keys.Span
 		from, to int64
@@ -29,7 +27,6 @@ func TestCostsFollowTheShapeOfAScan(t *testing.T) {
 		"a feeder's old hour":     {feeder, now - 900*hour, now - 899*hour, nil, &acrossTime},
 		"a feeder since Monday":   {feeder, now - 72*hour, keys.MaxTime, nil, &acrossTime},
 		"the meters of that time": {feeder, now - 72*hour, keys.MaxTime, &digest.Spec{Kind: digest.Meters}, &alongSeries},
-		"a live total's margins":  {feeder, now - 97*hour, keys.MaxTime, live, nil},
 		"all of a feeder":         {feeder, keys.MinTime, keys.MaxTime, nil, &alongSeries},
 	} {
 		if got := costsOf(&keys.Selection{Span: c.span, From: c.from, To: c.to}, c.spec, now); got != c.want {
