@@ -434,3 +434,25 @@ func TestAQueryIsChargedForManyStretchesOfReplacedCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryThatHasForgottenSeriesPaysForItsStretchesOnce(t *testing.T) {
+	client.BorrowEveryClaim(t)
+	f, c := start(t, 5)
+	for i := range 10_000 {
+		if f.put("", "1", "kw", i, 1); i%2 == 0 {
+			f.put("9", "1", "kw", i, 2)
+		}
+	}
+	charged := func(mayBorrow bool) int64 {
+		var sum atomic.Int64
+		ctx := admission.WithCharge(t.Context(), func(bytes int) error { sum.Add(int64(bytes)); return nil })
+		_, err := read(admission.WithSpare(ctx, func(int) bool { return mayBorrow }), c, client.Query{All: true})
+		must(t, err)
+		return sum.Load()
+	}
+	var symptom error
+	if remembering, forgetting := charged(true), charged(false); forgetting > remembering*3/2 {
+		symptom = fmt.Errorf("it is charged %d bytes, and %d if it remembers all", forgetting, remembering)
+	}
+	knownbug.Shows(t, symptom)
+}
