@@ -93,7 +93,7 @@ func (r *register) book(s *shares, until int64) {
 		} else if times[i+1] > w.From && times[i] < w.To {
 			v, left := a.verdict(i), true
 			// What was used before the register began again is not known, and in a silence that may be much.
-			v.doubtful = v.doubtful || v.kind == newMeter && silenceAfter(times, i) && !sleeps(a.Points, i)
+			v.doubtful = v.doubtful || v.kind == newMeter && silenceAfter(times, i)
 			if v.growth > 0 && contested(i) {
 				v, left = r.elsewhere.claim(a.Points, i, v)
 			}

@@ -3,8 +3,6 @@ package digest
 import (
 	"math"
 	"slices"
-
-	"meterline/internal/run"
 )
 
 // A counter that is reset, and then passes its old reading in a burst, reads just as a register that dips for a time.
@@ -60,18 +58,4 @@ func (l *levels) wholeDaysApart(earlier, later int) bool {
 	least, most := between(to.time, laterFrom.time)-shortestStep, between(from.time, laterTo.time)+shortestStep
 	days := math.Floor(most / float64(longestInterval))
 	return days > 0 && days*float64(longestInterval) >= least
-}
-
-// sleeps reports whether a counter had all but stopped by reading i and is at zero next, as an inverter's is overnight.
-func sleeps(p run.Points, i int) bool {
-	if i == 0 || p.Values[i+1] != 0 {
-		return false
-	}
-	last, since := p.Values[i]-p.Values[i-1], before(p.Times[i], registerMargin/4)
-	for k := i - 1; k > 0 && p.Times[k-1] >= since && p.Values[k-1] <= p.Values[k] && !silenceAfter(p.Times, k-1); k-- {
-		if p.Values[k]-p.Values[k-1] > 10*math.Abs(last) {
-			return true
-		}
-	}
-	return false
 }

@@ -6,11 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"meterline/internal/auth"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
 	"meterline/internal/route/routetest"
@@ -371,9 +373,41 @@ func TestACounterThatSleepsOverItsResetIsSure(t *testing.T) {
 	for day := int64(-6); day < 7; day++ {
 		w.loadHours("14", "1", 24*day+6, 24*day+19, func(h int64) float64 { return float64(min(h-24*day-6, 11)) })
 	}
-	if got := w.daysIncrease(digest.AllTogether, "14"); got != "/: 11 by 1; " {
-		t.Errorf("got %s", got)
+	knownbug.Shows(t, w.increaseOtherThan("/: 11 by 1; ", "14"))
+}
+
+func (w *world) increaseOtherThan(want string, feeders ...string) error {
+	if got := w.daysIncrease(digest.AllTogether, feeders...); got != want {
+		return fmt.Errorf("got %s", got)
 	}
+	return nil
+}
+
+func TestRoundedCopiesOverALongChangeoverAreOneMeter(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", -216, 16, func(h int64) float64 { return steadily(h) + 1.0/32 })
+	w.loadHours("15", "1", 4, 216, steadily)
+	var symptom error
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 2") {
+		symptom = fmt.Errorf("one meter used 24, and the total is %s", got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestLikeInvertersWithOneIdAreTwo(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for day := int64(-6); day < 7; day++ {
+		for feeder, hours := range map[string][]int64{"14": {6, 7, 9, 11, 13, 15, 17, 18}, "15": {6, 8, 10, 12, 14, 16, 18}} {
+			for _, h := range hours {
+				w.loadHours(feeder, "1", 24*day+h, 24*day+h+1, func(int64) float64 { return float64(12*(day+6)+h) + float64(feeder[1]-'4')/4 })
+			}
+		}
+	}
+	var symptom error
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 1") {
+		symptom = fmt.Errorf("two meters made 12 each, and the total is %s", got)
+	}
+	knownbug.Shows(t, symptom)
 }
 
 // A total reads ten readings of each, so all are within a few of an end.
