@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meterline/internal/knownbug"
 )
 
 func TestACrewOutlastsARollingRestartDuringSlowTasks(t *testing.T) {
@@ -35,5 +38,21 @@ func TestACrewThatGetsNothingDoneEndsWithItsPatience(t *testing.T) {
 		if took := time.Since(began); !errors.Is(err, fs.ErrClosed) || took < crew.Patience || took > crew.Patience+longestRest {
 			t.Errorf("after %s: %v", took, err)
 		}
+	})
+}
+
+func TestACrewWhoseTasksFailSlowlyEndsNearItsPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crew := Crew{Machines: []string{"a", "b"}, Patience: 10 * time.Second, Do: func(context.Context, string, Task) (Result, error) {
+			time.Sleep(15 * time.Second)
+			return Result{}, fs.ErrClosed
+		}}
+		began := time.Now()
+		_, err := crew.Run(t.Context(), Task{}, make([]Part, 100))
+		var symptom error
+		if took := time.Since(began); took > 5*time.Minute {
+			symptom = fmt.Errorf("after %s: %w", took, err)
+		}
+		knownbug.Shows(t, symptom)
 	})
 }

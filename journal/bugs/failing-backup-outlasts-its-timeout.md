@@ -9,3 +9,6 @@
 **Fix.** It also ends when every machine has done nothing but fail for that long. A first form took one failure of each for that, and a tester ended a slow backup with a rolling restart.
 
 **Test.** `TestACrewThatGetsNothingDoneEndsWithItsPatience`, `TestACrewOutlastsARollingRestartDuringSlowTasks`.
+
+**What remains.** A try that outlasts the timeout passes for work, though it may only have waited for a dead range. With three nodes down, a tester's `--timeout 10s` still ran after 130 s.
+`TestACrewWhoseTasksFailSlowlyEndsNearItsPatience` is expected to fail.
