@@ -242,3 +242,8 @@ The check now passes over those two kinds. Its planted bug is still caught. Thos
 | `TestOverlappingDeletesHoldAWriteOnlyOnce` | **It passed without its fix,** a leader's memory of since when it has held a write. `TestAWriteThatADeleteTurnsBackDoesNotWaitAnew` fails without it, in all 8 seeds. |
 | `TestALowReadingOfASmallRegisterIsNotSurelyAReset`, `TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement` | **Both took an empty answer,** and no longer do. The first also took any figure if the low reading lay between two buckets, and now only one within that reading's two steps. |
 | The independent script for a damaged manifest | It expected a delete's edit to be appended. [Since the file is written anew](bugs/manifest-keeps-a-deleted-name.md), it spoils both that file and the one before. It shows its bug at 5a2adf5, and when planted. |
+
+## A write that five silent machines take
+
+`TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone` failed once. The five also held the directory, whose loss the command accepted, so a query by meter gave a partial answer that named that gap and had no row.
+It now asks by feeder, and requires the value as before.

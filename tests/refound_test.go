@@ -131,7 +131,8 @@ func TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone(t *testing.T) {
 	})
 	start(rest...)
 	c.awaitHealthy()
-	answer := c.command("query", "--feeder", "0", "--meter", "0", "--channel", "late", "--partial")
+	// Not by meter: if the five had most of the directory's seats, its loss has been accepted.
+	answer := c.command("query", "--feeder", "0", "--channel", "late", "--partial")
 	check(t, expect(answer.is(0, "4711") == nil || answer.is(3, "4711") == nil, "the write is gone: %+v", answer))
 	check(t, refusal)
 }
