@@ -247,3 +247,10 @@ The check now passes over those two kinds. Its planted bug is still caught. Thos
 
 `TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone` failed once. The five also held the directory, whose loss the command accepted, so a query by meter gave a partial answer that named that gap and had no row.
 It now asks by feeder, and requires the value as before.
+
+## A total that is read once
+
+| test | change |
+|---|---|
+| `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`, `TestMeterThatMovesDuringATotalCountsOnce` | They hung their moves and deletes on a second listing, [which is gone](bugs/moves-and-deletes-stop-a-total.md). The delete now follows the read, and the assertions are the same. Planted. |
+| The three tests of the deletes that a listing named | They went with that mechanism. `TestSteadyMovesAndDeletesCostATotalNothing` allows no further scan for any delete. |

@@ -40,8 +40,9 @@ type Builder struct {
 	last     lastReading
 	outliner outliner
 	key      []byte
-	// wanted is the meters whose keys may still come.
+	// wanted is the meters whose keys may still come, if picks is set.
 	wanted []string
+	picks  bool
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -50,7 +51,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
-	b.folder.edges, b.wanted = b.folder.edges[:0], spec.Meters
+	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
 	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
@@ -68,7 +69,7 @@ func (b *Builder) Begin(start keys.Key) {
 
 // Add takes the next run. No series before skipTo is of any more use.
 func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
-	if b.kind.Picks() {
+	if b.picks {
 		if skipTo = b.skipUnwanted(r.Series); skipTo != nil {
 			return skipTo, nil
 		}

@@ -40,9 +40,6 @@ const (
 // Lists reports whether the kind gives names alone.
 func (k Kind) Lists() bool { return Feeders <= k && k <= Channels }
 
-// Picks reports whether the kind leaves out all but the Meters of its spec.
-func (k Kind) Picks() bool { return k >= Entries }
-
 // Buckets reports whether the kind cuts time into buckets.
 func (k Kind) Buckets() bool { return k <= Totals }
 
@@ -57,11 +54,14 @@ type Spec struct {
 	Increase bool
 	// Absences says that the meters may have been on other feeders, so that a step over a silence is in doubt. A query clears it for those that it has looked into.
 	Absences bool
-	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and for Courses under a feeder.
+	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and otherwise under a feeder.
 	Meters []string
-	// Erasures has each frame of a listing name the deletes that may have taken points from it.
-	Erasures bool
+	// Listed has a total leave out all but Meters.
+	Listed bool
 }
+
+// Picks reports whether the digest leaves out all but Meters.
+func (s *Spec) Picks() bool { return s.Kind >= Entries || s.Listed }
 
 // Group says which series of a channel are added up.
 type Group uint8

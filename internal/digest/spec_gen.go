@@ -218,7 +218,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Meters {
 		o = msgp.AppendString(o, z.Meters[za0001])
 	}
-	o = msgp.AppendBool(o, z.Erasures)
+	o = msgp.AppendBool(o, z.Listed)
 	return
 }
 
@@ -314,9 +314,9 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Erasures, bts, err = msgp.ReadBoolBytes(bts)
+	z.Listed, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Erasures")
+		err = msgp.WrapError(err, "Listed")
 		return
 	}
 	o = bts

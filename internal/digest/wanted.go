@@ -10,7 +10,7 @@ import (
 
 // Within returns the spec with only those of its Meters that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Kind.Picks() {
+	if s == nil || !s.Picks() {
 		return s
 	}
 	from, _ := slices.BinarySearch(s.Meters, span.Start.Series)
@@ -18,7 +18,9 @@ func (s *Spec) Within(span keys.Span) *Spec {
 		from--
 	}
 	to := sort.Search(len(s.Meters), func(i int) bool { return !keys.First(s.Meters[i]).Less(span.End) })
-	return &Spec{Kind: s.Kind, Meters: s.Meters[from:max(from, to)]}
+	within := *s
+	within.Meters = s.Meters[from:max(from, to)]
+	return &within
 }
 
 // skipUnwanted returns nil if a series is of a meter that is wanted, and otherwise the start of the next that is.
@@ -39,7 +41,7 @@ func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 
 // isStartOfMeter reports whether a key is one that Meters may have.
 func (k Kind) isStartOfMeter(key string) bool {
-	if k != Courses {
+	if k == Entries {
 		return keys.IsDirectoryPrefix(key)
 	}
 	_, _, channel, ok := keys.Cut(key)

@@ -1,86 +1,41 @@
 package route
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"sort"
 
-	"github.com/cespare/xxhash/v2"
-
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/protocol"
 )
 
-// maxCensus bounds the meters that a census remembers. Past it, reading the whole cluster's
-// directory is the lesser cost: there a meter's feeders lie side by side.
-var maxCensus = 1_000_000
+// censusBytes bounds the names that a census holds, each of which takes nameBytes beside its own. That is a million with ids of digits.
+var censusBytes = 40 << 20
 
-// maxCut bounds the spans that a census cuts out, each of which takes a scan.
-var maxCut = 50_000
+const nameBytes = 24
 
-// maxErased bounds the deleted meters that a census looks up one by one.
-const maxErased = 1024
-
-// maxReads bounds how often a total is read by spans while meters keep moving.
-const maxReads = 3
-
-// census lists the meters of a total over several feeders. Keepers would count a
-// meter once for each feeder that it was on, so such meters are cut out of the
-// spans and read as a query by meter would read them.
+// census lists the meters of a total over several feeders, and the total then reads those and no others. Keepers would count a
+// meter once for each feeder that it is on, so they add up only those that were listed on one. The rest are read one by one.
 //
-// A meter may move after that. So the census is taken again at the end, and the total is read again
-// if it finds more to cut out. Past maxCut or maxReads, a roll takes over.
+// A meter that comes to a feeder after the listing is left out there. All its points on that feeder were written during the
+// query, so none is owed. No move or delete can therefore count a meter twice, and nothing is read again.
 //
-// A delete may hide such a move from the second census. So the total is also read again if its keys and times have had one
-// since the first. If that happens to a later read, the census goes by the directory, whose entries no delete removes,
-// unless the deletes were of single meters that have only ever been on one of its feeders.
+// If the meters are too many to hold, it lists the directory instead, where a meter's feeders lie side by side. That can go a part at a time.
 type census struct {
+	// cursor has no scan while the total is being read.
 	cursor
 	query *Query
-	// first maps a meter's hash to its first feeder in feeders. If two
-	// meters share a hash, the second is merely read the slower way.
-	first   map[uint64]int32
-	feeders []string
-	// inDirectory says that the scan is of the directory, and then previous is the last entry that the query admits.
+	// names are the starts of the listed meters' keys, each under a feeder.
+	names []string
+	bytes int
+	// inDirectory says that the scan is of entries, and entries is the part of the directory that is left for later scans.
 	inDirectory bool
-	previous    keys.Series
-
-	// moved has the feeders of each meter that is on several.
-	moved map[string][]string
-	cut   []keys.Span
-	// reads counts how often the total has been read, and wasCut is what the last of them cut out.
-	reads  int
-	wasCut []keys.Span
-	// eras ascend, and are those in which the keys were listed. wasIn is those of the census before.
-	eras, wasIn []era
-	// erased are the single meters that have had a delete between the two. deleted says that any other may have.
-	erased  map[string]bool
-	deleted bool
-	// clearing says that the scan is of the directory's entries for the erased.
-	clearing bool
-	// ended says that the total is being read by what the census found.
-	ended bool
-}
-
-type era struct {
-	span keys.Span
-	protocol.Era
+	entries     keys.Span
+	// moved has the names, by meter, of those on several feeders whose reads have yet to begin.
+	moved []string
 }
 
 func newCensus(q *Query) *census {
-	c := &census{query: q}
-	c.begin()
-	return c
-}
-
-func (c *census) begin() {
-	q := c.query
-	*c = census{query: q, inDirectory: c.inDirectory, reads: c.reads, wasCut: c.wasCut, wasIn: c.wasIn, moved: map[string][]string{}, erased: map[string]bool{}}
-	if c.inDirectory {
-		c.scan = newEntryScan(q, directory)
-		return
-	}
 	// What a partial answer has given up is not waited for again.
 	var gaps []keys.Span
 	for _, gap := range q.gaps {
@@ -88,167 +43,136 @@ func (c *census) begin() {
 			gaps = append(gaps, gap.Span)
 		}
 	}
-	c.scan, c.first = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters, Erasures: c.reads > 0}, without(q.spans, union(gaps))...), map[uint64]int32{}
-	c.scan.opened = c.noteEra
+	return &census{query: q, cursor: cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, without(q.spans, union(gaps))...)}}
 }
 
-func (c *census) noteEra(f *frame) {
-	span := f.selection.Span
-	if n := len(c.eras); n > 0 && c.eras[n-1].Era == f.at.Era {
-		c.eras[n-1].span.End = span.End
-	} else {
-		c.eras = append(c.eras, era{span, f.at.Era})
-	}
-	for len(c.wasIn) > 0 && !span.Start.Less(c.wasIn[0].span.End) {
-		c.wasIn = c.wasIn[1:]
-	}
-	for i := 0; i < len(c.wasIn) && c.wasIn[i].span.Overlaps(span); i++ {
-		c.noteErasures(c.wasIn[i].Era, f)
-	}
+func (c *census) listDirectory() {
+	c.cursor = cursor{scan: newScan(c.query, keys.All(directory), &digest.Spec{Kind: digest.Meters}, c.entries)}
+	c.inDirectory, c.entries, c.names, c.bytes = true, keys.Span{}, nil, 0
 }
 
-func (c *census) noteErasures(was protocol.Era, f *frame) {
-	if now := f.at.Era; now.Epoch != was.Epoch || now.Branch != was.Branch || now.Deletion < was.Deletion {
-		c.deleted = true
-	}
-	for _, e := range f.erasures {
-		switch {
-		case e.Index <= was.Deletion:
-		case e.Meter == "" || len(c.erased) == maxErased:
-			c.deleted = true
-		default:
-			c.erased[e.Meter] = true
-		}
-	}
-}
-
-// clearErased looks the erased up. A meter that has been on only one feeder cannot have counted twice.
-func (c *census) clearErased() {
-	var entries []keys.Span
-	for meter := range c.erased {
-		entries = append(entries, keys.Directory(meter))
-	}
-	c.scan.close()
-	c.cursor, c.erased, c.clearing = cursor{scan: newEntryScan(c.query, union(entries)...)}, nil, true
-	c.scan.step()
-}
-
-func (c *census) turnToDirectory() {
-	c.scan.close()
-	c.inDirectory = true
-	c.begin()
-	c.scan.step()
-}
-
-// newEntryScan lists the directory. An entry's key has the meter first, so its two names come swapped.
-func newEntryScan(q *Query, spans ...keys.Span) *scan {
-	return newScan(q, keys.All(directory), &digest.Spec{Kind: digest.Meters}, spans...)
-}
-
-func (c *census) counting() bool { return c != nil && !c.ended }
-
-// feedersOf returns those on which a meter was listed. A partial answer reads them though the directory is down.
-func (c *census) feedersOf(meter string) []string {
-	if c == nil {
-		return nil
-	}
-	return c.moved[meter]
-}
+func (c *census) counting() bool { return c != nil && c.scan != nil }
 
 func (c *census) step() {
 	c.scan.step()
-	var p part
-	q, state := c.query, c.nextPart(&p)
-	for ; state == ready && q.err == nil && len(c.cut) <= maxCut; state = c.nextPart(&p) {
-		if c.inDirectory || c.clearing {
-			c.countEntry(p.Meter, p.Feeder)
-		} else if c.count(p.Feeder, p.Meter); len(c.first) > maxCensus {
-			c.turnToDirectory()
+	for p := new(part); c.counting() && c.query.err == nil; {
+		switch state := c.nextPart(p); {
+		case state == waiting:
+			return
+		case state == finished:
+			c.end()
+		case c.inDirectory:
+			c.countEntry(keys.Series{Feeder: p.Meter, Meter: p.Feeder}) // its two ids are the other way round
+		case c.bytes < censusBytes:
+			c.count(keys.Series{Feeder: p.Feeder, Meter: p.Meter}.Key())
+		default:
+			c.close()
+			c.entries = directory
+			c.listDirectory()
+			c.scan.step()
 		}
 	}
-	switch again := state == finished && c.reads > 1; {
-	case again && c.deleted:
-		c.turnToDirectory()
-	case again && len(c.erased) > 0:
-		c.clearErased()
-	case state == finished || len(c.cut) > maxCut:
+}
+
+// count drops the repeats of a name that lies in several frames.
+func (c *census) count(name string) {
+	if n := len(c.names); n == 0 || c.names[n-1] != name {
+		c.names, c.bytes = append(c.names, name), c.bytes+nameBytes+len(name)
+	}
+}
+
+func (c *census) countEntry(entry keys.Series) {
+	name := entry.Key()
+	hasMoreThan := func(feeders int) bool {
+		return len(c.names) > feeders && meterOf(c.names[len(c.names)-1-feeders]) == meterOf(name)
+	}
+	switch {
+	case !c.query.admits(keys.Under(name)):
+	case c.bytes >= censusBytes && !hasMoreThan(0):
+		c.entries = keys.Span{Start: keys.Directory(entry.Meter).Start, End: directory.End}
 		c.end()
+	case !hasMoreThan(MaxFeedersOfMeter): // or else its read fails anyway
+		c.count(name)
 	}
 }
 
+// meterOf returns the meter's id in a name, still encoded.
+func meterOf(name string) string { return name[len(keys.FirstID(name)):] }
+
+func nameOf(name string) keys.Series {
+	series, _ := keys.ParseSeries(name) // it was made by Series.Key
+	return series
+}
+
+// sameMeter returns how many of the first names are of one meter.
+func sameMeter(names []string) (n int) {
+	for n < len(names) && meterOf(names[n]) == meterOf(names[0]) {
+		n++
+	}
+	return n
+}
+
+// end begins the read of what has been listed.
 func (c *census) end() {
-	q, cut := c.query, union(c.cut)
-	c.scan.close()
-	isNew := func(span keys.Span) bool {
-		i, found := slices.BinarySearchFunc(c.wasCut, span.Start, func(s keys.Span, start keys.Key) int { return s.Start.Compare(start) })
-		return !found && (i == 0 || !c.wasCut[i-1].Covers(span)) || found && !c.wasCut[i].Covers(span)
+	c.close()
+	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
+	single := c.names[:0]
+	for len(c.names) > 0 {
+		n := sameMeter(c.names)
+		if n == 1 {
+			single = append(single, c.names[0])
+		} else {
+			c.moved = append(c.moved, c.names[:n]...)
+		}
+		c.names = c.names[n:]
 	}
-	tooMany := len(c.cut) > maxCut
-	if c.reads > 0 && !tooMany && !c.deleted && len(c.erased) == 0 && !slices.ContainsFunc(cut, isNew) {
-		q.census = nil
-		return
-	}
-	q.reduction.totals = newTotals(q)
+	slices.Sort(single)
+
+	q := c.query
 	q.closeSpans()
-	if tooMany || c.reads == maxReads {
-		q.census, q.all, q.survey, q.roll = nil, nil, nil, &roll{cursor: cursor{scan: newEntryScan(q, directory)}}
+	spans := without(q.spans, q.holes)
+	if c.names = nil; q.unsurveyed != nil {
+		q.survey = newSurveyOf(q, spans, single)
 		return
 	}
-	q.readSpans(without(q.spans, cut))
-	q.readMeters(slices.Collect(maps.Keys(c.moved)))
-	*c = census{cursor: cursor{scan: c.scan}, query: q, inDirectory: c.inDirectory, reads: c.reads + 1, wasCut: cut, wasIn: c.eras, moved: c.moved, ended: true}
-}
-
-// roll has a total read every meter as a query by meter would, in the directory's order.
-// That is slow, but it remembers nothing, and no move can make it count a meter twice.
-type roll struct {
-	cursor
-	last string
-}
-
-func (r *roll) step(q *Query) {
-	r.scan.step()
-	for p := new(part); len(q.meters) < scansAhead; {
-		switch r.nextPart(p) {
-		case waiting:
-			return
-		case finished:
-			q.roll = nil
-			return
-		}
-		if meter, feeder := p.Feeder, p.Meter; meter != r.last && q.admits(keys.Meter(feeder, meter)) {
-			r.last, q.meters = meter, append(q.meters, meter)
-		}
+	var parts []keys.Span
+	for _, few := range spansOfFew(single) {
+		parts = append(parts, keys.Spans(spans).Near(few).Within(few)...)
 	}
+	q.all = &cursor{scan: newScan(q, q.selection, onlyOf(q.digest, single), parts...)}
 }
 
-func (c *census) count(feeder, meter string) {
-	if n := len(c.feeders); n == 0 || c.feeders[n-1] != feeder {
-		c.feeders = append(c.feeders, feeder)
-	}
-	hash := xxhash.Sum64String(meter)
-	if first, seen := c.first[hash]; !seen {
-		c.first[hash] = int32(len(c.feeders) - 1)
-	} else {
-		c.note(meter, c.feeders[first], feeder)
-	}
+func onlyOf(total *digest.Spec, meters []string) *digest.Spec {
+	spec := *total
+	spec.Meters, spec.Listed = meters, true
+	return &spec
 }
 
-func (c *census) countEntry(feeder, meter string) {
-	if c.query.admits(keys.Meter(feeder, meter)) {
-		if c.previous.Meter == meter && c.clearing {
-			c.deleted = true
-		} else if c.previous.Meter == meter {
-			c.note(meter, c.previous.Feeder, feeder)
-		}
-		c.previous = keys.Series{Feeder: feeder, Meter: meter}
+// nextMoved begins the read of a meter that was listed on several feeders.
+func (c *census) nextMoved() *meterRead {
+	feeders := make([]string, sameMeter(c.moved))
+	for i := range feeders {
+		feeders[i] = nameOf(c.moved[i]).Feeder
 	}
+	q, meter := c.query, nameOf(c.moved[0]).Meter
+	c.moved = c.moved[len(feeders):]
+	if q.unsurveyed == nil {
+		m := &meterRead{query: q, meter: meter, told: true}
+		m.settle(feeders)
+		return m
+	}
+	// The feeders that were not asked for matter too, and only the directory has them.
+	m := newMeterRead(q, meter)
+	for _, feeder := range feeders {
+		m.fetch(feeder)
+	}
+	return m
 }
 
-func (c *census) note(meter, feeder, other string) {
-	if feeder != other {
-		c.moved[meter] = append(c.moved[meter], feeder, other)
-		c.cut = append(c.cut, keys.Meter(feeder, meter), keys.Meter(other, meter))
+func (c *census) close() {
+	if c.scan != nil {
+		c.scan.close()
+		c.scan = nil
 	}
 }
 

@@ -42,11 +42,15 @@ func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
 
 // newEntriesScan reads the directory's entries of some meters, given as the ascending starts of their keys.
 func newEntriesScan(q *Query, meters []string) *scan {
-	var spans []keys.Span
+	return newScan(q, keys.All(keys.Span{}), &digest.Spec{Kind: digest.Entries, Meters: meters}, spansOfFew(meters)...)
+}
+
+// spansOfFew covers the ascending starts of some meters' keys, with as many in each span as one call may name.
+func spansOfFew(meters []string) (spans []keys.Span) {
 	for some := range slices.Chunk(meters, metersPerLookUp) {
-		spans = append(spans, keys.Span{Start: keys.First(some[0]), End: keys.First(some[len(some)-1] + "\xff")})
+		spans = append(spans, keys.Span{Start: keys.First(some[0]), End: keys.Under(some[len(some)-1]).End})
 	}
-	return newScan(q, keys.All(keys.Span{}), &digest.Spec{Kind: digest.Entries, Meters: meters}, spans...)
+	return spans
 }
 
 // step reports whether the look-up has ended. It has failed if the query has an error, or a gap other than a loss.
@@ -118,9 +122,9 @@ func (l *leg) method() protocol.Method {
 	return protocol.MethodScan
 }
 
-// skipUnwanted moves the leg of a look-up or a sifting on to the next meter that it is for, so that ranges with none need not even be up.
+// skipUnwanted moves the leg of a digest that picks meters on to the next meter that it is for, so that ranges with none need not even be up.
 func (l *leg) skipUnwanted() {
-	if l.digest == nil || !l.digest.Kind.Picks() || len(l.calls) > 0 {
+	if l.digest == nil || !l.digest.Picks() || len(l.calls) > 0 {
 		return
 	}
 	span := &l.selection.Span

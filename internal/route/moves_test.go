@@ -101,7 +101,7 @@ func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 	for _, moves := range []int{1, meters} {
 		w := newWorld(t, 1, 5)
 		for meter := range meters {
-			w.loadHours("1", fmt.Sprint(meter), 0, 25, steadily)
+			w.loadHours([]string{"1", "3"}[meter%2], fmt.Sprint(meter), 0, 25, steadily)
 		}
 		moved, listed := 0, false
 		w.serve = func(call *route.Call) reply {
@@ -121,48 +121,39 @@ func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 	}
 }
 
-// Each read finds a meter on its second feeder too, and by the next listing a delete has taken it from one or both.
+// The read finds meters on a second feeder too, and a delete then takes them from one or both.
 func TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce(t *testing.T) {
-	t.Run("by meter", func(t *testing.T) { moveAndDeleteDuringATotal(t, false) })
-	t.Run("by feeder", func(t *testing.T) { moveAndDeleteDuringATotal(t, true) })
-}
-
-func moveAndDeleteDuringATotal(t *testing.T, wide bool) {
 	const meters = 6
 	for _, moves := range []int{1, 2, meters} {
 		for _, deleted := range [][]string{{""}, {"2"}, {"", "2"}} {
 			w := newWorld(t, 1, 5)
-			w.cluster.WideDeletes = wide
-			for meter := range meters {
+			for meter := range meters - 1 {
 				w.loadHours("", fmt.Sprint(meter), 0, 25, steadily)
 			}
-			moved, listed := 0, false
+			w.loadHours("3", fmt.Sprint(meters-1), 0, 25, steadily) // so that the read passes feeder 2
+			moved := map[string]bool{}
 			w.serve = func(call *route.Call) reply {
-				var scan protocol.ScanRequest
-				if _, err := scan.UnmarshalMsg(call.Request); err == nil && call.Method == protocol.MethodScan && scan.Digest != nil {
-					if scan.Digest.Kind == digest.Totals && listed && moved < moves {
-						w.loadHours("2", fmt.Sprint(moved), 0, 25, steadily)
-						moved++
-					}
-					if listed = scan.Digest.Kind == digest.Meters; listed {
-						w.cluster.Remove(func(row routetest.Row) bool {
-							return row.Meter == fmt.Sprint(moved-1) && slices.Contains(deleted, row.Feeder)
-						})
-					}
+				if kindOf(call) != digest.Totals {
+					return w.honest(call)
 				}
+				for len(moved) < moves {
+					w.loadHours("2", fmt.Sprint(len(moved)), 0, 25, steadily)
+					moved[fmt.Sprint(len(moved))] = true
+				}
+				defer w.cluster.Remove(func(row routetest.Row) bool { return moved[row.Meter] && slices.Contains(deleted, row.Feeder) })
 				return w.honest(call)
 			}
 			rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour)
-			least := meters - moved*(len(deleted)-1)
-			if moved == 0 || len(rows) != 1 || rows[0].Sum > 24*meters || rows[0].Sum < float64(24*least) || rows[0].Sum != 24*float64(rows[0].Count) {
-				t.Errorf("after %d moves, and deletes on %q: %+v", moved, deleted, rows)
+			least := meters - moves*(len(deleted)-1)
+			if len(moved) == 0 || len(rows) != 1 || rows[0].Sum > 24*meters || rows[0].Sum < float64(24*least) || rows[0].Sum != 24*float64(rows[0].Count) {
+				t.Errorf("after %d moves, and deletes on %q: %+v", moves, deleted, rows)
 			}
 		}
 	}
 }
 
 func TestTotalOfMoreSharedIDsThanACensusKeeps(t *testing.T) {
-	route.SetMaxCut(t, 10)
+	route.SetMaxCensus(t, 10)
 	w := newWorld(t, 1, 5)
 	for meter := range 100 {
 		for feeder := range 1 + meter%3 {
@@ -269,42 +260,6 @@ func TestAFewReadingsOnTwoFeedersInTurnAreOneMeter(t *testing.T) {
 		k := w.startDigest(totalOfAll(900, 0, 1800, "7"), &rows)
 		if w.run(); k.op.Err() != nil || len(rows) != 2 || slices.ContainsFunc(rows, func(r routetest.Summary) bool { return r.Sum != 5 || r.Count != 1 }) {
 			t.Errorf("%d readings: got %+v and %v", readings, rows, k.op.Err())
-		}
-	}
-}
-
-// Before each listing, a point of one more meter is deleted. Meter 0 moved long ago.
-func TestDeletesThatCanHideNoMoveDoNotSlowATotal(t *testing.T) {
-	for name, c := range map[string]struct {
-		at    int64
-		reads int
-	}{"outside its times": {-1000, 1}, "of meters that never moved": {1, 2}} {
-		w := newWorld(t, 1, 5)
-		w.loadHours("1", "0", -1000, -999, steadily)
-		w.loadHours("2", "0", 0, 25, steadily)
-		for junk := range 10 {
-			w.loadHours("2", fmt.Sprint("junk", junk), c.at, c.at+1, steadily)
-		}
-		listings, reads, others, last := 0, 0, 0, digest.Totals
-		w.serve = func(call *route.Call) reply {
-			var scan protocol.ScanRequest
-			if _, err := scan.UnmarshalMsg(call.Request); err != nil || call.Method != protocol.MethodScan {
-				return w.honest(call)
-			}
-			switch span := scan.Selection.Span; {
-			case scan.Digest == nil || span.Covers(keys.Space(keys.SpaceDirectory)):
-				others++
-			case scan.Digest.Kind == digest.Meters && last == digest.Totals:
-				w.cluster.Remove(func(row routetest.Row) bool { return row.Meter == fmt.Sprint("junk", listings) })
-				listings, last = listings+1, digest.Meters
-			case scan.Digest.Kind == digest.Totals && last == digest.Meters:
-				reads, last = reads+1, digest.Totals
-			}
-			return w.honest(call)
-		}
-		rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour)
-		if len(rows) != 1 || rows[0].Sum != 24 || reads != c.reads || others > 0 {
-			t.Errorf("%s: %+v, after %d reads and %d scans of the directory or single meters", name, rows, reads, others)
 		}
 	}
 }

@@ -65,9 +65,8 @@ type Query struct {
 	reduction *reduction
 	last      *lastOfSeries
 	copies    copyRule
-	// census, if set, is taken before and after all else is read. In its place, roll may be supplying meters.
+	// census, if set, says which meters are read.
 	census *census
-	roll   *roll
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
 
@@ -118,7 +117,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
 		q.census = newCensus(q)
 	default:
-		q.readSpans(q.spans)
+		q.readSpans()
 	}
 	return q
 }
@@ -136,8 +135,8 @@ func (q *Query) readMeters(meters []string) {
 	q.meters = slices.Compact(meters)
 }
 
-func (q *Query) readSpans(spans []keys.Span) {
-	if spans = without(spans, q.holes); q.unsurveyed != nil {
+func (q *Query) readSpans() {
+	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans)
 	} else {
 		q.all = &cursor{scan: newScan(q, q.selection, q.digest, spans...)}
@@ -201,16 +200,13 @@ func (q *Query) Step(now time.Duration) {
 	if q.census.counting() {
 		q.census.step()
 	}
-	if q.roll != nil {
-		q.roll.step(q)
-	}
 	if spans := q.spanReader(); spans != nil {
 		spans.step()
 	}
 	scans := 0
-	for i := 0; q.err == nil && (i < len(q.reads) || scans < scansAhead && len(q.meters) > 0); i++ {
+	for i := 0; q.err == nil && (i < len(q.reads) || scans < scansAhead && q.hasMeters()); i++ {
 		if i == len(q.reads) {
-			q.reads, q.meters = append(q.reads, newMeterRead(q, q.meters[0])), q.meters[1:]
+			q.reads = append(q.reads, q.nextMeter())
 		}
 		q.reads[i].step()
 		scans += 1 + max(1, len(q.reads[i].cursors))
@@ -218,6 +214,20 @@ func (q *Query) Step(now time.Duration) {
 	if q.err != nil {
 		q.Close(q.err)
 	}
+}
+
+// hasMeters reports whether any is still to be read by itself.
+func (q *Query) hasMeters() bool {
+	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0
+}
+
+func (q *Query) nextMeter() *meterRead {
+	if q.census != nil {
+		return q.census.nextMoved()
+	}
+	meter := q.meters[0]
+	q.meters = q.meters[1:]
+	return newMeterRead(q, meter)
 }
 
 // Next moves to the next run of points, if one has arrived.
@@ -275,8 +285,8 @@ func (q *Query) nextPart(out *part) progress {
 		}
 	}
 	state := q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
-	if state == finished && q.census != nil {
-		q.census.begin()
+	if state == finished && q.census != nil && !q.census.entries.Empty() {
+		q.census.listDirectory()
 		q.stepAgain()
 		return waiting
 	}
@@ -291,7 +301,7 @@ func (q *Query) eachMeter(next func(*meterRead) progress) progress {
 		q.reads[0], q.reads = nil, q.reads[1:]
 		q.stepAgain()
 	}
-	if len(q.meters) > 0 || q.roll != nil {
+	if q.hasMeters() {
 		return waiting
 	}
 	return finished
@@ -337,10 +347,7 @@ func (q *Query) Close(cause error) {
 	q.followed.close(q)
 	q.done, q.err, q.columns = true, cause, Columns{}
 	if q.leave(); q.census != nil {
-		q.census.scan.close()
-	}
-	if q.roll != nil {
-		q.roll.close()
+		q.census.close()
 	}
 	q.closeSpans()
 	for _, m := range q.reads {

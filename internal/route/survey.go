@@ -20,8 +20,10 @@ const (
 type survey struct {
 	query *Query
 	// rest is the keys that are in no read yet.
-	rest    []keys.Span
-	listing cursor
+	rest []keys.Span
+	// The meters come from listing or, if a census has found them, from counted.
+	listing *cursor
+	counted []string
 	listed  bool
 	// batch is in key order. While entries is set, the directory is adding to feeders. Then sifting is set.
 	batch   []keys.Series
@@ -49,9 +51,14 @@ type partReader interface {
 }
 
 func newSurvey(q *Query, spans []keys.Span) *survey {
-	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}}
-	s.listing.scan = newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)
+	s := newSurveyOf(q, spans, nil)
+	s.listing = &cursor{scan: newScan(q, q.selection, &digest.Spec{Kind: digest.Meters}, spans...)}
 	return s
+}
+
+// newSurveyOf leaves out all but some meters, given as the ascending starts of their keys.
+func newSurveyOf(q *Query, spans []keys.Span, counted []string) *survey {
+	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}}
 }
 
 func (s *survey) step() {
@@ -81,16 +88,18 @@ func (r *surveyRead) begin(q *Query) partReader {
 	if r.spec != nil {
 		return &cursor{scan: newScan(q, q.selection, r.spec, r.spans...)}
 	}
-	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, others: r.others}
+	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others}
 	m.settle([]string{r.meter.Feeder})
 	return m
 }
 
 // list fills the batch, and then begins its look-up.
 func (s *survey) list() {
-	s.listing.step()
+	if s.listing != nil {
+		s.listing.step()
+	}
 	for p := new(part); len(s.batch) < metersPerLookUp && !s.listed; {
-		switch s.listing.nextPart(p) {
+		switch s.nextName(p) {
 		case waiting:
 			return
 		case finished:
@@ -111,6 +120,17 @@ func (s *survey) list() {
 	}
 	slices.Sort(wanted)
 	s.entries, s.feeders = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}
+}
+
+func (s *survey) nextName(out *part) progress {
+	switch {
+	case s.listing != nil:
+		return s.listing.nextPart(out)
+	case len(s.counted) == 0:
+		return finished
+	}
+	out.Series, s.counted = nameOf(s.counted[0]), s.counted[1:]
+	return ready
 }
 
 func (s *survey) lookUp() {
@@ -149,17 +169,29 @@ func (s *survey) othersOf(name keys.Series) (others []string, crowded bool) {
 	if len(others) > maxOtherFeeders || s.crowded[name.Meter] {
 		return nil, true
 	}
+	if s.listing == nil {
+		// The census saw none of its readings on the total's other feeders. Any that have come since are not owed, and must claim no step.
+		others = slices.DeleteFunc(others, func(feeder string) bool { return s.query.admits(keys.Meter(feeder, name.Meter)) })
+	}
 	return others, false
 }
 
 // plan turns the keys up to the batch's end into reads.
 func (s *survey) plan() {
-	spec, end := s.query.digest, keys.Everything.End
+	surveyed, unsurveyed := s.query.digest, s.query.unsurveyed
+	if s.listing == nil {
+		meters := make([]string, len(s.batch))
+		for i, name := range s.batch {
+			meters[i] = name.Key()
+		}
+		surveyed, unsurveyed = onlyOf(surveyed, meters), onlyOf(unsurveyed, meters)
+	}
+	spec, end := surveyed, keys.Everything.End
 	for _, name := range s.batch {
-		span, next := keys.Meter(name.Feeder, name.Meter), s.query.digest
+		span, next := keys.Meter(name.Feeder, name.Meter), surveyed
 		others, crowded := s.othersOf(name)
 		if crowded {
-			next = s.query.unsurveyed
+			next = unsurveyed
 		}
 		others = slices.DeleteFunc(others, func(feeder string) bool { return s.sifting.rulesOut(name, feeder) })
 		if next != spec || len(others) > 0 {
@@ -210,7 +242,9 @@ func (s *survey) nextPart(out *part) progress {
 }
 
 func (s *survey) close() {
-	s.listing.close()
+	if s.listing != nil {
+		s.listing.close()
+	}
 	if s.entries != nil {
 		s.entries.close()
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -103,8 +104,58 @@ func TestDigestsAgreeWithThePoints(t *testing.T) {
 			if got, want := digested(t, r.store, sel, spec), modelDigest(r.model.selected(sel), spec); !slices.Equal(got, want) {
 				t.Fatalf("seed %d, %+v of %+v:\n got %.20q\nwant %.20q", seed, spec, sel, got, want)
 			}
+			checkListedTotal(t, r, sel, rand.New(rand.NewPCG(seed, uint64(key.Time))))
 		}
 		must(t, r.engine.Close())
+	}
+}
+
+// checkListedTotal requires a total of some meters to give each what a total of all does, and nothing of others.
+func checkListedTotal(t tester, r *rig, sel keys.Selection, rng *rand.Rand) {
+	all := utcSpec(digest.Totals, 900)
+	all.Group, all.Increase, all.Window = digest.EachMeter, rng.IntN(2) == 0, digest.Window{From: sel.From, To: sel.To, Now: keys.MaxTime}
+	some := *all
+	some.Listed = true
+	for i := range 4 * 6 {
+		if rng.IntN(3) == 0 {
+			some.Meters = append(some.Meters, seriesKey(i/6, i%6, ""))
+		}
+	}
+	loads := func(spec *digest.Spec, keep func(meter string) bool) map[string]string {
+		totals, cut := map[keys.Series]*digest.Total{}, map[keys.Series]*digest.Integrator{}
+		eachPiece(t, r.store, sel, spec, func(piece Piece) {
+			for records := digest.NewReader(piece.Parts[0]); records.Next(); {
+				name, whole := records.Total()
+				if !whole {
+					name, _ = keys.ParseSeries(records.Series())
+				}
+				if totals[name] == nil {
+					totals[name], cut[name] = new(digest.Total), digest.NewIntegrator(spec)
+				}
+				if part := new(digest.Part); whole {
+					totals[name].AddLoads(nil, records.AppendLoads(nil))
+				} else {
+					records.ReadPart(part)
+					cut[name].AddPart(part)
+				}
+			}
+		})
+		texts := map[string]string{}
+		for name, total := range totals {
+			total.AddShares(spec, nil, cut[name].Finish())
+			for _, channel := range total.Take() {
+				for _, load := range channel.Loads {
+					if keep(keys.Series{Feeder: name.Feeder, Meter: name.Meter}.Key()) {
+						texts[fmt.Sprint(name, load.Start)] = fmt.Sprintf("%.3f by %d", load.Sum+1e-7, load.Count)
+					}
+				}
+			}
+		}
+		return texts
+	}
+	got := loads(&some, func(string) bool { return true })
+	if want := loads(all, func(meter string) bool { return slices.Contains(some.Meters, meter) }); !maps.Equal(got, want) {
+		t.Fatalf("%+v of %+v:\n got %v\nwant %v", some, sel, got, want)
 	}
 }
 

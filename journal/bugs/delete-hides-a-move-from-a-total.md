@@ -6,6 +6,6 @@
 
 **Cause.** A total [lists its meters again](total-counts-a-meter-twice.md) after the read, to find those that moved. By then the meter was on only one feeder, or none.
 
-**Fix.** Each frame already names its range's last delete. If that differs between the two listings, the total is read again. If it differs after a later read, the listing is of the directory, whose entries stay. So steady deletes fail no total.
+**Fix.** At first the total was read again after a delete, and then went by the directory. That was slow. It now [reads only the meters that it listed](moves-and-deletes-stop-a-total.md).
 
 **Test.** `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`.

@@ -6,9 +6,8 @@
 
 **Cause.** Any delete or step of retention in a range counted as one that might hide a move. After two, the total went by the directory, and read each meter that had ever moved singly.
 
-**Fix.** A store remembers its last 128 deletions in memory, and the second listing names those that meet its keys and times. Others cost nothing.
-If they were of single meters, the total looks up only those, and goes by the directory only if one has been on two of its feeders. What a store has forgotten, as after a restart, counts as a delete of everything.
+**First fix.** A store remembered its last 128 deletions, and the second listing named those that met its keys and times. Steady deletes there of whole feeders, or of meters that had moved, still made it slow.
 
-**What remains.** A first delete within the total's keys and times still has it read twice. Steady deletes there of whole feeders, or of meters that have moved, still make it slow. The answer is right.
+**Fix.** A total now [reads only the meters that it listed](moves-and-deletes-stop-a-total.md), so no delete matters to it.
 
-**Test.** `TestDeletesThatCanHideNoMoveDoNotSlowATotal`, `TestAScanAccountsForEachDeletionThatMeetsIt`, `TestEveryKeepersListingNamesADelete`.
+**Test.** `TestSteadyMovesAndDeletesCostATotalNothing`.

@@ -7,6 +7,6 @@
 **Cause.** A total reads a meter that is on several of its feeders as a query by meter would. That read had only the client's guess and the directory to go by, though the census had just listed the meter's feeders.
 The cause is inferred from the record's gaps, and repeats in a model. The record cannot say which of the eleven was left out.
 
-**Fix.** The read starts from the feeders that the census found. The directory is still asked, and still named as a gap.
+**Fix.** The read starts from the feeders that the census found. Only an increase of some feeders still asks the directory, and names it as a gap.
 
 **Test.** `TestAPartialTotalCountsAMovedMeterThoughTheDirectoryIsDown`.

@@ -6,6 +6,6 @@
 
 **Cause.** Every pair of a feeder and a shared id was remembered, and given a scan.
 
-**Fix.** Past 25,000 such pairs the total reads each meter by itself as the directory names it. That is bounded and slow: on a busy machine the case above took over a minute.
+**Fix.** The total keeps only the pairs' names, [a million at a time](moves-and-deletes-stop-a-total.md), and reads each such meter by itself. That is bounded and slow: on a busy machine the case above took over a minute, with an earlier fix that made the same scans.
 
 **Test.** `TestTotalOfMoreSharedIDsThanACensusKeeps`.

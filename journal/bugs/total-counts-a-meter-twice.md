@@ -7,6 +7,6 @@
 **Cause.** Every feeder with a rhythm of its own was a meter, and the list of moved meters was made only before the read.
 
 **Fix.** A reading with no feeder, or one that keeps an even rhythm with the others, goes on from the one before. Two meters whose clocks are half an interval apart give the same times as one that
-alternates, so there the values decide; if those are alike too, nothing can. The list is made again after the read, which is repeated if it has grown, and the fourth read goes meter by meter. That costs a second listing.
+alternates, so there the values decide; if those are alike too, nothing can. At first the list was made again after the read, which was repeated if it had grown. The total now [reads only the meters that it listed](moves-and-deletes-stop-a-total.md).
 
 **Test.** `TestLoadDoesNotDependOnHowAMeterIsFiled`, `TestMeterThatMovesDuringATotalCountsOnce`.
