@@ -131,9 +131,10 @@ func TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone(t *testing.T) {
 	})
 	start(rest...)
 	c.awaitHealthy()
-	// Not by meter: if the five had most of the directory's seats, its loss has been accepted.
-	answer := c.command("query", "--feeder", "0", "--channel", "late", "--partial")
-	check(t, expect(answer.is(0, "4711") == nil || answer.is(3, "4711") == nil, "the write is gone: %+v", answer))
+	// If the five had most seats of another range too, such as the directory's, its loss may have been accepted.
+	check(t, c.command("loss", "resent", "--all").is(0))
+	check(t, c.command("query", "--feeder", "0", "--channel", "late").is(0, " 4711\n"))
+	check(t, c.command("query", "--meter", "0", "--channel", "late").is(0, " 4711\n"))
 	check(t, refusal)
 }
 
