@@ -254,3 +254,4 @@ It now asks by feeder, and requires the value as before.
 |---|---|
 | `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`, `TestMeterThatMovesDuringATotalCountsOnce` | They hung their moves and deletes on a second listing, [which is gone](bugs/moves-and-deletes-stop-a-total.md). The delete now follows the read, and the assertions are the same. Planted. |
 | The three tests of the deletes that a listing named | They went with that mechanism. `TestSteadyMovesAndDeletesCostATotalNothing` allows no further scan for any delete. |
+It was first made to ask by feeder alone, which a reviewer found weaker. It now lifts the marks, and requires a whole answer with the value both by feeder and by meter.

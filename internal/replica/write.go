@@ -117,6 +117,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
+	case len(w.Unregistered) > 0 && w.Readings && s.willSoonKnowMeters(w.Stored):
+		return refuse(protocol.Unavailable, "this leader does not know the range's meters yet")
 	case w.Asks:
 		return s.result(w, rangestate.Forgotten), true
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings(): // a shorter retention is how disks are freed
@@ -130,6 +132,15 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return s.unregistered(w.Unregistered), true
 	}
 	return protocol.WriteResult{}, false
+}
+
+// willSoonKnowMeters reports whether a new leader's store had yet to be fed its log, or a new witness has yet to hear of a keeper
+// that could lead. A writer that is sent to the directory stays there, even if that is down and its meters are known.
+func (s *seat) willSoonKnowMeters(stored uint64) bool {
+	if s.isKeeper() {
+		return stored < s.leader.inherited
+	}
+	return s.host.now < s.leader.since+linksSettle
 }
 
 func (s *seat) unregistered(positions []uint32) protocol.WriteResult {

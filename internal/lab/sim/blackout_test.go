@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/route"
 )
 
 var blackoutRuns = flag.Uint64("blackout-runs", 20, "how many seeds TestOneOrderToForgetEndsABlackout runs")
@@ -57,4 +59,34 @@ func TestOneOrderToForgetEndsABlackout(t *testing.T) {
 			w.requireService("after one order for each machine")
 		})
 	}
+}
+
+// A new leader's store may lack a meter's points for a moment. A writer that is sent to the directory then waits there if that is down.
+func TestAKnownMeterNeedsNoDirectoryJustAfterABlackout(t *testing.T) {
+	longLogs := func(w *world) {
+		calm(w)
+		w.shape.tuning.CheckpointBytes, w.shape.tuning.CheckpointAge = 1<<19, time.Hour
+	}
+	tellShaped(t, longLogs, func(w *world) {
+		w.holdDice(true)
+		reading := readingOn("5", "7")
+		w.complain(w.write(w.clients[0], reading))
+		w.blackout()
+		startAll(w.machines)
+		running, saved := 0, false
+		for !saved {
+			c := w.newClient()
+			c.timeout, c.detains = time.Minute, func(call *route.Call) bool {
+				if stageOf(call) == entryStage {
+					w.failf("a writer was sent to the directory")
+				}
+				return false
+			}
+			running++
+			reading[0].time++
+			c.write(slices.Clone(reading), func(err error) { w.complain(err); running, saved = running-1, true })
+			w.runFor(5 * time.Millisecond)
+		}
+		w.until("the writes end", func() bool { return running == 0 })
+	})
 }
