@@ -129,7 +129,6 @@ func (c *census) end() {
 	slices.Sort(single)
 
 	q := c.query
-	q.closeSpans()
 	spans := without(q.spans, q.holes)
 	if c.names = nil; q.unsurveyed != nil {
 		q.survey = newSurveyOf(q, spans, single)

@@ -286,6 +286,8 @@ func (q *Query) nextPart(out *part) progress {
 	}
 	state := q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
 	if state == finished && q.census != nil && !q.census.entries.Empty() {
+		q.closeSpans()
+		q.all, q.survey = nil, nil // they hold the last part's names
 		q.census.listDirectory()
 		q.stepAgain()
 		return waiting

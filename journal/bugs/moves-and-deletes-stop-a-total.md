@@ -16,6 +16,13 @@ Past a million meters the names come from the directory, a million at a time.
 **Cost.** The names go to the keepers. Past a million, each million asks the ranges again, and a partial answer lacks the meters of a gap in the directory.
 A meter that is sent again under another feeder, and deleted from its first, both between the listing and the read, is on neither. Any query that passes the two feeders at different moments can miss it so.
 
+| an hour by the command, on five nodes and a busy machine, one run each | before | after |
+|---|---|---|
+| load of 900,000 meters, one in 1,000 of them moved | 3.0 s, 90 MB | 2.2 s, 102 MB |
+| their increase | 15.3 s, 77 MB | 7.1 s, 119 MB |
+| load of all 2,400,000 | 7.8 s, 91 MB | 5.0 s, 147 MB |
+| their increase | 9.3 s, 93 MB | 6.4 s, 132 MB |
+
 **What remains.** A meter that is on several of the feeders still takes a scan for each, about ten meters at a time.
 
 **Test.** `TestSteadyMovesAndDeletesCostATotalNothing`, in which a total took 258 scans before and takes 2 now, and `TestALoadOfMovedMetersNeedsNoDirectory`.
