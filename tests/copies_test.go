@@ -182,6 +182,38 @@ func TestClonedMachineStopsWhileItsOriginalServes(t *testing.T) {
 	f.finish()
 }
 
+func TestNodeWhoseNameWasTakenInAPauseExitsOrRejoins(t *testing.T) {
+	t.Parallel()
+	for name, secondStays := range map[string]bool{"the second stays": true, "the second is stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, setup{})
+			f := c.fill(1)
+			first, second := c.nodes[1], *c.nodes[1]
+			first.pause()
+			t.Cleanup(func() {
+				if first.program != nil {
+					kill(first)
+				}
+			})
+			c.awaitSilent(first)
+			second.addr, second.dir, second.log, second.join = freeAddr(t), t.TempDir(), filepath.Join(t.TempDir(), "log"), addrs(c.running())
+			c.nodes[1] = &second
+			second.start()
+			c.awaitHealthy()
+			if secondStays {
+				first.resume()
+				first.mustHaveRefused("already running at " + second.addr)
+			} else {
+				kill(&second)
+				c.nodes[1] = first
+				first.resume()
+			}
+			c.awaitHealthy()
+			f.verify()
+		})
+	}
+}
+
 func TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated(t *testing.T) {
 	_, copied := backUp(t)
 	c := copied.c

@@ -20,7 +20,10 @@ func (e CopyError) Error() string {
 	return fmt.Sprintf("node %q of this cluster is already running at %s; to move it, stop it there first; to add a machine, give that a --name of its own and an empty folder; %s", e.Original.Name, e.Original.Addr, lineage.Advice)
 }
 
-// Refusal returns a CopyError once a peer has shown that the node must stop.
+// ErrDisplaced says that a peer has taken a second process, now gone, for the node's restart. The node must start again.
+var ErrDisplaced = errors.New("a second process had this node's name while it was paused or cut off")
+
+// Refusal returns a CopyError or ErrDisplaced once a peer has shown that the node must stop.
 func (n *Node) Refusal() error { return n.refusal }
 
 // dismissTwins tells each second process under a partner's name where the first is.
@@ -55,13 +58,13 @@ func (n *Node) noteTwinIn(e *Envelope) {
 	}
 }
 
-// noteOriginal takes a peer's word that another process has this node's name. One that has come to serve a range stays.
+// noteOriginal takes a peer's word that another process has this node's name. One that has come to serve a range stays, while any partner deals with it.
 func (n *Node) noteOriginal(original cluster.Node) {
 	serves := slices.ContainsFunc(n.Seats.Ranges(), func(id cluster.RangeID) bool {
 		held, _ := n.Seats.Held(id)
 		return !held.Recovering
 	})
-	if original.Name == n.Self.Name && original.Addr != n.Self.Addr && !serves {
+	if original.Name == n.Self.Name && original.Addr != n.Self.Addr && (!serves || len(n.peers.Partners()) == 0) {
 		n.refusal = CopyError{original}
 	}
 }

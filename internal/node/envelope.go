@@ -45,6 +45,8 @@ type Greeting struct {
 	Unsure bool
 	// Original is the process that serves under the receiver's name, at another address.
 	Original *cluster.Node
+	// Over is a start under the receiver's name that must start again, as another process has had its place meanwhile.
+	Over peers.Incarnation
 	// Seeking names nodes that the sender cannot find. Met gives addresses: of
 	// those, or of the other nodes that wait for a cluster to be founded.
 	Seeking []string

@@ -323,9 +323,9 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Asking"
-	o = append(o, 0x8c, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
+	o = append(o, 0x8d, 0xa6, 0x41, 0x73, 0x6b, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Asking)
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
@@ -353,6 +353,13 @@ func (z *Greeting) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Original")
 			return
 		}
+	}
+	// string "Over"
+	o = append(o, 0xa4, 0x4f, 0x76, 0x65, 0x72)
+	o, err = z.Over.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Over")
+		return
 	}
 	// string "Seeking"
 	o = append(o, 0xa7, 0x53, 0x65, 0x65, 0x6b, 0x69, 0x6e, 0x67)
@@ -458,6 +465,12 @@ func (z *Greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Over":
+			bts, err = z.Over.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Over")
+				return
+			}
 		case "Seeking":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -559,7 +572,7 @@ func (z *Greeting) Msgsize() (s int) {
 	} else {
 		s += z.Original.Msgsize()
 	}
-	s += 8 + msgp.ArrayHeaderSize
+	s += 5 + z.Over.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Seeking {
 		s += msgp.StringPrefixSize + len(z.Seeking[za0001])
 	}

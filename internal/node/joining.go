@@ -179,6 +179,9 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	if g.Original != nil {
 		n.noteOriginal(*g.Original)
 	}
+	if g.Over == n.peers.Incarnation(n.Self.Name) {
+		n.refusal = ErrDisplaced
+	}
 	n.seeds.noteAnswer(g.Answer, g.Unsure)
 	// Only an answer can bring the lineage that a link may need.
 	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.isAstray()}

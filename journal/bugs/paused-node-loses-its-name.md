@@ -1,4 +1,4 @@
-# A paused node whose name was taken stays shut out
+# A paused node whose name was taken stayed shut out
 
 **Found by** a model testing the operator's tools.
 
@@ -6,6 +6,7 @@
 
 **Cause.** To its peers the second is a restart, so the first is a start that is over, whose envelopes they ignore.
 
-**Not fixed.** To take it back would let seats vote that have not recovered from what the other did in their name. It should be told to exit, which was not built.
+**Fix.** To take it back as it is would let seats vote that have not recovered from what the other did in their name. So a peer to whom the second has fallen silent tells the first that its start is over,
+and it starts again within its process, as after a failed disk. While the second runs, the first is told where that is, as any second process is. It used to stay if it had served a range, and now exits unless some partner still deals with it.
 
-**Test.** `TestANodeWhoseNameWasTakenInAPauseRejoinsOrIsToldToStop` is expected to fail.
+**Test.** `TestANodeWhoseNameWasTakenForAMomentStartsAgain` and `TestNodeWhoseNameWasTakenInAPauseExitsOrRejoins`.

@@ -190,25 +190,33 @@ func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
 	knownbug.Shows(t, errors.Join(symptoms...))
 }
 
-func TestANodeWhoseNameWasTakenInAPauseRejoinsOrIsToldToStop(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+// takeNameInAPause leaves the machine paused, and an empty process running under its name.
+func (w *world) takeNameInAPause(first *machine) (twin *machine) {
+	twin = w.copyOf([]*machine{first})[0]
+	twin.disk, twin.seeds, w.weather.cut = vfs.NewMemory(), []string{w.machines[1].self.Addr}, links{}
+	first.paused = true
+	w.runFor(3 * time.Second)
+	twin.start()
+	w.until("the twin is a member", twin.isMember)
+	return twin
+}
+
+func TestANodeWhoseNameWasTakenForAMomentStartsAgain(t *testing.T) {
+	script(t, func(w *world) {
 		first := w.machines[0]
-		twin := w.copyOf([]*machine{first})[0]
-		twin.disk, twin.seeds, w.weather.cut = vfs.NewMemory(), []string{w.machines[1].self.Addr}, links{}
-		first.paused = true
-		w.runFor(3 * time.Second)
-		twin.start()
+		twin := w.takeNameInAPause(first)
 		// The world's checks do not count the twin's disk, so it stops before it holds anything.
-		w.until("the twin is a member", twin.isMember)
 		w.runFor(100 * time.Millisecond)
 		twin.stop(false)
 		first.resume()
-		w.runFor(30 * time.Second)
-		if first.node.Refusal() == nil && first.missesAPartner() {
-			return errors.New("it runs alone under its name, and no peer deals with it")
+		if w.runFor(30 * time.Second); !errors.Is(first.node.Refusal(), node.ErrDisplaced) {
+			w.failf("a peer no longer deals with it, and it is told %v", first.node.Refusal())
 		}
-		return nil
-	}))
+		first.stop(false)
+		first.start()
+		w.requireHealth()
+		w.requireService("once it has started again")
+	})
 }
 
 func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {
