@@ -23,7 +23,7 @@ type Lanes struct {
 
 	lanes  map[string]*lane
 	meters []*meter
-	// readings is in time order, and has no copies. Those before done have been given to meters.
+	// readings is in time order, and has no copies unless it is for an increase. Those before done have been given to meters.
 	readings []laneReading
 	done     int
 	// added counts the readings since some were last given out, with copies.
@@ -46,9 +46,9 @@ type lane struct {
 	spent int
 	// meter has its latest reading.
 	meter *meter
-	// partner is the last lane with which it had a reading in common, and copies counts such readings.
-	partner *lane
-	copies  int
+	// In an increase, unlike has the counters that are plainly other meters.
+	unlike map[*lane]bool
+	scale
 }
 
 func (l *lane) count() int { return l.spent + len(l.times) }
@@ -66,6 +66,9 @@ type meter struct {
 	// open has the share of its latest bucket, if it has begun one.
 	open []Share
 	register
+	// source is the lane of the register's last value, and doubts are the times at which its lanes are in doubt.
+	source *lane
+	doubts []period
 	hold
 }
 
@@ -112,15 +115,11 @@ func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
 func (l *Lanes) add(own *lane, r reading) {
 	fresh := laneReading{reading: r, lane: own, place: own.count()}
 	own.times, l.added = append(own.times, r.time), l.added+1
-	// Two registers that begin again together both read zero, and each needs that reading.
-	mayBeCopy := l.oneValue || !l.spec.Increase || r.value != 0
-	for i := len(l.readings) - 1; mayBeCopy && i >= l.done && l.readings[i].time == r.time; i-- {
+	// A register's copies show whose its lanes are, and two registers may have one value by chance.
+	for i := len(l.readings) - 1; !l.spec.Increase && i >= l.done && l.readings[i].time == r.time; i-- {
 		if rival := &l.readings[i]; l.oneValue || math.Float64bits(rival.value) == math.Float64bits(r.value) {
-			if other := rival.lane; r.value != 0 {
-				own.partner, other.partner, own.copies, other.copies = other, own, own.copies+1, other.copies+1
-			}
 			// The feeder with more readings knows the usual interval better.
-			if rival.shared = true; !l.spec.Increase && fresh.place > rival.place {
+			if rival.shared = true; fresh.place > rival.place {
 				rival.lane, rival.place = own, fresh.place
 			}
 			return
@@ -136,7 +135,7 @@ func (l *Lanes) giveOut(limit int) {
 	}
 	for ; l.done < limit && l.total.Len() <= MaxRows; l.done++ {
 		if l.spec.Increase {
-			l.giveStep(&l.readings[l.done])
+			l.giveStep(l.done)
 		} else {
 			l.giveHold(l.done)
 		}
@@ -168,6 +167,7 @@ func (l *Lanes) lend(m *meter, add func(*shares)) {
 	add(&l.shares)
 	closed := max(len(l.list)-1, 0)
 	if closed > 0 {
+		l.markDoubts(m, l.list[:closed])
 		l.total.AddShares(l.spec, l.channel, l.list[:closed])
 	}
 	m.open = append(m.open[:0], l.list[closed:]...)
@@ -192,6 +192,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	for _, m := range l.meters {
 		if l.total.Len() <= MaxRows {
 			l.lend(m, func(s *shares) { m.book(s, keys.MaxTime) })
+			l.markDoubts(m, m.open)
 			l.total.AddShares(l.spec, l.channel, m.open)
 		}
 	}

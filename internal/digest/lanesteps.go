@@ -10,6 +10,7 @@ import (
 
 // A register's lanes are told apart by their values. Those of one meter make one rising series
 // together. Those of two meters that report side by side keep stepping from one register to the other.
+// This file finds the likelier of the two, and lanedoubts.go where it is not plain.
 
 const (
 	// Lanes are two meters if more than a clashShare-th of the steps between them clash. One clash is a replaced meter.
@@ -20,43 +21,66 @@ const (
 	enoughClashes = 32
 )
 
-// identify finds the meter of each feeder whose first reading comes before limit. Zeros show nothing.
+// identify finds the meter of each feeder whose first reading comes before limit, and where that is in doubt.
 func (l *Lanes) identify(limit int) {
-	var fresh []*lane
-	lanes, meters := map[*lane][]reading{}, map[*meter][]reading{}
+	var all, fresh []*lane
+	// Each lane's readings are in sent as they came, and in counted as they count.
+	sent, counted, meters := map[*lane]*register{}, map[*lane][]reading{}, map[*meter][]reading{}
+	var counts reading
 	for i := l.done; i < len(l.readings); i++ {
 		r := &l.readings[i]
-		_, seen := lanes[r.lane]
-		switch {
-		case r.lane.feeder == "":
-		case r.lane.meter != nil:
-			meters[r.lane.meter] = append(meters[r.lane.meter], r.reading)
-		case !seen && i < limit:
-			fresh = append(fresh, r.lane)
-			fallthrough
-		default:
-			lanes[r.lane] = append(lanes[r.lane], r.reading)
+		if i == l.done || !l.givesWay(i) {
+			counts = r.reading
+		}
+		if r.lane.feeder == "" {
+			continue
+		}
+		if sent[r.lane] == nil {
+			if sent[r.lane], all = new(register), append(all, r.lane); r.lane.meter == nil && i < limit {
+				fresh = append(fresh, r.lane)
+			}
+		}
+		if sent[r.lane].add(r.time, r.value); r.lane.meter != nil {
+			meters[r.lane.meter] = append(meters[r.lane.meter], counts)
+		} else {
+			counted[r.lane] = append(counted[r.lane], counts)
 		}
 	}
-	known := map[*meter]run.Points{}
+	l.assign(fresh, counted, meters)
+	if len(all) > 1 {
+		traces := map[*lane]*trace{}
+		for _, own := range all {
+			traces[own] = traceOf(sent[own].readings)
+			own.scale = traces[own].scale
+		}
+		l.findDoubts(all, traces)
+	}
+}
+
+// assign gives each fresh lane to the meter that it fits best, or to a new one.
+func (l *Lanes) assign(fresh []*lane, lanes map[*lane][]reading, meters map[*meter][]reading) {
+	known, traces := map[*meter]run.Points{}, map[*meter]*trace{}
 	for _, m := range l.meters {
 		known[m] = together(cut(m.readings, max(len(m.readings.Times)-context, 0), len(m.readings.Times)), meters[m])
 	}
 	for _, own := range fresh {
-		points, best := together(run.Points{}, lanes[own]), meeting{}
+		var alone *trace
+		var best meeting
 		for _, m := range l.meters {
-			fit := meet(levelsOf(points), levelsOf(known[m]))
-			if own.partner != nil && own.partner.meter == m {
-				fit.steps += own.copies
+			if alone == nil {
+				alone = traceOf(together(run.Points{}, lanes[own]))
 			}
-			if fit.oneMeter() && (own.meter == nil || fit.compare(best) < 0) {
+			if traces[m] == nil {
+				traces[m] = traceOf(known[m])
+			}
+			if fit := meet(alone, traces[m]); fit.oneMeter() && (own.meter == nil || fit.compare(best) < 0) {
 				own.meter, best = m, fit
 			}
 		}
 		if own.meter == nil {
 			own.meter = l.newMeter()
 		}
-		known[own.meter] = together(known[own.meter], lanes[own])
+		known[own.meter], traces[own.meter] = together(known[own.meter], lanes[own]), nil
 	}
 }
 
@@ -98,86 +122,74 @@ func (m meeting) compare(other meeting) int {
 	return cmp.Or(cmp.Compare(m.clashes*other.steps, other.clashes*m.steps), cmp.Compare(m.nearest, other.nearest))
 }
 
-func meet(own, other *levels) meeting {
+func meet(own, other *trace) meeting {
 	m, differing := meeting{nearest: math.Inf(1)}, 0
-	for i := 0; i < len(own.Times) && len(other.Times) > 0 && (m.clashes < enoughClashes || m.oneMeter()); i++ {
-		r := readingAt(own.Points, i)
-		k, atOnce := slices.BinarySearch(other.Times, r.time)
-		if atOnce {
-			if m.steps++; nearAnEdge(own.Times, i) && nearAnEdge(other.Times, k) && mayBeCopies(own, i, other, k) {
-				differing++
-			} else {
-				m.clashes, m.atOnce = m.clashes+1, true
+	for e := range encounters(own, other) {
+		fit := e.fit()
+		// Two registers at opposite ends would roll over at every turn.
+		if fit == rollsOver {
+			if m.rollovers++; m.rollovers > 1 {
+				fit = clashes
 			}
+		}
+		if differing++; fit != clashes || !e.atOnce {
+			differing = 0
+		}
+		switch {
+		case fit != clashes:
+		case e.excused():
+			m.excused++
 			continue
+		case e.atOnce && (e.lags() || differing <= briefRun && e.near()):
+		default:
+			m.clashes, m.atOnce = m.clashes+1, m.atOnce || e.atOnce
 		}
-		if k > 0 && (i == 0 || own.Times[i-1] < other.Times[k-1]) {
-			m.add(other, k-1, own, i)
+		if m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(e.gap())); m.clashes >= enoughClashes && !m.oneMeter() {
+			break
 		}
-		if k < len(other.Times) && (i+1 == len(own.Times) || other.Times[k] < own.Times[i+1]) {
-			m.add(own, i, other, k)
-		}
-	}
-	// Two like registers differ so all along, and the copies of one only around a changeover.
-	if 2*differing > min(len(own.Times), len(other.Times)) {
-		m.clashes, m.atOnce = m.clashes+differing, true
 	}
 	return m
 }
 
-// nearAnEdge reports whether a series begins, ends or has a silence within a few readings and half a day of reading i, as both do at a changeover.
-func nearAnEdge(times []int64, i int) bool {
-	for k := max(i-lead+1, 0); k < min(i+lead, len(times)); k++ {
-		begins, ends := k <= i && (k == 0 || silenceAfter(times, k-1)), k >= i && (k+1 == len(times) || silenceAfter(times, k))
-		if (begins || ends) && uint64(max(times[k]-times[i], times[i]-times[k])) < longestInterval/2 {
-			return true
-		}
+// givesWay reports whether an earlier reading at the same time counts in place of reading i, whichever meter that is of.
+func (l *Lanes) givesWay(i int) bool {
+	if i == 0 || l.readings[i-1].time != l.readings[i].time {
+		return false
 	}
-	return false
+	return l.readings[i].lane.feeder == "" || l.oneValue && l.readings[i-1].value != 0
 }
 
-// mayBeCopies reports whether two series' readings at one time could be one reading, of which one copy is false or has been corrected.
-func mayBeCopies(own *levels, i int, other *levels, k int) bool {
-	a, b := readingAt(own.Points, i), readingAt(other.Points, k)
-	pace := own.pace(own.of(i), 0).atLeast(other.pace(other.of(k), 0))
-	return math.Abs(a.value-b.value) <= heavyPace*pace.expected(a, b) || !own.fits(own.of(i)) || !other.fits(other.of(k))
-}
-
-// add takes the step from reading i of one series to reading k of the other. A clash shows two
-// registers only if each reading fits its own series, as a false one or a replaced meter's does not.
-func (m *meeting) add(from *levels, i int, to *levels, k int) {
-	a, b := readingAt(from.Points, i), readingAt(to.Points, k)
-	v := from.pace(from.of(i), 0).atLeast(to.pace(to.of(k), 0)).likeliest(a, b)
-	// Two registers at opposite ends would roll over at every turn.
-	if v.kind == rolledOver {
-		m.rollovers++
+func (l *Lanes) giveStep(i int) {
+	if l.givesWay(i) {
+		return
 	}
-	if !v.goesOn() || v.kind == rolledOver && m.rollovers > 1 {
-		if !from.fits(from.of(i)) || !to.fits(to.of(k)) {
-			m.excused++
-			return
-		}
-		m.clashes++
-	}
-	m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(b.value-a.value))
-}
-
-// fits judges the steps to and from a level.
-func (l *levels) fits(k int) bool {
-	goesOn := func(k int) bool {
-		return k < 0 || k+1 == l.count() || l.pace(k, heavyPace).likeliest(l.change(k)).goesOn()
-	}
-	return goesOn(k-1) && goesOn(k)
-}
-
-func (l *Lanes) giveStep(r *laneReading) {
+	r := &l.readings[i]
 	m := r.lane.meter
 	if r.lane.feeder == "" {
 		m = l.nearestMeter(r.value)
 	}
 	l.noteStay(r)
-	m.add(r.time, r.value)
+	m.take(r)
 	l.lend(m, func(s *shares) { m.bookSome(s, max(registerSight/len(l.meters), 8*context)) })
+}
+
+// take adds a reading. Of those at one time the first counts, unless it is zero. A copy's rounding, or a slight correction, makes no fall.
+func (m *meter) take(r *laneReading) {
+	if n := len(m.readings.Times); n > 0 {
+		switch last := readingAt(m.readings, n-1); {
+		case last.time == r.time && (last.value != 0 || r.value == 0):
+			return
+		case last.time == r.time:
+			m.readings = cut(m.readings, 0, n-1)
+			m.take(r)
+			return
+		case r.value <= last.value && r.lane.copies(m.source.scale, last.value-r.value):
+			m.add(r.time, last.value)
+			return
+		}
+	}
+	m.add(r.time, r.value)
+	m.source = r.lane
 }
 
 // nearestMeter takes a reading with no feeder, which is never of a meter of its own.

@@ -358,13 +358,15 @@ func TestAFallAmongReadingsWithNoFeederIsBilledOnceOrInDoubt(t *testing.T) {
 	}
 }
 
-// Each meter uses 24 a day, and both report for two days.
+// Each meter uses 24 a day, and both report for two days. One that is 5 behind gives the readings of a copy that lags by five hours.
 func TestLikeMetersWhoseLivesOverlapAreTwo(t *testing.T) {
-	w := newWorld(t, 1, 5)
-	w.loadHours("14", "1", -216, 49, steadily)
-	w.loadHours("15", "1", 0, 216, func(h int64) float64 { return steadily(h) + 5 })
-	if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != "/: 48 by 2; " {
-		t.Errorf("got %s", got)
+	for apart, want := range map[float64]string{5: "/: 48 by 0; ", 30: "/: 48 by 2; "} {
+		w := newWorld(t, 1, 5)
+		w.loadHours("14", "1", -216, 49, steadily)
+		w.loadHours("15", "1", 0, 216, func(h int64) float64 { return steadily(h) + apart })
+		if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != want {
+			t.Errorf("%v apart, got %s", apart, got)
+		}
 	}
 }
 
@@ -387,14 +389,13 @@ func TestRoundedCopiesOverALongChangeoverAreOneMeter(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadHours("14", "1", -216, 16, func(h int64) float64 { return steadily(h) + 1.0/32 })
 	w.loadHours("15", "1", 4, 216, steadily)
-	var symptom error
-	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 2") {
-		symptom = fmt.Errorf("one meter used 24, and the total is %s", got)
+	if err := w.increaseOtherThan("/: 23.96875 by 1; ", "14", "15"); err != nil {
+		t.Error(err)
 	}
-	knownbug.Shows(t, symptom)
 }
 
-func TestLikeInvertersWithOneIdAreTwo(t *testing.T) {
+// One inverter whose copies are off by 0.25 would give the same readings.
+func TestLikeInvertersWithOneIdAreInDoubt(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	for day := int64(-6); day < 7; day++ {
 		for feeder, hours := range map[string][]int64{"14": {6, 7, 9, 11, 13, 15, 17, 18}, "15": {6, 8, 10, 12, 14, 16, 18}} {
@@ -403,11 +404,9 @@ func TestLikeInvertersWithOneIdAreTwo(t *testing.T) {
 			}
 		}
 	}
-	var symptom error
-	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 1") {
-		symptom = fmt.Errorf("two meters made 12 each, and the total is %s", got)
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); !strings.HasSuffix(got, " by 0; ") {
+		t.Errorf("two meters made 12 each, and the total is %s", got)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // A total reads ten readings of each, so all are within a few of an end.

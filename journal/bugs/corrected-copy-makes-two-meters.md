@@ -12,5 +12,4 @@
 
 **What failed.** A model testing this fix found that it took two like meters with one id for one: 24 kWh of 48. Now copies may differ only near an end or a silence of both series. `TestLikeMetersWhoseLivesOverlapAreTwo`, `TestLikeDailyMetersAreTwo` shows it.
 
-**What remains.** The next tester broke that rule both ways. Rounded copies over seven shared readings make two meters, and two like inverters, whose every night is a silence, make one.
-A difference far below one step's use could count as a copy anywhere; that was not tried. `TestRoundedCopiesOverALongChangeoverAreOneMeter` and `TestLikeInvertersWithOneIdAreTwo` are expected to fail.
+The next tester broke that rule both ways, and [it was replaced](near-feeders-were-surely-one-or-two.md).
