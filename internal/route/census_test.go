@@ -3,6 +3,7 @@ package route_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
@@ -131,4 +132,68 @@ func TestATotalIsThatOfItsMetersHoweverFewACensusHolds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One meter in ten is on a range whose keepers all take 200 ms. Sixteen meters at a time, that takes 6 s.
+func TestAMeterThatWaitsForASlowRangeHoldsUpNoOthers(t *testing.T) {
+	const meters = 600
+	w := newWorld(t, 1, 5)
+	var all []string
+	for meter := range meters {
+		all = append(all, fmt.Sprint(meter))
+		w.loadHours("1", all[meter], 0, 2, steadily)
+		w.loadHours([]string{"3", "2"}[min(meter%10, 1)], all[meter], 2, 4, steadily)
+	}
+	slow := keys.Feeders("3", "3")
+	w.cluster.Split(slow.Start)
+	w.serve = func(call *route.Call) reply {
+		answer := w.honest(call)
+		if isScanOf(call, slow) {
+			answer.takes = 200 * ms
+		}
+		return answer
+	}
+	for _, request := range []route.Request{totalOfAll(dayLength, 0, dayLength), totalOfAll(dayLength, 0, dayLength, all...)} {
+		began := w.now
+		if rows, _ := w.total(request); len(rows) != 1 || rows[0].Count != meters || w.now-began > 3*time.Second {
+			t.Errorf("%d meters named: %+v after %s", len(request.Meters), rows, w.now-began)
+		}
+	}
+}
+
+// The first meter's answer is late, and the others' would fill the query's memory several times.
+func TestMetersThatWaitTheirTurnHoldBoundedMemory(t *testing.T) {
+	for _, points := range []int64{1, 3000} {
+		w := newWorld(t, 1, 5)
+		w.cluster.BlockPoints, w.cluster.FrameBytes = 1000, 1<<16
+		request := meters()
+		for meter := range 1000 {
+			var times []int64
+			var values []float64
+			for at := range points {
+				times, values = append(times, at), append(values, w.rand.Float64())
+			}
+			request.Meters = append(request.Meters, fmt.Sprint(meter))
+			w.cluster.Load(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, times, values)
+		}
+		w.serve = func(call *route.Call) reply {
+			answer := w.honest(call)
+			if isScanOf(call, keys.Meter("1", "0")) {
+				answer.takes = time.Second
+			}
+			return answer
+		}
+		k := w.startQuery(request)
+		w.sleep(900 * ms)
+		early := w.held
+		if w.run(); k.op.Err() != nil || len(k.rows) != int(1000*points) || early > 512 || w.mostHeld > 4<<20 {
+			t.Errorf("%d points each: %d rows and %v, with %d frames and %d bytes held", points, len(k.rows), k.op.Err(), early, w.mostHeld)
+		}
+	}
+}
+
+func isScanOf(call *route.Call, span keys.Span) bool {
+	var scan protocol.ScanRequest
+	_, err := scan.UnmarshalMsg(call.Request)
+	return err == nil && call.Method == protocol.MethodScan && scan.Selection.Span.Overlaps(span)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 // scansAhead is roughly how many scans a query of many meters keeps open.
-const scansAhead = 32
+// Each has an equal share of queryBytes. One that has ended takes only its frames, and legBytes for each leg.
+const scansAhead, legBytes = 32, 4 << 10
 
 // Request says what a Query reads. Its names have passed keys.CheckName.
 type Request struct {
@@ -203,13 +204,13 @@ func (q *Query) Step(now time.Duration) {
 	if spans := q.spanReader(); spans != nil {
 		spans.step()
 	}
-	scans := 0
-	for i := 0; q.err == nil && (i < len(q.reads) || scans < scansAhead && q.hasMeters()); i++ {
+	room := queryBytes
+	for i := 0; q.err == nil && (i < len(q.reads) || room > 0 && q.hasMeters()); i++ {
 		if i == len(q.reads) {
 			q.reads = append(q.reads, q.nextMeter())
 		}
 		q.reads[i].step()
-		scans += 1 + max(1, len(q.reads[i].cursors))
+		room -= q.reads[i].share()
 	}
 	if q.err != nil {
 		q.Close(q.err)

@@ -23,7 +23,7 @@ A meter that is sent again under another feeder, and deleted from its first, bot
 | load of all 2,400,000 | 7.8 s, 91 MB | 5.0 s, 147 MB |
 | their increase | 9.3 s, 93 MB | 6.4 s, 132 MB |
 
-**What remains.** A meter that is on several of the feeders still takes a scan for each, about ten meters at a time.
+**What remains.** A meter that is on several of the feeders still takes a scan for each, [about ten meters at a time](meters-wait-behind-a-slow-one.md).
 
 **Test.** `TestSteadyMovesAndDeletesCostATotalNothing`, in which a total took 258 scans before and takes 2 now, and `TestALoadOfMovedMetersNeedsNoDirectory`.
 `TestAStayThatComesAfterTheCensusTakesNothingFromAnIncrease`, `TestATotalIsThatOfItsMetersHoweverFewACensusHolds` and `TestDigestsAgreeWithThePoints` guard the figures.
