@@ -42,7 +42,25 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 		// A correction with no feeder that looked for its reading just before the claim would end up beside it.
 		holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
 	}
-	return slices.Concat(holds, r.expiring)
+	return slices.Concat(holds, r.hidingPlaces(wanted), r.expiring)
+}
+
+// hidingPlaces returns where an overwrite may have to correct the backup's readings with no feeder.
+// That is every feeder, since only a hold tells a write that came before the restore from one that came after.
+func (r *restore) hidingPlaces(extents []backup.Extent) (holds []restoring.Hold) {
+	from, to := int64(keys.MaxTime), int64(keys.MinTime)
+	for _, e := range extents {
+		if keys.Span(e.Points).Overlaps(keys.EmptyFeeder) {
+			from, to = min(from, e.From), max(to, e.To)
+		}
+	}
+	if !r.options.Overwrite || from >= to {
+		return nil
+	}
+	for _, span := range r.inScope(namedFeeders) {
+		holds = append(holds, restoring.Hold{Span: span, From: from, To: to})
+	}
+	return holds
 }
 
 // withNoFeeder returns the keys that some of the directory's meters have under the empty feeder.

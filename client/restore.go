@@ -21,8 +21,8 @@ import (
 // RestoreOptions may be left zero.
 type RestoreOptions struct {
 	VerifyOptions
-	// Overwrite restores into feeders that have points. The backup's values then replace those of the same keys.
-	// The cluster keeps its settings.
+	// Overwrite restores into feeders that have points. The backup's values then replace those of the same keys,
+	// and a reading with no feeder is corrected on the feeder that it has since been sent with. The cluster keeps its settings.
 	Overwrite bool
 	// Partial accepts a backup with keys that were marked as possibly lost. The restore ends with a *PartialError.
 	Partial bool
@@ -131,16 +131,20 @@ func (r *restore) plan(ctx context.Context) error {
 
 // requireReplacements refuses to restore the empty feeder without the readings that hide its replaced copies.
 func (r *restore) requireReplacements(ctx context.Context) error {
-	const shown = 50
 	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
 	if err != nil || len(feeders) == 0 {
 		return err
 	}
-	list := strings.Join(feeders[:min(len(feeders), shown)], ",")
-	if len(feeders) > shown {
-		list += fmt.Sprintf(" and %d more, up to %s", len(feeders)-shown, feeders[len(feeders)-1])
+	return invalid(fmt.Errorf("readings with no feeder may have been replaced by ones that name one, and would come back; restore these feeders too: %s", listFeeders(feeders)))
+}
+
+func listFeeders(sorted []string) string {
+	const shown = 50
+	list := strings.Join(sorted[:min(len(sorted), shown)], ",")
+	if len(sorted) > shown {
+		list += fmt.Sprintf(" and %d more, up to %s", len(sorted)-shown, sorted[len(sorted)-1])
 	}
-	return invalid(fmt.Errorf("readings with no feeder may have been replaced by ones that name one, and would come back; restore these feeders too: %s", list))
+	return list
 }
 
 // leftOver reports whether a mark says nothing of its restore: the directory's may outlast one that was given up.
@@ -207,6 +211,7 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		r.order.Holds = r.holds(r.found)
 	}
 	var untouched keys.Spans
+	opened := false
 	for _, m := range marks {
 		switch {
 		case m.Run != r.order.Run || leftOver(m):
@@ -214,12 +219,16 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 			return report, true, nil
 		case m.Phase == restoring.Claimed:
 			untouched = append(untouched, restoring.Marks{m}.Spans()...)
+		default:
+			opened = true
 		}
 	}
-	if r.options.Overwrite {
-		return report, false, nil
+	if !r.options.Overwrite {
+		err = r.requireHeldEmpty(ctx, untouched.Disjoint())
+	} else if !opened { // what has come outside its holds since then is later, and stands
+		err = r.requireCorrectable(ctx)
 	}
-	return report, false, r.requireHeldEmpty(ctx, untouched.Disjoint())
+	return report, false, err
 }
 
 // requireHeldEmpty makes one query for each window. Nobody else can write there now, so what is empty stays so.
@@ -262,7 +271,11 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		return BackupReport{}, err
 	}
 	r.task.Run = r.order.Run
-	return r.run(ctx, &r.crew.Crew, backup.Load)
+	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
+	if err == nil && r.options.Overwrite {
+		err = r.correctHidden(ctx)
+	}
+	return report, err
 }
 
 // finish is for when every point has been written. It takes from the report those that are not stored.

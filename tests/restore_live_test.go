@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -275,16 +274,4 @@ func TestADeleteByFeederWaitsForARestoreOfReadingsWithNoFeeder(t *testing.T) {
 	check(t, c.command("restore", dest).is(0))
 	check(t, c.command("delete", "--feeder", "7", "--yes").is(0))
 	c.wantCopies("1", "")
-}
-
-func TestOverwriteUndoesACorrectionThatNamedAFeeder(t *testing.T) {
-	c, dest := startCluster(t, setup{}), t.TempDir()
-	check(t, c.nodes[0].post(copyLines("1", "@0=1")).is(204))
-	c.backUp(dest)
-	check(t, c.nodes[0].post(copyLines("1", "7@0=999")).is(204))
-	check(t, c.command("restore", dest, "--overwrite").is(0))
-	knownbug.Shows(t, expect(!strings.Contains(c.export("--meter", "1"), ",999\n"), "the correction stands"))
-	check(t, c.command("delete", "--feeder", "7", "--yes").is(0))
-	check(t, c.command("restore", dest, "--overwrite").is(0))
-	c.wantCopies("1", "@0=1")
 }

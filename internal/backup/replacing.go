@@ -15,15 +15,14 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 	}
 	type window struct{ first, last int64 }
 	windows, all := map[keys.Series]window{}, window{keys.MaxTime, keys.MinTime}
-	err = a.eachBlock(ctx, m, func(span keys.Span, _, _ int64) bool { return span.Overlaps(keys.EmptyFeeder) }, func(name keys.Series, times []int64) {
-		if name.Feeder == "" {
-			w, known := windows[name]
-			if !known {
-				w = window{keys.MaxTime, keys.MinTime}
-			}
-			w = window{min(w.first, times[0]), max(w.last, times[len(times)-1])}
-			windows[name], all = w, window{min(all.first, w.first), max(all.last, w.last)}
+	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, _ []float64) error {
+		w, known := windows[name]
+		if !known {
+			w = window{keys.MaxTime, keys.MinTime}
 		}
+		w = window{min(w.first, times[0]), max(w.last, times[len(times)-1])}
+		windows[name], all = w, window{min(all.first, w.first), max(all.last, w.last)}
+		return nil
 	})
 	if err != nil || len(windows) == 0 {
 		return nil, err
@@ -34,7 +33,7 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 	if err := m.requireWhole(leftOut); err != nil {
 		return nil, err
 	}
-	err = a.eachBlock(ctx, m, leftOut, func(name keys.Series, times []int64) {
+	err = a.EachBlock(ctx, m, leftOut, func(name keys.Series, times []int64, _ []float64) error {
 		w, known := windows[keys.Series{Meter: name.Meter, Channel: name.Channel}]
 		at, _ := slices.BinarySearch(times, w.first)
 		if known && at < len(times) && times[at] <= w.last && !Wanted(only, keys.Feeders(name.Feeder, name.Feeder)) {
@@ -42,6 +41,7 @@ func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feed
 				feeders = slices.Insert(feeders, at, name.Feeder)
 			}
 		}
+		return nil
 	})
 	return feeders, err
 }
@@ -58,8 +58,22 @@ func (m *Manifest) requireWhole(leftOut func(span keys.Span, from, to int64) boo
 	return nil
 }
 
-// eachBlock visits the blocks of the pieces whose keys and times are wanted.
-func (a *Archive) eachBlock(ctx context.Context, m *Manifest, wanted func(span keys.Span, from, to int64) bool, visit func(keys.Series, []int64)) error {
+// Visitor takes ascending points of one series, which are valid until it returns.
+type Visitor func(name keys.Series, times []int64, values []float64) error
+
+// EachFeederless visits the blocks of the empty feeder.
+func (a *Archive) EachFeederless(ctx context.Context, m *Manifest, visit Visitor) error {
+	wanted := func(span keys.Span, _, _ int64) bool { return span.Overlaps(keys.EmptyFeeder) }
+	return a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, values []float64) error {
+		if name.Feeder != "" {
+			return nil
+		}
+		return visit(name, times, values)
+	})
+}
+
+// EachBlock visits all blocks of the pieces whose keys and times are wanted.
+func (a *Archive) EachBlock(ctx context.Context, m *Manifest, wanted func(span keys.Span, from, to int64) bool, visit Visitor) error {
 	for _, part := range m.Parts {
 		if part.Points == 0 || !wanted(keys.Span(part.Span), keys.MinTime, keys.MaxTime) {
 			continue
@@ -81,7 +95,9 @@ func (a *Archive) eachBlock(ctx context.Context, m *Manifest, wanted func(span k
 				r := newPieceReader(data, keys.Selection{Span: keys.Span(part.Span), From: b.From, To: x.end(i)})
 				for r.next() {
 					name, _ := keys.ParseSeries(r.series) // the reader has checked it
-					visit(name, r.Times)
+					if err := visit(name, r.Times, r.Values); err != nil {
+						return err
+					}
 				}
 				if err := r.end(p.fingerprint); err != nil {
 					return damaged(folder+"/"+p.Name, err)
