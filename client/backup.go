@@ -157,8 +157,12 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	if m.Lineage = crew.lineage(); err == nil {
 		err = archive.Finish(ctx, m)
 	}
+	// Its tasks cannot tell why the place or their files have gone.
+	if errors.Is(err, backup.ErrUnseen) || errors.Is(err, backup.ErrDamaged) {
+		err = cmp.Or(archive.MayFinish(ctx, m.ID), err)
+	}
 	if err != nil {
-		return BackupReport{}, fmt.Errorf("backup %d is unfinished, and the next goes on from it: %w", m.ID.Number(), err)
+		return BackupReport{}, fmt.Errorf("backup %d is unfinished, so run it again: %w", m.ID.Number(), err)
 	}
 	report.Backup, report.Relayed = describeBackup(m, true, nil), crew.relayed.Load()
 	if err = report.partial(); err == nil && options.Keep > 0 {
@@ -262,7 +266,7 @@ func ListBackups(ctx context.Context, source Storage) ([]Backup, error) {
 }
 
 // PruneBackups removes all but the last keep finished backups, once it has verified the last of them, which it reports.
-// It is for a place that is too full to take another, and needs no cluster.
+// It also removes all that is unfinished, and reports number 0 if that was all. It is for a place that is too full to take another, and needs no cluster.
 func PruneBackups(ctx context.Context, source Storage, keep int, progress func(BackupProgress)) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
 	if keep < 1 {
@@ -277,6 +281,9 @@ func PruneBackups(ctx context.Context, source Storage, keep int, progress func(B
 		return report, err
 	}
 	last := backup.LastFinished(entries)
+	if last == "" && len(entries) > 0 {
+		return report, archive.PruneWithoutAdding(ctx, last, keep)
+	}
 	report, err = VerifyBackup(ctx, source, VerifyOptions{Number: last.Number(), Progress: progress})
 	if _, partial := errors.AsType[*PartialError](err); partial {
 		return BackupReport{}, invalid(fmt.Errorf("backup %d is partial, so no older one is removed", report.Number))

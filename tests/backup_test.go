@@ -290,6 +290,21 @@ func TestOlderBackupsCanBeRemovedWithoutMakingAnother(t *testing.T) {
 	check(t, meterline(t, "backup", "verify", dest, "--number", "2").is(0))
 }
 
+func TestAFirstBackupThatAPruningEndsSaysSo(t *testing.T) {
+	c, dest := startCluster(t, setup{splitBytes: smallRanges}), t.TempDir()
+	c.fill(2)
+	c.settle()
+	var pruning outcome
+	_, err := c.db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Progress: func(p client.BackupProgress) {
+		if p.Done == 1 {
+			pruning = meterline(t, "backup", "prune", dest, "--keep", "1")
+		}
+	}})
+	check(t, pruning.is(0, "no backup is finished"))
+	check(t, expect(err != nil && strings.Contains(err.Error(), "prune` has ended it"), "the backup ended with %v", err))
+	check(t, meterline(t, "backup", "prune", dest, "--keep", "1").is(1, "holds no backup"))
+}
+
 func TestCopyOfAClusterIsRefusedItsOriginalsPlace(t *testing.T) {
 	live, copied := backUp(t)
 	dest := t.TempDir()

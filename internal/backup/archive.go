@@ -20,7 +20,8 @@ import (
 //
 // It has no lock, which a killed command would leave behind. An attempt stores its beginning before it
 // looks for a base, and looks for later beginnings before it finishes and again before it removes anything.
-// So of two that overlap, the earlier gives way.
+// So of two that overlap, the earlier gives way. A pruning ends an attempt by removing its beginning, and then looks
+// for its notice of finishing. The attempt stores that notice, and then looks for its beginning. So one sees the other.
 type Archive struct {
 	Place objects.Place
 	store objects.Store
@@ -129,7 +130,7 @@ func LastFinished(entries []Entry) ID {
 }
 
 // Begin gives a manifest its ID and parts, and stores it. bounds are where the cluster's ranges begin, in order.
-// No part reaches across any of cuts.
+// No part reaches across any of cuts. The parts are left with the indexes that the base has for them.
 func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cuts ...keys.Key) (base ID, err error) {
 	entries, err := a.List(ctx)
 	if err != nil {
@@ -164,7 +165,9 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 		return "", err
 	}
 	// An earlier attempt that is not finished by now will find this one, and give way.
-	entries, err = a.List(ctx)
+	if entries, err = a.List(ctx); err != nil {
+		return "", err
+	}
 	m.Follows, m.Resumes = []ID{}, m.ID
 	for _, e := range entries {
 		if e.Finished {
@@ -173,7 +176,35 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 			m.Resumes = min(m.Resumes, e.ID)
 		}
 	}
-	return LastFinished(entries), err
+	base = LastFinished(entries)
+	return base, a.inherit(ctx, m.Parts, base)
+}
+
+// inherit gives parts the indexes that a backup's manifest names. A task that ran twice has left another, which a pruning may be removing.
+func (a *Archive) inherit(ctx context.Context, parts []Part, base ID) error {
+	if base == "" {
+		return nil
+	}
+	last, err := a.Manifest(ctx, Entry{base, true})
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	indexes := last.indexes()
+	for i := range parts {
+		parts[i].Index = indexes[parts[i].Span.folder()]
+	}
+	return nil
+}
+
+// indexes returns those of its parts, by folder.
+func (m *Manifest) indexes() map[string]string {
+	indexes := map[string]string{}
+	for _, part := range m.Parts {
+		indexes[part.Span.folder()] = part.Index
+	}
+	return indexes
 }
 
 func (a *Archive) lastReadable(ctx context.Context, entries []Entry) (m *Manifest, err error) {
@@ -244,34 +275,60 @@ func cutAt(parts []Part, key keys.Key) []Part {
 // Finish stores a manifest whose parts are all filled in, if the place has their objects.
 // Those who stored them have read them back, but perhaps from another folder with the same path.
 func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
-	if err := a.mayFinish(ctx, m.ID); err != nil {
-		return err
-	}
 	if err := sideBySide(ctx, m.Parts, a.confirm); err != nil {
 		return err
 	}
-	finished := Entry{m.ID, true}.name()
-	if err := a.store.Put(ctx, finished, encode(m)); err != nil {
+	notice, finished := manifestsFolder+"/"+string(m.ID)+finishingSuffix, Entry{m.ID, true}
+	err := a.store.Put(ctx, notice, nil)
+	if err == nil {
+		err = a.MayFinish(ctx, m.ID)
+	}
+	if err == nil {
+		if err = a.store.Put(ctx, finished.name(), encode(m)); err != nil && !isFull(err) {
+			return err // the manifest may yet arrive, so the notice stays
+		}
+	}
+	if isFull(err) {
+		err = fmt.Errorf("%w: %w", errFull, err)
+	}
+	if err := errors.Join(err, a.store.Remove(context.WithoutCancel(ctx), notice)); err != nil {
 		return err
 	}
-	// The objects may have been pruned while the manifest was on its way.
-	if err := a.mayFinish(ctx, m.ID); err != nil {
-		return errors.Join(err, a.store.Remove(context.WithoutCancel(ctx), finished))
+	return a.settle(ctx, m)
+}
+
+// settle follows the storing of a manifest, during which a later attempt may have begun, or the mount have gone.
+// It takes back only one that is of no use, since a pruning may by now have kept no other.
+func (a *Archive) settle(ctx context.Context, m *Manifest) error {
+	finished, folder := Entry{m.ID, true}, m.Parts[0].Span.folder()
+	entries, err := a.listIfNewest(ctx, m.ID)
+	if errors.Is(err, ErrInvalid) && !slices.Contains(entries, finished) {
+		return errors.Join(err, a.store.Remove(ctx, finished.name()))
+	} else if err != nil {
+		return err
+	}
+	names, err := a.store.List(ctx, folder)
+	if err != nil {
+		return err
+	}
+	if _, there := names[m.Parts[0].Index]; !there {
+		return errors.Join(damaged(folder+"/"+m.Parts[0].Index, errors.New("it is missing")), a.store.Remove(ctx, finished.name()))
 	}
 	return a.store.Remove(ctx, Entry{ID: m.ID}.name())
 }
 
-// mayFinish fails if an attempt has been overtaken, or ended by PruneWithoutAdding.
-func (a *Archive) mayFinish(ctx context.Context, id ID) error {
-	names, err := a.store.List(ctx, manifestsFolder)
-	if err != nil {
+// MayFinish fails with ErrInvalid if an attempt has been overtaken, or ended by PruneWithoutAdding.
+func (a *Archive) MayFinish(ctx context.Context, id ID) error {
+	entries, err := a.listIfNewest(ctx, id)
+	switch {
+	case err != nil:
 		return err
+	case len(entries) == 0:
+		return invalidf("%s no longer has number %d: `meterline backup prune` has ended it, or the place is no longer mounted", a.Place.Path, id.Number())
+	case entries[0].ID != id:
+		return invalidf("%s no longer has number %d: `meterline backup prune` has ended it", a.Place.Path, id.Number())
 	}
-	if _, begun := names[string(id)+begunSuffix]; !begun {
-		return invalidf("%s no longer has number %d, as after a pruning", a.Place.Path, id.Number())
-	}
-	_, err = a.listIfNewest(ctx, id)
-	return err
+	return nil
 }
 
 func (a *Archive) confirm(ctx context.Context, part Part) error {
@@ -289,9 +346,10 @@ func (a *Archive) confirm(ctx context.Context, part Part) error {
 	return err
 }
 
+// listIfNewest is List, but also fails if there is an attempt after id.
 func (a *Archive) listIfNewest(ctx context.Context, id ID) ([]Entry, error) {
 	entries, err := a.List(ctx)
-	if err == nil && (len(entries) == 0 || entries[0].ID != id) {
+	if err == nil && len(entries) > 0 && entries[0].ID > id {
 		err = invalidf("a later backup to %s has begun, and takes over from number %d", a.Place.Path, id.Number())
 	}
 	return entries, err

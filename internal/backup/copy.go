@@ -51,12 +51,12 @@ func (c *copier) takeStock() (newest *index, err error) {
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(stored))) {
 		id := idOf(name)
 		switch {
-		case !objectPattern.MatchString(name) || id != c.Base && id < max(c.Base, c.Resumes) || id > c.Backup:
+		case !objectPattern.MatchString(name) || name != c.Part.Index && (id <= c.Base || id < c.Resumes) || id > c.Backup:
 		case strings.HasSuffix(name, indexSuffix) && newest == nil:
 			if newest, err = c.index(name); err != nil && !errors.Is(err, ErrDamaged) {
 				return nil, err
 			}
-		case strings.HasSuffix(name, pieceSuffix) && id > c.Base:
+		case strings.HasSuffix(name, pieceSuffix):
 			c.spare[name[idLength:]] = name
 		}
 	}

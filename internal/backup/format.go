@@ -164,6 +164,7 @@ func (s Span) folder() string {
 const (
 	manifestsFolder, partsFolder = "backups", "parts"
 	begunSuffix, finishedSuffix  = ".begun", ".finished"
+	finishingSuffix              = ".finishing"
 	indexSuffix, pieceSuffix     = ".index", ".points"
 
 	magic   = "meterline backup"

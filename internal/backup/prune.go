@@ -24,22 +24,23 @@ func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
 }
 
 // PruneWithoutAdding is Prune for a place that is too full to finish another backup. It also ends the attempts after newest, and removes what they have stored.
+// newest is empty if no backup is finished.
 func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) error {
 	entries, err := a.List(ctx)
 	if err != nil {
 		return err
 	}
 	if LastFinished(entries) != newest {
-		return invalidf("number %d is no longer the last finished backup in %s", newest.Number(), a.Place.Path)
+		return invalidf("the last finished backup in %s has changed meanwhile, so nothing was removed", a.Place.Path)
 	}
-	if err := a.removeUnfinished(ctx, entries, newest); err != nil {
+	if err := a.removeUnfinished(ctx, entries, newest); err != nil || newest == "" {
 		return err
 	}
 	return a.prune(ctx, entries, newest, keep)
 }
 
-// removeUnfinished takes away the beginnings first. An attempt neither finishes without its own, nor builds on one that has none.
-// So once the place is seen to list no attempt after newest, nobody needs what those had stored by then.
+// removeUnfinished takes away the beginnings first. An attempt neither begins to finish without its own, nor builds on one that has none.
+// So once the place is seen to have no sign of an attempt after newest, nobody needs what those had stored by then.
 func (a *Archive) removeUnfinished(ctx context.Context, entries []Entry, newest ID) error {
 	for _, e := range entries {
 		if e.ID > newest {
@@ -56,12 +57,30 @@ func (a *Archive) removeUnfinished(ctx context.Context, entries []Entry, newest 
 	if err != nil {
 		return err
 	}
-	if _, err := a.listIfNewest(ctx, newest); err != nil {
-		return err
+	// A listing can miss a name that comes and one that goes, so an attempt that finishes could hide from one.
+	for range 2 {
+		if err := a.requireNoneAfter(ctx, newest); err != nil {
+			return err
+		}
 	}
 	return sideBySide(ctx, folders, func(ctx context.Context, folder string) error {
 		return a.remove(ctx, folder, func(name string) bool { return idOf(name) > newest && stored[idOf(name)] })
 	})
+}
+
+func (a *Archive) requireNoneAfter(ctx context.Context, newest ID) error {
+	names, err := a.store.List(ctx, manifestsFolder)
+	for name := range names {
+		if id := idOf(name); id > newest {
+			switch name[idLength:] {
+			case finishingSuffix:
+				return invalidf("number %d is about to finish, so nothing was removed; if no backup is running, delete %s/%s/%s and prune again", id.Number(), a.Place.Path, manifestsFolder, name)
+			case begunSuffix, finishedSuffix:
+				return invalidf("number %d in %s has begun or finished meanwhile, so nothing was removed", id.Number(), a.Place.Path)
+			}
+		}
+	}
+	return err
 }
 
 // keptBackup is one that pruning spares.
@@ -125,15 +144,13 @@ func (a *Archive) lastBackups(ctx context.Context, entries []Entry, most int) (k
 		if !e.Finished || len(kept) == most {
 			continue
 		}
-		b := keptBackup{id: e.ID, indexes: map[string]string{}}
+		b := keptBackup{id: e.ID}
 		if m, err := a.Manifest(ctx, e); errors.Is(err, ErrDamaged) {
 			b.damage = err
 		} else if err != nil {
 			return nil, err
 		} else {
-			for _, part := range m.Parts {
-				b.indexes[part.Span.folder()] = part.Index
-			}
+			b.indexes = m.indexes()
 		}
 		if len(kept) > 0 {
 			kept[len(kept)-1].follows = b.id
@@ -170,7 +187,7 @@ func (a *Archive) needed(ctx context.Context, folder string, kept []keptBackup) 
 			if names[name] = true; b.follows == "" && id < b.id {
 				doubt = damage
 			}
-			// A task that was repeated leaves an index which no manifest names, and the next backup may build on that.
+			// A task that was repeated leaves an index which no manifest names, and an earlier release would build on that.
 			if id == b.follows && strings.HasSuffix(name, indexSuffix) {
 				if err := a.addObjects(ctx, names, folder, name); err != nil && !errors.Is(err, ErrDamaged) {
 					return nil, nil, err

@@ -49,7 +49,7 @@ type Task struct {
 	Place  objects.Place
 	Backup ID
 	Part   Part `json:",omitzero"`
-	// Base is the last finished backup, for Copy. Nothing is reused that only earlier ones hold, since they may be being removed.
+	// Base is the last finished backup, for Copy, and Part then has its index. Nothing else of it or of earlier ones is reused, since that may be being removed.
 	Base ID
 	// Resumes is the first attempt after Base whose objects may be reused. Those of any between may be being removed too.
 	Resumes ID
@@ -82,6 +82,8 @@ type Result struct {
 var ErrUnseen = errors.New("the backup cannot be reached from here")
 
 var errFull = errors.New("the place is full; make room, as with `meterline backup prune`")
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Worker carries out tasks. If a task's context has an admission.Turn, the work takes turns with the node's.
 type Worker struct {
@@ -138,7 +140,7 @@ func (j *job) do() (err error) {
 	if unseen := j.see(); errors.Is(unseen, ErrUnseen) || err == nil {
 		return unseen
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isFull(err) {
 		return fmt.Errorf("%w: %w", errFull, err)
 	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {

@@ -99,7 +99,11 @@ func backupPruneCommand() *cobra.Command {
 	keep := cmd.Flags().Int("keep", 0, "remove all but this `number` of finished backups")
 	strict(cmd.Flags())
 	storage, report := storageFlags(cmd), reporter(cmd, func(out io.Writer, r client.BackupReport) {
-		sayf(out, "backup %d is sound, and all but the last %d are removed", r.Number, *keep)
+		if r.Finished {
+			sayf(out, "backup %d is sound, and all but the last %d are removed", r.Number, *keep)
+		} else {
+			sayf(out, "no backup is finished, and the unfinished ones are removed")
+		}
 	})
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *keep < 1 {
