@@ -118,7 +118,7 @@ func (b *Backup) partial() error {
 // Backup adds a backup to those in dest, and needs the admin right. It holds every point that was acknowledged before
 // the call, and none that had been removed by then. Only what has changed is stored, so after a failure, call it again.
 //
-// It runs until the context ends, or one part has been failing for Config.Timeout.
+// It runs until the context ends, or parts have been failing for Config.Timeout while no other gets on.
 func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
 	if options.Rate < 0 || options.Keep < 0 {
@@ -365,6 +365,9 @@ func (b *chosen) run(ctx context.Context, crew *backup.Crew, action backup.Actio
 	return report, nil
 }
 
+// verifyPatience lets a verification ride out a brief failure of the place.
+const verifyPatience = 5 * time.Second
+
 // VerifyBackup reads and checks every point of a backup on this machine, and needs no cluster.
 // A sound backup that is partial ends with a *PartialError.
 func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (BackupReport, error) {
@@ -373,7 +376,7 @@ func VerifyBackup(ctx context.Context, source Storage, options VerifyOptions) (B
 		return BackupReport{}, explainBackup(err)
 	}
 	report, err := b.run(ctx, &backup.Crew{
-		Machines: make([]string, runtime.GOMAXPROCS(0)), Progress: tellProgress(options.Progress),
+		Machines: make([]string, runtime.GOMAXPROCS(0)), Patience: verifyPatience, Progress: tellProgress(options.Progress),
 		Do: func(ctx context.Context, _ string, task backup.Task) (backup.Result, error) {
 			return new(backup.Worker).Do(ctx, task)
 		},

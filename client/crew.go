@@ -115,7 +115,9 @@ func (w *crew) send(ctx context.Context, addr string, task backup.Task) (backup.
 	}
 	for ; err == nil; silence.Reset(backup.Silence) {
 		var frame []byte
-		if frame, err = stream.Recv(); err == nil && len(frame) > len(backup.Working) {
+		if frame, err = stream.Recv(); string(frame) == backup.Moving && task.Moving != nil {
+			task.Moving()
+		} else if err == nil && len(frame) > len(backup.Waiting) {
 			result, err := backup.DecodeOutcome(frame)
 			if err != nil {
 				return result, fmt.Errorf("node %s: %w", addr, err)

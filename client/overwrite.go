@@ -166,7 +166,9 @@ func (r *restore) leaveOutReplaced(ctx context.Context, hidden hiddenReadings) e
 		spans = append(spans, keys.Feeders(feeder, feeder))
 	}
 	spans = spans.Disjoint()
-	wanted := func(span keys.Span, from, to int64) bool { return from <= last && first < to && len(spans.Near(span)) > 0 }
+	wanted := func(span keys.Span, from, to int64) bool {
+		return from <= last && first < to && len(spans.Near(span)) > 0
+	}
 	return r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, times []int64, _ []float64) error {
 		if holders[name.Feeder] {
 			for _, at := range times {

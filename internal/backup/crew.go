@@ -12,21 +12,24 @@ import (
 
 // Crew shares tasks among machines, each of which does one at a time. A machine takes the tasks
 // that are near it first, and then any. A task that fails goes to whichever is free.
+//
+// Once tasks have been failing for the patience with no headway, no more are begun, and the work ends when the last one
+// fails too. Headway is a task that is done, or one that still moves points after running for the patience.
 type Crew struct {
 	Machines []string
 	// Do has a machine carry out a task.
 	Do func(ctx context.Context, machine string, task Task) (Result, error)
 	// Near, if set, names the machines that keep a part's points.
-	Near func(Part) []string
-	// Patience is how long a task may go on failing while no other gets done. A Hopeless error ends the work at once.
+	Near     func(Part) []string
 	Patience time.Duration
+	// A Hopeless error ends the work at once.
 	Hopeless []error
 	// Progress, if set, hears of each task that is done, one at a time.
 	Progress func(action Action, done, of int)
 }
 
 const (
-	// leastTries keeps a few bad machines from dooming a task.
+	// leastTries keeps a few bad machines from ending the work.
 	leastTries = 5
 	// A machine rests after a failure, for twice as long each time.
 	firstRest, longestRest = 250 * time.Millisecond, 8 * time.Second
@@ -46,32 +49,26 @@ type board struct {
 	near    map[string][]int
 	waiting []int
 	// last lists those that wait until all others are done.
-	last     []int
-	results  []Result
-	done     int
-	lastDone time.Time
-	// failing has the positions of the machines that have only failed since then, for longer than the patience.
-	failing map[int]bool
+	last    []int
+	results []Result
+	done    int
+	running int
+	trouble trouble
 }
 
 type taskState struct {
 	taken bool
-	failures
+	// moves says that this try has made headway. wasted counts those that did and then failed, which must not go on for ever.
+	moves  bool
+	wasted int
 }
 
-type failures struct {
+// trouble is the failures since the last headway.
+type trouble struct {
 	count int
 	first time.Time
-}
-
-func (f *failures) add() {
-	if f.count++; f.count == 1 {
-		f.first = time.Now()
-	}
-}
-
-func (b *board) outlasted(f failures) bool {
-	return f.count >= leastTries && min(time.Since(f.first), time.Since(b.lastDone)) > b.Patience
+	// final says that they have outlasted the patience.
+	final bool
 }
 
 var errDone = errors.New("every task is done")
@@ -87,7 +84,7 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
-	b.changed, b.failing = sync.NewCond(&b.mu), map[int]bool{}
+	b.changed = sync.NewCond(&b.mu)
 	for i, part := range parts {
 		// A replaced copy is removed before its replacement, so one that is read later has not lost it.
 		if task.Action == Copy && !keys.EmptyFeeder.End.Less(part.Span.End) {
@@ -98,7 +95,7 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	}
 	b.offerLast()
 	var machines sync.WaitGroup
-	for machine := range c.Machines {
+	for _, machine := range c.Machines {
 		machines.Go(func() { b.work(ctx, machine) })
 	}
 	<-ctx.Done()
@@ -129,24 +126,20 @@ func (b *board) offerLast() {
 	}
 }
 
-func (b *board) work(ctx context.Context, machine int) {
-	var streak failures
+func (b *board) work(ctx context.Context, machine string) {
 	for rest := firstRest; ; {
-		i, ok := b.take(ctx, b.Machines[machine])
+		i, ok := b.take(ctx, machine)
 		if !ok {
 			return
 		}
-		task := b.task
-		task.Part = b.parts[i]
-		began := time.Now()
-		result, err := b.Do(ctx, b.Machines[machine], task)
-		if err == nil || time.Since(began) > max(b.Patience, longestRest) {
-			streak = failures{}
+		task, began := b.task, time.Now()
+		task.Part, task.Moving = b.parts[i], func() {
+			if time.Since(began) > b.Patience {
+				b.noteMoving(i)
+			}
 		}
-		if err != nil {
-			streak.add()
-		}
-		if b.report(machine, streak, i, result, err); err == nil {
+		result, err := b.Do(ctx, machine, task)
+		if b.report(i, result, err); err == nil {
 			rest = firstRest
 		} else {
 			sleep(ctx, rest)
@@ -160,28 +153,46 @@ func (b *board) take(ctx context.Context, machine string) (int, bool) {
 	defer b.mu.Unlock()
 	for ctx.Err() == nil {
 		var i int
-		if near := b.near[machine]; len(near) > 0 {
-			i, b.near[machine] = near[0], near[1:]
-		} else if len(b.waiting) > 0 {
-			i, b.waiting = b.waiting[0], b.waiting[1:]
-		} else {
+		switch near := b.near[machine]; {
+		case b.trouble.final || len(near)+len(b.waiting) == 0:
 			b.changed.Wait()
 			continue
+		case len(near) > 0:
+			i, b.near[machine] = near[0], near[1:]
+		default:
+			i, b.waiting = b.waiting[0], b.waiting[1:]
 		}
 		if !b.states[i].taken {
 			b.states[i].taken = true
+			b.running++
 			return i, true
 		}
 	}
 	return 0, false
 }
 
-func (b *board) report(machine int, streak failures, i int, result Result, err error) {
+func (b *board) noteMoving(i int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err == nil {
-		b.results[i], b.lastDone = result, time.Now()
-		clear(b.failing)
+	if state := &b.states[i]; state.wasted < leastTries {
+		state.moves = true
+		b.noteHeadway()
+	}
+}
+
+func (b *board) noteHeadway() {
+	if b.trouble.final {
+		b.changed.Broadcast()
+	}
+	b.trouble = trouble{}
+}
+
+func (b *board) report(i int, result Result, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.running--; err == nil {
+		b.results[i] = result
+		b.noteHeadway()
 		if b.done++; b.Progress != nil {
 			b.Progress(b.task.Action, b.done, len(b.parts))
 		}
@@ -190,18 +201,21 @@ func (b *board) report(machine int, streak failures, i int, result Result, err e
 		}
 		return
 	}
-	state := &b.states[i]
-	state.add()
-	if delete(b.failing, machine); b.outlasted(streak) {
-		b.failing[machine] = true
+	if b.trouble.count++; b.trouble.count == 1 {
+		b.trouble.first = time.Now()
+	} else if b.trouble.count >= leastTries && time.Since(b.trouble.first) > b.Patience {
+		b.trouble.final = true
 	}
-	// When every machine fails, the parts' turns come round too seldom for any to use up its tries.
-	if slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) ||
-		b.outlasted(state.failures) || len(b.failing) == len(b.Machines) {
+	if b.trouble.final && b.running == 0 ||
+		slices.ContainsFunc(slices.Concat(lasting, b.Hopeless), func(kind error) bool { return errors.Is(err, kind) }) {
 		b.stop(err)
 		return
 	}
-	state.taken, b.waiting = false, append(b.waiting, i)
+	state := &b.states[i]
+	if state.moves {
+		state.wasted++
+	}
+	state.taken, state.moves, b.waiting = false, false, append(b.waiting, i)
 	b.changed.Broadcast()
 }
 

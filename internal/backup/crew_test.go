@@ -3,14 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"meterline/internal/knownbug"
 )
 
 func TestACrewOutlastsARollingRestartDuringSlowTasks(t *testing.T) {
@@ -49,10 +46,53 @@ func TestACrewWhoseTasksFailSlowlyEndsNearItsPatience(t *testing.T) {
 		}}
 		began := time.Now()
 		_, err := crew.Run(t.Context(), Task{}, make([]Part, 100))
-		var symptom error
-		if took := time.Since(began); took > 5*time.Minute {
-			symptom = fmt.Errorf("after %s: %w", took, err)
+		if took := time.Since(began); !errors.Is(err, fs.ErrClosed) || took > time.Minute {
+			t.Errorf("after %s: %v", took, err)
 		}
-		knownbug.Shows(t, symptom)
 	})
+}
+
+// move is a task that moves points for a while, unless it is stopped.
+func move(task Task, d time.Duration, stopped func() bool) error {
+	for range d / time.Second {
+		if time.Sleep(time.Second); stopped() {
+			return fs.ErrClosed
+		}
+		task.Moving()
+	}
+	return nil
+}
+
+func TestACrewOutlastsBriefOutagesBesideDeadMachines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, crew := time.Now(), Crew{Machines: []string{"a", "b", "c", "dead", "dead"}, Patience: time.Minute}
+		crew.Do = func(_ context.Context, machine string, task Task) (Result, error) {
+			return Result{}, move(task, 10*time.Minute, func() bool {
+				now := time.Since(began)
+				return machine == "dead" || now < 15*time.Minute && now%(4*time.Minute) > 3*time.Minute+30*time.Second
+			})
+		}
+		_, err := crew.Run(t.Context(), Task{}, make([]Part, 4))
+		check(t, err)
+	})
+}
+
+func TestACrewEndsThoughItsTasksMoveBeforeTheyFail(t *testing.T) {
+	for _, story := range []struct {
+		parts        int
+		moves, limit time.Duration
+	}{{1000, 2 * time.Second, time.Minute}, {1, time.Minute, 15 * time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			crew := Crew{Machines: []string{"a", "b"}, Patience: 10 * time.Second, Do: func(_ context.Context, _ string, task Task) (Result, error) {
+				err := move(task, story.moves, func() bool { return false })
+				time.Sleep(15 * time.Second)
+				return Result{}, errors.Join(err, fs.ErrClosed)
+			}}
+			ctx, cancel := context.WithTimeout(t.Context(), story.limit)
+			defer cancel()
+			if _, err := crew.Run(ctx, Task{}, make([]Part, story.parts)); !errors.Is(err, fs.ErrClosed) {
+				t.Errorf("with %d parts: %v", story.parts, err)
+			}
+		})
+	}
 }

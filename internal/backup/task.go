@@ -63,6 +63,8 @@ type Task struct {
 	Oldest int64
 	// Rate bounds the bytes that are read each second, unless it is zero.
 	Rate int64
+	// Moving, if set, is called while points are being read or written, and not while the task waits for a range or the place.
+	Moving func() `json:"-"`
 }
 
 // Result is what a task did.
@@ -170,6 +172,9 @@ func (j *job) see() (err error) {
 
 // pace keeps to the rate, and lets other work go first.
 func (j *job) pace(bytes int64) (err error) {
+	if j.Moving != nil {
+		j.Moving()
+	}
 	var rest time.Duration
 	if j.Pause != nil {
 		if rest, err = j.Pause(); err != nil {

@@ -12,9 +12,11 @@ import (
 	"meterline/internal/keys"
 )
 
-// A node that has a task sends the frame Working every Beat, and its outcome last. After Silence, the task goes to another.
+// A node that has a task sends a frame every Beat, and its outcome last. After Silence, the task goes to another.
+// The frame is Moving if the task has moved points since the last, and otherwise Waiting.
 const (
-	Working = "."
+	Moving  = "+"
+	Waiting = "."
 	Beat    = time.Second
 	Silence = 8 * time.Second
 )

@@ -34,7 +34,7 @@ const (
 	MethodDelete                    // EraseRequest: WriteResult
 	MethodRetain                    // EraseRequest: WriteResult
 	MethodPurge                     // nothing: PurgeReply
-	MethodBackup                    // backup.Task: backup.Working, ..., an outcome
+	MethodBackup                    // backup.Task: backup.Moving or Waiting, ..., an outcome
 	MethodRestore                   // the same
 	MethodMark                      // EraseRequest: WriteResult
 	MethodTicket                    // EraseRequest: WriteResult

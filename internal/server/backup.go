@@ -38,6 +38,7 @@ func (s *server) doBackupTask(ctx context.Context, method protocol.Method, reque
 	defer c.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	pulse := &pulse{began: time.Now()}
+	task.Moving = func() { pulse.moved.Store(true) }
 	var beating sync.WaitGroup
 	beating.Go(func() {
 		defer cancel()
@@ -67,6 +68,7 @@ type pulse struct {
 	began time.Time
 	// beaten counts from began.
 	beaten atomic.Int64
+	moved  atomic.Bool
 }
 
 // lapsed means that the caller has given up, though word of that may still be on its way.
@@ -75,7 +77,14 @@ func (p *pulse) lapsed() bool {
 }
 
 func (p *pulse) beat(ctx context.Context, reply *transport.Reply) {
-	for sleep(ctx, backup.Beat) && !p.lapsed() && reply.Send([]byte(backup.Working)) == nil {
+	for sleep(ctx, backup.Beat) && !p.lapsed() && reply.Send(p.frame()) == nil {
 		p.beaten.Store(int64(time.Since(p.began)))
 	}
+}
+
+func (p *pulse) frame() []byte {
+	if p.moved.Swap(false) {
+		return []byte(backup.Moving)
+	}
+	return []byte(backup.Waiting)
 }
