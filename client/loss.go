@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -92,8 +91,7 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 		}
 	}
 	// A fork may have taken a range back to an old retention, which would pass for the last once its mark is gone.
-	// An earlier release made no forks, and has gone by the settings that were left.
-	if slices.ContainsFunc(marked, func(loss protocol.Loss) bool { return loss.Epoch >= cluster.ForkEpoch(0) }) {
+	if slices.ContainsFunc(marked, isOfFork) {
 		if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -52,7 +53,14 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 			}
 		}
 	}
-	if !retentionIsHeld {
+	retention, err := c.retention(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
+		return setting.Get(ctx, c.markedSetting(retentionSetting))
+	})
+	if err != nil {
+		return err
+	}
+	// A change stands though it missed some ranges, which may be all that are left. So a period, which removes points, is never believed.
+	if !retentionIsHeld || retention.Period != 0 && slices.ContainsFunc(marks, isOfFork) {
 		if err := setting.Set(ctx, c.markedSetting(retentionSetting), lostRetention); err != nil {
 			return err
 		}
@@ -60,7 +68,10 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 	return c.lift(ctx, marks, true)
 }
 
-// someRangeIsWhole reports whether a range of points has lost nothing. It then holds the last retention that was acknowledged.
+// isOfFork is false for the marks of an earlier release, which made no forks, and has gone by the settings that were left.
+func isOfFork(loss protocol.Loss) bool { return loss.Epoch >= cluster.ForkEpoch(0) }
+
+// someRangeIsWhole reports whether a range of points has lost nothing. It then holds the last retention that reached every range.
 func (c *Client) someRangeIsWhole(ctx context.Context) (bool, error) {
 	rest := keys.Spans{keys.Space(keys.SpacePoints)}
 	rows := c.read(ctx, route.Request{Spans: rest, From: 1, To: 2, Partial: true})

@@ -45,7 +45,8 @@ func TestNodesBringBackTheBucketsThatALossTook(t *testing.T) {
 	eventually(t, "a write", func() error { return c.nodes[0].postTo("raw", copyLines("1", "9@0=2")).is(http.StatusNoContent) })
 }
 
-func TestARangeThatLostNothingBringsBackTheRetention(t *testing.T) {
+// loseFirstRangeAlone destroys the keepers of the settings, and spares some range of points. meanwhile runs just before, and gets them and their range's other seats.
+func loseFirstRangeAlone(t *testing.T, meanwhile func(c *cluster, lost, survivors []*node)) *cluster {
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
 	c.fill(2)
 	points := c.settle()
@@ -53,13 +54,32 @@ func TestARangeThatLostNothingBringsBackTheRetention(t *testing.T) {
 	survivors := without(root.seats, root.keepers...)
 	lost := without(root.seats, survivors...)
 	check(t, expect(slices.ContainsFunc(points, func(r span) bool { return len(without(r.seats, lost...)) > 2 }), "every range would lose its majority"))
-	kill(survivors...)
-	eventually(t, "the retention", func() error { return c.command("retention", "36500d", "--yes").is(0) })
+	meanwhile(c, lost, survivors)
 	destroy(lost...)
-	start(append(lost, survivors...)...)
+	start(without(c.nodes, c.running()...)...)
 	c.awaitProblem("--accept-loss")
 	check(t, c.command("node", "forget", "--accept-loss", lost[0].name, lost[1].name, lost[2].name).is(0))
-	check(t, c.command("retention").is(0, "36500d"))
+	return c
+}
+
+func TestARangeThatLostNothingBringsBackARetentionThatIsOff(t *testing.T) {
+	c := loseFirstRangeAlone(t, func(c *cluster, _, survivors []*node) {
+		check(t, c.command("retention", "36500d", "--yes").is(0))
+		kill(survivors...)
+		eventually(t, "the retention", func() error { return c.command("retention", "off").is(0) })
+	})
+	check(t, c.command("retention").is(0, "retention: off"))
+}
+
+func TestARangeThatMissedAChangeBringsBackNoOldRetention(t *testing.T) {
+	c := loseFirstRangeAlone(t, func(c *cluster, lost, _ []*node) {
+		check(t, c.command("retention", "36500d", "--yes").is(0))
+		kill(without(c.nodes, lost...)...)
+		eventually(t, "the retention", func() error {
+			return c.command("retention", "off", "--timeout", "2s").is(1, "the retention is set")
+		})
+	})
+	check(t, c.command("retention").is(0, "unknown"))
 }
 
 // The order is given, as by a command that is then interrupted, and so nothing mends the settings.

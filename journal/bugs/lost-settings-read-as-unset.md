@@ -8,6 +8,6 @@
 
 **Fix.** Marked settings cannot be read. The command writes back what any node last read and the latest retention that any range holds, and then lifts their mark alone.
 If every range of points is marked too, a later `off` may be lost everywhere, so the retention becomes unknown and removes nothing. If no node remembers the buckets, the log's list stands, which may be an earlier one; with none, no first name is taken.
-The cost: a node that starts between the loss and its mending refuses HTTP writes, and in a cluster of five the retention must be set again after each loss.
+The cost: a node that starts between the loss and its mending refuses HTTP writes, and in a cluster of five the retention must be set again after each loss. [A later fix](missed-range-revives-an-old-retention.md) believes no period at all.
 
-**Test.** `TestLostSettingsNeverPassForUnset`, `TestNodesBringBackTheBucketsThatALossTook`, `TestARangeThatLostNothingBringsBackTheRetention`.
+**Test.** `TestLostSettingsNeverPassForUnset`, `TestNodesBringBackTheBucketsThatALossTook`, `TestARangeThatLostNothingBringsBackARetentionThatIsOff`.

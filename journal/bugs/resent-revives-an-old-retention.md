@@ -9,4 +9,4 @@
 **Fix.** It mends the settings first. So it now lifts nothing while their range is down.
 That turned the retention to `unknown` in released folders that still had a mark. Those have gone by their settings ever since the loss, and keep them as before.
 
-**Test.** `TestResentAfterAnInterruptedLossRevivesNoOldRetention`.
+**Test.** `TestResentAfterAnInterruptedLossRevivesNoOldRetention`, `TestResentLiftsNoMarkWhileTheFirstRangeIsDown`.
