@@ -279,7 +279,7 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 		return err
 	}
 	notice, finished := manifestsFolder+"/"+string(m.ID)+finishingSuffix, Entry{m.ID, true}
-	err := a.store.Put(ctx, notice, nil)
+	err := a.store.Put(ctx, notice, []byte(m.ID)) // some stores refuse an empty object
 	if err == nil {
 		err = a.MayFinish(ctx, m.ID)
 	}
