@@ -30,16 +30,16 @@ func inDirectory(loss protocol.Loss) bool {
 	return loss.Span.Start.Less(keys.Space(keys.SpacePoints).Start)
 }
 
-// Losses lists the marks of accepted losses in key order, as far as any seat of their ranges answers.
-// It returns none only if a seat of every range has answered.
+// Losses lists the marks of accepted losses in key order.
+// If no seat of some range answers, it returns those that it found and an error.
 func (c *Client) Losses(ctx context.Context) ([]Loss, error) {
 	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
 	losses := []Loss{}
 	for _, loss := range nodes.losses() {
 		losses = append(losses, Loss{Range: loss.Range.String(), From: loss.Span.Start.String(), To: loss.Span.End.String(), Directory: inDirectory(loss)})
 	}
-	if silent := nodes.firstUnheld(); err == nil && len(losses) == 0 && silent != keys.Everything.End {
-		err = unavailable(fmt.Sprintf("cannot tell whether any range is marked, as no node answers for the keys from %s; see `meterline status`", silent))
+	if silent := nodes.firstUnheld(); err == nil && silent != keys.Everything.End {
+		err = unavailable(fmt.Sprintf("cannot tell which ranges are marked, as no node answers for the keys from %s; see `meterline status`", silent))
 	}
 	return losses, err
 }

@@ -262,6 +262,16 @@ func TestLossListDoesNotCallSilentRangesUnmarked(t *testing.T) {
 	eventually(t, "a refusal", func() error { return c.command("loss", "list").is(1, "cannot tell") })
 }
 
+func TestLossListWithOneMarkDoesNotLeaveOutASilentRange(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{nodes: 12, splitBytes: smallRanges}).found()
+	c.fill(2)
+	c.interruptRestore(dest, client.RestoreOptions{Overwrite: true}, "check")
+	check(t, c.command("loss", "list").is(0, "These keys may lack points"))
+	c.killFirstRange()
+	check(t, c.command("loss", "list").is(1, "cannot tell"))
+}
+
 func TestADeleteByFeederWaitsForARestoreOfReadingsWithNoFeeder(t *testing.T) {
 	live, dest := startCluster(t, setup{}), t.TempDir()
 	check(t, live.nodes[0].post(copyLines("1", "@0=1")).is(204))

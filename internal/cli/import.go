@@ -48,7 +48,7 @@ message names the flag that settles it. It is safe to import a file again.`,
 	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is", csvimport.DayStart, csvimport.DayEnd)
 	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
 	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
-	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where the file has the hour that comes twice only once; paired if its passes alternate",
+	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where a series has the hour that comes twice only once; paired if its passes alternate",
 		csvimport.FirstPass, csvimport.SecondPass, csvimport.PairedPasses)
 	parsed(cmd, &o.Separator, "separator", "the `character` between cells, or tab or space", parseSeparator)
 	parsed(cmd, &o.Decimal, "decimal", "the decimal `mark`: . or ,", parseDecimalMark)

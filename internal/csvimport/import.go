@@ -300,6 +300,9 @@ func isTotal(cell string) bool {
 // parse checks a whole row, and leaves its values in r.moments.
 func (r *reader) parse(record row) error {
 	cells := record.cells
+	if r.separator == ' ' && record.width() < r.minWidth {
+		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", max(r.minWidth, row{cells: r.names}.width()), record.width())
+	}
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}

@@ -68,6 +68,12 @@ func findLayout(f *file, o *Options) (*layout, error) {
 		return nil, err
 	}
 	l.findDecimalMark(f, o)
+	// Between spaces a blank cell is no cell, and any number to its right would take its place.
+	for column := range l.names {
+		if l.separator == ' ' && l.mostly(column, isNumber) {
+			l.minWidth = max(l.minWidth, column+1)
+		}
+	}
 	return l, nil
 }
 

@@ -1,15 +1,18 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"meterline/internal/keys"
 )
 
-// RepeatedHour says which of the two passes through an hour a file means.
+// RepeatedHour says which of the two passes through an hour a series means, if it has only one.
 type RepeatedHour string
 
 // The zero value tells them apart by the order of the rows. With PairedPasses, each time of
@@ -19,6 +22,8 @@ const (
 	SecondPass   RepeatedHour = "second"
 	PairedPasses RepeatedHour = "paired"
 )
+
+func (r RepeatedHour) namesAPass() bool { return r == FirstPass || r == SecondPass }
 
 // maxHeld bounds the points that wait for their series to enter its second pass.
 const maxHeld = 2 << 20
@@ -56,13 +61,16 @@ type pass struct {
 	first, last int64
 	turned      bool
 	held        []heldPoint
+	// unordered, if set, is why its rows cannot tell the passes apart.
+	unordered error
 }
 
 type heldPoint struct {
-	line   int
-	at     int64
-	series keys.Series
-	value  float64
+	line int
+	// at holds if the series turns out to have a second pass, and named if it does not.
+	at, named int64
+	series    keys.Series
+	value     float64
 }
 
 // deliver passes on one row's readings, or holds them. Rows with the same
@@ -74,11 +82,8 @@ func (c *localClock) deliver(line int, at moment, source *keys.Series, readings 
 		}
 	}
 	c.sawLocal, c.sawZoned = c.sawLocal || at.local, c.sawZoned || !at.local
-	switch {
-	case at.early == at.late || c.options.RepeatedHour == FirstPass:
+	if at.early == at.late {
 		return c.emit(line, at.early+at.length, source, readings)
-	case c.options.RepeatedHour == SecondPass:
-		return c.emit(line, at.late+at.length, source, readings)
 	}
 	return c.follow(line, at, source, readings)
 }
@@ -117,12 +122,16 @@ func (c *localClock) isNewestFirst(key passKey) (bool, error) {
 
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
 	key := passKey{*source, clockChange(at, c.options.Zone)}
-	newestFirst, err := c.isNewestFirst(key)
-	if err != nil {
-		return fmt.Errorf("line %d: this hour came twice in %s, and %w", line, c.options.Zone, err)
+	newestFirst, unordered := c.isNewestFirst(key)
+	if unordered != nil && !c.options.RepeatedHour.namesAPass() {
+		return c.cannotTell(line, unordered)
 	}
 	// In file order, a series meets `now` first and `later` on its second pass.
-	now, later, position := at.early+at.length, at.late+at.length, at.early
+	now, later, position := at.early+at.length, at.late+at.lateLength, at.early
+	named := now
+	if c.options.RepeatedHour == SecondPass {
+		named = later
+	}
 	if newestFirst {
 		now, later, position = later, now, -position
 	}
@@ -132,8 +141,9 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 	p := c.passes[key]
 	switch {
 	case p == nil:
-		p = &pass{line: line, first: position}
+		p = &pass{line: line, first: position, unordered: unordered}
 		c.passes[passKey{detached(*source), key.change}] = p
+	case p.unordered != nil:
 	case p.turned && position == p.last && position != p.first:
 		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired", line)
 	case p.turned && position <= p.last:
@@ -152,7 +162,7 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 		return c.emit(line, later, source, readings)
 	}
 	for _, r := range readings {
-		p.held = append(p.held, heldPoint{line, now, detached(r.of(source)), r.value})
+		p.held = append(p.held, heldPoint{line, now, named, detached(r.of(source)), r.value})
 	}
 	if c.held += len(readings); c.held > maxHeld || len(c.passes) > maxHeld {
 		return fmt.Errorf("line %d: over %d points or series lie in the first pass through a repeated hour; split the file by meter, or write each time with its offset", line, maxHeld)
@@ -160,25 +170,49 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 	return nil
 }
 
+func (c *localClock) cannotTell(line int, why error) error {
+	return fmt.Errorf("line %d: this hour came twice in %s, and %w", line, c.options.Zone, why)
+}
+
 // detached copies names that are to be kept, since a cell keeps its whole block of text in memory.
 func detached(s keys.Series) keys.Series {
 	return keys.Series{Feeder: strings.Clone(s.Feeder), Meter: strings.Clone(s.Meter), Channel: strings.Clone(s.Channel)}
 }
 
-// finish reports the earliest series that went through a repeated hour only once.
+// finish settles the series that went through a repeated hour only once.
 func (c *localClock) finish() error {
 	if zone := c.options.Zone; zone != nil && zone != time.UTC && c.sawZoned && !c.sawLocal {
 		c.options.notef("--tz changed nothing, as every time has its own zone or is a Unix time")
 	}
-	var stuck *pass
-	for _, p := range c.passes {
-		if len(p.held) > 0 && (stuck == nil || p.line < stuck.line) {
-			stuck = p
+	stuck := slices.DeleteFunc(slices.Collect(maps.Values(c.passes)), func(p *pass) bool { return len(p.held) == 0 })
+	slices.SortFunc(stuck, func(a, b *pass) int { return cmp.Compare(a.line, b.line) })
+	for _, p := range stuck {
+		if err := c.putInNamedPass(p); err != nil {
+			return err
 		}
 	}
-	if stuck == nil {
-		return nil
+	return nil
+}
+
+func (c *localClock) putInNamedPass(p *pass) error {
+	if !c.options.RepeatedHour.namesAPass() {
+		return fmt.Errorf("line %d: %s came twice in %s, and the file has it once; pass --repeated-hour first or --repeated-hour second",
+			p.line, time.Unix(0, p.held[0].at).In(c.options.Zone).Format(time.DateTime), c.options.Zone)
 	}
-	return fmt.Errorf("line %d: %s came twice in %s, and the file has it once; pass --repeated-hour first or --repeated-hour second",
-		stuck.line, time.Unix(0, stuck.held[0].at).In(c.options.Zone).Format(time.DateTime), c.options.Zone)
+	if p.unordered != nil {
+		seen := map[heldPoint]bool{}
+		for _, point := range p.held {
+			key := heldPoint{at: point.at, series: point.series}
+			if seen[key] {
+				return c.cannotTell(point.line, p.unordered)
+			}
+			seen[key] = true
+		}
+	}
+	for _, point := range p.held {
+		if err := c.sink(point.line, point.series, point.named, point.value); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -162,6 +162,7 @@ func (t *timeReader) period(text string) (moment, error) {
 	}
 	// A short period is as long as it is written, even if the clocks change at its end.
 	if at.length = to.nanos - from.nanos; at.length > 0 && at.length <= int64(time.Hour) {
+		at.lateLength = at.length
 		return at, nil
 	}
 	for _, days := range []int64{0, day} {
@@ -171,6 +172,9 @@ func (t *timeReader) period(text string) (moment, error) {
 		}
 		for _, instant := range []int64{until.early, until.late} {
 			if at.length = instant - at.early; at.length > 0 && (days == 0 || undated) {
+				if at.lateLength = instant - at.late; at.lateLength <= 0 {
+					at.lateLength = at.length
+				}
 				return at, nil
 			}
 		}

@@ -204,7 +204,7 @@ func TestZonesOutsideTheTimes(t *testing.T) {
 	checkFiles(t, []fileCase{
 		{paired, Options{Zone: berlin}, "!--repeated-hour paired"},
 		{paired, Options{Zone: berlin, RepeatedHour: PairedPasses}, "/1/w 2026-10-25T00:00:00 1; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T00:30:00 3; /1/w 2026-10-25T01:30:00 3"},
-		{paired, Options{Zone: berlin, RepeatedHour: FirstPass}, "!lines 2 and 3"},
+		{paired, Options{Zone: berlin, RepeatedHour: FirstPass}, "!--repeated-hour paired"},
 		{"t,w\n2026-10-25 09:00,1\n2026-10-25 02:00,2\n2026-10-25 07:00,3\n2026-10-25 02:00,4\n", Options{Zone: berlin}, "!in no order"},
 		{"time,offset,w\n2026-10-25 02:00,+02:00,1\n2026-10-25 02:00,+01:00,2\n", Options{}, "/1/w 2026-10-25T00:00:00 1; /1/w 2026-10-25T01:00:00 2"},
 		{"date,time,half,w\n2026-01-01,1:00,PM,1\n", Options{}, "/1/w 2026-01-01T13:00:00 1"},

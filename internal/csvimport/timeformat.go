@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// dayFirstOdds is how many times as often as its last part a date's first part must change, to be taken for the day.
+const dayFirstOdds = 10
+
 // findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
 func (l *layout) findTimeFormat(f *file, o *Options) error {
 	p := &l.times.parser
@@ -40,9 +43,22 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 	case p.format != "" || !isWritten || w.order != "":
 	case !w.shortYear:
 		someDate(func(date written) bool { p.format = date.provenOrder(); return p.format != "" })
-	case (w.dotted || w.namedMonth) && someDate(func(date written) bool { next := date.isOtherDayOf(w); w = date; return next }):
-		p.format = dayFirst
-		o.notef("%.40q was read with the day first, as that part changes from day to day (--time-format gives another order)", first)
+	case w.dotted || w.namedMonth:
+		// Where one series ends and the next begins, the year alone may change.
+		firsts, lasts := 0, 0
+		someDate(func(date written) bool {
+			if date.isOtherDayOf(w) {
+				firsts++
+			} else if date.isOtherYearOf(w) {
+				lasts++
+			}
+			w = date
+			return false
+		})
+		if firsts > dayFirstOdds*lasts {
+			p.format = dayFirst
+			o.notef("%.40q was read with the day first, as that part changes from day to day (--time-format gives another order)", first)
+		}
 	}
 	return nil
 }

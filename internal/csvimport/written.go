@@ -77,6 +77,11 @@ func (w written) isOtherDayOf(other written) bool {
 	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12
 }
 
+// isOtherYearOf is its mirror: they differ in their last part alone.
+func (w written) isOtherYearOf(other written) bool {
+	return w.parts[0] == other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] != other.parts[2]
+}
+
 func (w written) stamp(text string, order TimeFormat) (stamp, error) {
 	switch {
 	case w.order != "":

@@ -13,8 +13,8 @@ type moment struct {
 	early, late int64
 	// wall is the time as it was written.
 	wall int64
-	// length is added once the pass is known, to give the end of a period.
-	length int64
+	// length is added once the pass is known, to give the end of a period: to early, and lateLength to late.
+	length, lateLength int64
 	// local marks a time that was written with no zone.
 	local bool
 }

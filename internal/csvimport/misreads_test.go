@@ -1,0 +1,64 @@
+package csvimport
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestRepeatedHourIsOnlyForSeriesThatHaveItOnce(t *testing.T) {
+	first := Options{Zone: zone(t, "Europe/Berlin"), RepeatedHour: FirstPass}
+	second := Options{Zone: first.Zone, RepeatedHour: SecondPass}
+	dated := strings.NewReplacer("@", "2026-10-25 ").Replace
+	const both = "/1/w 2026-10-25T00:00:00 0; /1/w 2026-10-25T01:00:00 0; "
+	var cases []fileCase
+	for _, text := range []string{
+		"meter,t,w\n1,@01:00,\n1,@02:00,0\n1,@02:00,0\n2,@01:00,\n2,@02:00,5\n",
+		"meter,t,w\n2,@02:00,5\n2,@01:00,\n1,@02:00,0\n1,@02:00,0\n1,@01:00,\n",
+	} {
+		cases = append(cases, fileCase{dated(text), first, both + "/2/w 2026-10-25T00:00:00 5"}, fileCase{dated(text), second, both + "/2/w 2026-10-25T01:00:00 5"})
+	}
+	checkFiles(t, append(cases,
+		// Rows in no order are taken at the flag's word, unless a time comes twice.
+		fileCase{dated("t,w\n@05:00,\n@02:30,2\n@04:00,\n@02:00,3\n"), second, "/1/w 2026-10-25T01:00:00 3; /1/w 2026-10-25T01:30:00 2"},
+		fileCase{dated("t,w\n@05:00,\n@02:00,2\n@04:00,\n@02:00,2\n"), second, "!in no order"},
+	))
+}
+
+func TestALongPeriodFromTheRepeatedHourEndsWhenItSays(t *testing.T) {
+	var cases []fileCase
+	for _, pass := range []RepeatedHour{FirstPass, SecondPass} {
+		options := Options{Zone: zone(t, "Europe/Berlin"), RepeatedHour: pass, PeriodEdge: PeriodEnd}
+		cases = append(cases, fileCase{"t,w\n2026-10-25 02:00-04:00,7\n", options, "/1/w 2026-10-25T03:00:00 7"})
+	}
+	checkFiles(t, cases)
+}
+
+func TestABlankCellBetweenSpacesShiftsNoValue(t *testing.T) {
+	padded := func(header, whole, blank string) string {
+		return header + "\n" + numbered("2026-01-01T00:%02d:00Z  "+whole+"\n", 1, 9) + "2026-01-01T00:10:00Z  " + blank + "\n"
+	}
+	checkFiles(t, []fileCase{
+		{padded("time  kw   volts  ", "1.5  230.1  ", "     230.1  "), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
+		{padded("time  kw   volts  ", "1.5  230.1  ", "     230.1"), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
+		{padded("time  kw   status", "1.5  0", "     0"), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
+		{"time  kw  volts  \n2026-01-01T00:00:00Z  -   230  \n", Options{}, "/1/volts 2026-01-01T00:00:00 230"},
+	})
+}
+
+func TestOnePairOfRowsDoesNotPutTheDayFirst(t *testing.T) {
+	year := func(layout string) string {
+		text := []byte("meter,date,w\n")
+		for meter := range 2 {
+			for day := range 366 {
+				text = fmt.Appendf(text, "%d,%s,1\n", meter, time.Date(2025, 1, 1+day, 0, 0, 0, 0, time.UTC).Format(layout))
+			}
+		}
+		return string(text)
+	}
+	checkFiles(t, []fileCase{{year("06.01.02"), Options{}, "!which part is the year"}})
+	if got, err := readText(strings.NewReader(year("02.01.06")), Options{}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
+		t.Errorf("day first: %.100s, %v", got, err)
+	}
+}

@@ -1,0 +1,11 @@
+# `import` put the day first on one pair of rows
+
+**Found by** a model testing the clients.
+
+**How it showed.** Two meters from 1 January to 1 January, written as `25.01.01`, were saved in the years 2001 to 2031.
+
+**Cause.** [One pair of dates](import-guesses-a-short-year.md) that differed in their first part alone settled it, and there is such a pair where the second meter begins.
+
+**Fix.** All neighbouring rows are counted. The first part must change alone over ten times as often as the last does, or `import` asks.
+
+**Test.** `TestOnePairOfRowsDoesNotPutTheDayFirst`.

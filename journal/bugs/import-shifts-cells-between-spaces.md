@@ -1,0 +1,11 @@
+# `import` moved cells left past a blank one
+
+**Found by** a model testing the clients.
+
+**How it showed.** In columns padded with spaces, a row with a blank cell had its volts saved as kilowatts.
+
+**Cause.** Spaces at the line's end made an empty last cell, so the row seemed to have all its columns. A last column that is not saved could stand in for the blank in the same way.
+
+**Fix.** Between spaces, a row must be filled up to the last column that is used or holds numbers.
+
+**Test.** `TestABlankCellBetweenSpacesShiftsNoValue`.
