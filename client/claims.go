@@ -21,9 +21,6 @@ var ownClaims, maxClaims = 1 << 14, 250_000
 
 const claimBytes = int(unsafe.Sizeof(claim{}))
 
-var errReplacedMeanwhile = unavailable("readings with no feeder were sent again with one during the query, and it has too many such series for its memory to be sure of giving each once; " +
-	"ask again, or for fewer channels or a shorter window")
-
 // claim is times of a meter's channel that an answer has given from the empty feeder. No other feeder had a point in them when it began.
 type claim struct {
 	series seriesHash
@@ -101,6 +98,8 @@ func (c *claims) within(p *piece, times stretch) []claim {
 // rivals is where a piece of the empty feeder has points on other feeders, within its extent.
 type rivals struct {
 	extent, hull stretch
+	// deleted says that one may have gone since the piece was read, and then the piece's own point too.
+	deleted bool
 	// at says, for each of the piece's points, that one has its time. before says that one lies between it and the last.
 	at, before []bool
 }
@@ -134,7 +133,48 @@ func (s *sieve) findRivals(batch []piece) ([]rivals, error) {
 			return nil, err
 		}
 	}
-	return found, nil
+	if len(ends) == 0 {
+		return found, nil
+	}
+	last := len(batch) - 1
+	deletes, gaps, err := s.recheck.deletes(s.ctx, batch[0].span(found[0].extent).Hull(batch[last].span(found[last].extent)))
+	for i := range batch {
+		meter := batch[i].Meter
+		found[i].deleted = len(feeders[meter]) > 0 && (deletes.Others || len(gaps) > 0 || deletes.Meters[meter])
+	}
+	return found, err
+}
+
+// reread follows findRivals, and counts a point that has gone as having had a rival. A copy that is still there had none.
+func (s *sieve) reread(batch []piece, found []rivals) error {
+	request, index := s.request, map[keys.Series]int{}
+	request.Spans, request.Without, request.Recent = nil, nil, false
+	gone := make([][]bool, len(batch))
+	for i := range batch {
+		if p := &batch[i]; found[i].deleted {
+			request.Spans, index[p.series()] = append(request.Spans, p.span(found[i].extent)), i
+			gone[i] = slices.Repeat([]bool{true}, len(p.Times))
+		}
+	}
+	if len(index) == 0 {
+		return nil
+	}
+	rows := s.client.readWhatIsLeft(s.ctx, request)
+	for rows.Next() {
+		run := piece{Columns: *rows.Columns()}
+		i := index[run.series()]
+		for k, t := range run.Times {
+			if at, had := slices.BinarySearch(batch[i].Times, t); had {
+				batch[i].Values[at], gone[i][at] = run.Values[k], false
+			}
+		}
+	}
+	for i := range gone {
+		for at, isGone := range gone[i] {
+			found[i].at[at] = found[i].at[at] || isGone
+		}
+	}
+	return rows.end()
 }
 
 func (r *rivals) add(own, others []int64) {
@@ -154,6 +194,9 @@ func (r *rivals) add(own, others []int64) {
 // claim returns what is to be given of a batch of the empty feeder. A partial answer that cannot tell gives up the rest of that feeder.
 func (s *sieve) claim(batch []piece) (kept []piece, goOn bool, err error) {
 	found, err := s.findRivals(batch)
+	if err == nil && s.request.Digest == nil {
+		err = s.reread(batch, found)
+	}
 	if s.request.Partial && errors.Is(err, ErrUnavailable) {
 		rest := keys.Span{Start: batch[0].span(s.window()).Start, End: s.unnamed.Hull().End}
 		s.noteGaps([]route.Gap{unsearched(rest, err)})
@@ -163,13 +206,16 @@ func (s *sieve) claim(batch []piece) (kept []piece, goOn bool, err error) {
 	}
 	for i, p := range batch {
 		switch r := &found[i]; {
-		case r.hull.empty():
+		case r.hull.empty() && !r.deleted:
 			s.claims.add(&p, r.extent)
 			kept = append(kept, p)
 		case s.request.Digest == nil:
 			s.claimPoints(&p, r)
 			kept = append(kept, p)
 		default:
+			if r.deleted {
+				r.hull = r.extent
+			}
 			for _, part := range s.doubt(p, r.hull) {
 				if kept = append(kept, part); part.again.empty() {
 					s.claims.add(&part, s.extent(&part))
@@ -230,24 +276,14 @@ func (p *piece) dropPoints(drop func(i int) bool) {
 	p.Times, p.Values = p.Times[:n], p.Values[:n]
 }
 
-// checkForgotten follows the last part. It fails if one of the answer's feeders has replaced a copy whose claim was forgotten.
+// checkForgotten follows the last part. It fails if one of the answer's feeders may have replaced a copy whose claim was forgotten.
 func (s *sieve) checkForgotten() error {
 	if s.claims.forgotten.Empty() {
 		return nil
 	}
-	search := s.client.newReplacedSearch(&s.request, func(feeder string) bool {
-		return keys.Spans(s.request.Spans).Overlaps(keys.Feeders(feeder, feeder))
-	})
-	if err := search.run(s.ctx, func() error { return nil }); err != nil {
-		return fmt.Errorf("looking again for readings that were sent with a feeder: %w", err)
+	gaps, err := s.recheck.end(s.ctx, s.claims.forgotten, func(feeder string) bool { return takesIn(&s.request, feeder) })
+	if s.noteGaps(gaps); err != nil {
+		return fmt.Errorf("the query has too many series with no feeder for its memory: %w", err)
 	}
-	s.noteGaps(search.gaps)
-	request := search.request(keys.Spans(search.runs).Within(s.claims.forgotten), search.times)
-	request.Without = s.request.Without
-	copies := s.client.readWhatIsLeft(s.ctx, request)
-	found := copies.Next()
-	if err := copies.end(); !found {
-		return err
-	}
-	return errReplacedMeanwhile
+	return nil
 }

@@ -41,7 +41,7 @@ type Visit struct {
 
 // Explain says what the query has done so far.
 func (r *Rows) Explain() Explanation {
-	if s := r.sieve; s != nil {
+	if s := r.relay; s != nil {
 		e := s.spent
 		if s.rows != nil {
 			e.add(s.rows.Explain())

@@ -57,14 +57,19 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 		}
 		request.Doubted = []route.Gap{{Span: s.doubted, Lost: true, Reason: lostReplacements}}
 	}
-	switch {
-	case !s.inUse:
+	if !s.inUse {
 		// What lands there from now on has not been searched, and is not owed.
 		request.Without = []keys.Span{{Start: keys.Space(keys.SpacePoints).Start, End: keys.EmptyFeeder.End}}
-	case canSift(&request):
-		return c.sift(ctx, request)
+		return c.read(ctx, request)
 	}
-	return c.read(ctx, request)
+	check := &recheck{client: c, request: request}
+	if err := check.begin(ctx); err != nil {
+		return &Rows{err: err}
+	}
+	if canSift(&request) {
+		return &Rows{relay: c.sift(ctx, check), began: c.now()}
+	}
+	return &Rows{relay: c.readHeld(ctx, check), began: c.now()}
 }
 
 func unsearched(span keys.Span, cause error) route.Gap {
@@ -106,9 +111,7 @@ func (d *deletion) dropReplaced(ctx context.Context) (err error) {
 		}
 	}()
 	read := d.query.request()
-	s := d.client.newReplacedSearch(&read, func(feeder string) bool {
-		return len(read.Spans) == 0 || keys.Spans(read.Spans).Overlaps(keys.Feeders(feeder, feeder))
-	})
+	s := d.client.newReplacedSearch(&read, func(feeder string) bool { return len(read.Spans) == 0 || takesIn(&read, feeder) })
 	if len(read.Meters) == 0 {
 		meters, few, err := d.fewMeters(ctx, s)
 		if err == nil && s.unrestored {
@@ -179,6 +182,8 @@ type replacedSearch struct {
 	partial  bool
 	// by says which feeders' points count as replacing.
 	by func(feeder string) bool
+	// known ascend, and are keys that it passes over.
+	known keys.Spans
 	// runs ascend. Of the channels and times, they hold only replaced points.
 	runs []keys.Span
 	// gaps are where a partial search could not tell.
@@ -245,25 +250,39 @@ func (s *replacedSearch) listMeters(ctx context.Context, most int, spans ...keys
 	s.unrestored = s.unrestored || slices.ContainsFunc(rows.query.Gaps(), func(gap route.Gap) bool {
 		return gap.Unfilled != nil && gap.Unfilled.Span.Overlaps(keys.EmptyFeeder)
 	})
+	return meters, s.endListing(rows)
+}
+
+// endListing has a partial search note what it could not read.
+func (s *replacedSearch) endListing(rows remains) error {
 	if err := rows.end(); !s.partial || rows.query.Err() != nil {
-		return meters, err
+		return err
 	}
 	for _, gap := range rows.query.Gaps() {
 		if !gap.Lost {
 			s.gaps = append(s.gaps, gap)
 		}
 	}
-	return meters, nil
+	return nil
 }
 
-// inMeters searches those that are both on the empty feeder and on another.
-func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
+// allTimesOf is for a look-up of meters alone.
+func allTimesOf(meters []string) []Reading {
 	readings := make([]Reading, len(meters))
 	for i, meter := range meters {
 		readings[i] = Reading{Meter: meter, Time: keys.MaxTime}
 	}
+	return readings
+}
+
+func (s *replacedSearch) onBoth(feeders []string) bool {
+	return slices.Contains(feeders, "") && slices.ContainsFunc(feeders, s.by)
+}
+
+// inMeters searches those that are both on the empty feeder and on another.
+func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	s.lost = nil
-	feeders, err := s.feedersOfMeters(ctx, readings)
+	feeders, err := s.feedersOfMeters(ctx, allTimesOf(meters))
 	if err != nil {
 		return err
 	}
@@ -271,7 +290,7 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	var spans []keys.Span
 	named, joins := map[string][]keys.Span{}, false
 	for _, meter := range meters {
-		onBoth := slices.Contains(feeders[meter], "") && slices.ContainsFunc(feeders[meter], s.by)
+		onBoth := s.onBoth(feeders[meter])
 		if onBoth {
 			spans = extendRuns(spans, keys.Meter("", meter), joins)
 			for _, feeder := range feeders[meter] {
@@ -322,7 +341,9 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 	var key keys.Key
 	joins := false
 	for rest := keys.Spans(spans); len(rest) > 0; {
-		readings, err := s.firstReadings(ctx, s.request(rest, times))
+		request := s.request(rest, times)
+		request.Without = s.known.Near(rest.Hull())
+		readings, err := s.firstReadings(ctx, request)
 		if err != nil || len(readings) == 0 {
 			return err
 		}
@@ -346,7 +367,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 			}
 			joins = replaced
 		}
-		if len(s.runs) > maxReplacedRuns {
+		if len(s.known)+len(s.runs) > maxReplacedRuns {
 			return errManyReplaced
 		}
 		if err := s.charge(ctx, had); err != nil {
@@ -363,7 +384,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 // charge pays for the runs that follow those it had.
 func (s *replacedSearch) charge(ctx context.Context, had int) error {
 	bytes := 0
-	for i := max(had, ownRuns); i < len(s.runs); i++ {
+	for i := max(had, ownRuns-len(s.known)); i < len(s.runs); i++ {
 		bytes += runBytes + len(s.runs[i].Start.Series)
 	}
 	if bytes == 0 {

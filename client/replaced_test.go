@@ -450,9 +450,7 @@ func TestAQueryThatHasForgottenSeriesPaysForItsStretchesOnce(t *testing.T) {
 		must(t, err)
 		return sum.Load()
 	}
-	var symptom error
 	if remembering, forgetting := charged(true), charged(false); forgetting > remembering*3/2 {
-		symptom = fmt.Errorf("it is charged %d bytes, and %d if it remembers all", forgetting, remembering)
+		t.Errorf("it is charged %d bytes, and %d if it remembers all", forgetting, remembering)
 	}
-	knownbug.Shows(t, symptom)
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -29,43 +28,15 @@ const seriesPerBatch, pointsPerRow = 512, 4
 
 // sieve reads points, last readings or summaries by series, and gives each reading once.
 type sieve struct {
-	client *Client
-	ctx    context.Context
+	relay
 	// request is of the whole answer. Its Without ascend, and take in the skipped keys.
 	request route.Request
+	recheck *recheck
 	claims  *claims
 	// inner says that it reads points for another, whose claims it shares.
 	inner bool
-	// unnamed and named are the two parts, and each is nil once it has been read. rows is the one that is being read.
+	// unnamed and named are the two parts. The first is nil once it has been read.
 	unnamed, named keys.Spans
-	rows           *Rows
-	// ready is what is left of the batch. It follows current.
-	ready   []piece
-	current piece
-	gaps    []route.Gap
-	err     error
-	// spent is what the parts that have ended took, and given counts the answer's points or rows.
-	spent Explanation
-	given int64
-}
-
-// piece is consecutive points or rows of one series.
-type piece struct {
-	Columns
-	rows []digest.Row
-	// again, unless empty, is the times whose points must be read, to stand in for it.
-	again stretch
-}
-
-func (p *piece) size() int { return len(p.Times) + len(p.rows) }
-
-func (p *piece) series() keys.Series {
-	return keys.Series{Feeder: p.Feeder, Meter: p.Meter, Channel: p.Channel}
-}
-
-func (p *piece) span(times stretch) keys.Span {
-	series := p.series().Key()
-	return keys.Span{Start: keys.Key{Series: series, Time: times.from}, End: keys.Key{Series: series, Time: times.to}}
 }
 
 // canSift reports whether the answer is in key order, and each of its rows is made from its own series' points at its own times.
@@ -73,43 +44,22 @@ func canSift(r *route.Request) bool {
 	return len(r.Meters) == 0 && (r.Digest == nil || r.Digest.Kind == digest.Latest || r.Digest.Kind == digest.Summaries)
 }
 
-// sift takes a request that has been through the search.
-func (c *Client) sift(ctx context.Context, request route.Request) *Rows {
-	gaps := slices.Concat(request.Skipped, request.Doubted)
-	for _, gap := range request.Skipped {
-		request.Without = append(request.Without, gap.Span)
-	}
-	request.Without, request.Skipped, request.Doubted = keys.Spans(request.Without).Disjoint(), nil, nil
-	s := c.newSieve(ctx, request, &claims{spare: admission.SpareOf(ctx)})
-	s.claims.unwanted, s.gaps = s.named == nil, gaps
-	return &Rows{sieve: s, began: c.now()}
+func (c *Client) sift(ctx context.Context, check *recheck) *relay {
+	request := check.request
+	request.Without, request.Skipped, request.Doubted = keys.Spans(slices.Concat(request.Without, check.skipped())).Disjoint(), nil, nil
+	s := c.newSieve(ctx, request, check, &claims{spare: admission.SpareOf(ctx)})
+	s.claims.unwanted, s.gaps, s.release = s.named == nil, slices.Concat(check.request.Skipped, check.request.Doubted), s.claims.release
+	return &s.relay
 }
 
-func (c *Client) newSieve(ctx context.Context, request route.Request, claims *claims) *sieve {
+func (c *Client) newSieve(ctx context.Context, request route.Request, check *recheck, claims *claims) *sieve {
 	spans := keys.Spans(request.Spans)
-	return &sieve{client: c, ctx: ctx, request: request, claims: claims, unnamed: spans.Within(keys.EmptyFeeder), named: spans.Within(namedFeeders)}
+	s := &sieve{relay: relay{client: c, ctx: ctx}, request: request, recheck: check, claims: claims, unnamed: spans.Within(keys.EmptyFeeder), named: spans.Within(namedFeeders)}
+	s.source = s
+	return s
 }
 
-func (s *sieve) next() bool {
-	if len(s.ready) > 0 && s.ctx.Err() != nil {
-		s.stop(s.ctx.Err())
-	}
-	for len(s.ready) == 0 {
-		if s.unnamed == nil && s.named == nil {
-			s.current = piece{}
-			return false
-		}
-		if err := s.fill(); err != nil {
-			s.stop(err)
-		}
-	}
-	s.current, s.ready = s.ready[0], s.ready[1:]
-	s.given += int64(s.current.size())
-	return true
-}
-
-// fill reads a batch, which may be empty.
-func (s *sieve) fill() error {
+func (s *sieve) fill() (batch []piece, more bool, err error) {
 	if s.rows == nil {
 		part := s.request
 		if part.Spans = s.unnamed; s.unnamed == nil {
@@ -118,28 +68,27 @@ func (s *sieve) fill() error {
 		part.Without = keys.Spans(part.Without).Near(keys.Spans(part.Spans).Hull())
 		s.rows = s.client.read(s.ctx, part)
 	}
-	batch, more := s.gather()
+	batch, more = s.gather()
 	if err := s.rows.query.Err(); err != nil {
-		return err
+		return nil, false, err
 	}
-	var err error
 	goOn := true
 	if s.unnamed == nil {
 		batch = s.withoutClaimed(batch)
 	} else if batch, goOn, err = s.claim(batch); err != nil {
-		return err
+		return nil, false, err
 	}
-	if s.ready, err = s.remake(withoutEmpty(batch)); err != nil || more && goOn {
-		return err
+	if batch, err = s.remake(withoutEmpty(batch)); err != nil || more && goOn {
+		return batch, true, err
 	}
-	if s.endPart(); s.unnamed != nil {
+	if s.endRead(); s.unnamed != nil {
 		s.unnamed = nil
-		return nil
+		return batch, s.named != nil, nil
 	}
-	if s.named = nil; s.inner {
-		return nil
+	if s.inner {
+		return batch, false, nil
 	}
-	return s.checkForgotten()
+	return batch, false, s.checkForgotten()
 }
 
 // gather returns the next runs, with one piece for each series.
@@ -148,11 +97,7 @@ func (s *sieve) gather() (batch []piece, more bool) {
 		if !s.rows.Next() {
 			return batch, false
 		}
-		run := piece{Columns: *s.rows.Columns()}
-		if s.summarizes() {
-			d := s.rows.digested()
-			run = piece{Columns: Columns{Feeder: d.Feeder, Meter: d.Meter, Channel: d.Channel}, rows: d.Rows}
-		}
+		run := s.run(s.request.Digest)
 		if len(batch) == 0 && s.unnamed == nil && len(s.claims.within(&run, s.extent(&run))) == 0 {
 			return []piece{run}, true // it is given before the next is read, and so needs no copy
 		}
@@ -216,7 +161,7 @@ func (s *sieve) remake(batch []piece) ([]piece, error) {
 	if len(request.Spans) == 0 {
 		return batch, nil
 	}
-	points := s.client.newSieve(s.ctx, request, s.claims)
+	points := s.client.newSieve(s.ctx, request, s.recheck, s.claims)
 	points.inner = true
 	more := points.next()
 	var folder digest.Folder
@@ -245,24 +190,4 @@ func (s *sieve) remake(batch []piece) ([]piece, error) {
 
 func withoutEmpty(batch []piece) []piece {
 	return slices.DeleteFunc(batch, func(p piece) bool { return p.size() == 0 })
-}
-
-func (s *sieve) noteGaps(gaps []route.Gap) {
-	for _, gap := range gaps {
-		s.gaps = route.AddGap(s.gaps, gap, true)
-	}
-}
-
-func (s *sieve) endPart() {
-	if s.rows != nil {
-		s.rows.Close()
-		s.noteGaps(s.rows.query.Gaps())
-		s.spent.add(s.rows.Explain())
-		s.rows = nil
-	}
-}
-
-func (s *sieve) stop(cause error) {
-	s.endPart()
-	s.unnamed, s.named, s.ready, s.current, s.err = nil, nil, nil, piece{}, cmp.Or(s.err, cause)
 }

@@ -16,7 +16,6 @@ import (
 	"meterline/internal/admission"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 )
@@ -251,6 +250,12 @@ func TestAnUnusedEmptyFeederCostsOneListing(t *testing.T) {
 
 // sums returns what each feeder's rows add up to.
 func sums(t *testing.T, c *client.Client, q client.SummaryQuery) map[string]float64 {
+	each, err := sumsOrError(t, c, q)
+	must(t, err)
+	return each
+}
+
+func sumsOrError(t *testing.T, c *client.Client, q client.SummaryQuery) (map[string]float64, error) {
 	q.From, q.To, q.Every = minute(0), minute(10), 10*time.Minute
 	summaries, each := c.Summarize(t.Context(), q), map[string]float64{}
 	for summaries.Next() {
@@ -258,8 +263,7 @@ func sums(t *testing.T, c *client.Client, q client.SummaryQuery) map[string]floa
 			each[summaries.Run().Feeder] += s.Sum
 		}
 	}
-	must(t, summaries.Err())
-	return each
+	return each, summaries.Err()
 }
 
 func (f *fake) register(feeder, meter string) {
@@ -276,11 +280,9 @@ func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
 			f.register("9", "1")
 		}
 	})
-	var symptom error
 	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10 {
-		symptom = fmt.Errorf("a growth of 10 is given as %v", each)
+		t.Errorf("a growth of 10 is given as %v", each)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
@@ -292,11 +294,9 @@ func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
 			f.put("", "1", "kw", 0, overtaken)
 		}
 	})
-	var symptom error
 	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("")}}, Total: true}); each[""] != 0 {
-		symptom = fmt.Errorf("the total is %v", each)
+		t.Errorf("the total is %v", each)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // A query that has given all of the empty feeder holds no more than it has borrowed, beside what any query may.
@@ -366,11 +366,11 @@ func TestAForgottenReadingThatIsReplacedAndDeletedComesOnce(t *testing.T) {
 		}
 	})
 	rows, err := read(admission.WithSpare(t.Context(), func(int) bool { return false }), c, client.Query{All: true})
-	var symptom error
-	if err == nil && len(rows) > 1 {
-		symptom = fmt.Errorf("the answer is %v", rows)
+	if err == nil {
+		t.Fatalf("the answer is %v", rows)
 	}
-	knownbug.Shows(t, symptom)
+	wantError(t, err, client.ErrUnavailable)
+	wantMention(t, err.Error(), "a delete")
 }
 
 func TestFewSeriesAreHeldAtATime(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ScanRequest CopyRequest ScanFrame
+//msgp:tuple ScanRequest CopyRequest ScanFrame Erasure
 //msgp:limit arrays:65536
 
 // A reply ends with the frame that takes it past the size asked for, and the caller asks again for any keys that are left.
@@ -42,6 +42,11 @@ func (r *ScanRequest) CheckLookUp() error {
 		return errors.New("a look-up can only ask for directory entries")
 	}
 	return nil
+}
+
+// WantsErasures reports whether the request lists the feeders in part of the empty one, which is how a query learns of its deletes.
+func (r *ScanRequest) WantsErasures() bool {
+	return r.Digest != nil && r.Digest.Kind == digest.Feeders && keys.EmptyFeeder.Covers(r.Selection.Span)
 }
 
 // CopyRequest asks a present or former keeper for history, without a read
@@ -80,4 +85,20 @@ type ScanFrame struct {
 	// Vouched, on a first frame, says that the meter has no points but under this feeder and Others.
 	Vouched bool
 	Others  []string
+	// Erasures, if the request wants them, account for every delete or step of retention that may have taken points from the selection.
+	Erasures []Erasure
+}
+
+// Erasure stands for deletes at or before a log index. Meter is set if they took only points of that meter.
+type Erasure struct {
+	Index uint64
+	Meter string
+}
+
+// NewErasure describes a delete of some keys.
+func NewErasure(index uint64, span keys.Span) Erasure {
+	if first, err := keys.ParseSeries([]byte(span.Start.Series)); err == nil && keys.Meter(first.Feeder, first.Meter).Covers(span) {
+		return Erasure{index, first.Meter}
+	}
+	return Erasure{Index: index}
 }

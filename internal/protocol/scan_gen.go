@@ -90,10 +90,52 @@ func (z *CopyRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Erasure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendString(o, z.Meter)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Erasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.Meter, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Meter")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Erasure) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Meter)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -143,6 +185,13 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Others {
 		o = msgp.AppendString(o, z.Others[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Erasures)))
+	for za0002 := range z.Erasures {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Erasures[za0002].Index)
+		o = msgp.AppendString(o, z.Erasures[za0002].Meter)
+	}
 	return
 }
 
@@ -154,8 +203,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -258,6 +307,43 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Erasures")
+		return
+	}
+	if zb0003 > z37cb29f1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Erasures) >= int(zb0003) {
+		z.Erasures = (z.Erasures)[:zb0003]
+	} else {
+		z.Erasures = make([]Erasure, zb0003)
+	}
+	for za0002 := range z.Erasures {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", za0002)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		z.Erasures[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", za0002, "Index")
+			return
+		}
+		z.Erasures[za0002].Meter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", za0002, "Meter")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -283,6 +369,10 @@ func (z *ScanFrame) Msgsize() (s int) {
 	s += z.At.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Erasures {
+		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Erasures[za0002].Meter)
 	}
 	return
 }

@@ -26,6 +26,8 @@ type frame struct {
 	// lost is set if some of its keys may lack points.
 	lost *Gap
 	at   protocol.Bookmark
+	// erasures are there if the digest asked for them.
+	erasures []protocol.Erasure
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

@@ -41,6 +41,8 @@ type Request struct {
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
+	// Deletes, if set, is filled in by a listing of the feeders in part of the empty one.
+	Deletes *Deletes
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
 	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
@@ -118,7 +120,9 @@ func (r *Router) Query(net Network, request Request) *Query {
 	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
 		q.census = newCensus(q)
 	default:
-		q.readSpans()
+		if q.readSpans(); request.Deletes != nil {
+			q.all.scan.opened = request.Deletes.note
+		}
 	}
 	return q
 }

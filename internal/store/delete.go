@@ -35,7 +35,7 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 
 // addDeletion needs a view whose head is new.
 func (s *Store) addDeletion(v *view, d Deletion) {
-	v.lastDeletion = max(v.lastDeletion, d.Index)
+	v.lastDeletion, v.recent = max(v.lastDeletion, d.Index), v.recent.with(d)
 	if d.Selection.From >= d.Selection.To {
 		return
 	}

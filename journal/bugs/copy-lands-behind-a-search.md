@@ -8,7 +8,8 @@
 
 **Fix.** If the search finds the empty feeder unused, the query does not scan it. Otherwise points, last readings and summaries are [looked up again after they are read](query-has-a-replacement-and-its-copy.md).
 
-**Still open.** Totals, increases and lists of meters have no second look, except for a total of all feeders, which merges each meter's. And a delete of the reading between the scan and the second look hides the replacement.
-A second search cannot tell this from an ordinary replacement, so it would fail sound queries.
+**Later.** Totals, increases and lists of meters got [a second search](total-has-a-replacement-and-its-copy.md). And a delete between the scan and the second look could hide the replacement.
+So each batch with a meter on both now asks for its deletes, and the series that may have had one are read once more, after the look.
 
-**Test.** `TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement`, `TestAnUnusedEmptyFeederCostsOneListing`. `TestATotalHasNoCopyThatLandsBehindItsReplacement` is expected to fail.
+**Test.** `TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement`, `TestAnUnusedEmptyFeederCostsOneListing`, `TestATotalHasNoCopyThatLandsBehindItsReplacement`,
+`TestAListOfMetersHasNoCopyThatLandsBehindItsReplacement`, `TestACopyThatLandsBehindItsReplacementIsNotGivenForBeingDeleted`.

@@ -21,7 +21,6 @@ On five processes, 40 writers sent readings with no feeder and then with one for
 | Look each later point up on the empty feeder | A copy that is there now may not have been given, and an acknowledged point would be left out for it. |
 | Cut the copies' times out of the other feeders' scans | Two scans for each stretch in every query, and the feeder may be one that the meter has never had. |
 
-**Still open.** An increase by meter and a total by feeder. Their rows depend on readings outside the bucket, and a feeder's total does not name its meters, so neither can be made again in this way.
-Failing them after a second search would also fail the sound ones, wherever readings get their feeder as a matter of course.
+**Later.** An increase by meter and a total by feeder cannot be made again in this way, and have [a fix of their own](total-has-a-replacement-and-its-copy.md).
 
-**Test.** `TestAQueryThatOverlapsAReplacementHasTheReadingOnce`, and those of `client/sieve_test.go`. `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce` is expected to fail.
+**Test.** `TestAQueryThatOverlapsAReplacementHasTheReadingOnce`, and those of `client/sieve_test.go`.

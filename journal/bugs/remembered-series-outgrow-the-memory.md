@@ -16,5 +16,5 @@ The same twelve queries all passed, with 173 MB of live heap in the largest of f
 **Test.** `TestWhatAQueryRemembersIsBorrowedAndDoesNotGrowWithNames`, `TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced`, `TestFewSeriesAreHeldAtATime`, `TestAQueryIsLentSpareMemoryUntilThePoolIsHalfUsed`,
 `TestAQueryIsChargedForManyStretchesOfReplacedCopies`, `TestWhatAQueryMustKeepIsChargedToThePool`.
 
-**What this broke.** A query that has forgotten series searches again at its end, and is charged a second time for the same stretches. A tester saw answers of 60,000 such series broken off after their last row,
-at 512 MiB beside a total. The second search need not keep what the first has; that was not built. `TestAQueryThatHasForgottenSeriesPaysForItsStretchesOnce` is expected to fail.
+**What this broke.** A query that has forgotten series searched again at its end, and was charged a second time for the same stretches. A tester saw answers of 60,000 such series broken off after their last row,
+at 512 MiB beside a total. The second search now passes over what the first found (`TestAQueryThatHasForgottenSeriesPaysForItsStretchesOnce`).

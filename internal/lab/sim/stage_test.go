@@ -158,7 +158,10 @@ func (w *world) read() error {
 
 // openScan asks one machine for a range's points, as a client with an old route would.
 func (m *machine) openScan(t *target) (frames *node.Frames, fault protocol.Fault) {
-	request := protocol.ScanRequest{Range: t.ID, Selection: keys.Selection{Span: t.Span, From: keys.MinTime, To: keys.MaxTime}}
+	return m.open(t, protocol.ScanRequest{Range: t.ID, Selection: keys.All(t.Span)})
+}
+
+func (m *machine) open(t *target, request protocol.ScanRequest) (frames *node.Frames, fault protocol.Fault) {
 	m.now(func() {
 		m.node.Seats.Read(m.clock(), t.ID, t.Span.Start, func(grant replica.ReadGrant) {
 			frames, fault = m.node.NewFrames(), grant.Fault

@@ -39,6 +39,8 @@ type Cluster struct {
 	notes  map[string][]cluster.Route
 	saves  map[uint64]int
 	faults []string
+	// removed has the deleted points. Each begins a new era in every range.
+	removed []Row
 }
 
 // shard is a range.

@@ -56,6 +56,7 @@ func (c *Cluster) Remove(gone func(Row) bool) {
 			s := c.series[at]
 			i, _ := slices.BinarySearch(s.times, row.Time)
 			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
+			c.removed = append(c.removed, row)
 			c.mu.Unlock()
 		}
 	}
@@ -176,7 +177,17 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 		return [][]byte{Encode(&protocol.ScanFrame{Last: true, Fault: fault})}
 	}
 	selection.Span = selection.Span.Intersect(s.route.Span)
-	start := selection.Span.Start
+	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: uint64(len(c.removed))}}
+	var erasures []protocol.Erasure
+	for i, row := range c.removed {
+		if from, to := selection.Window([]byte(row.Key())); request.WantsErasures() && row.Feeder == "" && from <= row.Time && row.Time < to {
+			span := keys.Meter(row.Feeder, row.Meter)
+			if c.WideDeletes {
+				span = keys.Feeders(row.Feeder, row.Feeder)
+			}
+			erasures = append(erasures, protocol.NewErasure(uint64(i+1), span))
+		}
+	}
 	var body []byte
 	at, _ := c.find(start.Series)
 	for ; at < len(c.series) && c.series[at].key <= selection.Span.End.Series; at++ {
@@ -190,13 +201,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Erasures: erasures}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Erasures: erasures}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}
