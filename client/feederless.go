@@ -35,6 +35,9 @@ func (e *AmbiguousError) Error() string {
 // Unwrap returns the errors that it matches.
 func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvalid} }
 
+// ErrManyLookUps refuses a batch for its MaxLookUps.
+var ErrManyLookUps = errors.New("their meters have been on too many feeders for one write")
+
 // place returns a batch's points, with each that has no feeder moved to where its
 // reading is, in the cluster or in the batch. Only a new reading stays on the empty feeder, and those are in fresh.
 func (c *Client) place(ctx context.Context, b *Batch) (placed *batch.Builder, fresh []Reading, err error) {
@@ -124,7 +127,7 @@ func (b *Batch) readings(yield func(string, Reading) bool) {
 
 // holdersIn returns the feeders that hold the readings, in the cluster or in the batch.
 func (c *Client) holdersIn(ctx context.Context, b *Batch, readings []Reading) (map[Reading][]string, error) {
-	holders, err := c.SettleFeedersOf(ctx, readings)
+	holders, err := c.feedersOf(ctx, readings, true, b.MaxLookUps)
 	if err != nil || len(readings) == b.Len() {
 		return holders, err
 	}

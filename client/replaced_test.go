@@ -454,3 +454,25 @@ func TestAQueryThatHasForgottenSeriesPaysForItsStretchesOnce(t *testing.T) {
 		t.Errorf("it is charged %d bytes, and %d if it remembers all", forgetting, remembering)
 	}
 }
+
+func TestABatchIsRefusedWholeForTooManyLookUps(t *testing.T) {
+	const meters, feeders, each = 40, 3, 2
+	f, c := start(t, 5)
+	var b client.Batch
+	for meter := range meters {
+		for _, feeder := range []string{"", "1", "2", "3"} {
+			f.put(feeder, fmt.Sprint(meter), "kw", 9, 1)
+		}
+		for at := range each {
+			must(t, b.Add(client.Point{Meter: fmt.Sprint(meter), Channel: "kw", Time: minute(at).UnixNano(), Value: 7}))
+		}
+	}
+	b.MaxLookUps = meters*feeders*each - 1
+	if wantError(t, c.WriteBatch(t.Context(), &b), client.ErrRefused, client.ErrManyLookUps); f.Saves(7) > 0 {
+		t.Error("points are saved")
+	}
+	b.MaxLookUps++
+	if must(t, c.WriteBatch(t.Context(), &b)); f.Saves(7) != meters*each {
+		t.Errorf("%d points are saved", f.Saves(7))
+	}
+}

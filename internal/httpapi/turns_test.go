@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
 )
 
 type turn struct {
@@ -71,23 +71,30 @@ func TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers(t *testing.T) {
 	}
 }
 
-// The saver stands for a cluster that can look up only 500 such points in a turn's time, as when each id has been on many feeders.
+// The saver stands for a cluster that has time for 10,000 look-ups in a turn. The first 6,000 ids are new, and the rest have been on many feeders.
 func TestPointsWithNoFeederThatAreDearToLookUpAreSaved(t *testing.T) {
-	g := newGateway(t, defaultLimits, func(a *API) {
-		a.save = func(_ context.Context, b *client.Batch) error {
-			if b.Len() > 500 {
-				return fmt.Errorf("%w: %w", client.ErrRefused, context.DeadlineExceeded)
+	const cheap, all = 6000, 11_000
+	for _, feeders := range []int{20, 20_000} {
+		var saved atomic.Int64
+		g := newGateway(t, defaultLimits, func(a *API) {
+			a.save = func(_ context.Context, b *client.Batch) error {
+				switch lookUps := feeders * min(b.Len(), int(saved.Load())+b.Len()-cheap); {
+				case b.MaxLookUps > 0 && lookUps > b.MaxLookUps:
+					return fmt.Errorf("%w: %w", client.ErrRefused, client.ErrManyLookUps)
+				case lookUps > 10_000 && b.Len() > 1:
+					return fmt.Errorf("%w: %w", client.ErrRefused, context.DeadlineExceeded)
+				}
+				saved.Add(int64(b.Len()))
+				return nil
 			}
-			return nil
+		})
+		var body strings.Builder
+		for meter := range all {
+			fmt.Fprintf(&body, "p,meter=%d w=1 5\n", meter)
 		}
-	})
-	var body strings.Builder
-	for meter := range 5000 {
-		fmt.Fprintf(&body, "p,meter=%d w=1 5\n", meter)
+		r := g.do("POST", "/write", "", body.String()+"bad\n")
+		if r.status != 400 || !strings.Contains(r.body, "line 11001:") || !strings.Contains(r.body, "points saved: 11000") || saved.Load() != all {
+			t.Errorf("%d feeders: %d points are saved, with %d %s", feeders, saved.Load(), r.status, r.body)
+		}
 	}
-	var symptom error
-	if r := g.do("POST", "/write", "", body.String()); r.status != 204 {
-		symptom = fmt.Errorf("%d %s", r.status, r.body)
-	}
-	knownbug.Shows(t, symptom)
 }

@@ -23,6 +23,8 @@ const (
 	maxBatchBytes = 2 << 20
 	// maxFeederless bounds a part too, since each point with no feeder takes look-ups.
 	maxFeederless = 5000
+	// maxLookUps makes it smaller where their meters have been on several feeders.
+	maxLookUps = 2 * maxFeederless
 	// expansion is the memory allowed for points, for each byte of their text.
 	expansion = 4
 )
@@ -115,6 +117,10 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		// A single line cannot be cut.
+		if batch.MaxLookUps = 0; parser.MaxFeederless > 1 {
+			batch.MaxLookUps = maxLookUps
+		}
 		batch.Reset()
 		rewind := parser.Mark()
 		rest := parser.Parse(text, true, sink, batchBytes)
@@ -128,6 +134,11 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		part, cancel := context.WithDeadline(ctx, deadline)
 		err := a.save(part, batch)
 		cancel()
+		if errors.Is(err, client.ErrManyLookUps) {
+			rewind()
+			parser.MaxFeederless = max(min(parser.MaxFeederless, batch.Len())/2, 1)
+			continue
+		}
 		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
 			// Nothing was saved, so the same text goes again, and this time those lines are named.
 			rewind()
@@ -146,7 +157,7 @@ func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []
 		if now := time.Now(); now.Before(deadline) {
 			deadline = now.Add(a.savingTime())
 		}
-		text, sink = rest, batch
+		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless)
 	}
 	return nil
 }

@@ -10,5 +10,8 @@
 
 **Test.** `TestPointsWithNoFeederGoInSmallTurnsThatEachHaveTheirOwnTime`, `TestATurnThatGoesAgainForAnAmbiguousLineTakesInNoOthers`.
 
-**What remains.** A look-up costs a scan for each reading and each feeder of its id, and a turn counts only readings. A tester's 5,000 were never saved on four cores once each id had been on 12 feeders.
-`TestPointsWithNoFeederThatAreDearToLookUpAreSaved` models that, and is expected to fail.
+**Second fix.** A look-up costs a scan for each reading and each feeder of its id, and a turn counted only readings. A tester's 5,000 were never saved on four cores once each id had been on 12 feeders.
+The client now counts those pairs as it reads the directory, and refuses a turn of over 10,000 before it has done anything else. The gateway halves the turn, and doubles it again after each that is saved.
+Halving after a timeout was rejected: a cluster that is down would then hold the 503 back for many turns.
+
+**Test.** `TestPointsWithNoFeederThatAreDearToLookUpAreSaved`, `TestABatchIsRefusedWholeForTooManyLookUps`.
