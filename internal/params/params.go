@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"time"
 
@@ -53,8 +54,8 @@ func (s Selection) Deletion(now time.Time) (client.Query, error) {
 
 // Location returns the zone, which is UTC unless one is given.
 func (s Selection) Location() (*time.Location, error) {
-	if s.Zone == "Local" {
-		return nil, errors.New("tz: Local differs from one machine to the next; name a zone, such as Europe/Berlin")
+	if s.Zone == "Local" || path.Base(s.Zone) == "localtime" {
+		return nil, errors.New("tz: the local zone differs from one machine to the next; name one, such as Europe/Berlin")
 	}
 	// In a URL, an unescaped plus sign arrives as a space.
 	zone, err := Zone(cmp.Or(strings.ReplaceAll(s.Zone, " ", "+"), "UTC"))

@@ -125,3 +125,11 @@ func FuzzValues(f *testing.F) {
 		}
 	})
 }
+
+func TestTheMachinesOwnZoneIsRefused(t *testing.T) {
+	for _, name := range []string{"Local", "localtime", "./localtime"} {
+		if _, err := (Selection{Zone: name}).Location(); err == nil || !strings.Contains(err.Error(), "differs from one machine") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
