@@ -112,8 +112,9 @@ func (r *restore) eachHidden(ctx context.Context, visit func(hiddenReadings) err
 func (c *Client) findHidden(ctx context.Context, values map[Reading]float64, hidden hiddenReadings) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	meters := map[Reading]bool{}
+	meters, first, last := map[Reading]bool{}, int64(keys.MaxTime), int64(keys.MinTime)
 	for reading := range values {
+		first, last = min(first, reading.Time), max(last, reading.Time)
 		meters[Reading{Meter: reading.Meter, Time: keys.MaxTime}] = true
 	}
 	return keepLooking(ctx, func() error {
@@ -124,7 +125,7 @@ func (c *Client) findHidden(ctx context.Context, values map[Reading]float64, hid
 		readings := slices.DeleteFunc(slices.Collect(maps.Keys(values)), func(r Reading) bool { return len(feeders[r.Meter]) == 0 })
 		slices.SortFunc(readings, compareReadings)
 		holders, differs := map[Reading][]string{}, map[Reading]bool{}
-		for request := range requestsFor(readings, feeders, true) {
+		for request := range requestsFor(readings, feeders, !withinAnHour(first, last)) {
 			rows := c.readWhatIsLeft(ctx, request)
 			for rows.Next() {
 				run := rows.Columns()

@@ -52,16 +52,41 @@ func (o RestoreOptions) flags() (text string) {
 // An empty cluster also gets the backup's settings, unless only some feeders are restored.
 //
 // It needs the admin right. After a failure, call it again. With no Number, it then goes on with the same backup.
-func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOptions) (report BackupReport, err error) {
-	defer func() { err = explainBackup(err) }()
-	r := &restore{client: c, options: options, order: restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1}, horizon: keys.MinTime}
+func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOptions) (BackupReport, error) {
+	return c.RestoreClaimed(ctx, source, options, 0)
+}
+
+// ClaimRestore only marks a restore's keys. It is for a gateway, which cannot know how long a request was on its way: nothing can be
+// written there while the claim stands, so a request that quotes it undoes nothing. Unless RestoreClaimed has taken it up, it lapses after life.
+func (c *Client) ClaimRestore(ctx context.Context, source Storage, options RestoreOptions, life time.Duration) (claim uint64, err error) {
+	r, err := c.planRestore(ctx, source, options, 0)
+	if err != nil {
+		return 0, explainBackup(err)
+	}
+	if _, err = r.step(ctx, restoring.Claim); err != nil {
+		life = 0
+	}
+	time.AfterFunc(life, func() { _, _ = r.step(c.closed, restoring.Withdraw) }) // a mark that stays is shown, as that of any interrupted restore
+	return r.order.Run, explainBackup(err)
+}
+
+func (c *Client) planRestore(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (r *restore, err error) {
+	order := restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1, Follows: claim}
+	r = &restore{client: c, options: options, order: order, horizon: keys.MinTime}
 	if r.chosen, err = options.open(source); err != nil {
-		return report, err
+		return nil, err
 	}
 	if r.crew, err = c.newCrew(ctx, protocol.MethodRestore, r.archive, options.Progress); err != nil {
-		return report, err
+		return nil, err
 	}
-	if err := r.plan(ctx); err != nil {
+	return r, r.plan(ctx)
+}
+
+// RestoreClaimed is Restore, but fails with ErrInvalid unless the claim, if it is not zero, still stands on all its keys.
+func (c *Client) RestoreClaimed(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (report BackupReport, err error) {
+	defer func() { err = explainBackup(err) }()
+	r, err := c.planRestore(ctx, source, options, claim)
+	if err != nil {
 		return report, err
 	}
 	report, loaded, err := r.prepare(ctx)
@@ -131,6 +156,9 @@ func (r *restore) plan(ctx context.Context) error {
 
 // requireReplacements refuses to restore the empty feeder without the readings that hide its replaced copies.
 func (r *restore) requireReplacements(ctx context.Context) error {
+	if r.order.Follows != 0 {
+		return nil // that run has looked, and its claim would not last for another look
+	}
 	feeders, err := r.archive.Replacing(ctx, r.manifest, r.task.Only)
 	if err != nil || len(feeders) == 0 {
 		return err

@@ -64,7 +64,7 @@ func TestBackupToS3(t *testing.T) {
 	check(t, err)
 	f.stop()
 	other := newCluster(t, setup{nodes: 6}).found()
-	check(t, other.nodes[0].postJSON("/v1/restore", map[string]any{"path": dest.Path, "s3": dest.S3}).is(200, fmt.Sprintf(`"points":%d`, first.Points), `"relayed":false`))
+	check(t, other.nodes[0].restoreAgreed(map[string]any{"path": dest.Path, "s3": dest.S3}).is(200, fmt.Sprintf(`"points":%d`, first.Points), `"relayed":false`))
 	owed.restoredIn(other, f)
 
 	command := func(secret string, args ...string) outcome {

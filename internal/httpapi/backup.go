@@ -9,6 +9,7 @@ import (
 	"mime"
 	"net/http"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,7 +23,11 @@ type storageRequest struct {
 	Rate string `json:"rate"`
 }
 
-func (s *storageRequest) check() (rate int64, err error) {
+// check refuses a query string, since a request that seems to be narrowed by one must not act on everything.
+func (s *storageRequest) check(query string) (rate int64, err error) {
+	if query != "" {
+		return 0, errors.New("the fields go in the JSON body, and not in the query string")
+	}
 	if !filepath.IsAbs(s.Path) && !strings.Contains(s.Path, "://") {
 		return 0, errors.New(`"path" must be an absolute folder, or s3://BUCKET/PREFIX`)
 	}
@@ -58,6 +63,28 @@ type restoreRequest struct {
 	verifyRequest
 	Overwrite bool `json:"overwrite"`
 	Partial   bool `json:"partial"`
+	// claim is what yes stands for, or zero.
+	claim uint64
+}
+
+// claimLife is how long a restore's first request keeps its keys marked for the second.
+const claimLife = 30 * time.Second
+
+func (r *restoreRequest) check(query string) (rate int64, err error) {
+	if yes, given := strings.CutPrefix(query, "yes="); given && !strings.Contains(yes, "&") {
+		if r.claim, err = strconv.ParseUint(yes, 16, 64); err != nil || r.claim == 0 {
+			return 0, errNoConsent(yes)
+		}
+		query = ""
+	}
+	return r.storageRequest.check(query)
+}
+
+// claimed is the answer to a restore's first request.
+type claimed struct{ yes string }
+
+func (c claimed) Error() string {
+	return fmt.Sprintf("nothing is restored yet, and the keys are marked; send it again within %s, to /v1/restore?yes=%s", claimLife, c.yes)
 }
 
 func (a *API) backup(ctx context.Context, r *backupRequest, rate int64) (client.BackupReport, error) {
@@ -81,13 +108,18 @@ func (a *API) restore(ctx context.Context, r *restoreRequest, rate int64) (clien
 	if err != nil {
 		return client.BackupReport{}, err
 	}
-	return a.config.Client.Restore(ctx, r.Storage, client.RestoreOptions{VerifyOptions: options, Overwrite: r.Overwrite, Partial: r.Partial})
+	restore := client.RestoreOptions{VerifyOptions: options, Overwrite: r.Overwrite, Partial: r.Partial}
+	if r.claim != 0 {
+		return a.config.Client.RestoreClaimed(ctx, r.Storage, restore, r.claim)
+	}
+	claim, err := a.config.Client.ClaimRestore(ctx, r.Storage, restore, claimLife)
+	return client.BackupReport{}, cmp.Or[error](err, claimed{strconv.FormatUint(claim, 16)})
 }
 
 // withStorage answers when the act has ended. The act stops if its caller hangs up.
 func withStorage[Body any, Request interface {
 	*Body
-	check() (int64, error)
+	check(query string) (int64, error)
 }, Answer any](act func(context.Context, Request, int64) (Answer, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// Another site's page cannot send this type.
@@ -102,16 +134,21 @@ func withStorage[Body any, Request interface {
 		if err == nil && decoder.More() {
 			err = errors.New("send one JSON object")
 		}
-		rate, wrong := request.check()
+		rate, wrong := request.check(r.URL.RawQuery)
 		if err = cmp.Or(err, wrong); err != nil {
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // it was for the body, and would end the act
 		answer, err := act(r.Context(), request, rate)
+		question, asks := errors.AsType[claimed](err)
 		switch _, partial := errors.AsType[*client.PartialError](err); {
 		case err == nil:
 			sendJSON(w, http.StatusOK, answer)
+		case asks:
+			reply := newErrorBody(http.StatusConflict, question.Error())
+			reply.Yes = question.yes
+			sendJSON(w, http.StatusConflict, reply)
 		case partial:
 			sendJSON(w, http.StatusPartialContent, answer)
 		case errors.Is(err, client.ErrDamagedBackup), errors.Is(err, client.ErrUnfinishedBackup):

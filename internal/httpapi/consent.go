@@ -31,9 +31,13 @@ func parseConsent(text string) (consent, error) {
 	at, fence, _ := strings.Cut(text, "-")
 	nanoseconds, err := strconv.ParseInt(at, 36, 64)
 	if err != nil || fence == "" {
-		return consent{}, fmt.Errorf(`yes: %.32q is no consent, and nothing has changed; send the request without yes, and then again with yes=VALUE, where VALUE is the "yes" in its 409 answer`, text)
+		return consent{}, errNoConsent(text)
 	}
 	return consent{time.Unix(0, nanoseconds), fence}, nil
+}
+
+func errNoConsent(text string) error {
+	return fmt.Errorf(`yes: %.32q is no consent, and nothing has changed; send the request without yes, and then again with yes=VALUE, where VALUE is the "yes" in its 409 answer`, text)
 }
 
 // actOnConsent acts only on a consent that still holds, however long its request has been held up. Otherwise it asks for one.

@@ -45,6 +45,8 @@ type Order struct {
 	Holds []Hold
 	// Lacking is the keys that a partial backup may lack. Open marks them for good.
 	Lacking []keys.Span
+	// Follows, unless it is zero, is the only run that Claim may take the mark from, and it may not make one.
+	Follows uint64
 }
 
 // ErrOver refuses the steps and the writes of a run that no mark names.
@@ -62,6 +64,8 @@ func (marks Marks) After(order *Order, span keys.Span) (Marks, error) {
 	}
 	wanted, marked := clip(order.Holds, span), own.Run != 0
 	switch {
+	case order.Step == Claim && order.Follows != 0 && len(wanted) > 0 && own.Run != order.Follows && own.Run != order.Run:
+		return nil, ErrOver
 	case order.Step == Claim:
 		if own.Run = order.Run; own.Phase == Claimed {
 			own.Holds = wanted
