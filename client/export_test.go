@@ -27,3 +27,10 @@ func NarrowSieve(t *testing.T, batch, claims int) {
 }
 
 func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) { return c.someRangeIsWhole(t.Context()) }
+
+// SetMaxFar is for one test, which must not be parallel.
+func SetMaxFar(t *testing.T, most int) {
+	old := maxFar
+	maxFar = most
+	t.Cleanup(func() { maxFar = old })
+}

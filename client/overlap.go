@@ -37,8 +37,8 @@ func (a stretch) hull(b stretch) stretch {
 }
 
 // overlap returns a part of the window outside which no point in unnamed has its reading in named.
-func (s *replacedSearch) overlap(ctx context.Context, unnamed, named []keys.Span) (stretch, error) {
-	times, all := s.times, int64(-1)
+func (s *replacedSearch) overlap(ctx context.Context, unnamed, named []keys.Span, window stretch) (stretch, error) {
+	times, all := window, int64(-1)
 	for every := firstBucket; ; {
 		own, points, err := s.extents(ctx, unnamed, times, every)
 		if all = max(all, points); err != nil || points <= int64(max(pointsPerLook, fewPerSeries*len(own))) {
@@ -59,7 +59,7 @@ func (s *replacedSearch) overlap(ctx context.Context, unnamed, named []keys.Span
 		if next == 0 || next > every/2 {
 			// Where little is spared, the whole window lets one run span many series.
 			if 2*points > all {
-				return s.times, nil
+				return window, nil
 			}
 			return both, nil
 		}

@@ -39,15 +39,20 @@ const lostReplacements = "these readings may since have been sent with a feeder 
 // outagesKey has the reads of one partial answer wait only once for each range that is down.
 type outagesKey struct{}
 
+func sharingOutages(ctx context.Context, request *route.Request) context.Context {
+	if !request.Partial || ctx.Value(outagesKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, outagesKey{}, route.Outages{})
+}
+
 // readCurrent is read without the replaced points.
 func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 	if !keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) || request.From >= request.To || mergesEveryFeeder(&request) {
 		return c.read(ctx, request)
 	}
 	s := c.newReplacedSearch(&request, func(string) bool { return true })
-	if s.partial {
-		ctx = context.WithValue(ctx, outagesKey{}, route.Outages{})
-	}
+	ctx = sharingOutages(ctx, &request)
 	if err := s.run(ctx, func() error { return nil }); err != nil {
 		return &Rows{err: err}
 	}
@@ -178,8 +183,11 @@ type replacedSearch struct {
 	lookUp
 	channels []string
 	times    stretch
-	meters   []string
-	partial  bool
+	// If some series are far, only they are searched over all the times, and the rest in the margins.
+	far     []keys.Series
+	margins stretch
+	meters  []string
+	partial bool
 	// by says which feeders' points count as replacing.
 	by func(feeder string) bool
 	// known ascend, and are keys that it passes over.
@@ -203,7 +211,15 @@ func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool
 		by:     func(feeder string) bool { return feeder != "" && by(feeder) },
 	}
 	if r.Digest != nil && r.Digest.Kind == digest.Totals {
-		s.times.from, s.times.to = r.Digest.Margins()
+		s.margins.from, s.margins.to = r.Digest.Margins()
+		for _, series := range r.Far.Series {
+			if series.Feeder == "" {
+				s.far = append(s.far, series)
+			}
+		}
+		if s.times = s.margins; r.Far.All || len(s.far) > 0 {
+			s.times.from, s.times.to = r.Digest.Horizon()
+		}
 	}
 	return s
 }
@@ -305,7 +321,23 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	if len(spans) == 0 {
 		return nil
 	}
-	times, err := s.overlap(ctx, spans, fewScans(named))
+	if len(s.far) == 0 {
+		return s.whereTheyOverlap(ctx, spans, fewScans(named), s.times)
+	}
+	far, had := (&route.Far{Series: s.far}).Spans(false).Near(keys.Spans(spans).Hull()), len(s.runs)
+	inFar, rest := far.Divide(spans)
+	if err = s.whereTheyOverlap(ctx, inFar, fewScans(named), s.times); err == nil {
+		err = s.whereTheyOverlap(ctx, rest, fewScans(named), s.margins)
+	}
+	slices.SortFunc(s.runs[had:], func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	return err
+}
+
+func (s *replacedSearch) whereTheyOverlap(ctx context.Context, spans, named []keys.Span, times stretch) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	times, err := s.overlap(ctx, spans, named, times)
 	if err != nil || times.empty() {
 		return err
 	}

@@ -108,6 +108,8 @@ type SummaryRun struct {
 type Summaries struct {
 	rows *Rows
 	run  SummaryRun
+	// searched is what it took to prepare a total.
+	searched Explanation
 }
 
 // Summarize starts a query that the keepers reduce to summaries. It makes the
@@ -117,12 +119,18 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if err != nil {
 		return &Summaries{rows: &Rows{err: invalid(err)}}
 	}
-	if request.Digest.Kind == digest.Totals && !q.Increase {
-		if request.Digest.Window.Now, err = c.present(ctx); err != nil {
-			return &Summaries{rows: withNoPresent(request, err)}
-		}
+	if request.Digest.Kind != digest.Totals || q.Increase {
+		return &Summaries{rows: c.readCurrent(ctx, request)}
 	}
-	return &Summaries{rows: c.readCurrent(ctx, request)}
+	if request.Digest.Window.Now, err = c.present(ctx); err != nil {
+		return &Summaries{rows: withNoPresent(request, err)}
+	}
+	ctx = sharingOutages(ctx, &request)
+	searched, err := c.findFar(ctx, &request)
+	if err != nil {
+		return &Summaries{rows: &Rows{err: err}, searched: searched}
+	}
+	return &Summaries{rows: c.readCurrent(ctx, request), searched: searched}
 }
 
 // Next moves to the next run. After it returns false, check Err.
@@ -153,4 +161,9 @@ func (s *Summaries) Err() error { return s.rows.Err() }
 func (s *Summaries) Close() { s.rows.Close() }
 
 // Explain says what the query has done so far. It counts summaries as points.
-func (s *Summaries) Explain() Explanation { return s.rows.Explain() }
+func (s *Summaries) Explain() Explanation {
+	e := s.rows.Explain()
+	e.add(s.searched)
+	e.Elapsed += s.searched.Elapsed
+	return e
+}

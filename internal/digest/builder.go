@@ -22,6 +22,7 @@ const (
 
 // Builder is the keeper's side: it turns a scan's runs into the bodies of its frames.
 type Builder struct {
+	spec      *Spec
 	kind      Kind
 	selection keys.Selection
 	folder    Folder
@@ -39,6 +40,7 @@ type Builder struct {
 	totaler  totaler
 	last     lastReading
 	outliner outliner
+	edger    edger
 	key      []byte
 	// wanted is the meters whose keys may still come, if picks is set.
 	wanted []string
@@ -50,7 +52,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder starts the reply to a checked spec. It must be closed.
 func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
-	b.kind, b.selection, b.folder.Buckets = spec.Kind, selection, &spec.Buckets
+	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
 	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
@@ -95,8 +97,12 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.series = append(b.series[:0], r.Series...)
 		b.from, b.to = b.selection.Window(r.Series)
 		if b.kind == Totals {
-			b.totaler.series.begin(string(r.Series) == b.start.Series && b.start.Time != keys.MinTime)
+			b.totaler.series.begin(b.beganEarlier())
 		}
+	}
+	if b.kind == Fringes {
+		b.work += bytesPerRun + len(r.Times)/pointsPerByte
+		return nil, b.edger.addRun(r)
 	}
 	if b.kind == Latest {
 		b.work += bytesPerRun + len(r.Block)
@@ -125,6 +131,11 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	return nil, err
 }
 
+// beganEarlier reports whether the series has keys before this frame's.
+func (b *Builder) beganEarlier() bool {
+	return string(b.series) == b.start.Series && b.start.Time != keys.MinTime
+}
+
 // Name returns the part of a series key that a listing of the given kind tells apart.
 func Name(kind Kind, series []byte) []byte {
 	feeder, meter, _, _ := keys.Cut(series)
@@ -148,6 +159,8 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		b.body, err = b.last.endSeries(b.body, b.series)
 	case b.kind == Courses:
 		b.body = b.outliner.endSeries(b.body, b.series)
+	case b.kind == Fringes:
+		err = b.sendEdges(ended && !b.beganEarlier())
 	default:
 		b.sendRows()
 	}
@@ -176,6 +189,8 @@ func (b *Builder) End(end keys.Key) ([]byte, error) {
 // Close gives the builder's memory to the next one.
 func (b *Builder) Close() {
 	b.totaler.series.Reset()
+	b.edger.reset()
+	b.spec = nil
 	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
 	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
 	builders.Put(b)

@@ -10,8 +10,8 @@ import (
 // In a total, a reading holds until its series' next one, but for no longer than
 // two and a half usual intervals. That bridges one missed reading, even with jitter.
 //
-// The usual interval is the median of the gaps near the reading. Nothing further
-// off matters, so neither a window nor a cut in the series can change it.
+// The usual interval is the median of the gaps near the reading, and within its horizon.
+// Nothing further off matters, so neither a window nor a cut in the series can change it.
 const (
 	// reach is how many gaps count on each side of the one that follows the reading.
 	reach = 4
@@ -20,6 +20,9 @@ const (
 	context = reach + lead
 
 	longestInterval = uint64(24 * time.Hour)
+	longestHold     = longestInterval * 5 / 2
+	// horizon is how far from a reading another may be and still bear on its hold. A weekly meter has a gap on each side.
+	horizon = 2 * reach * longestInterval
 	// registerMargin is how far outside the window a register's readings are sought.
 	registerMargin = reach * longestInterval
 	// loneHold is for a series of one reading, which has no interval.
@@ -29,11 +32,19 @@ const (
 func holdFor(interval uint64) uint64 { return min(interval, longestInterval) * 5 / 2 }
 
 // holdEnd returns when reading i stops holding, and whether that is because the next one has come.
-func holdEnd(times []int64, i int) (end int64, followed bool) {
+func holdEnd(times []int64, i int) (end int64, followed bool) { return holdEndWith(times, i, 0, 0) }
+
+// holdEndWith is holdEnd for a reading that has so many more gaps of one length.
+func holdEndWith(times []int64, i, more int, length uint64) (end int64, followed bool) {
 	var room [2*reach + 1]uint64
 	gaps := room[:0]
+	for range more {
+		gaps = append(gaps, length)
+	}
 	for k := max(i-reach, 0); k < min(i+lead, len(times)-1); k++ {
-		gaps = append(gaps, uint64(times[k+1]-times[k]))
+		if inSight(times[k], times[i]) && inSight(times[i], times[k+1]) {
+			gaps = append(gaps, uint64(times[k+1]-times[k]))
+		}
 	}
 	hold := loneHold
 	if slices.Sort(gaps); len(gaps) > 0 {
@@ -45,6 +56,9 @@ func holdEnd(times []int64, i int) (end int64, followed bool) {
 	return end, false
 }
 
+// inSight reports whether later is not past the horizon of earlier.
+func inSight(earlier, later int64) bool { return later <= after(earlier, horizon) }
+
 // band is some gaps that follow a reading, each of which it is sure to hold through. That spares the median.
 type band struct{ least, width uint64 }
 
@@ -53,7 +67,10 @@ type band struct{ least, width uint64 }
 func steadyBand(times []int64) band {
 	least := longestInterval
 	for i := range reach {
-		least = min(least, uint64(times[i+1]-times[i]))
+		gap := uint64(times[i+1] - times[i])
+		if least = min(least, gap); gap > horizon/reach {
+			return band{} // some of the gaps may not count
+		}
 	}
 	least -= least / 4
 	return band{least, holdFor(least) - least}
@@ -62,7 +79,7 @@ func steadyBand(times []int64) band {
 func (b band) has(gap int64) bool { return uint64(gap)-b.least <= b.width }
 
 // Margins returns the times to read for a total, since readings outside the window decide what happens inside it.
-// For a load they cover a meter that reports once in the window's length, or once an hour, up to once a day.
+// For a load they are enough for most series, and Edges tell which need the Horizon.
 // A register's step may span an outage, so for an increase they are always the widest, both ways.
 func (s *Spec) Margins() (from, to int64) {
 	w := s.Window
@@ -72,6 +89,11 @@ func (s *Spec) Margins() (from, to int64) {
 		earlier, later = registerMargin, registerMargin
 	}
 	return before(w.From, earlier), after(w.To, later)
+}
+
+// Horizon returns the times of all the readings that can bear on a load in the window.
+func (s *Spec) Horizon() (from, to int64) {
+	return before(s.Window.From, longestHold+horizon), after(s.Window.To, horizon)
 }
 
 func before(t int64, length uint64) int64 {

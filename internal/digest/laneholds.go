@@ -3,6 +3,8 @@ package digest
 import (
 	"math"
 	"slices"
+
+	"meterline/internal/keys"
 )
 
 // A load's values say little about whose they are, so its lanes are told apart by their timing.
@@ -40,12 +42,14 @@ func (l *Lanes) giveHold(i int) {
 // holdOf ends a reading's hold at the id's next reading, if that is of the same meter.
 func (l *Lanes) holdOf(i int) hold {
 	r := &l.readings[i]
-	end, followed := holdEnd(r.lane.times, r.place-r.lane.spent)
+	end, followed := r.holdEnd()
 	later := l.readings[i+1:]
 	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
 	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
-	if r.lane.feeder == "" || r.lane.count() == 1 && l.fillsGap(i) {
+	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
 		end, followed = l.sharedHoldEnd(i), false
+	} else if lone {
+		end = max(end, l.inheritedEnd(i))
 	}
 	if n == len(later) || later[n].time >= end {
 		return hold{end: end, followed: followed}
@@ -61,6 +65,42 @@ func (l *Lanes) holdOf(i int) hold {
 		return hold{end, followed, turns >= leastTurns}
 	}
 	return hold{end: end, followed: followed}
+}
+
+// holdEnd goes by the reading's own lane.
+func (r *laneReading) holdEnd() (end int64, followed bool) {
+	return holdEnd(r.lane.times, r.place-r.lane.spent)
+}
+
+// isLone reports whether the reading's lane has no other within its horizon.
+func (r *laneReading) isLone() bool {
+	times, i := r.lane.times, r.place-r.lane.spent
+	return (i == 0 || !inSight(times[i-1], r.time)) && (i+1 == len(times) || !inSight(r.time, times[i+1]))
+}
+
+// knowsBetter reports whether a reading's lane knows the usual interval better than that of its copy: it has more readings just before, or nearer ones.
+func (r *laneReading) knowsBetter(other *laneReading) bool {
+	own, rival := r.justBefore(), other.justBefore()
+	return len(own) > len(rival) || len(own) == len(rival) && len(own) > 0 && own[0] > rival[0]
+}
+
+func (r *laneReading) justBefore() []int64 {
+	i := r.place - r.lane.spent
+	times := r.lane.times[max(i-reach, 0):i]
+	for len(times) > 0 && !inSight(times[0], r.time) {
+		times = times[1:]
+	}
+	return times
+}
+
+// inheritedEnd lets the first reading after a move hold for as long as the last before it would have.
+func (l *Lanes) inheritedEnd(i int) int64 {
+	if i > 0 {
+		if end, followed := l.readings[i-1].holdEnd(); !followed {
+			return end
+		}
+	}
+	return keys.MinTime
 }
 
 // turnsAround counts the readings near one that keep its rhythm: those that follow one of another feeder, and those that follow one of their own.
@@ -93,7 +133,14 @@ func compareTime(r laneReading, time int64) int {
 }
 
 func (l *Lanes) around(i, before, after int) []laneReading {
-	return l.readings[max(i-before, 0):min(i+after+1, len(l.readings))]
+	first, last := max(i-before, 0), min(i+after, len(l.readings)-1)
+	for !inSight(l.readings[first].time, l.readings[i].time) {
+		first++
+	}
+	for !inSight(l.readings[i].time, l.readings[last].time) {
+		last--
+	}
+	return l.readings[first : last+1]
 }
 
 // sharedHoldEnd takes the usual interval from the id's readings on all feeders.

@@ -118,8 +118,7 @@ func (l *Lanes) add(own *lane, r reading) {
 	// A register's copies show whose its lanes are, and two registers may have one value by chance.
 	for i := len(l.readings) - 1; !l.spec.Increase && i >= l.done && l.readings[i].time == r.time; i-- {
 		if rival := &l.readings[i]; l.oneValue || math.Float64bits(rival.value) == math.Float64bits(r.value) {
-			// The feeder with more readings knows the usual interval better.
-			if rival.shared = true; fresh.place > rival.place {
+			if rival.shared = true; fresh.knowsBetter(rival) {
 				rival.lane, rival.place = own, fresh.place
 			}
 			return

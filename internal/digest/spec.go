@@ -35,6 +35,8 @@ const (
 	Entries
 	// Courses gives the Course of each series of Meters.
 	Courses
+	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window.
+	Fringes
 )
 
 // Lists reports whether the kind gives names alone.
@@ -61,7 +63,7 @@ type Spec struct {
 }
 
 // Picks reports whether the digest leaves out all but Meters.
-func (s *Spec) Picks() bool { return s.Kind >= Entries || s.Listed }
+func (s *Spec) Picks() bool { return s.Kind == Entries || s.Kind == Courses || s.Listed }
 
 // Group says which series of a channel are added up.
 type Group uint8
@@ -115,16 +117,16 @@ const (
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
 	switch {
-	case s.Kind < Summaries || s.Kind > Courses:
+	case s.Kind < Summaries || s.Kind > Fringes:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")
+	case s.Window.From > s.Window.To:
+		return errors.New("the window ends before it begins")
 	case !s.Kind.Buckets():
 		return nil
 	case s.Group > EachMeter:
 		return fmt.Errorf("group %d is unknown", s.Group)
-	case s.Window.From > s.Window.To:
-		return errors.New("the window ends before it begins")
 	}
 	return s.Buckets.check()
 }

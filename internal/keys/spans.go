@@ -56,3 +56,19 @@ func (s Spans) Near(span Span) Spans {
 	s = s[sort.Search(len(s), func(i int) bool { return span.Start.Less(s[i].End) }):]
 	return s[:sort.Search(len(s), func(i int) bool { return !s[i].Start.Less(span.End) })]
 }
+
+// Divide takes the result of Disjoint, and returns the keys of ascending spans that are in it, and those that are not.
+func (s Spans) Divide(spans []Span) (inside, outside Spans) {
+	for _, span := range spans {
+		for _, own := range s.Near(span) {
+			if before := (Span{Start: span.Start, End: own.Start}); !before.Empty() {
+				outside = append(outside, before)
+			}
+			inside, span.Start = append(inside, own.Intersect(span)), own.End
+		}
+		if !span.Empty() {
+			outside = append(outside, span)
+		}
+	}
+	return inside, outside
+}

@@ -3,7 +3,6 @@ package route
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"meterline/internal/digest"
 	"meterline/internal/keys"
@@ -115,7 +114,14 @@ func sameMeter(names []string) (n int) {
 // end begins the read of what has been listed.
 func (c *census) end() {
 	c.close()
+	if !c.inDirectory {
+		// The listing was of the margins, in which these may have no reading.
+		for _, series := range c.query.far.Series {
+			c.count(keys.Series{Feeder: series.Feeder, Meter: series.Meter}.Key())
+		}
+	}
 	slices.SortFunc(c.names, func(a, b string) int { return cmp.Or(cmp.Compare(meterOf(a), meterOf(b)), cmp.Compare(a, b)) })
+	c.names = slices.Compact(c.names)
 	single := c.names[:0]
 	for len(c.names) > 0 {
 		n := sameMeter(c.names)
@@ -138,7 +144,7 @@ func (c *census) end() {
 	for _, few := range spansOfFew(single) {
 		parts = append(parts, keys.Spans(spans).Near(few).Within(few)...)
 	}
-	q.all = &cursor{scan: newScan(q, q.selection, onlyOf(q.digest, single), parts...)}
+	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, parts)}
 }
 
 func onlyOf(total *digest.Spec, meters []string) *digest.Spec {
@@ -180,17 +186,6 @@ func without(spans, holes []keys.Span) (rest []keys.Span) {
 	if len(holes) == 0 {
 		return spans
 	}
-	for _, span := range spans {
-		i := sort.Search(len(holes), func(i int) bool { return span.Start.Less(holes[i].End) })
-		for ; i < len(holes) && holes[i].Start.Less(span.End); i++ {
-			if before := (keys.Span{Start: span.Start, End: holes[i].Start}); !before.Empty() {
-				rest = append(rest, before)
-			}
-			span.Start = holes[i].End
-		}
-		if !span.Empty() {
-			rest = append(rest, span)
-		}
-	}
+	_, rest = keys.Spans(holes).Divide(spans)
 	return rest
 }

@@ -146,9 +146,12 @@ func (c *cursor) nextPart(out *part) progress {
 	}
 	c.name(record.Series())
 	out.form, out.Series = keptForm, keys.Series{Feeder: c.Feeder, Meter: c.Meter, Channel: c.Channel}
-	if c.scan.digest.Kind == digest.Totals {
+	switch c.scan.digest.Kind {
+	case digest.Totals:
 		record.ReadPart(&out.stretch) // checked with its frame
-	} else {
+	case digest.Fringes:
+		out.Edges = record.AppendEdges(out.Edges[:0])
+	default:
 		out.Rows = record.AppendRows(out.Rows[:0])
 	}
 	return ready

@@ -19,23 +19,6 @@ func (w *world) digested(request route.Request) (rows []routetest.Summary) {
 	return rows
 }
 
-func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
-	const day = 24 * hour
-	w := newWorld(t, 1, 5)
-	for d := range int64(10) {
-		w.loadHours("1", "1", 24*d, 24*d+1, func(int64) float64 { return 6 })
-	}
-	whole := w.digested(totalOfAll(hour, 5*day, 6*day))
-	if len(whole) != 24 || whole[0].Sum != 6 {
-		t.Fatalf("the whole day: %+v", whole)
-	}
-	var symptom error
-	if first := w.digested(totalOfAll(hour, 5*day, 5*day+hour)); len(first) != 1 || first[0].Sum != 6 {
-		symptom = fmt.Errorf("its first hour alone: %+v", first)
-	}
-	knownbug.Shows(t, symptom)
-}
-
 // correctedOnAnotherFeeder has a reading of 5 on feeder 1, which was then sent as 7 with feeder 2.
 func correctedOnAnotherFeeder(t *testing.T) (*world, route.Request) {
 	w := newWorld(t, 1, 5)

@@ -47,6 +47,8 @@ type Request struct {
 	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
 	ManyFeeders bool
+	// Far is for a total of loads.
+	Far Far
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
 	Background bool
 	Near       string
@@ -68,6 +70,9 @@ type Query struct {
 	reduction *reduction
 	last      *lastOfSeries
 	copies    copyRule
+	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
+	far                     Far
+	farInSpans, farInMeters horizon
 	// census, if set, says which meters are read.
 	census *census
 	// followed is set if a copy might answer in place of the scans.
@@ -94,7 +99,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),
-		gaps:      slices.Concat(request.Skipped, request.Doubted),
+		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
 		digest:    request.Digest,
@@ -112,7 +117,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		q.digest, q.unsurveyed = &surveyed, q.digest
 	}
 	if q.digest != nil {
-		q.reduce(len(request.Meters) > 0, request.EveryValue)
+		q.reduce(&request)
 	}
 	switch {
 	case len(request.Meters) > 0:
@@ -132,7 +137,20 @@ func (r *Request) holes() []keys.Span {
 	for _, gap := range r.Skipped {
 		holes = append(holes, gap.Span)
 	}
+	for _, gap := range r.Far.Gaps {
+		if !gap.Lost {
+			holes = append(holes, gap.Span)
+		}
+	}
 	return union(holes)
+}
+
+func (r *Request) gaps() []Gap {
+	gaps := slices.Concat(r.Skipped, r.Doubted)
+	for _, gap := range r.Far.Gaps {
+		gaps = AddGap(gaps, gap, true)
+	}
+	return gaps
 }
 
 func (q *Query) readMeters(meters []string) {
@@ -144,7 +162,7 @@ func (q *Query) readSpans() {
 	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
 		q.survey = newSurvey(q, spans)
 	} else {
-		q.all = &cursor{scan: newScan(q, q.selection, q.digest, spans...)}
+		q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, q.digest, false, spans)}
 	}
 }
 

@@ -37,6 +37,7 @@ type scan struct {
 	// later are the spans that have no leg yet, which takes far more memory.
 	later     []keys.Span
 	selection keys.Selection
+	horizon   horizon
 	// Only the first legsAhead+wider legs have calls or frames.
 	wider  int
 	digest *digest.Spec
@@ -56,9 +57,7 @@ func newScan(query *Query, selection keys.Selection, spec *digest.Spec, spans ..
 
 // newMeterScan is newScan for one meter's points or its directory entries, which may be brief.
 func newMeterScan(query *Query, selection keys.Selection, spec *digest.Spec, brief bool, spans ...keys.Span) *scan {
-	s := &scan{query: query, digest: spec, brief: brief, later: spans, selection: selection}
-	s.addLegs()
-	return s
+	return new(horizon).newScan(query, selection, spec, brief, spans)
 }
 
 func (s *scan) addLegs() {
@@ -70,7 +69,7 @@ func (s *scan) addLegs() {
 func (s *scan) newLeg(selection keys.Selection, span keys.Span) *leg {
 	selection.Span = span
 	return &leg{
-		env: &s.query.env, selection: selection, digest: s.digest, start: span.Start,
+		env: &s.query.env, selection: s.horizon.widen(selection), digest: s.digest, start: span.Start,
 		brief: s.brief, follows: directory.Contains(span.Start),
 	}
 }
@@ -164,7 +163,11 @@ func (s *scan) close() {
 
 // skip reports whether the query may go on past a gap. If not, it fails.
 func (q *Query) skip(gap Gap) bool {
-	if gap.spares(q.selection) {
+	times := q.selection
+	if q.far.Any() {
+		times.From, times.To = q.digest.Horizon()
+	}
+	if gap.spares(times) {
 		return true
 	}
 	if !q.partial {

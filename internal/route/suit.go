@@ -33,8 +33,12 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *costs {
 		end := min(sel.To, now)
 		return end > sel.From && uint64(end-sel.From) > uint64(d)
 	}
+	from := sel.From
+	if spec != nil && (spec.Kind == digest.Totals || spec.Kind == digest.Fringes) {
+		from, _ = spec.Margins() // all who watch a feeder read the same beyond them, and must spread
+	}
 	switch one := keys.OneMeter(sel.Span); {
-	case sel.From >= now-int64(alikeFor), one && !longer(time.Hour):
+	case from >= now-int64(alikeFor), one && !longer(time.Hour):
 		return nil
 	case one, longer(longSeries), spec != nil && spec.Kind.Lists() && longer(longListing):
 		return &alongSeries

@@ -144,7 +144,7 @@ func TestTotalCountsAMeterWhileItReports(t *testing.T) {
 // Two readings years apart must not make a keeper count out the seconds between.
 func TestSparseTotalIsBounded(t *testing.T) {
 	w := newWorld(t, 1, 5)
-	w.cluster.Load(row(1, 1, 0, 0).Series, []int64{keys.MinTime, 0, keys.MaxTime - 1}, []float64{1, 1, 1})
+	w.cluster.Load(row(1, 1, 0, 0).Series, []int64{keys.MinTime, keys.MinTime + 24*hour*second, 0, 24 * hour * second, keys.MaxTime - 1}, []float64{1, 1, 1, 1, 1})
 	request := feeders(1, 1)
 	request.Digest = spec(digest.Totals, 1)
 	var got []routetest.Summary

@@ -23,7 +23,7 @@ func (m *meterRead) trail() {
 	}
 	begun, own := m.cursors[last].scan, keys.Meter("", m.meter)
 	m.cursors[last].close()
-	m.trailing = &trailing{cursor: cursor{scan: newMeterScan(m.query, begun.selection, begun.digest, begun.brief)}, own: own, reached: own.Start}
+	m.trailing = &trailing{cursor: cursor{scan: begun.horizon.newScan(m.query, begun.selection, begun.digest, begun.brief, nil)}, own: own, reached: own.Start}
 	m.cursors[last] = &m.trailing.cursor
 }
 
@@ -43,7 +43,7 @@ func (t *trailing) catchUp(cursors []*cursor) {
 		end = slices.MinFunc([]keys.Key{end, onEmptyFeeder(received)}, keys.Key.Compare)
 	}
 	if s := t.scan; t.reached.Less(end) {
-		s.later, t.reached = append(s.later, without([]keys.Span{{Start: t.reached, End: end}}, s.query.holes)...), end
+		s.later, t.reached = append(s.later, s.horizon.cut(without([]keys.Span{{Start: t.reached, End: end}}, s.query.holes))...), end
 		s.addLegs()
 		s.query.stepAgain()
 	}

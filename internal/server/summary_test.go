@@ -119,6 +119,7 @@ func randomSummary(rng *rand.Rand, berlin *time.Location) (q client.SummaryQuery
 	}
 	request.Meters, request.Channels = q.Meters, q.Channels
 	request.Digest = &digest.Spec{Window: digest.Window{From: request.From, To: request.To, Now: keys.MaxTime}}
+	request.Far.All = true // so the model goes by all the readings
 	return q, request
 }
 

@@ -1,23 +1,39 @@
-# A total of a short window has too little of a meter that reports seldom
+# A total of a short window had too little of a meter that reports seldom
 
-**Found by** a model comparing the manual with the promises.
+**Found by** a model comparing the manual with the promises. A model testing totals added the daily meter that missed a reading, and the slow meter that has just moved.
 
-**How it shows.** A meter reports 6 kW once a day. A day's total by hour has 6 in each. The first hour alone has 0.1, with the meter in `count`.
+**How it showed.** A meter reports 6 kW once a day. A day's total by hour had 6 in each. The first hour alone had 0.1, with the meter in `count`.
 
-**Cause.** An hour's total reads four hours before and one after. That shows one reading, which has no interval and so holds for a minute.
+**Cause.** An hour's total read four hours before and one after. That shows one reading, which has no interval and so holds for a minute.
+The first reading on a new feeder had no interval either, and ended the hold of the last on the old one.
 
-**What was tried.** Every total read what a day's does: four days before and one after. That mends this case, and was undone, since it harms every total of meters that report often.
-
-- A keeper took 80 to 282 ms for an hour of 1,000 meters with six days of readings at 10 s, against 7 to 33 ms (four pairs of runs, on a busy machine).
-- By the code, a total of live readings then counts as a query of old data, which keeps to one keeper however busy. A hot feeder's totals would no longer spread.
-- It would also meet the hold of any restore from the last four days, and fail.
-
-It was tried a second time, with live totals free to spread, and undone after a tester found new bugs in it.
+**What failed.** Twice, every total read four days before and one after. Both were undone.
 
 - A meter of 10 s that was dark, but had been heard twice a day apart, added its full load to an hour.
 - For four days after 2,000 meters had moved, an hour's total of both feeders took 12.7 s against 0.03, and 1 of 24 callers was served against 20.
 - A minute's total was refused for the replaced copies in its margin.
 
-A daily meter that missed a reading, or one that reports less often, would still have depended on the window. A fix needs the store to find a series' nearest readings outside a window without a scan.
+The store cannot find a series' nearest readings much faster than by walking its blocks, since hourly files have no table of names.
+For 500 meters at 10 s a keeper took 3 ms for an hour's total with a margin of 4 hours, 11 ms with 60, and 45 ms with 200. Listing their names over 60 hours took 72 ms.
 
-**Test.** `TestADailyMetersLoadIsTheSameInAShortWindow` is expected to fail.
+**Fix.** The rule now names no window: the nine gaps around a reading count as far as they lie within eight days of it.
+Before a total, keepers walk the 61 hours in which a reading can still hold, and decode only the blocks at the window's ends. They name each series whose holds the margins may get wrong,
+whatever lies beyond. A second look, at those alone, clears the ones that have only begun or ended. The rest are read in full, on all their feeders, and only they are searched for replaced copies so far back.
+Every other series is read as before.
+
+The only reading on a new feeder holds for as long as the last on the old one would have. A copy goes by the feeder with more of the four readings before it, and not by how many the window happens to take in.
+
+**Cost.** Medians of five totals of 2,000 meters at 10 s on two feeders, in ms, on five nodes of one busy machine:
+
+| | the last hour | by feeder | the last day |
+|---|---|---|---|
+| No move | 33, was 11 | 21, was 5 | 95, was 89 |
+| 1,000 have just moved | 599, was 538 | 34, was 9 | 5,047, was 4,401 |
+| And 2,010 daily meters | 1,283, was 1,357 | 118, was 28 | 4,952, was 6,349 |
+
+**What remains.** Each series is judged by its own readings. A reading with no feeder, or a misfiled one, takes its interval from other feeders, and replaced copies can make a series look steady.
+With such strays added to the seeded test, about 100 of 6,000 windows differed from the whole, against 4,900 without the search. Looking up every such series would cost each total for days after one misfiled batch.
+A total of only the new feeder cannot see a moved meter's interval either.
+
+**Tests.** `TestABucketsLoadIsTheSameInEveryWindow`, `TestADailyMetersLoadIsTheSameInAShortWindow` and `TestATotalFetchesNoEarlierDaysOfFastMeters`.
+`TestAStrayReadingsLoadIsTheSameInAShortWindow` and `TestADailyMeterCountsOnItsNewFeederAtOnce` are expected to fail.

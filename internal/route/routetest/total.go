@@ -72,7 +72,9 @@ func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
 // readingsByID returns the finite readings of each meter and channel, by time and then feeder.
 func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
 	meters := request.Meters
-	request.From, request.To = request.Digest.Margins()
+	if request.From, request.To = request.Digest.Margins(); request.Far.All {
+		request.From, request.To = keys.MinTime, keys.MaxTime
+	}
 	request.Meters = nil
 	ids := map[keys.Series][]Row{}
 	for _, row := range withoutCorrected(Answer(rows, request)) {
@@ -106,6 +108,11 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		i, _ := slices.BinarySearch(times[r.Feeder], r.Time)
 		return i
 	}
+	// lately is how many of the four readings before one on its feeder are in sight, and then the time of the first.
+	lately := func(r Row) []int64 {
+		near := slices.DeleteFunc(slices.Clone(times[r.Feeder][max(place(r)-4, 0):place(r)]), func(t int64) bool { return !inSight(t, r.Time) })
+		return append([]int64{int64(len(near))}, near[:min(len(near), 1)]...)
+	}
 	first := 0
 	for _, r := range readings {
 		if len(all) > 0 && all[first].Time != r.Time {
@@ -113,7 +120,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		}
 		if i := slices.IndexFunc(all[first:], func(h hold) bool { return byMeter || math.Float64bits(h.Value) == math.Float64bits(r.Value) }); i < 0 {
 			all = append(all, hold{Row: r})
-		} else if all[first+i].shared = true; place(r) > place(all[first+i].Row) {
+		} else if all[first+i].shared = true; slices.Compare(lately(r), lately(all[first+i].Row)) > 0 {
 			all[first+i].Feeder = r.Feeder
 		}
 	}
@@ -124,13 +131,20 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
 			h.end = own[at+1]
 		}
-		if h.Feeder == "" || len(own) == 1 && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
+		lone := !slices.ContainsFunc(own[max(at-1, 0):min(at+2, len(own))], func(t int64) bool { return t != h.Time && inSight(t, h.Time) })
+		if h.Feeder == "" || lone && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
 			var merged []int64
 			for _, other := range around(all, i, 4, 5) {
 				merged = append(merged, other.Time)
 			}
 			merged = slices.Compact(merged)
 			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
+		} else if lone && i > 0 {
+			before, left := all[i-1], times[all[i-1].Feeder]
+			k := place(before.Row)
+			if end := before.Time + longestHold(left, k); k+1 == len(left) || left[k+1] > end {
+				h.end = max(h.end, end)
+			}
 		}
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
 			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i, 1.5)) {
@@ -148,8 +162,11 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 }
 
 func around(all []hold, i, before, after int) []hold {
-	return all[max(i-before, 0):min(i+after+1, len(all))]
+	near := slices.Clone(all[max(i-before, 0):min(i+after+1, len(all))])
+	return slices.DeleteFunc(near, func(h hold) bool { return !inSight(h.Time, all[i].Time) })
 }
+
+func inSight(a, b int64) bool { return uint64(max(a, b)-min(a, b)) <= uint64(8*24*time.Hour) }
 
 // turnsAmong counts the readings that follow another within about an interval, on another feeder and on the same.
 func turnsAmong(near []hold, interval int64) (turns, stays int) {
@@ -225,7 +242,7 @@ func giveToMeters(all []hold) {
 func longestHold(times []int64, i int) int64 {
 	var gaps []int64
 	for k := i - 4; k <= i+4; k++ {
-		if k >= 0 && k+1 < len(times) {
+		if k >= 0 && k+1 < len(times) && inSight(times[k], times[i]) && inSight(times[k+1], times[i]) {
 			gaps = append(gaps, times[k+1]-times[k])
 		}
 	}

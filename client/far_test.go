@@ -1,0 +1,274 @@
+package client_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+)
+
+var totalSeeds = flag.Uint64("total-seeds", 12, "how many sites the test of totals' windows makes")
+
+const oneDay = 24 * time.Hour
+
+func totalRows(t *testing.T, c *client.Client, q client.SummaryQuery) (rows []routetest.Summary) {
+	t.Helper()
+	summaries := c.Summarize(t.Context(), q)
+	for summaries.Next() {
+		run := summaries.Run()
+		for _, s := range run.Summaries {
+			rows = append(rows, routetest.Summary{
+				Series: keys.Series{Feeder: run.Feeder, Channel: run.Channel}, Time: s.Time, Count: s.Count,
+				Min: s.Min, Max: s.Max, Sum: s.Sum, Held: s.Held, Size: 1e4,
+			})
+		}
+	}
+	must(t, summaries.Err())
+	return rows
+}
+
+// loadMixedMeter stores a meter that may be fast or slow, jitter, miss readings, go dark, be heard now and then, and move.
+// At a move both feeders may have some readings, and some may first have come with no feeder.
+func (f *fake) loadMixedMeter(r *rand.Rand, meter, channel string, from, to time.Time) {
+	steps := []time.Duration{5 * time.Minute, 15 * time.Minute, time.Hour, 3 * time.Hour, oneDay, oneDay, 2 * oneDay, 7 * oneDay}
+	step, jitter, feeder, copies := steps[r.IntN(len(steps))], r.Int64N(2)*int64(time.Minute), r.IntN(3), 0
+	unnamed := 0
+	for at := from.Add(time.Duration(r.Int64N(3) * r.Int64N(int64(to.Sub(from)/3)))); at.Before(to); at = at.Add(step) {
+		value := 1 + r.Float64()
+		if r.Int64N(int64(3*oneDay)) < int64(min(step, oneDay)) {
+			switch r.IntN(7) {
+			case 0:
+				value = math.NaN()
+			case 1:
+				at = at.Add(step)
+			case 2:
+				at = at.Add(time.Duration(r.Int64N(int64(4 * oneDay))))
+			case 3:
+				step = steps[r.IntN(len(steps))]
+			case 4:
+				feeder, copies = feeder+1, r.IntN(2)*r.IntN(4)
+			case 5:
+				unnamed = r.IntN(20)
+			}
+		}
+		put := func(feeder string, when int64, value float64) {
+			f.Load(keys.Series{Feeder: feeder, Meter: meter, Channel: channel}, []int64{when}, []float64{value})
+		}
+		if when := at.UnixNano() + r.Int64N(jitter+1); when < to.UnixNano() {
+			if put(fmt.Sprint(1+feeder%3), when, value); copies > 0 {
+				put(fmt.Sprint(1+(feeder+2)%3), when, value)
+			}
+			if unnamed > 0 {
+				put("", when, -1000)
+			}
+		}
+		copies, unnamed = copies-1, unnamed-1
+	}
+}
+
+func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
+	const meters, days = 6, 30
+	for seed := range *totalSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
+			r := rand.New(rand.NewPCG(seed, 0))
+			f, c := start(t, 5)
+			f.BlockPoints, f.FrameBytes = 1+r.IntN(200), 1<<(9+r.IntN(9))
+			// Half of the sites report until the present.
+			end := time.Now().Truncate(time.Hour).Add(-time.Duration(seed/4%2) * 40 * oneDay)
+			for meter := range meters {
+				for _, channel := range []string{"a", "b"} {
+					f.loadMixedMeter(r, fmt.Sprint(meter), channel, end.Add(-days*oneDay), end)
+				}
+			}
+			history := f.Rows()
+			for range 4 {
+				inside := history[r.IntN(len(history))]
+				f.Split(keys.Key{Series: inside.Key(), Time: inside.Time + r.Int64N(2)})
+			}
+			for i, q := range []client.SummaryQuery{
+				{Query: client.Query{All: true}, Total: true},
+				{Query: client.Query{All: true}, ByFeeder: true},
+				{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, Total: true},
+				{Query: client.Query{Feeders: []client.FeederSpan{{Last: "2"}}}, Total: true},
+				{Query: client.Query{Meters: []string{"1", "2"}}, Total: true},
+			} {
+				q.Every = time.Hour
+				whole := slices.DeleteFunc(totalRows(t, c, q), func(s routetest.Summary) bool { return s.Time >= end.UnixNano() })
+				if i == 0 {
+					checkWholeTotal(t, whole, history, end, meters)
+				}
+				for range 12 {
+					q.To = end.Add(-time.Duration(r.IntN(4)*r.IntN(8*days)) * time.Hour)
+					q.From = q.To.Add(-time.Duration([]int{1, 1, 2, 7, 30}[r.IntN(5)]) * time.Hour)
+					want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
+					if err := routetest.Differ(totalRows(t, c, q), want, true); err != nil {
+						t.Fatalf("query %d, from %s to %s before the end: %v", i, end.Sub(q.From), end.Sub(q.To), err)
+					}
+				}
+			}
+		})
+	}
+}
+
+// checkWholeTotal compares hours of the whole cluster with the model's, in which every load is from 1 to 2.
+func checkWholeTotal(t *testing.T, got []routetest.Summary, history []routetest.Row, end time.Time, meters int64) {
+	t.Helper()
+	spec := &digest.Spec{Kind: digest.Totals, Window: digest.Window{From: keys.MinTime, To: end.UnixNano(), Now: keys.MaxTime}}
+	want := routetest.Total(history, route.Request{Spans: []keys.Span{keys.Space(keys.SpacePoints)}, Digest: spec, Far: route.Far{All: true}}, func(at int64) (start, end int64) {
+		start = at - at%int64(time.Hour)
+		return start, start + int64(time.Hour)
+	})
+	must(t, routetest.Differ(got, want, true))
+	for _, s := range got {
+		if s.Count > meters || s.Held > float64(meters)+1e-9 || s.Min < 1 {
+			t.Fatalf("%d meters give %+v", meters, s)
+		}
+	}
+}
+
+// putHours stores a load of 6 for meter 1, at some hours of the year.
+func (f *fake) putHours(feeder string, hours ...int) {
+	for _, h := range hours {
+		f.put(feeder, "1", "kw", 60*h, 6)
+	}
+}
+
+// hourAloneAndAmongAll describes an hour's total twice: asked for alone, and with no window.
+func hourAloneAndAmongAll(t *testing.T, c *client.Client, q client.Query, hour int) (got [2]string) {
+	t.Helper()
+	for i := range got {
+		for _, row := range totalRows(t, c, client.SummaryQuery{Query: inHour(q, hour, i == 0), Every: time.Hour, Total: true}) {
+			if row.Time == minute(60*hour).UnixNano() {
+				got[i] = fmt.Sprintf("%.9g by %d", row.Sum, row.Count)
+			}
+		}
+	}
+	return got
+}
+
+func inHour(q client.Query, hour int, alone bool) client.Query {
+	if alone {
+		q.From, q.To = minute(60*hour), minute(60*hour+60)
+	}
+	return q
+}
+
+func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second, unnamed []int
+		hour                   int
+		want                   string
+	}{
+		"at a reading":             {first: []int{0, 24, 48, 72}, hour: 48, want: "6 by 1"},
+		"between two":              {first: []int{0, 24, 48, 72}, hour: 60, want: "6 by 1"},
+		"before its second":        {first: []int{0, 24}, hour: 3, want: "6 by 1"},
+		"it missed one":            {first: []int{0, 24, 48, 72, 120}, hour: 173, want: "6 by 1"},
+		"its last hour":            {first: []int{0, 24, 48}, hour: 107, want: "6 by 1"},
+		"dark":                     {first: []int{0, 24, 48}, hour: 108},
+		"dark, but heard twice":    {first: []int{0, 1, 2, 3, 4, 5, 6, 80, 104}, hour: 127},
+		"weekly":                   {first: []int{0, 168}, hour: 200, want: "6 by 1"},
+		"two readings 9 days away": {first: []int{0, 216}, hour: 217},
+		"just moved":               {first: []int{0, 24, 48}, second: []int{72}, hour: 80, want: "6 by 1"},
+		"moved":                    {first: []int{0, 24, 48}, second: []int{72, 96}, hour: 100, want: "6 by 1"},
+		"moved, fast, and dark":    {first: []int{0, 24, 48}, second: []int{50, 51, 52, 53, 54, 55}, hour: 70},
+		"last sent with no feeder": {first: []int{0, 24, 48}, unnamed: []int{72}, hour: 80, want: "6 by 1"},
+		"sent again with a feeder": {first: []int{0, 24, 48}, unnamed: []int{0, 24, 48}, hour: 60, want: "6 by 1"},
+	} {
+		f, cluster := start(t, 5)
+		f.putHours("1", c.first...)
+		f.putHours("2", c.second...)
+		f.putHours("", c.unnamed...)
+		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
+			if got := hourAloneAndAmongAll(t, cluster, q, c.hour); got != [2]string{c.want, c.want} {
+				t.Errorf("%s, %+v: got %q, want %q", name, q, got, c.want)
+			}
+		}
+	}
+}
+
+// Meters of 10 s stay, move a day before the window, or go dark then. None is worth the points of its earlier days.
+func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
+	f, c := start(t, 5)
+	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	for meter, feeders := range [][]string{{"1", "1", "1"}, {"1", "2", "2"}, {"1"}} {
+		for day, feeder := range feeders {
+			var times []int64
+			for at := time.Duration(0); at < oneDay; at += 10 * time.Second {
+				times = append(times, minute(1440*day).Add(at).UnixNano())
+			}
+			f.Load(keys.Series{Feeder: feeder, Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
+		}
+	}
+	q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
+			t.Errorf("a scan of %+v, for %+v", scan.Selection, scan.Digest)
+		}
+	})
+	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != 2 {
+		t.Errorf("got %+v", rows)
+	}
+}
+
+// Only the directory could show that the one reading on the new feeder is of a daily meter.
+func TestADailyMeterCountsOnItsNewFeederAtOnce(t *testing.T) {
+	f, c := start(t, 5)
+	f.putHours("1", 0, 24, 48)
+	f.putHours("2", 72)
+	var symptom error
+	if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}}, 72); got[0] != "6 by 1" {
+		symptom = fmt.Errorf("the hour of its reading has %q", got[0])
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// By its own feeder's readings, neither series holds in the hour.
+func TestAStrayReadingsLoadIsTheSameInAShortWindow(t *testing.T) {
+	f, c := start(t, 5)
+	f.putHours("1", 0, 24, 48)
+	f.putHours("", 72)
+	var symptom error
+	if got := hourAloneAndAmongAll(t, c, client.Query{All: true}, 120); got[0] != got[1] {
+		symptom = fmt.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// What a restore has yet to write of the day before could be a daily meter's readings.
+func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
+	f, c := start(t, 5)
+	f.putHours("1", 47, 48, 49)
+	held := keys.Selection{Span: keys.Feeders("1", "1"), From: minute(0).UnixNano(), To: minute(60 * 24).UnixNano()}
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		frames, err := f.honest(c)
+		for i := 0; i < len(frames) && routetest.Decode[protocol.ScanRequest](c.request).Selection.From < held.To; i++ {
+			var head protocol.ScanFrame
+			body, _ := head.UnmarshalMsg(frames[i])
+			head.Unfilled = &held
+			frames[i] = append(routetest.Encode(&head), body...)
+		}
+		return frames, err
+	})
+	q := client.SummaryQuery{Query: inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, 48, true), Every: time.Hour, Total: true}
+	for _, q.Partial = range []bool{false, true} {
+		answer := c.Summarize(t.Context(), q)
+		rows := answer.Next()
+		answer.Next()
+		if _, partial := errors.AsType[*client.PartialError](answer.Err()); answer.Err() == nil || partial != q.Partial || rows != q.Partial {
+			t.Errorf("partial %v: rows %v, and %v", q.Partial, rows, answer.Err())
+		}
+	}
+}
