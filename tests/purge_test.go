@@ -2,13 +2,16 @@ package tests
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"meterline/client"
 	"meterline/internal/knownbug"
 )
 
@@ -111,4 +114,31 @@ func TestPurgeListsAReplacedNodeThatIsBackAtANewAddress(t *testing.T) {
 	left, err := c.db.Unpurged(t.Context())
 	check(t, err)
 	knownbug.MayShow(t, expect(len(left) > 0, "purge passed, though %s has been started with the points", back))
+}
+
+func TestPurgeDoesNotWaitForDeletesThatComeAfterIt(t *testing.T) {
+	c := startCluster(t, setup{})
+	erased, other := customer{c, "erased", 1000}, customer{c, "other", 1001}
+	erased.write(0, customerSlots)
+	other.write(0, customerSlots)
+	check(t, c.command("delete", "--meter", "erased", "--yes").is(0))
+	ctx, stop := context.WithCancel(t.Context())
+	var deleter sync.WaitGroup
+	defer deleter.Wait()
+	defer stop()
+	deleter.Go(func() {
+		for slot := int64(0); ctx.Err() == nil; slot++ {
+			at := time.Unix(0, slotTime(slot))
+			if err := c.db.Delete(ctx, client.Query{Meters: []string{other.name}, From: at, To: at.Add(time.Second)}); err != nil && ctx.Err() == nil {
+				t.Logf("a later delete: %v", err)
+			}
+		}
+	})
+	answer := c.command("purge", "--wait", "--timeout", "10s")
+	if answer.is(0) != nil {
+		check(t, answer.is(1, "may still hold"))
+	} else if files := erased.onDisk(customerSlots, c.nodes...); len(files) > 0 {
+		t.Fatalf("purge passed, and the values are in %v", files)
+	}
+	knownbug.MayShow(t, answer.is(0))
 }
