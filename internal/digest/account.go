@@ -111,11 +111,13 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 		})
 	}
 	best := a.cheapest()
-	a.eachDispute(func(from, to int64, sameGrowth bool) {
+	dispute := func(from, to int64, sameGrowth bool) {
 		if !sameGrowth || !inOneBucket(from, to) {
 			best.doubt(from, to)
 		}
-	})
+	}
+	a.eachDispute(dispute)
+	a.eachLoneSuspect(dispute)
 	a.eachUnclearFall(best.doubt)
 	return best
 }
@@ -336,6 +338,24 @@ func (a *accounts) cheapest() account {
 	believe(n-1, verdict{})
 	best.verdicts = best.verdicts[:len(best.verdicts)-1]
 	return best
+}
+
+// eachLoneSuspect gives the times around a reading that the cheapest account believes, though it alone could be false in place of those beside it.
+// Costs do not rule that out, as they rest on a pace that is known worst near a fall.
+func (a *accounts) eachLoneSuspect(take func(from, to int64, sameGrowth bool)) {
+	values := a.Values
+	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
+		p := a.stops[at].best
+		if p.plain || p.to == p.from+1 {
+			continue
+		}
+		if i := p.from; i > 0 && 0 < values[i-1] && values[i-1] <= values[i+1] && values[i+1] < values[i] {
+			take(a.Times[i-1], a.Times[p.to], true)
+		}
+		if i := p.to; i+1 < len(values) && values[i] < values[i-1] && values[i-1] <= values[i+1] {
+			take(a.Times[p.from], a.Times[i+1], true)
+		}
+	}
 }
 
 // eachDispute gives the times for which an account that is not ruled out differs from the cheapest, and whether all of those agree on the growth.

@@ -184,6 +184,11 @@ func encounters(a, b *trace) iter.Seq[encounter] {
 
 func (e encounter) gap() float64 { return e.to.reading().value - e.from.reading().value }
 
+// drift returns how much the distance has changed since an earlier encounter.
+func (e encounter) drift(since encounter) float64 {
+	return math.Abs(math.Abs(e.gap()) - math.Abs(since.gap()))
+}
+
 func (e encounter) pace() pace {
 	return e.from.pace(e.from.of(e.from.i), 0).atLeast(e.to.pace(e.to.of(e.to.i), 0))
 }
@@ -201,7 +206,9 @@ const (
 func (e encounter) fit() fit {
 	from, to, gap := e.from.reading(), e.to.reading(), e.gap()
 	switch {
-	case e.from.rounds(e.to.scale, gap), !e.atOnce && 0 <= gap && gap <= plainPace*min(e.from.rise, e.to.rise), e.atOnce && e.ranOn():
+	case e.from.rounds(e.to.scale, gap), float32(from.value) == float32(to.value):
+		return agrees
+	case !e.atOnce && 0 <= gap && gap <= plainPace*min(e.from.rise, e.to.rise), e.atOnce && e.ranOn():
 		return agrees
 	case e.from.copies(e.to.scale, gap):
 		return slightlyOff

@@ -63,8 +63,12 @@ func (l *Lanes) doubtsOfOne(a, b *trace) (doubts []period) {
 	longest := 0
 	endDispute := func() {
 		brief := len(dispute) <= 2*briefRun && longest <= briefRun && !a.counter && !b.counter
-		for _, e := range dispute {
-			if p := e.step(); !brief {
+		for i, e := range dispute {
+			p := e.step()
+			if i > 0 && e.soonAfter(dispute[i-1]) {
+				p = p.with(dispute[i-1].step())
+			}
+			if !brief {
 				doubts = append(doubts, e.reach())
 			} else if e.atOnce && !l.inOneBucket(p.from, p.to) {
 				doubts = append(doubts, p)
@@ -73,7 +77,7 @@ func (l *Lanes) doubtsOfOne(a, b *trace) (doubts []period) {
 		dispute, longest = dispute[:0], 0
 	}
 	eachRunOfClashes(a, b, func(inARow []encounter) {
-		if n := len(dispute); n > 0 && inARow[0].to.reading().time > after(dispute[n-1].to.reading().time, longestLag) {
+		if n := len(dispute); n > 0 && !inARow[0].soonAfter(dispute[n-1]) {
 			endDispute()
 		}
 		dispute, longest = append(dispute, inARow...), max(longest, len(inARow))
@@ -82,25 +86,33 @@ func (l *Lanes) doubtsOfOne(a, b *trace) (doubts []period) {
 	return doubts
 }
 
-// eachRunOfClashes takes slight differences beside a clash for clashes too, as those of two registers that pass each other are.
+func (e encounter) soonAfter(earlier encounter) bool {
+	return e.from.reading().time <= after(earlier.to.reading().time, longestLag+lagStep)
+}
+
+// eachRunOfClashes takes slight differences for clashes too if they are beside one, or keep changing, as those of two registers do.
 func eachRunOfClashes(a, b *trace, take func(inARow []encounter)) {
 	var unequal []encounter
-	clashed := false
+	clashed, changes := false, 0
 	endRun := func() {
-		if clashed {
+		if clashed || changes >= briefRun {
 			take(unequal)
 		}
-		unequal, clashed = unequal[:0], false
+		unequal, clashed, changes = unequal[:0], false, 0
 	}
 	for e := range encounters(a, b) {
 		switch fit := e.fit(); {
 		case e.from.reading().value == 0 && e.to.reading().value == 0:
 		case fit == slightlyOff:
+			if len(unequal) > 0 && e.drift(unequal[0]) > max(1.5*min(a.unit, b.unit), 1e-9*math.Abs(e.to.reading().value)) {
+				changes++
+			}
 			unequal = append(unequal, e)
 		// The register judges a mishap itself, unless another reading hides it.
 		case fit == clashes && (e.atOnce || !e.excused()):
 			unequal, clashed = append(unequal, e), true
-		default:
+		// Readings at different times may agree by chance.
+		case e.atOnce:
 			endRun()
 		}
 	}
@@ -149,7 +161,7 @@ func parallel(a, b *trace) bool {
 		}
 		if last.atOnce && e.from.i > 0 {
 			if rise := e.from.reading().value - e.from.Values[e.from.i-1]; rise > 0 {
-				if rises++; math.Abs(math.Abs(e.gap())-math.Abs(last.gap()))*slightShare <= rise {
+				if rises++; e.drift(last)*slightShare <= rise {
 					kept++
 				}
 			}

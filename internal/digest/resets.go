@@ -44,8 +44,11 @@ func (a *accounts) eachUnclearFall(take func(from, to int64)) {
 			take(from, to)
 		} else if !often && p.kind == newMeter {
 			next := a.Values[p.to:min(p.to+lead, len(a.Values))]
-			if back := slices.IndexFunc(next, func(value float64) bool { return value >= a.Values[p.from] }); back > 0 {
-				take(from, a.Times[p.to+back])
+			// The last reading before the fall may be a spike, and then the course is that of the one before.
+			for last := max(p.from-1, 0); last <= p.from; last++ {
+				if back := slices.IndexFunc(next, func(value float64) bool { return value >= a.Values[last] }); back >= 0 {
+					take(a.Times[last], a.Times[p.to+back])
+				}
 			}
 		}
 	}

@@ -409,6 +409,34 @@ func TestLikeInvertersWithOneIdAreInDoubt(t *testing.T) {
 	}
 }
 
+// They use 24 and 24.1 a day, so they stay within a sixteenth of a step of each other.
+func TestMetersThatDriftApartSlowlyAreNotSurelyOne(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for day := int64(-9); day <= 9; day++ {
+		w.loadHours("14", "1", 24*day, 24*day+1, func(h int64) float64 { return steadily(h) + 0.01 })
+		w.loadHours("15", "1", 24*day, 24*day+1, func(h int64) float64 { return steadily(h) + 0.51 + float64(day)/10 })
+	}
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 1") {
+		t.Errorf("got %s", got)
+	}
+}
+
+// Each has only two readings while the other reports, which could be corrected copies.
+func TestSparseMetersThatOverlapForADayAreNotSurelyOne(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for h := int64(-96); h <= 120; h += 6 {
+		if h < 0 || h == 12 || h == 36 {
+			w.loadHours("14", "1", h, h+1, func(h int64) float64 { return 225.1 + 1.5*float64(h) })
+		}
+		if h > 0 {
+			w.loadHours("15", "1", h, h+1, func(h int64) float64 { return 212.1 + 1.41*float64(h) })
+		}
+	}
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 1") {
+		t.Errorf("got %s", got)
+	}
+}
+
 // A total reads ten readings of each, so all are within a few of an end.
 func TestLikeDailyMetersAreTwo(t *testing.T) {
 	w := newWorld(t, 1, 5)

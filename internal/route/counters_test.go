@@ -116,3 +116,30 @@ func TestALowReadingOfASmallRegisterIsNotSurelyAReset(t *testing.T) {
 		}
 	}
 }
+
+// The meter is read once a day, and each has one false reading or two. The others rise.
+func TestADailyMetersSpikeIsNeverSurelyUse(t *testing.T) {
+	for name, c := range map[string]struct{ shown, sound []float64 }{
+		"it passes the next two readings": {
+			[]float64{45723, 45789, 45789, 45789, 45790, 45810, 45790, 45806, 45806, 45854, 45866},
+			[]float64{45723, 45789, 45789, 45789, 45790, 45790, 45790, 45806, 45806, 45854, 45866}},
+		"the meter is new": {
+			[]float64{1, 47, 1, 27, 27, 27, 51, 51, 80},
+			[]float64{1, 1, 1, 27, 27, 27, 51, 51, 80}},
+		"a zero follows": {
+			[]float64{196, 236, 288, 312, 356, 3653, 0, 394, 430, 430, 465},
+			[]float64{196, 236, 288, 312, 356, 356 + 38.0/3, 356 + 76.0/3, 394, 430, 430, 465}},
+		"it is an old reading that follows": {
+			[]float64{800, 822, 843, 866, 873, 866, 880, 887, 894, 901},
+			[]float64{800, 822, 843, 866, 873, 876.5, 880, 887, 894, 901}},
+	} {
+		w, used := newWorld(t, 1, 5), make([]float64, len(c.sound)-1)
+		for day := range used {
+			used[day] = c.sound[day+1] - c.sound[day]
+		}
+		w.loadRegister(dayLength, c.shown)
+		if err := w.wrongAndSure(used, 0, int64(len(used))); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type pair struct {
 	used [][]float64
 	// unit is the last digit of the coarser feeder.
 	unit float64
+	// missed is the share of readings that each feeder lacks, other than those at midnight and at the ends of a stay.
+	missed float64
 	// unknowable readings are wrong, and have no copy to show it.
 	unknowable map[int]bool
 	twins      bool
@@ -39,6 +41,7 @@ func newPair(t *testing.T, seed uint64) *pair {
 	p.minutes, p.skew = []int{15, 15, 60, 60, 360, dayMinutes}[r.IntN(6)], r.IntN(2)*2
 	// Only a load that never bursts shows every reset.
 	p.counter = p.minutes <= 60 && (p.load == "solar" || p.load == "house") && r.IntN(2) == 0
+	p.missed = when(seed%4 == 3, 0.1)
 	p.w.cluster.BlockPoints, p.w.cluster.FrameBytes = 1000, 1<<16
 	return p
 }
@@ -71,7 +74,8 @@ func (p *pair) file(feeder int, value func(k int) float64) {
 	var times []int64
 	var values []float64
 	for k := range p.readings() {
-		if v := value(k); !math.IsNaN(v) {
+		needed := k%p.perDay() == 0 || math.IsNaN(value(k-1)+value(k+1))
+		if v := value(k); !math.IsNaN(v) && (needed || p.Float64() >= p.missed) {
 			times, values = append(times, int64(k*p.minutes*60+(feeder-14)*p.skew)*second), append(values, math.Round(v*1000)/1000)
 		}
 	}
@@ -204,7 +208,9 @@ func TestAnIDOnTwoFeedersIsRightOrInDoubt(t *testing.T) {
 				if c.file(p); p.twins {
 					continue
 				}
-				p.check(t, seed, max(p.perDay()/24, 1))
+				if p.missed == 0 {
+					p.check(t, seed, max(p.perDay()/24, 1))
+				}
 				p.check(t, seed, p.perDay(), "7")
 				d, n := p.check(t, seed, p.perDay())
 				doubts, rows = doubts+d, rows+n

@@ -11,8 +11,11 @@ Rounding is known by the feeders' last digits. The rule about edges and silences
 
 **Found on the way.** If the old feeder sent zeros after a move, they hid the new feeder's readings at the same times. A zero now gives way.
 
+**What failed.** At first any difference under a sixteenth of a step was a copy's, which took 3 of 600 pairs from a tester's generator for one sure meter. Now it must not keep changing: `TestMetersThatDriftApartSlowlyAreNotSurelyOne`.
+And a bucket's edge between two clashes was sure: `TestSparseMetersThatOverlapForADayAreNotSurelyOne`.
+
 **Test.** `TestAnIDOnTwoFeedersIsRightOrInDoubt` starts from what was used. Of its days, it finds in doubt 0% with exact copies, 1% with rounded ones, 3% with unlike meters, 25% with corrected copies, 39% with lagging ones and 71% with like meters.
 Also `TestRoundedCopiesOverALongChangeoverAreOneMeter` and `TestLikeInvertersWithOneIdAreInDoubt`.
 
-**What remains.** Two meters that stay within a sixteenth of a step of each other for all the time that both report are taken for one. The test leaves those out.
+**What remains.** Two meters that keep one distance of under a sixteenth of a step for all the time that both report are taken for one. The test leaves those out.
 A copy that is over a day's use off is taken for a second meter.
