@@ -45,7 +45,7 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 	}
 	recent, table := &s.leader.recent, &s.host.recent
 	seen := s.indexOf(w.Seen)
-	if seen > commit || s.precedesRestore(seen) || s.leader.shuttingOut.turnsBack(w, seen) {
+	if seen > commit || s.precedesRestore(seen) || s.leader.shuttingOut.turnsBack(w, seen) || s.mayPrecedeItsEntries(w, seen) {
 		return turnedBack
 	}
 	footprint := table.footprintOf(recent, w.Batch)
@@ -59,6 +59,9 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 		}
 	}
 	table.note(recent, footprint, commit+1, s.host.Tuning.RecentSeries)
+	if w.mayBringMeters() {
+		s.noteMetersOf(w, commit+1)
+	}
 	return inThisEntry
 }
 

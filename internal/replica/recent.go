@@ -64,6 +64,8 @@ type recentWrites struct {
 	// forgotten bounds the marks that the table lacks, and those of earlier leaders. The other two bound those in older and newer.
 	forgotten, inOlder, inNewer uint64
 	turnovers                   uint64
+	// metersBrought is the mark of the latest write that may have been a meter's first under a feeder.
+	metersBrought uint64
 
 	// kept has every batch that was saved after index keptFrom.
 	kept     []keptBatch

@@ -48,6 +48,10 @@ var plantedBugs = []plantedBug{
 		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection",
 	},
 	{
+		name: "let in a first write whose meter has come since", file: "replica/newcomers.go", old: "if w.Stored == 0 ||",
+		new: "if BUG || w.Stored == 0 ||", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter",
+	},
+	{
 		name: "give way to a write that may have been given up", file: "replica/overtaken.go", old: "later.wantedAfter > beganBy",
 		new: "(BUG || later.wantedAfter > beganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite",
 	},
