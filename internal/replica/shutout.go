@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/batch"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
+	"meterline/internal/whereabouts"
 )
 
 // A write with no feeder that was given up may land after its reading was sent with one and deleted there.
@@ -65,4 +67,22 @@ func (o *shuttingOut) turnsBack(w *Write, seen uint64) bool {
 func (o *shuttingOut) abandon(refusal protocol.WriteResult) {
 	answerAll(&o.asking, refusal)
 	answerAll(&o.proposed, refusal)
+}
+
+// logged is false of a piece that only shuts out writes of its keys. No delete of those readings need reach this range, and so clear its log.
+// Only this leader needs the keys, as a later one takes the entry for a write of all.
+func (w *Write) logged() bool { return w.Kind != whereabouts.ShutOut }
+
+// withUnlogged completes the verdicts of an entry that has just been applied. A split may have come before it.
+func (s *seat) withUnlogged(writes []Write, verdicts []rangestate.Verdict) []rangestate.Verdict {
+	if len(verdicts) == len(writes) {
+		return verdicts
+	}
+	all := slices.Clone(verdicts)
+	for i := range writes {
+		if w := &writes[i]; !w.logged() {
+			all = slices.Insert(all, i, s.state.Judge(&w.Write))
+		}
+	}
+	return all
 }

@@ -227,7 +227,9 @@ func (s *seat) proposeWrites() {
 		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
 		bytes := 0
 		for _, w := range entry {
-			command.Writes, bytes = append(command.Writes, w.Write), bytes+w.Weight
+			if bytes += w.Weight; w.logged() {
+				command.Writes = append(command.Writes, w.Write)
+			}
 		}
 		if s.raft.Propose(command.Encode()) != nil {
 			for _, w := range entry {
@@ -289,6 +291,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 		return
 	}
 	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
+	verdicts = s.withUnlogged(q.proposed[at].writes, verdicts)
 	familiar := s.sift(q.proposed[at].writes, verdicts)
 	for i, w := range q.proposed[at].writes {
 		q.proposedBytes -= w.Weight
