@@ -271,8 +271,12 @@ func (a *accounts) couldBeFalse(at, end int, v verdict, small bool) bool {
 		return true
 	case from == 0, to == 0, next > k+2 && !a.falls(k) && a.justRestarted(k), !v.goesOn(), v.kind == rolledOver && a.first(next)-a.first(k+1) > lead:
 		return false
-	case v.kind == rolledOver:
-		from = 0
+	}
+	onCourse := func(low, high float64) bool {
+		if v.kind == rolledOver {
+			return from < high && low < capacity(from) || 0 < high && low < to
+		}
+		return from < high && low < to
 	}
 	// Each run of plain use among them rises from low to high.
 	for first := at + 1; first < end; first++ {
@@ -281,7 +285,7 @@ func (a *accounts) couldBeFalse(at, end int, v verdict, small bool) bool {
 			first++
 		}
 		high := a.value(a.stops[first].level)
-		if countsUp := high <= a.value(k) && high > 2*low && (high-low)*smallShare > a.value(k); countsUp || small && low == 0 || from < high && low < to {
+		if countsUp := high <= a.value(k) && high > 2*low && (high-low)*smallShare > a.value(k); countsUp || small && low == 0 || onCourse(low, high) {
 			return false
 		}
 	}
@@ -340,8 +344,8 @@ func (a *accounts) cheapest() account {
 	return best
 }
 
-// eachLoneSuspect gives the times around a reading that the cheapest account believes, though it alone could be false in place of those beside it.
-// Costs do not rule that out, as they rest on a pace that is known worst near a fall.
+// eachLoneSuspect gives the times around a reading that the cheapest account believes, though it alone could be false in place of those beside it,
+// and around readings at a rollover that could be true. Costs do not rule those out, as they rest on a pace that is known worst near a fall.
 func (a *accounts) eachLoneSuspect(take func(from, to int64, sameGrowth bool)) {
 	values := a.Values
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
@@ -352,10 +356,21 @@ func (a *accounts) eachLoneSuspect(take func(from, to int64, sameGrowth bool)) {
 		if i := p.from; i > 0 && 0 < values[i-1] && values[i-1] <= values[i+1] && values[i+1] < values[i] {
 			take(a.Times[i-1], a.Times[p.to], true)
 		}
+		// A reading past the top may be true, and the meter replaced.
+		if higher := values[p.from+1] > values[p.from]; p.kind == rolledOver && (higher || a.mayHaveRolledToZero(p)) {
+			take(a.Times[p.from], a.Times[p.to], !higher)
+		}
 		if i := p.to; i+1 < len(values) && values[i] < values[i-1] && values[i-1] <= values[i+1] {
 			take(a.Times[p.from], a.Times[i+1], true)
 		}
 	}
+}
+
+// mayHaveRolledToZero reports whether a passage passes over zeros that could be true: one, or any to which plain use leads.
+func (a *accounts) mayHaveRolledToZero(p passage) bool {
+	k := a.of(p.from)
+	m := a.pace(k, 0).likeliest(a.change(k))
+	return a.Values[p.from+1] == 0 && (p.to == p.from+2 || m.kind == rolledOver && m.cost <= costWideRollover)
 }
 
 // eachDispute gives the times for which an account that is not ruled out differs from the cheapest, and whether all of those agree on the growth.

@@ -8,7 +8,9 @@ const (
 	costRollover = 4
 	// costWideRollover is for a step that is no small one. A new meter is fitted that near the top often enough.
 	costWideRollover = 8
-	costRestart      = 16
+	// costSteepRollover is for one that is too steep to be sure. It does not displace a restart, but is not ruled out.
+	costSteepRollover = costRestart + rivalMargin
+	costRestart       = 16
 	// costHighRestart is for one to over half of the last reading.
 	costHighRestart = 34
 	costHeavyUse    = 18
@@ -68,12 +70,15 @@ func (p pace) meanings(from, to reading) (all [3]meaning, n int) {
 	}
 	top := capacity(from.value)
 	over := top - from.value + to.value
-	switch rollover := (verdict{kind: rolledOver, growth: over}); {
-	case from.value < 0.9*top || to.value >= top/2 || over > heavyPace*expected:
-	case over*smallShare <= top:
+	switch rollover, small := (verdict{kind: rolledOver, growth: over}), over*smallShare <= top; {
+	case from.value < 0.9*top || to.value >= top/2:
+	case small && over <= heavyPace*expected:
 		add(rollover, costRollover+costOfUse(over, expected))
 	case over <= plainPace*expected:
 		add(rollover, costWideRollover)
+	case over <= heavyPace*expected, small && over <= jumpPace*expected:
+		rollover.doubtful = true
+		add(rollover, costSteepRollover)
 	}
 	switch restart := (verdict{kind: newMeter, growth: to.value}); {
 	case to.value > plainPace*expected:

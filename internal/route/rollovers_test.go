@@ -1,0 +1,40 @@
+package route_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// The registers are sound, and are read once a day at sites that are used on a few days only.
+func TestUseAroundARolloverIsRightOrInDoubt(t *testing.T) {
+	const days, top = 14, 100_000
+	for seed := range uint64(20 * *seeds) {
+		r, w := rand.New(rand.NewPCG(seed, 1)), newWorld(t, seed, 5)
+		tenths, used := []int{0}, make([]float64, days)
+		for day, first := 0, r.IntN(7); day < days; day++ {
+			use := 5 + r.IntN(10)
+			if (day+first)%7 < 2 {
+				use = 40 + r.IntN(200)
+			}
+			tenths, used[day] = append(tenths, tenths[day]+use), float64(use)/10
+		}
+		// One in four rolls over to zero exactly.
+		at := 4 + r.IntN(6)
+		start := 10*top - tenths[at] + r.IntN(tenths[at]-tenths[at-1])*min(r.IntN(4), 1)
+		shown := readingsOf(days+1, func(k int) float64 { return math.Mod(float64(start+tenths[k]), 10*top) / 10 })
+		w.loadRegister(dayLength, shown)
+		if err := w.wrongAndSure(used, 0, days); err != nil {
+			t.Errorf("seed %d: %v, around %v", seed, err, shown[at-4:at+4])
+		}
+	}
+}
+
+// Leaving out the old meter's last reading would make the swap a rollover at 1,000.
+func TestASwapJustAboveATopIsNoSureRollover(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadRegister(dayLength, []float64{640, 651, 663, 674, 682, 693, 704, 975, 1248, 6, 17, 287, 295, 305, 314})
+	if err := w.wrongAndSure([]float64{11, 12, 11, 8, 11, 11, 271, 273, 6, 11, 270, 8, 10, 9}, 0, 14); err != nil {
+		t.Error(err)
+	}
+}
