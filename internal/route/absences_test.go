@@ -437,6 +437,18 @@ func TestSparseMetersThatOverlapForADayAreNotSurelyOne(t *testing.T) {
 	}
 }
 
+// A second meter that uses as much gives the same readings.
+func TestACopyThatLagsByDaysIsNotSurelyASecondMeter(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadHours("14", "1", -216, 49, func(h int64) float64 { return steadily(h - 48) })
+	w.loadHours("15", "1", 0, 216, steadily)
+	var symptom error
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 2") {
+		symptom = fmt.Errorf("one meter used 24, and the total is %s", got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 // A total reads ten readings of each, so all are within a few of an end.
 func TestLikeDailyMetersAreTwo(t *testing.T) {
 	w := newWorld(t, 1, 5)
