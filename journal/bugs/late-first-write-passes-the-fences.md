@@ -13,4 +13,4 @@ One that has been turned back had all its entries by then, and is let through, s
 
 One mark for the whole range would have been simpler, but would cost every steady writer a round trip after each new meter.
 
-**Tests.** `TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter` and `TestNewMetersHoldUpNoWriteOfOthers`, in the simulator.
+**Tests.** `TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter` and `TestNewMetersHoldUpNoWriteOfOthers`, in the simulator. Its runs with `--erase` now delete such meters too, and 27 seeds of 500 fail without the fix.

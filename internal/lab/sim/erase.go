@@ -46,6 +46,8 @@ type admin struct {
 	shortest time.Duration
 	horizons horizons
 	secrets  []secret
+	// newcomers counts the meters that it has made up.
+	newcomers int
 }
 
 // horizons bounds those of all ranges. The lowest holds for writes that began after since.
@@ -145,13 +147,15 @@ func (a *admin) work() {
 		return
 	}
 	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
-	switch w.rand.IntN(10) {
+	switch w.rand.IntN(12) {
 	case 0:
 		a.retain(pick(w, 0, 0, time.Hour, 3*time.Hour), next)
 	case 1, 2, 3:
 		a.confide(next)
 	case 4, 5:
 		a.correct(next)
+	case 6, 7:
+		a.deleteNewcomer(next)
 	default:
 		a.delete(a.drawDelete(), next)
 	}
@@ -195,15 +199,33 @@ func (a *admin) confideOf(meters []keys.Series, then func(error)) {
 	a.run(write, writeTimeout, func() {}, func() { then(write.Err()) })
 }
 
-// correct writes two values to a key, from two processes. It gives the first up early, and that one's calls arrive again later.
+// correct writes two values to a key, from two processes. The first is hasty.
 func (a *admin) correct(then func(error)) {
 	w := a.w
 	owner := pick(w, w.clients...)
 	meter, feeder := owner.meter(w.rand.IntN(metersEach))
 	points := []point{{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "corrected"}, owner.latest * int64(10*time.Minute)}}
+	w.writeHastily(points, func() { a.write(points, then) })
+}
+
+// deleteNewcomer deletes a meter whose first write was given up, and then writes its next reading.
+func (a *admin) deleteNewcomer(then func(error)) {
+	w := a.w
+	a.newcomers++
+	series := keys.Series{Feeder: strconv.Itoa(w.rand.IntN(feeders)), Meter: "new" + strconv.Itoa(a.newcomers), Channel: "kw"}
+	at := w.timeOfDay(w.now)
+	w.writeHastily([]point{{series, at}}, func() {
+		a.delete(route.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}, func(error) {
+			w.after(0, func() { a.write([]point{{series, at + 1}}, then) })
+		})
+	})
+}
+
+// writeHastily gives a write up early, and has its calls arrive late.
+func (w *world) writeHastily(points []point, then func()) {
 	hasty := w.newClient()
 	hasty.timeout, hasty.straggles = pick(w, 3*time.Millisecond, 30*time.Millisecond, time.Second), true
-	hasty.write(points, func(error) { w.after(0, func() { a.write(points, then) }) })
+	hasty.write(points, func(error) { w.after(0, then) })
 }
 
 func (a *admin) delete(request route.Request, then func(error)) {
