@@ -159,7 +159,7 @@ func newReader(f *file, l layout, o Options, order func() (*order, error)) *read
 	for i := range l.sides {
 		l.sides[i].said = map[keys.Series]string{}
 	}
-	return &reader{layout: l, origin: f.origin, options: &o, clock: localClock{options: &o, order: order, passes: map[passKey]*pass{}}}
+	return &reader{layout: l, origin: f.origin, options: &o, clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
 }
 
 func (r *reader) run(rows *rows, sink Sink) (Report, error) {
@@ -301,7 +301,7 @@ func isTotal(cell string) bool {
 func (r *reader) parse(record row) error {
 	cells := record.cells
 	if r.separator == ' ' && record.width() < r.minWidth {
-		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", max(r.minWidth, row{cells: r.names}.width()), record.width())
+		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", r.minWidth, record.width())
 	}
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))

@@ -68,10 +68,11 @@ func findLayout(f *file, o *Options) (*layout, error) {
 		return nil, err
 	}
 	l.findDecimalMark(f, o)
-	// Between spaces a blank cell is no cell, and any number to its right would take its place.
-	for column := range l.names {
-		if l.separator == ' ' && l.mostly(column, isNumber) {
-			l.minWidth = max(l.minWidth, column+1)
+	// Between spaces a blank cell is no cell, and the one to its right would take its place.
+	if l.separator == ' ' {
+		l.minWidth = max(l.minWidth, row{cells: l.names}.width())
+		if l.header == nil {
+			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
 	}
 	return l, nil

@@ -36,8 +36,9 @@ const maxHeld = 2 << 20
 type localClock struct {
 	options *Options
 	// order gives nil if a row is a whole day, which always runs forward.
-	order func() (*order, error)
-	sink  lineSink
+	order     func() (*order, error)
+	rowIsADay bool
+	sink      lineSink
 
 	passes map[passKey]*pass
 	held   int
@@ -53,6 +54,8 @@ type passKey struct {
 	series keys.Series
 	// change is when the clocks went back, in Unix seconds or, for PairedPasses, the time itself.
 	change int64
+	// row is the line of a row that is a whole day, which has both passes or one. Another row of that day is a repeat.
+	row int
 }
 
 // pass follows one series through one repeated hour.
@@ -60,7 +63,9 @@ type pass struct {
 	line        int
 	first, last int64
 	turned      bool
-	held        []heldPoint
+	// doubled means that it turned by having its first time twice.
+	doubled bool
+	held    []heldPoint
 	// unordered, if set, is why its rows cannot tell the passes apart.
 	unordered error
 }
@@ -121,7 +126,7 @@ func (c *localClock) isNewestFirst(key passKey) (bool, error) {
 }
 
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
-	key := passKey{*source, clockChange(at, c.options.Zone)}
+	key := passKey{series: *source, change: clockChange(at, c.options.Zone)}
 	newestFirst, unordered := c.isNewestFirst(key)
 	if unordered != nil && !c.options.RepeatedHour.namesAPass() {
 		return c.cannotTell(line, unordered)
@@ -138,14 +143,17 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 	if c.options.RepeatedHour == PairedPasses {
 		key.change = at.early
 	}
+	if c.rowIsADay {
+		key.row = line
+	}
 	p := c.passes[key]
 	switch {
 	case p == nil:
 		p = &pass{line: line, first: position, unordered: unordered}
-		c.passes[passKey{detached(*source), key.change}] = p
+		c.passes[passKey{detached(*source), key.change, key.row}] = p
 	case p.unordered != nil:
-	case p.turned && position == p.last && position != p.first:
-		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired", line)
+	case p.turned && position != p.first && (position == p.last || p.doubled):
+		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or else remove the doubled row or write each time with its offset", line)
 	case p.turned && position <= p.last:
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
@@ -155,7 +163,7 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 			}
 		}
 		c.held -= len(p.held)
-		p.turned, p.held = true, nil
+		p.turned, p.doubled, p.held = true, position == p.last, nil
 	}
 	p.last = position
 	if p.turned {

@@ -43,6 +43,7 @@ func TestABlankCellBetweenSpacesShiftsNoValue(t *testing.T) {
 		{padded("time  kw   volts  ", "1.5  230.1  ", "     230.1  "), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
 		{padded("time  kw   volts  ", "1.5  230.1  ", "     230.1"), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
 		{padded("time  kw   status", "1.5  0", "     0"), Options{}, "!line 11: the table has 3 columns, but this row has 2"},
+		{padded("time  kw   volts  note", "1.5  230.1  ok", "     230.1  -"), Options{}, "!line 11: the table has 4 columns, but this row has 3"},
 		{"time  kw  volts  \n2026-01-01T00:00:00Z  -   230  \n", Options{}, "/1/volts 2026-01-01T00:00:00 230"},
 	})
 }
@@ -61,4 +62,33 @@ func TestOnePairOfRowsDoesNotPutTheDayFirst(t *testing.T) {
 	if got, err := readText(strings.NewReader(year("02.01.06")), Options{}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
 		t.Errorf("day first: %.100s, %v", got, err)
 	}
+}
+
+func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
+	berlin := zone(t, "Europe/Berlin")
+	days := "date,01:00,02:00,03:00\n2026-10-25,1,2,3\n2026-10-25,1,7,3\n"
+	const doubled = "t,w\n2026-10-25 01:45,1\n2026-10-25 02:00,2\n2026-10-25 02:00,2\n2026-10-25 02:15,3\n2026-10-25 03:00,4\n"
+	checkFiles(t, []fileCase{
+		{doubled, Options{Zone: berlin}, "!twice in a row"},
+		{doubled, Options{Zone: berlin, RepeatedHour: FirstPass}, "!twice in a row"},
+		{days, Options{Zone: berlin, Channel: "w"}, "!the file has it once"},
+	})
+	got, err := readText(strings.NewReader(days), Options{Meter: "1", Channel: "w", Zone: berlin, RepeatedHour: FirstPass, LastWins: true})
+	if err != nil || !strings.HasSuffix(got, "2026-10-25T00:00:00 7") || strings.Contains(got, "2026-10-25T01:00:00") {
+		t.Errorf("a corrected day: %s, %v", got, err)
+	}
+}
+
+func TestMonthsAndYearsDoNotPutTheDayFirst(t *testing.T) {
+	var cases []fileCase
+	for _, dates := range []string{"25.01.01 26.01.01", "25.01.15 25.02.15 25.03.15 26.01.15"} {
+		text := "meter,date,w\n"
+		for _, meter := range []string{"1", "2"} {
+			for date := range strings.FieldsSeq(dates) {
+				text += meter + "," + date + ",1\n"
+			}
+		}
+		cases = append(cases, fileCase{text, Options{}, "!which part is the year"})
+	}
+	checkFiles(t, cases)
 }

@@ -107,7 +107,7 @@ func (o *order) add(source keys.Series, at moment, zone *time.Location) error {
 	}
 	var in *crossing
 	if at.early != at.late {
-		key := passKey{detached(source), clockChange(at, zone)}
+		key := passKey{series: detached(source), change: clockChange(at, zone)}
 		if in = o.hours[key]; in == nil {
 			if in = new(crossing); len(o.hours) == maxFollowed {
 				return errTooManySeries

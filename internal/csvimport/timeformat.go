@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// dayFirstOdds is how many times as often as its last part a date's first part must change, to be taken for the day.
+// dayFirstOdds is how many times as often a date's first part must change alone as the rest does without it, to be taken for the day.
 const dayFirstOdds = 10
 
 // findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
@@ -45,17 +45,17 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 		someDate(func(date written) bool { p.format = date.provenOrder(); return p.format != "" })
 	case w.dotted || w.namedMonth:
 		// Where one series ends and the next begins, the year alone may change.
-		firsts, lasts := 0, 0
+		firsts, others := 0, 0
 		someDate(func(date written) bool {
 			if date.isOtherDayOf(w) {
 				firsts++
-			} else if date.isOtherYearOf(w) {
-				lasts++
+			} else if date.changesAfterFirstPart(w) {
+				others++
 			}
 			w = date
 			return false
 		})
-		if firsts > dayFirstOdds*lasts {
+		if firsts > dayFirstOdds*others {
 			p.format = dayFirst
 			o.notef("%.40q was read with the day first, as that part changes from day to day (--time-format gives another order)", first)
 		}

@@ -73,13 +73,14 @@ func (w written) provenOrder() TimeFormat {
 }
 
 // isOtherDayOf reports whether two dates differ in their first part alone, and have a month in the middle.
+// If they end in 01, they are likelier the first of that month in two years than two days of 2001.
 func (w written) isOtherDayOf(other written) bool {
-	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12
+	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12 && w.parts[2] != 1
 }
 
-// isOtherYearOf is its mirror: they differ in their last part alone.
-func (w written) isOtherYearOf(other written) bool {
-	return w.parts[0] == other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] != other.parts[2]
+// changesAfterFirstPart reports whether two dates differ, but not in their first part.
+func (w written) changesAfterFirstPart(other written) bool {
+	return w.parts[0] == other.parts[0] && w.parts != other.parts
 }
 
 func (w written) stamp(text string, order TimeFormat) (stamp, error) {

@@ -9,3 +9,5 @@
 **Fix.** All neighbouring rows are counted. The first part must change alone over ten times as often as the last does, or `import` asks.
 
 **Test.** `TestOnePairOfRowsDoesNotPutTheDayFirst`.
+
+**Again.** A model testing this fix misdated monthly and yearly readings in the same way. A change of the month alone now counts against the day being first, and dates that end in 01 do not count for it. `TestMonthsAndYearsDoNotPutTheDayFirst`.

@@ -9,3 +9,6 @@
 **Fix.** Every series is followed as it is without the flag, which places only those that never step back. Rows in no order are taken at its word unless a time comes twice. Such rows are now held until the file ends, so the limit on held points applies with the flag too.
 
 **Test.** `TestRepeatedHourIsOnlyForSeriesThatHaveItOnce`.
+
+**Again.** A model testing this fix found that a row which came twice was now taken for the second pass, as it always had been without the flag. A row that is a whole day now has its passes to itself.
+A series that has its first time twice, and then goes on to another time of that hour, is refused. `TestARowThatComesAgainIsNoSecondPass`.

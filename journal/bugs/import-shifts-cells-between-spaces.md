@@ -9,3 +9,5 @@
 **Fix.** Between spaces, a row must be filled up to the last column that is used or holds numbers.
 
 **Test.** `TestABlankCellBetweenSpacesShiftsNoValue`.
+
+**Again.** A model testing this fix shifted a value with a last column of notes that held `-`. Every column must now be filled.
