@@ -58,11 +58,13 @@ func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOpt
 
 // ClaimRestore only marks a restore's keys. It is for a gateway, which cannot know how long a request was on its way: nothing can be
 // written there while the claim stands, so a request that quotes it undoes nothing. Unless RestoreClaimed has taken it up, it lapses after life.
+// The marks of an interrupted restore stay.
 func (c *Client) ClaimRestore(ctx context.Context, source Storage, options RestoreOptions, life time.Duration) (claim uint64, err error) {
 	r, err := c.planRestore(ctx, source, options, 0)
 	if err != nil {
 		return 0, explainBackup(err)
 	}
+	r.order.Tentative = true
 	if _, err = r.step(ctx, restoring.Claim); err != nil {
 		life = 0
 	}

@@ -62,6 +62,23 @@ func TestAClaimThatIsNotTakenUpLapses(t *testing.T) {
 	check(t, expect(errors.Is(err, client.ErrInvalid) && strings.Contains(c.export("--meter", "20"), ",7\n"), "it ended with %v", err))
 }
 
+func TestAClaimThatLapsesLiftsTheMarksOfOtherClaimsOnly(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	claim := func(life time.Duration) {
+		_, err := c.db.ClaimRestore(t.Context(), client.Storage{Path: dest}, client.RestoreOptions{}, life)
+		check(t, err)
+	}
+	claim(time.Hour)
+	claim(time.Millisecond)
+	eventually(t, "the marks to go", func() error { return c.command("loss", "list").is(0, "no range is marked") })
+
+	c.interruptRestore(dest, client.RestoreOptions{}, "check")
+	claim(time.Millisecond)
+	throughout(t, 3*time.Second, func() error { return c.command("query", "--feeder", "2").is(1, "restore") })
+	check(t, c.command("restore", dest).is(0))
+}
+
 func TestRequestsAboutBackupsRefuseAQueryString(t *testing.T) {
 	c, dest := smallBackup(t)
 	for _, path := range []string{"/v1/backup?keep=3", "/v1/backup/list?x", "/v1/backup/verify?number=1", "/v1/restore?feeder=3", "/v1/restore?yes=1&feeder=3"} {

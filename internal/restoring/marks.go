@@ -62,6 +62,8 @@ type Mark struct {
 	Run   uint64
 	Phase Phase
 	Holds []Hold
+	// Tentative means that only tentative orders have claimed it.
+	Tentative bool
 }
 
 // Marks has at most one for each Name. Its methods never change it.

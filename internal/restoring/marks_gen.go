@@ -89,8 +89,8 @@ func (z *Hold) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Name.Backup)
@@ -105,6 +105,7 @@ func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Tentative)
 	return
 }
 
@@ -196,6 +197,14 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tentative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tentative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -214,6 +223,7 @@ func (z *Mark) Msgsize() (s int) {
 	for za0001 := range z.Holds {
 		s += z.Holds[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

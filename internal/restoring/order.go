@@ -47,6 +47,8 @@ type Order struct {
 	Lacking []keys.Span
 	// Follows, unless it is zero, is the only run that Claim may take the mark from, and it may not make one.
 	Follows uint64
+	// Tentative is for a run that only claims. It withdraws no mark of a run that had begun.
+	Tentative bool
 }
 
 // ErrOver refuses the steps and the writes of a run that no mark names.
@@ -67,11 +69,12 @@ func (marks Marks) After(order *Order, span keys.Span) (Marks, error) {
 	case order.Step == Claim && order.Follows != 0 && len(wanted) > 0 && own.Run != order.Follows && own.Run != order.Run:
 		return nil, ErrOver
 	case order.Step == Claim:
+		own.Tentative = order.Tentative && (!marked || own.Tentative)
 		if own.Run = order.Run; own.Phase == Claimed {
 			own.Holds = wanted
 		}
 	case order.Step == Withdraw:
-		if own.Run == order.Run && own.Phase == Claimed {
+		if own.Run == order.Run && own.Phase == Claimed && own.Tentative == order.Tentative {
 			own.Holds = nil
 		}
 	case marked && own.Run != order.Run:

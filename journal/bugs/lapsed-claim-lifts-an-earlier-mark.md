@@ -1,0 +1,11 @@
+# A claim that lapsed lifted the marks of an interrupted restore
+
+**Found by** a model testing the two requests of a restore over HTTP, which brought it in.
+
+**How it showed.** A restore was interrupted while it verified, and then a first request had no second. After 30 s the history read as whole and empty, and readings that had come meanwhile had the repeat refused.
+
+**Cause.** The claim took the mark over, and withdrew it as its own.
+
+**Fix.** A mark records whether only such claims have made it, and they withdraw no other.
+
+**Test.** `TestAClaimThatLapsesLiftsTheMarksOfOtherClaimsOnly`.
