@@ -60,6 +60,15 @@ func (c *claims) add(p *piece, times stretch) {
 	}
 }
 
+// mayForget reports whether there could be no room for a batch.
+func (c *claims) mayForget(batch []piece) bool {
+	most := len(c.all)
+	for i := range batch {
+		most += batch[i].size()
+	}
+	return !c.unwanted && most > min(ownClaims, maxClaims)
+}
+
 func (c *claims) grow() bool {
 	room := min(max(2*cap(c.all), 1), maxClaims)
 	owed := max(room-ownClaims, 0) * claimBytes
@@ -140,7 +149,7 @@ func (s *sieve) findRivals(batch []piece) ([]rivals, error) {
 	deletes, gaps, err := s.recheck.deletes(s.ctx, batch[0].span(found[0].extent).Hull(batch[last].span(found[last].extent)))
 	for i := range batch {
 		meter := batch[i].Meter
-		found[i].deleted = len(feeders[meter]) > 0 && (deletes.Others || len(gaps) > 0 || deletes.Meters[meter])
+		found[i].deleted = len(feeders[meter]) > 0 && (deletes.Others || deletes.Horizon != 0 && deletes.Horizon > found[i].extent.from || len(gaps) > 0 || deletes.Meters[meter])
 	}
 	return found, err
 }
@@ -193,6 +202,11 @@ func (r *rivals) add(own, others []int64) {
 
 // claim returns what is to be given of a batch of the empty feeder. A partial answer that cannot tell gives up the rest of that feeder.
 func (s *sieve) claim(batch []piece) (kept []piece, goOn bool, err error) {
+	if s.recheck.watched == nil && s.claims.mayForget(batch) {
+		if err := s.recheck.watch(s.ctx, keys.Spans(s.recheck.request.Spans).Within(namedFeeders)); err != nil {
+			return nil, false, err
+		}
+	}
 	found, err := s.findRivals(batch)
 	if err == nil && s.request.Digest == nil {
 		err = s.reread(batch, found)

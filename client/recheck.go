@@ -15,6 +15,7 @@ import (
 // An answer may have copies that it did not look up itself: a total names no readings, and a sieve may lack room.
 // Those were current if a second search, after the read, finds no more replaced ones than the first.
 // A delete could have taken one before that. But it takes the copy before the replacement, so the empty feeder's ranges know of it by then.
+// Retention steps all the time, so a step counts only if a point from before its horizon was written during the query.
 
 const (
 	// heldBytes of an answer are held back, so that it can still be read again. They are part of any query's memory.
@@ -45,6 +46,31 @@ type recheck struct {
 	// request has been through the search.
 	request route.Request
 	since   route.Deletes
+	// writes is how far the ranges of watched had come, before the copies were looked up.
+	watched []keys.Span
+	writes  route.Deletes
+}
+
+// watch takes the keys in which a write could put the answer in doubt. A partial answer goes on without those that are down.
+func (r *recheck) watch(ctx context.Context, spans []keys.Span) error {
+	r.watched = spans
+	if err := r.listWrites(ctx, &r.writes, keys.MinTime+1); !r.request.Partial || !errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return nil
+}
+
+func (r *recheck) listWrites(ctx context.Context, writes *route.Deletes, before int64) error {
+	rows := r.client.readWhatIsLeft(ctx, route.Request{Spans: r.watched, From: before - 1, To: before, Digest: &digest.Spec{Kind: digest.Feeders}, Deletes: writes})
+	for rows.Next() {
+	}
+	return rows.end()
+}
+
+// backdated reports whether a point from before a horizon may have been written since watch.
+func (r *recheck) backdated(ctx context.Context, horizon int64) bool {
+	writes := r.writes.Later()
+	return r.watched == nil || r.listWrites(ctx, &writes, horizon) != nil || writes.Backdated
 }
 
 // begin must come before the read. Where a partial answer cannot ask, it skips the keys.
@@ -63,21 +89,25 @@ func (r *recheck) deletes(ctx context.Context, part keys.Span) (deletes route.De
 }
 
 func (r *recheck) listDeletes(ctx context.Context, deletes *route.Deletes, part keys.Span) (unread []route.Gap, err error) {
-	spans := []keys.Span{part}
-	if len(r.request.Meters) > 0 {
-		spans = nil
-		for _, meter := range r.request.Meters {
-			spans = append(spans, keys.Meter("", meter))
-		}
-	}
 	s := r.client.newReplacedSearch(&r.request, nil)
-	request := s.request(spans, s.times)
+	request := s.request(unnamedKeys(&r.request, part), s.times)
 	request.Without, request.Digest, request.Deletes = r.skipped(), &digest.Spec{Kind: digest.Feeders}, deletes
 	rows := r.client.readWhatIsLeft(ctx, request)
 	for rows.Next() {
 	}
 	err = s.endListing(rows)
 	return s.gaps, err
+}
+
+// unnamedKeys returns those of the request's meters, if it names any, and otherwise part of the empty feeder.
+func unnamedKeys(r *route.Request, part keys.Span) (spans []keys.Span) {
+	if len(r.Meters) == 0 {
+		return []keys.Span{part}
+	}
+	for _, meter := range r.Meters {
+		spans = append(spans, keys.Meter("", meter))
+	}
+	return spans
 }
 
 func (r *recheck) skipped() (spans []keys.Span) {
@@ -104,6 +134,7 @@ func (r *recheck) end(ctx context.Context, part keys.Span, by func(feeder string
 	if err != nil {
 		return nil, err
 	}
+	deletes.Others = deletes.Others || deletes.Horizon != 0 && r.backdated(ctx, deletes.Horizon)
 	switch hidden, err := s.mayHaveHadCopies(ctx, &deletes); {
 	case hidden:
 		return nil, errDeletedMeanwhile
@@ -203,8 +234,17 @@ func (h *heldRead) again(cause error) error {
 // unmerged reports whether the read would miss that a feeder has replaced a copy. It sees that where it merges a meter's feeders.
 func (h *heldRead) unmerged(feeder string) bool {
 	r := &h.recheck.request
-	merges := len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether
-	return !merges || !takesIn(r, feeder)
+	return !merges(r) || !takesIn(r, feeder)
+}
+
+func merges(r *route.Request) bool { return len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether }
+
+// heldKeys returns where a copy could land behind its replacement, or a replacement be given beside its copy.
+func heldKeys(r *route.Request) []keys.Span {
+	if merges(r) {
+		return unnamedKeys(r, keys.EmptyFeeder)
+	}
+	return append(keys.Spans(r.Spans).Within(namedFeeders), keys.EmptyFeeder)
 }
 
 func takesIn(r *route.Request, feeder string) bool {

@@ -198,3 +198,52 @@ func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// whileRetentionSteps asks for a long increase, and for points that are too many to remember. Meter "both" has an expiring reading with no feeder.
+func whileRetentionSteps(t *testing.T, meanwhile func(*fake)) (errs [2]error) {
+	t.Helper()
+	client.NarrowSieve(t, 1<<16, 1)
+	for i := range errs {
+		f, c := start(t, 5)
+		for meter := range 5000 {
+			f.put("", fmt.Sprint(meter), "kwh", 5, 1)
+			f.put("", fmt.Sprint(meter), "kwh", 6, 2)
+		}
+		f.put("", "both", "kwh", 0, 1)
+		f.put("9", "both", "kwh", 6, 2)
+		step := 0
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			switch isRead := scan.Digest == nil || scan.Digest.Kind == digest.Totals; {
+			case step == 0 && isRead && scan.Selection.Span.Covers(nine):
+				meanwhile(f)
+				step++
+			case step == 1 && !isRead:
+				f.Expire(minute(1).UnixNano())
+				step++
+			}
+		})
+		if i == 0 {
+			_, errs[i] = sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true})
+		} else {
+			_, errs[i] = read(t.Context(), c, client.Query{All: true})
+		}
+		if step != 2 {
+			t.Fatalf("query %d ended at step %d", i, step)
+		}
+	}
+	return errs
+}
+
+func TestAStepOfRetentionFailsNoLongQuery(t *testing.T) {
+	for _, err := range whileRetentionSteps(t, func(f *fake) { f.put("9", "both", "kwh", 1, 1) }) {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAStepOfRetentionHidesNoReplacement(t *testing.T) {
+	for _, err := range whileRetentionSteps(t, func(f *fake) { f.put("9", "both", "kwh", 0, 1) }) {
+		wantError(t, err, client.ErrUnavailable)
+	}
+}

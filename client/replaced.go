@@ -53,6 +53,10 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 	}
 	s := c.newReplacedSearch(&request, func(string) bool { return true })
 	ctx = sharingOutages(ctx, &request)
+	check := &recheck{client: c, request: request}
+	if !canSift(&request) {
+		s.prepare = func() error { return check.watch(ctx, heldKeys(&request)) }
+	}
 	if err := s.run(ctx, func() error { return nil }); err != nil {
 		return &Rows{err: err}
 	}
@@ -67,7 +71,7 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 		request.Without = []keys.Span{{Start: keys.Space(keys.SpacePoints).Start, End: keys.EmptyFeeder.End}}
 		return c.read(ctx, request)
 	}
-	check := &recheck{client: c, request: request}
+	check.request = request
 	if err := check.begin(ctx); err != nil {
 		return &Rows{err: err}
 	}
@@ -190,6 +194,8 @@ type replacedSearch struct {
 	partial bool
 	// by says which feeders' points count as replacing.
 	by func(feeder string) bool
+	// prepare, if set, is called once there is something to search. The search then begins afresh.
+	prepare func() error
 	// known ascend, and are keys that it passes over.
 	known keys.Spans
 	// runs ascend. Of the channels and times, they hold only replaced points.
@@ -231,7 +237,12 @@ func (s *replacedSearch) run(ctx context.Context, afterEach func() error) error 
 		if err != nil || len(meters) == 0 {
 			return err
 		}
-		s.inUse = true
+		if s.inUse = true; s.prepare != nil {
+			if err, s.prepare, s.gaps = s.prepare(), nil, nil; err != nil {
+				return err
+			}
+			continue
+		}
 		if err = s.inMeters(ctx, meters); err == nil {
 			err = afterEach()
 		}

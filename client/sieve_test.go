@@ -182,6 +182,10 @@ func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
 
 var nine = keys.Feeders("9", "9")
 
+func readsNine(scan *protocol.ScanRequest) bool {
+	return !scan.ListsFeeders() && scan.Selection.Span.Covers(nine)
+}
+
 func TestAQueryWithTooManySeriesToRememberFailsOnlyIfOneIsReplaced(t *testing.T) {
 	client.NarrowSieve(t, 1000, 1)
 	for meter, fails := range map[string]bool{"1": false, "2": true, "3": false} {
@@ -189,7 +193,7 @@ func TestAQueryWithTooManySeriesToRememberFailsOnlyIfOneIsReplaced(t *testing.T)
 		f.put("", "1", "kw", 0, 1)
 		f.put("", "2", "kw", 0, 1)
 		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if scan.Selection.Span.Covers(nine) {
+			if readsNine(scan) {
 				f.put("9", meter, "kw", 0, 1)
 				f.put("9", "2", "kw", 1, 2)
 			}
@@ -338,7 +342,7 @@ func TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced(t *testing.T) {
 			f, c := start(t, 5)
 			f.put("", "1", "kw", 0, 1)
 			f.beforeScans(func(scan *protocol.ScanRequest) {
-				if scan.Selection.Span.Covers(nine) {
+				if readsNine(scan) {
 					f.put("9", meter, "kw", 0, 1)
 				}
 			})
@@ -361,7 +365,7 @@ func TestAForgottenReadingThatIsReplacedAndDeletedComesOnce(t *testing.T) {
 	f.beforeScans(func(scan *protocol.ScanRequest) {
 		if replaced {
 			f.Remove(func(routetest.Row) bool { return true })
-		} else if replaced = scan.Selection.Span.Covers(nine); replaced {
+		} else if replaced = readsNine(scan); replaced {
 			f.put("9", "1", "kw", 0, 1)
 		}
 	})

@@ -44,9 +44,12 @@ func (r *ScanRequest) CheckLookUp() error {
 	return nil
 }
 
+// ListsFeeders reports whether the frames are to have LastWrite.
+func (r *ScanRequest) ListsFeeders() bool { return r.Digest != nil && r.Digest.Kind == digest.Feeders }
+
 // WantsErasures reports whether the request lists the feeders in part of the empty one, which is how a query learns of its deletes.
 func (r *ScanRequest) WantsErasures() bool {
-	return r.Digest != nil && r.Digest.Kind == digest.Feeders && keys.EmptyFeeder.Covers(r.Selection.Span)
+	return r.ListsFeeders() && keys.EmptyFeeder.Covers(r.Selection.Span)
 }
 
 // CopyRequest asks a present or former keeper for history, without a read
@@ -87,18 +90,22 @@ type ScanFrame struct {
 	Others  []string
 	// Erasures, if the request wants them, account for every delete or step of retention that may have taken points from the selection.
 	Erasures []Erasure
+	// LastWrite, in a listing of feeders, is an index after which no write has had a point before the end of the selection's times.
+	LastWrite uint64
 }
 
 // Erasure stands for deletes at or before a log index. Meter is set if they took only points of that meter.
 type Erasure struct {
 	Index uint64
 	Meter string
+	// Horizon, unless zero, says that they were steps of retention, and took only earlier points.
+	Horizon int64
 }
 
 // NewErasure describes a delete of some keys.
 func NewErasure(index uint64, span keys.Span) Erasure {
 	if first, err := keys.ParseSeries([]byte(span.Start.Series)); err == nil && keys.Meter(first.Feeder, first.Meter).Covers(span) {
-		return Erasure{index, first.Meter}
+		return Erasure{Index: index, Meter: first.Meter}
 	}
 	return Erasure{Index: index}
 }

@@ -92,10 +92,11 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Erasure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendString(o, z.Meter)
+	o = msgp.AppendInt64(o, z.Horizon)
 	return
 }
 
@@ -107,8 +108,8 @@ func (z *Erasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -121,21 +122,26 @@ func (z *Erasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Meter")
 		return
 	}
+	z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Horizon")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Erasure) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Meter)
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Meter) + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -187,11 +193,13 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Erasures)))
 	for za0002 := range z.Erasures {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Erasures[za0002].Index)
 		o = msgp.AppendString(o, z.Erasures[za0002].Meter)
+		o = msgp.AppendInt64(o, z.Erasures[za0002].Horizon)
 	}
+	o = msgp.AppendUint64(o, z.LastWrite)
 	return
 }
 
@@ -203,8 +211,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -329,8 +337,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Erasures", za0002)
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		z.Erasures[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -343,6 +351,16 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Erasures", za0002, "Meter")
 			return
 		}
+		z.Erasures[za0002].Horizon, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", za0002, "Horizon")
+			return
+		}
+	}
+	z.LastWrite, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LastWrite")
+		return
 	}
 	o = bts
 	return
@@ -372,8 +390,9 @@ func (z *ScanFrame) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Erasures {
-		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Erasures[za0002].Meter)
+		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Erasures[za0002].Meter) + msgp.Int64Size
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -26,8 +26,9 @@ type frame struct {
 	// lost is set if some of its keys may lack points.
 	lost *Gap
 	at   protocol.Bookmark
-	// erasures are there if the digest asked for them.
-	erasures []protocol.Erasure
+	// erasures and lastWrite are there in a listing of feeders.
+	erasures  []protocol.Erasure
+	lastWrite uint64
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

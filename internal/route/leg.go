@@ -415,7 +415,7 @@ func (l *leg) receive() error {
 		var head protocol.ScanFrame
 		body, err := head.UnmarshalMsg(raw)
 		if err == nil && head.Fault.Code == protocol.OK {
-			if err = l.accept(i, &head, frame{stream: call.stream, raw: raw, body: body, at: head.At, erasures: head.Erasures}); err == nil {
+			if err = l.accept(i, &head, frame{stream: call.stream, raw: raw, body: body, at: head.At, erasures: head.Erasures, lastWrite: head.LastWrite}); err == nil {
 				i = 0
 				continue
 			}

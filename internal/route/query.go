@@ -41,7 +41,7 @@ type Request struct {
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
-	// Deletes, if set, is filled in by a listing of the feeders in part of the empty one.
+	// Deletes, if set, is filled in by a listing of feeders.
 	Deletes *Deletes
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
 	EveryValue bool

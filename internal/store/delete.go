@@ -39,7 +39,9 @@ func (s *Store) addDeletion(v *view, d Deletion) {
 	if d.Selection.From >= d.Selection.To {
 		return
 	}
-	if !d.Lazy {
+	if d.Lazy {
+		v.backdates = v.backdates.expired(d.Selection.To)
+	} else {
 		s.engine.files.taintReplaced(d.Selection.Span, v.files())
 	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty

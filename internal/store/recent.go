@@ -33,15 +33,29 @@ func (r recentDeletions) with(d Deletion) recentDeletions {
 }
 
 // Deletions yields an index and some keys. Each deletion that may have taken points from a scan of the empty feeder
-// is at or before one such index, and within its keys.
+// is at or before one such index, and within its keys, or else is among the Expiries.
 func (sc *Scan) Deletions(yield func(index uint64, span keys.Span) bool) {
-	recent, sel := &sc.view.recent, &sc.reader.sel
+	recent := &sc.view.recent
 	if recent.forgotten > 0 && !yield(recent.forgotten, keys.Everything) {
 		return
 	}
 	for _, d := range recent.list {
-		if taken := &d.Selection; taken.Span.Overlaps(sel.Span) && taken.From < sel.To && sel.From < taken.To && !yield(d.Index, taken.Span) {
+		if !d.Lazy && sc.meets(d) && !yield(d.Index, d.Selection.Span) {
 			return
 		}
 	}
+}
+
+// Expiries yields the index and the horizon of steps of retention.
+func (sc *Scan) Expiries(yield func(index uint64, horizon int64) bool) {
+	for _, d := range sc.view.recent.list {
+		if d.Lazy && sc.meets(d) && !yield(d.Index, d.Selection.To) {
+			return
+		}
+	}
+}
+
+func (sc *Scan) meets(d *Deletion) bool {
+	taken, sel := &d.Selection, &sc.reader.sel
+	return taken.Span.Overlaps(sel.Span) && taken.From < sel.To && sel.From < taken.To
 }

@@ -40,7 +40,9 @@ type Cluster struct {
 	saves  map[uint64]int
 	faults []string
 	// removed has the deleted points. Each begins a new era in every range.
-	removed []Row
+	removed []removal
+	// written has the earliest time of each write of points. Its length is every range's index in a listing of feeders.
+	written []int64
 }
 
 // shard is a range.

@@ -30,6 +30,9 @@ func (c *Cluster) put(key string, times []int64, values []float64) {
 		c.series = slices.Insert(c.series, at, &series{key: key})
 	}
 	s := c.series[at]
+	if key[0] == keys.SpacePoints && len(times) > 0 {
+		c.written = append(c.written, slices.Min(times))
+	}
 	for i, time := range times {
 		if j, found := slices.BinarySearch(s.times, time); found {
 			s.values[j] = values[i]
@@ -48,7 +51,23 @@ func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
 }
 
 // Remove deletes points without a client.
-func (c *Cluster) Remove(gone func(Row) bool) {
+func (c *Cluster) Remove(gone func(Row) bool) { c.remove(gone, 0) }
+
+// Expire is a step of retention. As a real one, it counts also if it finds no point.
+func (c *Cluster) Expire(horizon int64) {
+	c.remove(func(row Row) bool { return row.Time < horizon }, horizon)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.removed = append(c.removed, removal{Row{Time: horizon - 1}, horizon})
+}
+
+// removal has a horizon if it was by retention.
+type removal struct {
+	Row
+	horizon int64
+}
+
+func (c *Cluster) remove(gone func(Row) bool, horizon int64) {
 	for _, row := range c.Rows() {
 		if gone(row) {
 			c.mu.Lock()
@@ -56,7 +75,7 @@ func (c *Cluster) Remove(gone func(Row) bool) {
 			s := c.series[at]
 			i, _ := slices.BinarySearch(s.times, row.Time)
 			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
-			c.removed = append(c.removed, row)
+			c.removed = append(c.removed, removal{row, horizon})
 			c.mu.Unlock()
 		}
 	}
@@ -178,6 +197,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	}
 	selection.Span = selection.Span.Intersect(s.route.Span)
 	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: uint64(len(c.removed))}}
+	var lastWrite uint64
+	if request.ListsFeeders() {
+		mark.Index = uint64(len(c.written))
+		for lastWrite = mark.Index; lastWrite > 0 && c.written[lastWrite-1] >= selection.To; {
+			lastWrite--
+		}
+	}
 	var erasures []protocol.Erasure
 	for i, row := range c.removed {
 		if from, to := selection.Window([]byte(row.Key())); request.WantsErasures() && row.Feeder == "" && from <= row.Time && row.Time < to {
@@ -185,7 +211,11 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			if c.WideDeletes {
 				span = keys.Feeders(row.Feeder, row.Feeder)
 			}
-			erasures = append(erasures, protocol.NewErasure(uint64(i+1), span))
+			erasure := protocol.NewErasure(uint64(i+1), span)
+			if row.horizon != 0 {
+				erasure.Meter, erasure.Horizon = "", row.horizon
+			}
+			erasures = append(erasures, erasure)
 		}
 	}
 	var body []byte
@@ -201,13 +231,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Erasures: erasures}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Erasures: erasures, LastWrite: lastWrite}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Erasures: erasures}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Erasures: erasures, LastWrite: lastWrite}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}
