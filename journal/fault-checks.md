@@ -269,6 +269,31 @@ They found these in the store:
 
 ## Runs
 
+### Looking for the cause of failed owed calls
+
+Nine nodes on a 32-core machine. "Own" cores ran nothing else, but the disk was shared, and the host took up to 11% of them. None is left out.
+
+| commit | run | cores | minutes | calls owed service | verdict |
+|---|---|---|---|---|---|
+| 079bfa4 | `--erase`, seed 2701 | shared | 16 | 323,993 | **35 `no-service`**, all of them totals over many feeders |
+| 2300b4b | the same | 10, own | 16 | 387,359 | passed, but such a total took 5.6 of its 6 s |
+| 819bc85 | the same | 10, own | 16 | 409,901 | passed; the slowest took 1.4 s |
+| 4da2a91 | `--rounds 2`, seed 1407 | 10, own but for about ten minutes | 33 | 803,577 | **237 `no-service`** |
+| before 2300b4b | the independent checker, `--disks --rounds 1`, seed 1107 | shared | 32 | 475,974 | **112 `no-service`**: 95 totals, 11 deletes and 6 writes |
+| 4da2a91 | that checker, `--disks`, seed 1107 | 12, shared and with none idle | 11 | 138,644 | **57 `no-service`**: 2 totals, 23 deletes, 10 writes and 22 other queries; **3 `slow-refusal`** |
+| 99808dd | that checker, seed 1107, six kinds of fault under which calls had failed | 10, own | 8 | 179,574 | no `no-service`; **1,884 `wrong-total`** |
+
+The two slowest totals leave out overloads, faults of three nodes or more, and each fault's first 5 s.
+
+- **Totals** were [read again for each move or delete](bugs/moves-and-deletes-stop-a-total.md), and their moved meters [waited for one another](bugs/meters-wait-behind-a-slow-one.md). Both are mended.
+- **Seed 1407.** No owed call failed in the first 22 minutes, which held one `fill-disks`. 236 began in the next 190 s, when the whole test suite was due on the same cores and the median read went from 33 to 150 ms.
+  37 of the 74 writes among them had been turned back for a later write to their keys. The last failure, **not mended**, was a wide increase by feeder under the second `fill-disks`, with some 650 ranges and seats moving at about ten a second.
+  Ten cores are nearly full from about 250 ranges on. A profile earlier in such a run showed no one large cost.
+- **Deletes, not mended.** Between its ticket and its use, a delete searches for older copies with no feeder. That takes about eight round trips, and writes wait for only a second.
+  So, by our reading of the code, a delete of keys that are being written cannot finish while round trips take over about 120 ms. All 22 that failed through the Go client name that search.
+- **The six writes** of the first run with seed 1107 met changes of leader, 5 to 10 s after all datagrams were cut off. We found no fault in the fall back to TCP, and three such cuts on cores of their own failed no call.
+- **The wrong totals** came with a change between 4da2a91 and 99808dd. The five that were printed are of one meter or one feeder, before any fault. We have not told a fault of the store from a model that is out of date.
+
 ### Since 0.1.0
 
 Nine nodes on one machine, a 32-core AMD EPYC that was shared with other work. Most runs shared their seven cores with a sweep of the simulator, and those before seed 1405 with each other. None broke a rule of safety, and none is left out but those with planted bugs.
