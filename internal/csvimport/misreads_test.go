@@ -81,7 +81,7 @@ func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
 
 func TestMonthsAndYearsDoNotPutTheDayFirst(t *testing.T) {
 	var cases []fileCase
-	for _, dates := range []string{"25.01.01 26.01.01", "25.01.15 25.02.15 25.03.15 26.01.15"} {
+	for _, dates := range []string{"25.01.01 26.01.01", "24.12.31 25.12.31", "25.01.15 25.02.15 25.03.15 26.01.15"} {
 		text := "meter,date,w\n"
 		for _, meter := range []string{"1", "2"} {
 			for date := range strings.FieldsSeq(dates) {

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,9 +74,9 @@ func (w written) provenOrder() TimeFormat {
 }
 
 // isOtherDayOf reports whether two dates differ in their first part alone, and have a month in the middle.
-// If they end in 01, they are likelier the first of that month in two years than two days of 2001.
+// If they end in a month's first or last day, they may as well be yearly readings with the year first.
 func (w written) isOtherDayOf(other written) bool {
-	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12 && w.parts[2] != 1
+	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12 && !slices.Contains([]int64{1, 30, 31}, w.parts[2])
 }
 
 // changesAfterFirstPart reports whether two dates differ, but not in their first part.
