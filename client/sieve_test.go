@@ -291,14 +291,17 @@ func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
 
 func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
 	f, c := start(t, 5)
-	f.put("", "2", "kw", 0, 0)
+	f.put("", "2", "kw", 0, 10)
 	f.put("9", "1", "kw", 0, 2)
+	landed := false
 	f.beforeScans(func(scan *protocol.ScanRequest) {
 		if scan.Digest != nil && scan.Digest.Kind == digest.Totals {
 			f.put("", "1", "kw", 0, overtaken)
+			landed = true
 		}
 	})
-	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{client.Feeder("")}}, Total: true}); each[""] != 0 {
+	// The one reading that counts holds for one minute of the ten.
+	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: emptyFeeder}, Total: true}); !landed || each[""] != 1 {
 		t.Errorf("the total is %v", each)
 	}
 }

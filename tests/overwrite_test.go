@@ -43,7 +43,11 @@ func TestOverwriteUndoesACorrectionThatNamedAFeeder(t *testing.T) {
 	check(t, c.command("restore", dest, "--overwrite").is(0))
 	for meter, story := range stories {
 		c.wantCopies(strconv.Itoa(meter), story.want)
+		check(t, expect(!strings.Contains(c.export("--meter", strconv.Itoa(meter)), ",999\n"), "meter %d still has the correction", meter))
 	}
+	c.send("0", "-7")
+	check(t, c.command("restore", dest, "--overwrite").is(0))
+	c.wantCopies("0", "@0=1")
 }
 
 func TestOverwriteUndoesMoreCorrectionsThanItHoldsAtOnce(t *testing.T) {

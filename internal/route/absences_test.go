@@ -375,7 +375,22 @@ func TestACounterThatSleepsOverItsResetIsSure(t *testing.T) {
 	for day := int64(-6); day < 7; day++ {
 		w.loadHours("14", "1", 24*day+6, 24*day+19, func(h int64) float64 { return float64(min(h-24*day-6, 11)) })
 	}
+	if got := w.daysIncrease(digest.AllTogether, "14"); !strings.HasPrefix(got, "/: 11 by ") {
+		t.Fatalf("got %s", got)
+	}
 	knownbug.Shows(t, w.increaseOtherThan("/: 11 by 1; ", "14"))
+}
+
+// On its feeder it reads as a counter that sleeps. But it uses 28 more each evening, and those readings have no feeder.
+func TestACounterThatOnlySeemsToSleepIsNotSurelyShort(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	for day := int64(-6); day < 7; day++ {
+		w.loadHours("14", "1", 24*day+6, 24*day+19, func(h int64) float64 { return float64(min(h-24*day-6, 7)) })
+		w.loadHours("", "1", 24*day+19, 24*day+24, func(h int64) float64 { return float64(7 + 7*(h-24*day-19)) })
+	}
+	if got := w.daysIncrease(digest.AllTogether, "14"); got != "/: 7 by 0; " && !strings.HasPrefix(got, "/: 35 by ") {
+		t.Errorf("it used 35, and the total is %s", got)
+	}
 }
 
 func (w *world) increaseOtherThan(want string, feeders ...string) error {
@@ -404,7 +419,7 @@ func TestLikeInvertersWithOneIdAreInDoubt(t *testing.T) {
 			}
 		}
 	}
-	if got := w.daysIncrease(digest.AllTogether, "14", "15"); !strings.HasSuffix(got, " by 0; ") {
+	if got := w.daysIncrease(digest.AllTogether, "14", "15"); got != "/: 12 by 0; " && got != "/: 24 by 0; " {
 		t.Errorf("two meters made 12 each, and the total is %s", got)
 	}
 }

@@ -95,7 +95,7 @@ func TestIncreaseByMeterNamesEachRowsFeeder(t *testing.T) {
 	}
 }
 
-// Just before the keepers are asked for the total, one more meter is filed under a second feeder.
+// Just before the keepers are asked for the total, some meters are filed under a second feeder.
 func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 	const meters = 6
 	for _, moves := range []int{1, meters} {
@@ -103,19 +103,14 @@ func TestMeterThatMovesDuringATotalCountsOnce(t *testing.T) {
 		for meter := range meters {
 			w.loadHours([]string{"1", "3"}[meter%2], fmt.Sprint(meter), 0, 25, steadily)
 		}
-		moved, listed := 0, false
+		moved := 0
 		w.serve = func(call *route.Call) reply {
-			var scan protocol.ScanRequest
-			if _, err := scan.UnmarshalMsg(call.Request); err == nil && call.Method == protocol.MethodScan && scan.Digest != nil {
-				if scan.Digest.Kind == digest.Totals && listed && moved < moves {
-					w.loadHours("2", fmt.Sprint(moved), 0, 25, steadily)
-					moved++
-				}
-				listed = scan.Digest.Kind == digest.Meters
+			for ; kindOf(call) == digest.Totals && moved < moves; moved++ {
+				w.loadHours("2", fmt.Sprint(moved), 0, 25, steadily)
 			}
 			return w.honest(call)
 		}
-		if rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour); moved == 0 || len(rows) != 1 || rows[0].Sum != 24*meters || rows[0].Count != meters {
+		if rows := w.increase(digest.AllTogether, 24*hour, 0, 24*hour); moved != moves || len(rows) != 1 || rows[0].Sum != 24*meters || rows[0].Count != meters {
 			t.Errorf("after %d moves: %+v", moved, rows)
 		}
 	}

@@ -154,6 +154,20 @@ func TestSparseTotalIsBounded(t *testing.T) {
 	}
 }
 
+func TestReadingsYearsApartHoldForAMinuteEach(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.cluster.Load(row(1, 1, 0, 0).Series, []int64{keys.MinTime, 0, keys.MaxTime - 1}, []float64{1, 1, 1})
+	request := feeders(1, 1)
+	request.Digest = spec(digest.Totals, 1)
+	rows, held := w.digested(request), 0.0
+	for _, s := range rows {
+		held += s.Sum
+	}
+	if len(rows) != 122 || held < 120 || held > 121 {
+		t.Errorf("%d rows add up to %v", len(rows), held)
+	}
+}
+
 // The second meter meets buckets that the first has made known, and so takes the fast way through them.
 func TestTotalHoldsNothingPastThePresent(t *testing.T) {
 	w := newWorld(t, 1, 5)

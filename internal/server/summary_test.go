@@ -200,8 +200,8 @@ func TestSummariesAgreeWithThePoints(t *testing.T) {
 	for points := range slices.Chunk(stretch(rand.New(rand.NewPCG(1, 1)), 0, summarySteps), summarySteps/10) {
 		model.write(t, c, points)
 	}
-	// The live series must be in the model's listing, and outside every window.
-	live := client.Point{Feeder: "2", Meter: "2", Channel: "kw", Time: summaryStart + 2*summarySteps*summaryStep}
+	// The live series must be in the model's listing, and over eight days past every window, so that it changes no hold.
+	live := client.Point{Feeder: "2", Meter: "2", Channel: "kw", Time: summaryStart + 4*summarySteps*summaryStep}
 	model.write(t, c, []client.Point{live})
 	awaitSplitInsideASeries(t, c)
 	for round := range 4 {
