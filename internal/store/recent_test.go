@@ -19,9 +19,11 @@ func (r *rig) expectDeletions(sel keys.Selection, want map[uint64]keys.Span) {
 
 func TestAScanAccountsForEachDeletionThatMeetsIt(t *testing.T) {
 	r := newRig(t, Options{})
-	day := keys.Selection{Span: keys.Meter("", "7"), From: epoch, To: epoch + 24*hour}
+	day := keys.Selection{Span: keys.Meter("", "6").Hull(keys.Meter("", "7")), From: epoch, To: epoch + 24*hour}
 	r.delete(Deletion{Selection: keys.All(keys.Meter("", "7"))})
 	want := map[uint64]keys.Span{r.index: keys.Meter("", "7")}
+	r.delete(Deletion{Selection: keys.Selection{Span: keys.EmptyFeeder, From: epoch + hour, To: epoch + 2*hour}})
+	want[r.index] = keys.EmptyFeeder
 	r.delete(Deletion{Selection: keys.All(keys.Meter("", "8"))})
 	for step := range int64(2 * maxRecentDeletions) {
 		r.delete(Deletion{Selection: keys.Selection{Span: keys.Everything, From: keys.MinTime, To: epoch - 1000 + step}, Lazy: true})
