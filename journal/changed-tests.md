@@ -255,3 +255,34 @@ It now asks by feeder, and requires the value as before.
 | `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`, `TestMeterThatMovesDuringATotalCountsOnce` | They hung their moves and deletes on a second listing, [which is gone](bugs/moves-and-deletes-stop-a-total.md). The delete now follows the read, and the assertions are the same. Planted. |
 | The three tests of the deletes that a listing named | They went with that mechanism. `TestSteadyMovesAndDeletesCostATotalNothing` allows no further scan for any delete. |
 It was first made to ask by feeder alone, which a reviewer found weaker. It now lifts the marks, and requires a whole answer with the value both by feeder and by meter.
+
+## Slow meters, pairs, retention and replaced copies
+
+These were weaker than they had been, or than they read. The product passes all of them as they are now.
+
+| test | what had gone, or was never there |
+|---|---|
+| `TestMeterThatMovesDuringATotalCountsOnce` | With one listing, its case of six moves made only one. It makes all six. Planted. |
+| `TestAScanAccountsForEachDeletionThatMeetsIt` | Its scan had become the very keys of its delete. Three of nine planted bugs passed, and now none does. |
+| `TestACounterThatSleepsOverItsResetIsSure` | It took any answer for its known bug, and now requires the right sum. Undoing its fix was right, but no test had the wrong figure that the fix gave. `TestACounterThatOnlySeemsToSleepIsNotSurelyShort` does. Planted. |
+| `TestLikeInvertersWithOneIdAreInDoubt` | Doubt is right, as one meter could give those readings. But it took any sum, and now only that of one meter or two. |
+| `TestATotalHasNoCopyThatLandsBehindItsReplacement` | It took an empty answer. Planted. |
+| `TestOverwriteUndoesACorrectionThatNamedAFeeder` | It had lost its query by meter, and its second restore after a delete. |
+| `TestSparseTotalIsBounded` | Its new readings reach the same limit. `TestReadingsYearsApartHoldForAMinuteEach` has the old ones. |
+| `TestSummariesAgreeWithThePoints` | It is stricter, as its model has no margins. But its live writes, which the model lacks, had come within eight days of the windows. They are further off. |
+
+These stand.
+
+| test | why |
+|---|---|
+| `TestARangeThatLostNothingBringsBackTheRetention` | It was wrong: what survives is the same whether or not a later change was missed. Each of its two successors fails on a planted bug. |
+| `TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone` | Stricter than at first, when a partial answer was enough. |
+| `TestLikeMetersWhoseLivesOverlapAreTwo` | Its readings were also those of a copy that lags. It still requires the sum, and a sure one of meters further apart. |
+| `TestAForgottenReadingThatIsReplacedAndDeletedComesOnce` | An error was always enough, and it now requires the one that names the cause. It and two like it write at the read of a feeder, and no longer at its listing. Planted. |
+| `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`, `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce`, `TestPointsWithNoFeederThatAreDearToLookUpAreSaved`, `TestEveryKeepersListingNamesADelete` | They ask as much as before. Planted. |
+| The other tests that are no longer expected to fail | Each requires the right answer, or the one right refusal. |
+| `TestZonesOutsideTheTimes`, `TestBackupToS3`, `TestTotalOfMoreSharedIDsThanACensusKeeps`, `TestErasingSeeds` | The same refusal in other words, a second request, a renamed limit, and one more act among the admin's. |
+
+The independent model of summaries now takes each hold from all of an id's readings. It passes on three seeds, and fails at 5a2adf5. It also fails on each of four planted bugs:
+no search for slow meters, too short a search, no hold after a move, and a stay elsewhere that is billed. Its earlier change for stays follows the manual, but for the doubt of a stay at the very limit, where it takes either answer.
+A run of 80 s meets only one to seven stays, and these met none in doubt.
