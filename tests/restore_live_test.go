@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -260,6 +261,19 @@ func TestLossListDoesNotCallSilentRangesUnmarked(t *testing.T) {
 	spare.join = addrs(c.nodes[:5])
 	spare.start()
 	eventually(t, "a refusal", func() error { return c.command("loss", "list").is(1, "cannot tell") })
+}
+
+func TestLossListDoesNotGoByASeatThatMissedTheMarks(t *testing.T) {
+	c, dest := smallBackup(t)
+	stale := c.nodes[4]
+	kill(stale)
+	c.interruptRestore(dest, client.RestoreOptions{Overwrite: true}, "check")
+	check(t, c.command("loss", "list").is(0, "These keys may lack points"))
+	kill(c.nodes[:4]...)
+	stale.start()
+	stale.awaitMetric("meterline_ready", positive)
+	answer := c.command("loss", "list")
+	knownbug.Shows(t, expect(answer.is(0, "no range is marked") != nil, "it says %q", answer.text))
 }
 
 func TestLossListWithOneMarkDoesNotLeaveOutASilentRange(t *testing.T) {

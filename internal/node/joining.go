@@ -179,7 +179,8 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 	if g.Original != nil {
 		n.noteOriginal(*g.Original)
 	}
-	if g.Over == n.peers.Incarnation(n.Self.Name) {
+	// Only a partner watches this node, and so can tell that it fell silent.
+	if g.Over == n.peers.Incarnation(n.Self.Name) && n.peers.Watched(from.Name) {
 		n.refusal = ErrDisplaced
 	}
 	n.seeds.noteAnswer(g.Answer, g.Unsure)

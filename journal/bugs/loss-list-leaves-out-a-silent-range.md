@@ -9,3 +9,6 @@
 **Fix.** It always checks.
 
 **Test.** `TestLossListWithOneMarkDoesNotLeaveOutASilentRange`.
+
+**Still open.** A model testing this fix left only one seat running, which had been down when the marks were made. The list was empty, with success. Queries of those keys fail all the same.
+To ask for a majority would also fail the list in the disasters that it is for. `TestLossListDoesNotGoByASeatThatMissedTheMarks` is expected to fail.

@@ -10,3 +10,6 @@
 and it starts again within its process, as after a failed disk. While the second runs, the first is told where that is, as any second process is. It used to stay if it had served a range, and now exits unless some partner still deals with it.
 
 **Test.** `TestANodeWhoseNameWasTakenForAMomentStartsAgain` and `TestNodeWhoseNameWasTakenInAPauseExitsOrRejoins`.
+
+**Again.** A model testing this fix had a second process restart a healthy node, which then could lose its name. A node that shares no range with the first does not watch it, and took the second for its restart.
+Only a partner's word now counts. `TestAStrangerRestartsNoHealthyNode`.

@@ -12,6 +12,8 @@ import (
 	"meterline/internal/knownbug"
 	"meterline/internal/lineage"
 	"meterline/internal/node"
+	"meterline/internal/peers"
+	"meterline/internal/protocol"
 	"meterline/internal/vfs"
 )
 
@@ -217,6 +219,41 @@ func TestANodeWhoseNameWasTakenForAMomentStartsAgain(t *testing.T) {
 		w.requireHealth()
 		w.requireService("once it has started again")
 	})
+}
+
+// A node that shares no range with the first does not watch it, and so takes any second process for its restart.
+func TestAStrangerRestartsNoHealthyNode(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		first, stranger := w.machines[0], w.spare()
+		over := &node.Envelope{
+			Cluster: first.node.Placement().Cluster, Lineage: first.node.Lineage().Mark(), Standing: node.Linked,
+			Header:   peers.Header{From: cluster.Node{Name: "stranger", Addr: stranger.self.Addr}, Incarnation: 1},
+			Greeting: &node.Greeting{Over: peers.Incarnation(first.node.Roster(&protocol.RosterRequest{}).Start)},
+		}
+		if first.now(func() { first.node.Receive(first.clock(), over) }); first.node.Refusal() != nil {
+			w.failf("it is told %v", first.node.Refusal())
+		}
+	})
+}
+
+func TestANodeWhoseNameWasTakenStartsAgainThoughItsPeersHaveRestarted(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		first := w.machines[0]
+		twin := w.takeNameInAPause(first)
+		w.runFor(100 * time.Millisecond)
+		twin.stop(false)
+		for _, m := range w.machines[1:cluster.Voters] {
+			m.stop(false)
+			m.start()
+			w.runFor(5 * time.Second)
+		}
+		first.resume()
+		if w.runFor(10 * time.Second); first.node.Refusal() == nil && !first.missesAPartner() {
+			return errors.New("its peers have taken its old start back")
+		}
+		return nil
+	}))
 }
 
 func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {
