@@ -10,7 +10,6 @@ import (
 	"meterline/internal/admission"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 )
@@ -68,7 +67,7 @@ func TestAnAnswerThatIsTooLongToHoldEndsWithAnErrorIfItMayHaveAReadingTwice(t *t
 		}
 		f.beforeTotalsOf(nine, func() { f.register("9", meter) })
 		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true})
-		if errors.Is(err, client.ErrUnavailable) != fails || !maps.Equal(each, map[string]float64{"": 10 * meters, "9": 10}) {
+		if errors.Is(err, client.ErrUnavailable) != fails || !maps.Equal(each, map[string]float64{"": 10 * meters}) {
 			t.Errorf("meter %s: got %v and %v", meter, each, err)
 		}
 	}
@@ -175,28 +174,6 @@ func TestOrdinaryWritesAndDeletesFailNoQuery(t *testing.T) {
 		_, err := read(admission.WithSpare(t.Context(), func(int) bool { return false }), c, client.Query{All: true})
 		must(t, err)
 	}
-}
-
-// No reading is replaced. The feeder's new step takes in what the empty feeder has just been given.
-func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.T) {
-	const meters = 100 // so that the first has been read before feeder 9 is begun
-	f, c := start(t, 5)
-	for meter := range meters {
-		for at := -5; at < 10; at++ {
-			feeder := "9"
-			if at > 0 {
-				feeder = ""
-			}
-			f.put(feeder, fmt.Sprint(meter), "kwh", at, float64(1000+at))
-		}
-	}
-	f.beforeTotalsOf(nine, func() { f.put("9", "0", "kwh", 10, 1010) })
-	during, err := sumsOrError(t, c, growthByFeeder)
-	var symptom error
-	if after := sums(t, c, growthByFeeder); err == nil && during[""]+during["9"] > after[""]+after["9"] {
-		symptom = fmt.Errorf("the growth is given as %v, and then as %v", during, after)
-	}
-	knownbug.Shows(t, symptom)
 }
 
 // whileRetentionSteps asks for a long increase, and for points that are too many to remember. Meter "both" has an expiring reading with no feeder.

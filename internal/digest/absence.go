@@ -21,6 +21,8 @@ type elsewhere struct {
 	feeders  []string
 	readings []run.Points
 	count    int
+	// billed are the feeders that have been given their steps whatever its own readings are.
+	billed []string
 	// named says that its own readings have a feeder. If none has, it never left the feeder that reports before and after them.
 	named bool
 	// blind says that not all their readings before blindUntil are here.
@@ -64,7 +66,7 @@ func (e *elsewhere) forgetBefore(time int64) {
 
 // touches reports whether the meter may have been elsewhere in the step after reading i.
 func (e *elsewhere) touches(times []int64, i int) bool {
-	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 {
+	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 || len(e.billed) > 0 {
 		return true
 	}
 	for _, p := range e.readings {
@@ -84,8 +86,8 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 	from, to, silent := readingAt(own, i), readingAt(own, i+1), silenceAfter(own.Times, i)
 	near := cut(own, max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
 	away := 0
-	for _, other := range e.readings {
-		if !e.named && spans(other, from, to) {
+	for k, other := range e.readings {
+		if (!e.named || slices.Contains(e.billed, e.feeders[k]) && !mirrors(other, from, to)) && spans(other, from, to) {
 			return unknownGrowth, true
 		}
 		switch n := fitting(other.Between(from.time+1, to.time), from, to, v); {
@@ -118,6 +120,12 @@ func spans(other run.Points, from, to reading) bool {
 	// One that falls has rolled over or begun again, and may have had any value meanwhile.
 	low, high := other.Values[earlier-1], other.Values[next]
 	return high < low || low <= from.value && to.value <= high
+}
+
+// mirrors reports whether a feeder has readings at both ends of a step.
+func mirrors(other run.Points, from, to reading) bool {
+	times := other.Between(from.time, to.time+1).Times
+	return len(times) > 1 && times[0] == from.time && times[len(times)-1] == to.time
 }
 
 // fitting counts the readings that a register could have had within a step.

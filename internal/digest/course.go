@@ -41,6 +41,17 @@ func (c Course) ClearOf(other Course, w Window) bool {
 	return other.high < c.low || c.high < other.low
 }
 
+// Times returns those of the first reading and the last.
+func (c Course) Times() (first, last int64) { return c.first, c.last }
+
+// Meets reports whether any time between the first reading and the last is in a window.
+func (c Course) Meets(w Window) bool { return c.begun && c.first < w.To && w.From < c.last }
+
+// Within reports whether another begins no later, and ends no earlier.
+func (c Course) Within(other Course) bool {
+	return other.begun && other.first <= c.first && c.last <= other.last
+}
+
 // outliner follows a series' runs.
 type outliner struct {
 	course  Course

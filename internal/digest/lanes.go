@@ -109,6 +109,13 @@ func (l *Lanes) AddElsewhere(feeder string, times []int64, values []float64) {
 	l.elsewhere.forgetBefore(until)
 }
 
+// NoteBilled says that such a feeder has been given its steps already, so that any step within one of them is not given again.
+func (l *Lanes) NoteBilled(feeder string) {
+	if !slices.Contains(l.elsewhere.billed, feeder) {
+		l.elsewhere.billed = append(l.elsewhere.billed, feeder)
+	}
+}
+
 // DoubtSilences says that the id is on feeders that are not read.
 func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
 

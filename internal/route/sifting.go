@@ -75,3 +75,16 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 	}
 	return true
 }
+
+// mayGrow is false if a meter's own feeder has no step in the window, or is the empty one and has them all within another's.
+func (s *sifting) mayGrow(own keys.Series, others []string) bool {
+	for channel, course := range s.courses[own] {
+		surrounds := func(feeder string) bool {
+			return course.Within(s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}][channel])
+		}
+		if course.Meets(s.scan.query.digest.Window) && (own.Feeder != "" || !slices.ContainsFunc(others, surrounds)) {
+			return true
+		}
+	}
+	return s.count > maxCourses
+}

@@ -16,7 +16,7 @@ const (
 
 // survey reads the increase of some spans. Nothing on a feeder shows that a meter was also on another, so it lists the meters,
 // some at a time, and looks them up in the directory. Keepers add up those that are on no other, or on none that a sifting leaves.
-// The rest are read with their other feeders.
+// The rest are read with their other feeders. One that was not listed is left out, as it came during the query and has not been looked up.
 type survey struct {
 	query *Query
 	// rest is the keys that are in no read yet.
@@ -26,11 +26,12 @@ type survey struct {
 	counted []string
 	listed  bool
 	// batch is in key order. While entries is set, the directory is adding to feeders. Then sifting is set.
-	batch   []keys.Series
-	entries *cursor
-	sifting *sifting
-	feeders map[string][]string
-	crowded map[string]bool
+	batch     []keys.Series
+	entries   *cursor
+	sifting   *sifting
+	feeders   map[string][]string
+	crowded   map[string]bool
+	sightings sightings
 	// reads are in key order, and only the first few have begun.
 	reads []*surveyRead
 }
@@ -41,7 +42,12 @@ type surveyRead struct {
 	spec   *digest.Spec
 	meter  keys.Series
 	others []string
-	reader partReader
+	// billed are those of others whose steps have been given out with no regard to this feeder.
+	billed   []string
+	sighting *sighting
+	// follows says that an earlier read adds this feeder to the sighting.
+	follows bool
+	reader  partReader
 }
 
 type partReader interface {
@@ -58,7 +64,7 @@ func newSurvey(q *Query, spans []keys.Span) *survey {
 
 // newSurveyOf leaves out all but some meters, given as the ascending starts of their keys.
 func newSurveyOf(q *Query, spans []keys.Span, counted []string) *survey {
-	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}}
+	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series]bool{}}}
 }
 
 func (s *survey) step() {
@@ -77,6 +83,9 @@ func (s *survey) step() {
 	for i, scans := 0, 0; i < len(s.reads) && scans < scansAhead && s.query.err == nil; i++ {
 		r := s.reads[i]
 		if r.reader == nil {
+			if r.follows && !slices.Contains(r.sighting.seen, r.meter.Feeder) {
+				continue // or it might lack readings that the earlier read has
+			}
 			r.reader = r.begin(s.query)
 		}
 		r.reader.step()
@@ -88,8 +97,10 @@ func (r *surveyRead) begin(q *Query) partReader {
 	if r.spec != nil {
 		return &cursor{scan: newScan(q, q.selection, r.spec, r.spans...)}
 	}
-	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others}
-	m.settle([]string{r.meter.Feeder})
+	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others, billed: r.billed, asPoints: true}
+	if m.settle([]string{r.meter.Feeder}); r.sighting != nil {
+		return &sightedRead{meterRead: m, sighting: r.sighting}
+	}
 	return m
 }
 
@@ -178,13 +189,20 @@ func (s *survey) othersOf(name keys.Series) (others []string, crowded bool) {
 
 // plan turns the keys up to the batch's end into reads.
 func (s *survey) plan() {
-	surveyed, unsurveyed := s.query.digest, s.query.unsurveyed
-	if s.listing == nil {
-		meters := make([]string, len(s.batch))
-		for i, name := range s.batch {
-			meters[i] = name.Key()
-		}
-		surveyed, unsurveyed = onlyOf(surveyed, meters), onlyOf(unsurveyed, meters)
+	meters := make([]string, len(s.batch))
+	for i, name := range s.batch {
+		meters[i] = name.Key()
+	}
+	surveyed, unsurveyed := onlyOf(s.query.digest, meters), onlyOf(s.query.unsurveyed, meters)
+	// A feeder that has only been given the meter since it was listed is not read, and so must claim no step.
+	passed := keys.Span{Start: s.rest[0].Start, End: keys.Everything.End}
+	if !s.listed {
+		passed.End = keys.Under(meters[len(meters)-1]).End
+	}
+	unlisted := func(name keys.Series) bool {
+		_, found := slices.BinarySearch(meters, name.Key())
+		span := keys.Meter(name.Feeder, name.Meter)
+		return !found && passed.Covers(span) && s.query.admits(span)
 	}
 	spec, end := surveyed, keys.Everything.End
 	for _, name := range s.batch {
@@ -193,13 +211,19 @@ func (s *survey) plan() {
 		if crowded {
 			next = unsurveyed
 		}
-		others = slices.DeleteFunc(others, func(feeder string) bool { return s.sifting.rulesOut(name, feeder) })
-		if next != spec || len(others) > 0 {
+		r := surveyRead{meter: name, others: slices.DeleteFunc(others, func(feeder string) bool {
+			return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
+		})}
+		if !crowded {
+			s.sightings.join(&r, s.query, s.sifting)
+		}
+		alone := len(r.others) > 0 || r.sighting != nil
+		if next != spec || alone {
 			s.readUpTo(span.Start, spec)
 		}
-		if spec, end = next, span.End; len(others) > 0 {
+		if spec, end = next, span.End; alone {
 			s.take(span.End)
-			s.reads = append(s.reads, &surveyRead{meter: name, others: others})
+			s.reads = append(s.reads, new(r))
 		}
 	}
 	if s.listed {

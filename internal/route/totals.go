@@ -108,6 +108,9 @@ func (t *totals) add(p *part) {
 	case p.form == keptForm:
 		t.integrator.AddPart(&p.stretch)
 	case p.elsewhere:
+		if p.billed {
+			t.lanes.NoteBilled(p.points.Feeder)
+		}
 		t.lanes.AddElsewhere(p.points.Feeder, p.points.Times, p.points.Values)
 	default:
 		t.lanes.Add(p.Feeder, p.Channel, p.points.Times, p.points.Values)

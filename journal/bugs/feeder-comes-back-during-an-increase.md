@@ -1,11 +1,24 @@
-# A meter that gets its feeder back during an increase is billed twice
+# A meter that gets its feeder back during an increase was billed twice
 
 **Found by** a model reading the code for [a like bug](total-has-a-replacement-and-its-copy.md), and shown on a mock cluster.
 
-**How it shows.** A register reports on a feeder, then with none, and then on the feeder again while an increase of `all` by feeder runs. The answer adds up to 810, and the next to 802.
+**How it showed.** A register reports on a feeder, then with none, and then on the feeder again while an increase of `all` by feeder runs. The answer added up to 810, and the next to 802.
+Between named feeders a plain move back was safe. But a stay on one that was delivered late, inside a silence of the other, was given to both.
 
-**Cause.** The empty feeder is given its growth first, when no step of another feeder takes it in. The new reading makes such a step. Nothing is replaced, so the second search finds nothing.
+**Cause.** A meter's steps are shared among its feeders by all their readings, and each feeder is read at another moment.
 
-**Not fixed.** No fix has been tried. The query could note where each such meter's other feeders begin and end, and be unsure if that has moved past readings with no feeder.
+**Fix.** Readings that were written during the query are not owed, so they may be left out (`internal/route/sighting.go`).
 
-**Test.** `TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce` is expected to fail.
+- The first read of a meter notes where each of its feeders has readings. Its later reads wait for that one, and leave out any others.
+- Keepers add up only the meters that were listed, and so looked up.
+- A meter that seemed to be on one feeder is not remembered. If a later feeder finds its own step inside one of that feeder's, it adds none and is in doubt.
+
+**Rejected.** A check after the read would fail long queries whenever a meter moves away and back. Keeping the later feeders' rows from the first read has no bound on memory.
+
+**Cost.** A meter with no feeder in part of the window is also read by itself on its named one.
+
+**What remains.** A delete of the first feeder's readings between the reads lets the second have the steps too. So do a meter's very first named readings, if they come on both sides of those with none.
+Past 65,536 series at a time, no more are remembered. A silence that is not among a series' 16 longest is not either.
+
+**Test.** `TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder` makes twelve kinds of change before each scan in turn.
+`TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder` and `TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven` are expected to fail.

@@ -1,0 +1,142 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"meterline/client"
+	"meterline/internal/digest"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/route/routetest"
+)
+
+// file stores meter 0's register from minute -5 on. Each character is the feeder of a minute's reading: - is none, and a space no reading.
+func (f *fake) file(feeders string) {
+	for i, feeder := range feeders {
+		if feeder == '-' {
+			f.put("", "0", "kwh", i-5, float64(1000+i))
+		} else if feeder != ' ' {
+			f.put(string(feeder), "0", "kwh", i-5, float64(1000+i))
+		}
+	}
+}
+
+// growthAround asks for the growth of all, again and again, with a change before each of its scans in turn.
+// It returns the first answer that has more than the 10 that meter 0 used, or less for a feeder than both before and after.
+// Other meters lie between meter 0's feeders. A hundred delay its second read, and thousands also its look-up.
+func growthAround(t *testing.T, crowd int, filed string, change func(*fake)) (symptom error) {
+	t.Helper()
+	for turn, more := 0, true; more && symptom == nil; turn++ {
+		t.Run(fmt.Sprint(turn), func(t *testing.T) {
+			f, c := start(t, 5)
+			f.FrameBytes = 1 << 16
+			f.file(filed)
+			for meter := range crowd {
+				f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1)
+				if meter < 100 {
+					f.put("6", fmt.Sprint(1+meter), "kwh", 2, 1)
+				}
+			}
+			growth := func() map[string]float64 {
+				return sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true, ByFeeder: turn%2 == 0})
+			}
+			before, scans := growth(), 0
+			f.beforeScans(func(scan *protocol.ScanRequest) {
+				if span := scan.Selection.Span; span.Overlaps(keys.Meter("", "0")) || span.Overlaps(keys.Meter("1", "0")) || span.Overlaps(keys.Meter("9", "0")) ||
+					scan.Digest != nil && scan.Digest.Kind == digest.Entries {
+					if scans++; scans == turn+1 {
+						change(f)
+					}
+				}
+			})
+			during := growth()
+			more = scans > turn
+			f.beforeScans(func(*protocol.ScanRequest) {})
+			if after := growth(); sumOf(during) > max(sumOf(after), 10) || !likeEither(during, before, after) {
+				symptom = fmt.Errorf("with the change before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
+			}
+		})
+	}
+	return symptom
+}
+
+// likeEither reports whether each feeder has at least what it has in one of two answers.
+func likeEither(during, before, after map[string]float64) bool {
+	for feeder, sum := range before {
+		if during[feeder] < min(sum, after[feeder]) {
+			return false
+		}
+	}
+	return true
+}
+
+func sumOf(each map[string]float64) (sum float64) {
+	for _, part := range each {
+		sum += part
+	}
+	return sum
+}
+
+func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.T) {
+	for name, c := range map[string]struct{ filed, late string }{
+		"it gets its feeder back":     {"999999---------", "               9"},
+		"its earlier days come":       {"      ---------99", "999999"},
+		"it moves back":               {"999999111111111", "               9"},
+		"it moves back to the first":  {"111111999999999", "               1"},
+		"a stay comes late":           {"111111         11", "      999999999"},
+		"a stay on the first does":    {"999999         99", "      111111111"},
+		"a stray becomes a stay":      {"111111   9     11", "      999 99999"},
+		"and one on the first":        {"999999   1     99", "      111 11111"},
+		"a second stay comes late":    {"1199111        11", "       99999999"},
+		"a second one on the first":   {"9911999        99", "       11111111"},
+		"it goes and comes back":      {"1111111", "       999999991"},
+		"it is sent again on another": {"9999999999999999", "1111111111111111"},
+	} {
+		for _, crowd := range []int{100, 2100} {
+			t.Run(fmt.Sprint(name, crowd), func(t *testing.T) {
+				must(t, growthAround(t, crowd, c.filed, func(f *fake) { f.file(c.late) }))
+			})
+		}
+	}
+}
+
+// The later feeder cannot tell that the earlier has been given the steps.
+func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
+	f, c := start(t, 5)
+	f.file("99999911111111199")
+	reads := 0
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scan.Digest == nil && scan.Selection.Span == keys.Meter("1", "0") {
+			if reads++; reads == 2 {
+				f.Remove(func(row routetest.Row) bool { return row.Feeder == "1" })
+			}
+		}
+	})
+	knownbug.Shows(t, overTen(sums(t, c, growthByFeeder)))
+}
+
+// Nothing is remembered of a meter that was on one feeder, and a named feeder does not look at the empty one.
+func TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven(t *testing.T) {
+	f, c := start(t, 5)
+	f.file("      ---------")
+	for meter := range 30_000 { // so that feeder 9 is listed late
+		if f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1); meter%1000 == 0 {
+			f.Split(keys.Meter("5", fmt.Sprint(1+meter)).Start)
+		}
+	}
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scan.Digest != nil && scan.Digest.Kind == digest.Meters && scan.Selection.Span.Start == keys.Meter("5", "29001").Start {
+			f.file("999999         99")
+		}
+	})
+	knownbug.Shows(t, overTen(sums(t, c, growthByFeeder)))
+}
+
+func overTen(each map[string]float64) error {
+	if sumOf(each) > 10 {
+		return fmt.Errorf("a growth of 10 is given as %v", each)
+	}
+	return nil
+}
