@@ -10,8 +10,10 @@ import (
 	"meterline/internal/route"
 )
 
-// maxFar bounds the series that a total names as far. Past it, all are.
+// maxFar bounds the series that a total names as far. Past it, all are. One counts again for each farNameBytes of its names.
 var maxFar = 100_000
+
+const farNameBytes = 48
 
 // farSearch finds the series whose load in a window depends on readings beyond its margins, such as those that report once a day.
 type farSearch struct {
@@ -19,7 +21,9 @@ type farSearch struct {
 	total *route.Request
 	// unsure says that there are too many to name, or that their feeders could not be looked up.
 	unsure bool
-	spent  Explanation
+	// held counts the series that the search has at hand.
+	held  int
+	spent Explanation
 }
 
 // findFar sets the Far of a total of loads.
@@ -31,41 +35,61 @@ func (c *Client) findFar(ctx context.Context, total *route.Request) (spent Expla
 	if horizon.from, horizon.to = total.Digest.Horizon(); near == horizon || total.From >= total.To {
 		return spent, nil
 	}
-	found, err := s.misfits(ctx, total.Meters, total.Spans, first)
-	if err == nil && !s.unsure && len(found) > 0 {
+	far, err := s.misfits(ctx, total.Meters, total.Spans, first)
+	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
-		suspects := route.Far{Series: inKeyOrder(found)}
-		found, err = s.misfits(ctx, nil, s.asked(suspects.Spans(len(total.Meters) == 0)), horizon)
+		far, err = s.misfits(ctx, nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
+	}
+	sequels := near.to != keys.MaxTime
+	if err == nil && !s.unsure && len(total.Meters) > 0 && sequels {
+		spec, from, to := total.Digest.Sequels()
+		err = s.read(ctx, total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
 	if merges := len(total.Meters) > 0 || total.ManyFeeders && total.Digest.Group == digest.AllTogether; err == nil && !s.unsure && merges {
-		found, err = s.withOtherFeeders(ctx, found, horizon)
+		far.Series, err = s.withOtherFeeders(ctx, far.Series, horizon)
 	}
 	if total.Far.All = s.unsure; !s.unsure {
-		total.Far.Series = inKeyOrder(found)
+		total.Far.Series, total.Far.Runs, total.Far.Sequels = inKeyOrder(far.Series), far.Runs, sequels
 	}
 	return s.spent, err
 }
 
+func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
+	s.held += 1 + (len(series.Feeder)+len(series.Meter)+len(series.Channel))/farNameBytes
+	s.unsure = s.unsure || s.held > maxFar
+	return append(list, series)
+}
+
 // misfits returns the series that may not fit the margins, by their readings in some times.
-func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.Span, times stretch) (found []keys.Series, err error) {
+func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.Span, times stretch) (far route.Far, err error) {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window}
 	var series keys.Series
 	var edges digest.Edges
-	endSeries := func() {
-		if !edges.FitMargins(spec, times.from, times.to) {
-			found = append(found, series)
+	// adjoins says that little lies between the series and the last misfit, and inRun that a run ends with that.
+	adjoins, inRun := false, false
+	endSeries := func() (misfit bool) {
+		if edges.FitMargins(spec, times.from, times.to) {
+			return false
 		}
+		if adjoins && inRun {
+			far.Runs[len(far.Runs)-1].End = series.Span().End
+		} else if adjoins {
+			far.Runs = append(far.Runs, far.Series[len(far.Series)-1].Span().Hull(series.Span()))
+		}
+		far.Series, inRun = s.hold(far.Series, series), adjoins
+		return true
 	}
-	err = s.read(ctx, meters, spans, times, spec, func(part *route.Digested) int {
+	s.held = 0
+	err = s.read(ctx, meters, spans, times, spec, func(part *route.Digested) {
 		if part.Series != series {
-			endSeries()
+			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
 			series, edges = part.Series, edges[:0]
 		}
 		edges = edges.Join(part.Edges, spec.Window)
-		return len(found)
 	})
 	endSeries()
-	return found, err
+	far.Series = inKeyOrder(far.Series)
+	return far, err
 }
 
 // withOtherFeeders adds the same channels of the same ids on the total's other feeders, where they have readings.
@@ -88,18 +112,17 @@ func (s *farSearch) withOtherFeeders(ctx context.Context, found []keys.Series, t
 		for _, id := range some {
 			for _, feeder := range feeders[id.Meter] {
 				if other := (keys.Series{Feeder: feeder, Meter: id.Meter, Channel: id.Channel}); !known[other] {
-					others = append(others, other)
+					others = s.hold(others, other)
 				}
 			}
 		}
-		if s.unsure = err != nil || len(found)+len(others) > maxFar; s.unsure {
+		if s.unsure = s.unsure || err != nil; s.unsure {
 			return nil, nil
 		}
 	}
 	far := route.Far{Series: inKeyOrder(others)}
-	err := s.read(ctx, nil, s.asked(far.Spans(false)), times, &digest.Spec{Kind: digest.Channels}, func(name *route.Digested) int {
+	err := s.read(ctx, nil, s.asked(far.Spans(false)), times, &digest.Spec{Kind: digest.Channels}, func(name *route.Digested) {
 		found = append(found, name.Series)
-		return len(found)
 	})
 	return found, err
 }
@@ -115,14 +138,14 @@ func (s *farSearch) asked(spans keys.Spans) (parts keys.Spans) {
 	return parts
 }
 
-// read gives each part of a digest to take, which returns how many series have been found.
-func (s *farSearch) read(ctx context.Context, meters []string, spans []keys.Span, times stretch, spec *digest.Spec, take func(*route.Digested) int) error {
+// read gives each part of a digest to take, until the search is unsure.
+func (s *farSearch) read(ctx context.Context, meters []string, spans []keys.Span, times stretch, spec *digest.Spec, take func(*route.Digested)) error {
 	if len(meters)+len(spans) == 0 {
 		return nil
 	}
 	rows := s.client.read(ctx, route.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Digest: spec})
 	for !s.unsure && rows.Next() {
-		s.unsure = take(rows.digested()) > maxFar
+		take(rows.digested())
 	}
 	rows.Close()
 	s.spent.add(rows.Explain())
@@ -131,9 +154,25 @@ func (s *farSearch) read(ctx context.Context, meters []string, spans []keys.Span
 	return rows.query.Err()
 }
 
+// addFar names the series that have replaced copies of far ones. They may have been written since findFar.
+func addFar(total *route.Request, replacing map[keys.Series]bool) {
+	if len(replacing) == 0 {
+		return
+	}
+	all := slices.Clone(total.Far.Series)
+	for series := range replacing {
+		if takesIn(total, series.Feeder) {
+			all = append(all, series)
+		}
+	}
+	total.Far.Series = inKeyOrder(all)
+}
+
 func inKeyOrder(series []keys.Series) []keys.Series {
-	slices.SortFunc(series, func(a, b keys.Series) int {
-		return cmp.Or(keys.CompareIDs(a.Feeder, b.Feeder), keys.CompareIDs(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel))
-	})
+	slices.SortFunc(series, compareSeries)
 	return slices.Compact(series)
+}
+
+func compareSeries(a, b keys.Series) int {
+	return cmp.Or(keys.CompareIDs(a.Feeder, b.Feeder), keys.CompareIDs(a.Meter, b.Meter), cmp.Compare(a.Channel, b.Channel))
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -269,6 +270,100 @@ func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
 		answer.Next()
 		if _, partial := errors.AsType[*client.PartialError](answer.Err()); answer.Err() == nil || partial != q.Partial || rows != q.Partial {
 			t.Errorf("partial %v: rows %v, and %v", q.Partial, rows, answer.Err())
+		}
+	}
+}
+
+// The readings are sent again before each scan in turn.
+func TestASlowMeterThatIsSentAgainDuringATotalCountsOnce(t *testing.T) {
+	for _, each := range []struct {
+		first    string
+		byFeeder bool
+		hour     int
+	}{{"", true, 23}, {"", true, 26}, {"", false, 23}, {"", false, 26}, {"2", false, 26}} {
+		for turn, scans := 0, 1; scans > turn; turn++ {
+			f, c := start(t, 5)
+			hours := []int{0, 6, 12, 18, 24, 30, 36}
+			f.putHours(each.first, hours...)
+			scans = 0
+			f.beforeScans(func(*protocol.ScanRequest) {
+				if scans++; scans == turn+1 {
+					f.putHours("1", hours...)
+				}
+			})
+			rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, each.hour, true), Every: time.Hour, Total: true, ByFeeder: each.byFeeder})
+			if len(rows) != 1 || math.Abs(rows[0].Sum-6) > 1e-9 {
+				t.Errorf("%+v, before scan %d: got %+v", each, turn, rows)
+			}
+		}
+	}
+}
+
+func TestTwoSlowMetersWithOneIdHaveTheSameLoadInAShortWindow(t *testing.T) {
+	for every, missed := range map[int]int{120: -1, 60: 49 * 60} {
+		f, c := start(t, 5)
+		for at := 0; at < 96*60; at += every {
+			if at != missed {
+				f.put("1", "1", "kw", at+1, 5)
+			}
+			f.put("2", "1", "kw", at+13, 7)
+		}
+		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}} {
+			if got := hourAloneAndAmongAll(t, c, q, 48); got != [2]string{"12 by 2", "12 by 2"} {
+				t.Errorf("every %d minutes, %+v: got %q", every, q, got)
+			}
+		}
+	}
+}
+
+// countScans returns those of an hour's total by feeder, and how far back it adds up each of some keys.
+func (f *fake) countScans(t *testing.T, c *client.Client, hour int, span keys.Span) (scans int, back time.Duration, load float64) {
+	t.Helper()
+	q := client.SummaryQuery{Query: inHour(client.Query{All: true}, hour, true), Every: time.Hour, ByFeeder: true}
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if scans++; scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Overlaps(span) {
+			back = max(back, time.Duration(q.From.UnixNano()-scan.Selection.From))
+		}
+	})
+	for _, row := range totalRows(t, c, q) {
+		load += row.Sum
+	}
+	return scans, back, load
+}
+
+// A meter of 10 s lies among them, and is not read with them.
+func TestScatteredDailyMetersTakeFewScans(t *testing.T) {
+	f, c := start(t, 5)
+	f.BlockPoints, f.FrameBytes = 1000, 1<<20
+	for meter := range 600 {
+		feeder := fmt.Sprint(meter / 5)
+		if meter < 200 {
+			feeder = ""
+		}
+		for day := range 4 {
+			f.put(feeder, fmt.Sprint(meter), "kw", 1440*day, 1)
+		}
+	}
+	fast := keys.Series{Feeder: "80", Meter: "402", Channel: "v"}
+	var times []int64
+	for at := time.Duration(0); at < 3*oneDay; at += 10 * time.Second {
+		times = append(times, minute(0).Add(at).UnixNano())
+	}
+	f.Load(fast, times, slices.Repeat([]float64{1}, len(times)))
+	if scans, back, load := f.countScans(t, c, 60, fast.Span()); scans > 30 || back != 4*time.Hour || math.Abs(load-601) > 1e-6 {
+		t.Errorf("%d scans give %v, and the fast meter is read from %s before", scans, load, back)
+	}
+}
+
+func TestLongNamesCountTowardsTheFarSeriesThatATotalHolds(t *testing.T) {
+	client.SetMaxFar(t, 50)
+	for channel, all := range map[string]bool{"kw": false, strings.Repeat("k", 500): true} {
+		f, c := start(t, 5)
+		for i := range 40 {
+			f.put("1", fmt.Sprint(i/4), channel, 1440*(i%4), 1)
+		}
+		if _, back, load := f.countScans(t, c, 60, keys.Feeders("2", "2")); back > 4*time.Hour != all || math.Abs(load-10) > 1e-6 {
+			t.Errorf("names of %d bytes: the load is %v, and other keys are read from %s before", len(channel), load, back)
 		}
 	}
 }

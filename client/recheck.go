@@ -127,6 +127,7 @@ func (r *recheck) end(ctx context.Context, part keys.Span, by func(feeder string
 	}
 	if len(s.runs) > 0 {
 		r.request.Without = append(r.request.Without, s.runs...)
+		addFar(&r.request, s.replacing)
 		return nil, errReplacedMeanwhile
 	}
 	deletes, gaps, err := r.deletes(ctx, part)

@@ -60,6 +60,7 @@ func (c *Client) readCurrent(ctx context.Context, request route.Request) *Rows {
 	if err := s.run(ctx, func() error { return nil }); err != nil {
 		return &Rows{err: err}
 	}
+	addFar(&request, s.replacing)
 	if request.Without, request.Skipped = s.runs, s.gaps; !s.doubted.Empty() {
 		if !s.partial {
 			return &Rows{err: unavailable(fmt.Sprintf("cannot read %s: %s", s.doubted, lostReplacements))}
@@ -187,11 +188,14 @@ type replacedSearch struct {
 	lookUp
 	channels []string
 	times    stretch
-	// If some series are far, only they are searched over all the times, and the rest in the margins.
-	far     []keys.Series
-	margins stretch
-	meters  []string
-	partial bool
+	// If some series are far, only the keys that are read with them are searched over all the times, and the rest in the margins.
+	far       keys.Spans
+	farSeries []keys.Series
+	// replacing are the series that have replaced a point of those.
+	replacing map[keys.Series]bool
+	margins   stretch
+	meters    []string
+	partial   bool
 	// by says which feeders' points count as replacing.
 	by func(feeder string) bool
 	// prepare, if set, is called once there is something to search. The search then begins afresh.
@@ -218,11 +222,7 @@ func (c *Client) newReplacedSearch(r *route.Request, by func(feeder string) bool
 	}
 	if r.Digest != nil && r.Digest.Kind == digest.Totals {
 		s.margins.from, s.margins.to = r.Digest.Margins()
-		for _, series := range r.Far.Series {
-			if series.Feeder == "" {
-				s.far = append(s.far, series)
-			}
-		}
+		s.far, s.farSeries, s.replacing = r.Far.Spans(true).Within(keys.EmptyFeeder), r.Far.Series, map[keys.Series]bool{}
 		if s.times = s.margins; r.Far.All || len(s.far) > 0 {
 			s.times.from, s.times.to = r.Digest.Horizon()
 		}
@@ -335,7 +335,7 @@ func (s *replacedSearch) inMeters(ctx context.Context, meters []string) error {
 	if len(s.far) == 0 {
 		return s.whereTheyOverlap(ctx, spans, fewScans(named), s.times)
 	}
-	far, had := (&route.Far{Series: s.far}).Spans(false).Near(keys.Spans(spans).Hull()), len(s.runs)
+	far, had := s.far.Near(keys.Spans(spans).Hull()), len(s.runs)
 	inFar, rest := far.Divide(spans)
 	if err = s.whereTheyOverlap(ctx, inFar, fewScans(named), s.times); err == nil {
 		err = s.whereTheyOverlap(ctx, rest, fewScans(named), s.margins)
@@ -407,6 +407,7 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 			replaced := slices.ContainsFunc(holders[r], s.by)
 			if replaced {
 				s.runs = extendRuns(s.runs, keys.Span{Start: key, End: key.Next()}, joins)
+				s.noteReplacing(r, holders[r])
 			}
 			joins = replaced
 		}
@@ -422,6 +423,15 @@ func (s *replacedSearch) inSpans(ctx context.Context, spans []keys.Span, times s
 		rest = keys.Spans(spans).Within(keys.Span{Start: key.Next(), End: keys.EmptyFeeder.End})
 	}
 	return nil
+}
+
+func (s *replacedSearch) noteReplacing(r Reading, feeders []string) {
+	if _, far := slices.BinarySearchFunc(s.farSeries, keys.Series{Meter: r.Meter, Channel: r.Channel}, compareSeries); !far {
+		return
+	}
+	for _, feeder := range feeders {
+		s.replacing[keys.Series{Feeder: feeder, Meter: r.Meter, Channel: r.Channel}] = true
+	}
 }
 
 // charge pays for the runs that follow those it had.

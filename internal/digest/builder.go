@@ -65,7 +65,7 @@ func (b *Builder) Kind() Kind { return b.kind }
 // Begin starts the frame whose keys begin at start.
 func (b *Builder) Begin(start keys.Key) {
 	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
-	b.start, b.work = start, 0
+	b.start, b.work, b.edger.passed = start, 0, -1
 	b.totaler.series.Reset()
 }
 

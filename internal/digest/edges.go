@@ -71,6 +71,23 @@ func (e Edges) FitMargins(s *Spec, from, to int64) bool {
 	return true
 }
 
+// Sequels returns the digest that names the series which hold to the window's end, and have their next reading beyond the margins. It reads from <= t < to.
+// Where an id is on several feeders, only that reading shows that it has not moved.
+func (s *Spec) Sequels() (spec *Spec, from, to int64) {
+	from, _ = s.Margins()
+	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
+}
+
+func (e Edges) hasSequel(s *Spec) bool {
+	_, nearTo := s.Margins()
+	_, end := e.inside(s.Window)
+	if end == 0 || end == len(e) || e[end] < nearTo {
+		return false
+	}
+	held, _ := holdEnd(e[:end], end-1)
+	return held >= s.Window.To
+}
+
 // edger finds a series' edges, and decodes only the runs that have them.
 type edger struct {
 	// runs have a block, or else points of their own.
@@ -79,17 +96,20 @@ type edger struct {
 	// held is the run that decoded has.
 	held  *run.Run
 	edges Edges
+	// points counts the series' own, and passed those of the series that have had no record since the last. That is negative before a frame's first.
+	points, passed int
 }
 
 func (g *edger) addRun(r *run.Run) error {
 	err := r.Load()
+	g.points += r.Count()
 	g.runs = append(g.runs, run.Run{First: r.First, Last: r.Last, Block: r.Block, Times: slices.Clone(r.Times), Values: slices.Clone(r.Values)})
 	return err
 }
 
 func (g *edger) reset() {
 	clear(g.runs)
-	g.runs, g.held = g.runs[:0], nil
+	g.runs, g.held, g.points = g.runs[:0], nil, 0
 }
 
 // take ends the series, of which the times from <= t < to count. The result is valid until the next.
@@ -142,15 +162,37 @@ func (g *edger) gather(side edgeSide) error {
 	return nil
 }
 
+// Reading some points costs less than a scan that goes round them: one for each lightGap of the times, and at most maxLight.
+const lightGap, maxLight = uint64(2 * time.Minute), 1 << 14
+
 // sendEdges leaves out a series that the frame has whole, if it fits the margins.
 func (b *Builder) sendEdges(whole bool) error {
-	edges, err := b.edger.take(b.spec.Window, b.from, b.to)
-	if len(edges) > 0 && (!whole || !edges.FitMargins(b.spec, b.selection.From, b.selection.To)) {
-		var room [8 * maxEdges]byte
-		b.body = appendPayloadRecord(b.body, b.series, appendWords(room[:0], edges))
+	g, sel := &b.edger, &b.selection
+	points := g.points
+	edges, err := g.take(b.spec.Window, b.from, b.to)
+	fits := func() bool {
+		if b.spec.Group == EachMeter {
+			return !edges.hasSequel(b.spec)
+		}
+		return edges.FitMargins(b.spec, sel.From, sel.To)
 	}
+	if len(edges) == 0 || whole && fits() {
+		if g.passed >= 0 {
+			g.passed += points
+		}
+		return err
+	}
+	var room [8*maxEdges + 1]byte
+	payload := appendWords(room[:0], edges)
+	if g.passed >= 0 && uint64(g.passed) <= min(uint64(sel.To-sel.From)/lightGap, maxLight) {
+		payload = append(payload, 1)
+	}
+	b.body, g.passed = appendPayloadRecord(b.body, b.series, payload), 0
 	return err
 }
+
+// Adjoins reports whether few points lie between the current record's series and the last one's. The digest must be of the kind Fringes.
+func (r *Reader) Adjoins() bool { return len(r.payload)%8 == 1 }
 
 // AppendEdges appends those of the current record. The digest must be of the kind Fringes.
 func (r *Reader) AppendEdges(dst Edges) Edges {
@@ -162,5 +204,5 @@ func (r *Reader) AppendEdges(dst Edges) Edges {
 
 func (r *Reader) hasEdges() bool {
 	var room [maxEdges]int64
-	return len(r.rows) == 0 && len(r.payload)%8 == 0 && len(r.payload) <= 8*maxEdges && ascends(r.AppendEdges(room[:0]), func(t int64) int64 { return t })
+	return len(r.rows) == 0 && len(r.payload)%8 <= 1 && len(r.payload)/8 <= maxEdges && ascends(r.AppendEdges(room[:0]), func(t int64) int64 { return t })
 }

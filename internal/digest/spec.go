@@ -35,7 +35,7 @@ const (
 	Entries
 	// Courses gives the Course of each series of Meters.
 	Courses
-	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window.
+	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachMeter, it is that of Sequels.
 	Fringes
 )
 

@@ -28,6 +28,12 @@ func AppendSeries[T Text](dst []byte, feeder, meter, channel T) []byte {
 	return append(AppendID(AppendID(append(dst, SpacePoints), feeder), meter), channel...)
 }
 
+// Span returns the keys of its points.
+func (s Series) Span() Span {
+	key := s.Key()
+	return Span{Start: First(key), End: First(key + "\x00")}
+}
+
 // Key returns the encoded key of s.
 func (s Series) Key() string {
 	return string(AppendSeries(nil, s.Feeder, s.Meter, s.Channel))

@@ -32,6 +32,9 @@ type census struct {
 	entries     keys.Span
 	// moved has the names, by meter, of those on several feeders whose reads have yet to begin.
 	moved []string
+	// inSequels says that the scan is for those of their series that are to be read to the horizon.
+	inSequels   bool
+	sequelBytes int
 }
 
 func newCensus(q *Query) *census {
@@ -58,6 +61,11 @@ func (c *census) step() {
 		switch state := c.nextPart(p); {
 		case state == waiting:
 			return
+		case state == finished && c.inSequels:
+			c.close()
+			c.inSequels = false
+		case c.inSequels:
+			c.noteSequel(p.Series)
 		case state == finished:
 			c.end()
 		case c.inDirectory:
@@ -140,11 +148,31 @@ func (c *census) end() {
 		q.survey = newSurveyOf(q, spans, single)
 		return
 	}
-	var parts []keys.Span
-	for _, few := range spansOfFew(single) {
-		parts = append(parts, keys.Spans(spans).Near(few).Within(few)...)
+	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, partsWith(spans, single))}
+	if len(c.moved) > 0 && q.far.Sequels {
+		spec, from, to := q.digest.Sequels()
+		moved := slices.Sorted(slices.Values(c.moved))
+		selection := keys.Selection{From: from, To: to, Channels: q.selection.Channels}
+		c.cursor, c.inSequels = cursor{scan: newScan(q, selection, onlyOf(spec, moved), partsWith(spans, moved)...)}, true
+		c.scan.step()
 	}
-	q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, onlyOf(q.digest, single), false, parts)}
+}
+
+// partsWith returns those of ascending spans that have some meters, each with few enough for one call.
+func partsWith(spans keys.Spans, meters []string) (parts []keys.Span) {
+	for _, few := range spansOfFew(meters) {
+		parts = append(parts, spans.Near(few).Within(few)...)
+	}
+	return parts
+}
+
+func (c *census) noteSequel(series keys.Series) {
+	far := &c.query.farInMeters
+	if c.sequelBytes += 4*nameBytes + len(series.Meter) + len(series.Channel); c.sequelBytes > censusBytes/4 {
+		far.of, far.all = nil, true
+	} else {
+		far.of = withChannel(far.of, series)
+	}
 }
 
 func onlyOf(total *digest.Spec, meters []string) *digest.Spec {

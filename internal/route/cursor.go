@@ -150,7 +150,7 @@ func (c *cursor) nextPart(out *part) progress {
 	case digest.Totals:
 		record.ReadPart(&out.stretch) // checked with its frame
 	case digest.Fringes:
-		out.Edges = record.AppendEdges(out.Edges[:0])
+		out.Edges, out.Adjoins = record.AppendEdges(out.Edges[:0]), record.Adjoins()
 	default:
 		out.Rows = record.AppendRows(out.Rows[:0])
 	}

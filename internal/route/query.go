@@ -71,8 +71,9 @@ type Query struct {
 	last      *lastOfSeries
 	copies    copyRule
 	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
-	far                     Far
-	farInSpans, farInMeters horizon
+	far         Far
+	farInSpans  horizon
+	farInMeters farChannels
 	// census, if set, says which meters are read.
 	census *census
 	// followed is set if a copy might answer in place of the scans.
@@ -241,7 +242,7 @@ func (q *Query) Step(now time.Duration) {
 
 // hasMeters reports whether any is still to be read by itself.
 func (q *Query) hasMeters() bool {
-	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0
+	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0 && !q.census.counting()
 }
 
 func (q *Query) nextMeter() *meterRead {
