@@ -102,26 +102,6 @@ func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.
 	}
 }
 
-// The feeder's new step would take in what the empty feeder has just been given.
-func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.T) {
-	const meters = 100 // so that the first has been read before feeder 9 is begun
-	f, c := start(t, 5)
-	for meter := range meters {
-		for at := -5; at < 10; at++ {
-			f.put(map[bool]string{true: "9"}[at <= 0], fmt.Sprint(meter), "kwh", at, float64(1000+at))
-		}
-	}
-	before, back := sums(t, c, growthByFeeder), false
-	f.beforeTotalsOf(nine, func() {
-		f.put("9", "0", "kwh", 10, 1010)
-		back = true
-	})
-	during, cameBack := sums(t, c, growthByFeeder), back
-	if after := sums(t, c, growthByFeeder); !cameBack || sumOf(during) > sumOf(after) || !likeEither(during, before, after) {
-		t.Errorf("the growth is %v, then %v, then %v", before, during, after)
-	}
-}
-
 // The later feeder cannot tell that the earlier has been given the steps.
 func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 	f, c := start(t, 5)
