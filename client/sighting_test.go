@@ -102,6 +102,33 @@ func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.
 	}
 }
 
+// The feeder's new step would take in what the empty feeder has just been given.
+func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.T) {
+	const meters = 100 // so that the first has been read before feeder 9 is begun
+	for turn, more := 1, true; more; turn++ {
+		f, c := start(t, 5)
+		for meter := range meters {
+			for at := -5; at < 10; at++ {
+				f.put(map[bool]string{true: "9"}[at <= 0], fmt.Sprint(meter), "kwh", at, float64(1000+at))
+			}
+		}
+		before, scans := sums(t, c, growthByFeeder), 0
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if scan.Selection.Span.Overlaps(keys.Meter("9", "0")) {
+				if scans++; scans == turn {
+					f.put("9", "0", "kwh", 10, 1010)
+				}
+			}
+		})
+		during := sums(t, c, growthByFeeder)
+		more = scans >= turn
+		f.beforeScans(func(*protocol.ScanRequest) {})
+		if after := sums(t, c, growthByFeeder); sumOf(during) > sumOf(after) || !likeEither(during, before, after) {
+			t.Errorf("with the reading before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
+		}
+	}
+}
+
 // The later feeder cannot tell that the earlier has been given the steps.
 func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 	f, c := start(t, 5)

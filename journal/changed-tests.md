@@ -268,6 +268,7 @@ These were weaker than they had been, or than they read. The product passes all 
 | `TestLikeInvertersWithOneIdAreInDoubt` | Doubt is right, as one meter could give those readings. But it took any sum, and now only that of one meter or two. |
 | `TestATotalHasNoCopyThatLandsBehindItsReplacement` | It took an empty answer. Planted. |
 | `TestOverwriteUndoesACorrectionThatNamedAFeeder` | It had lost its query by meter, and its second restore after a delete. |
+| `TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce` | Its successor asks by feeder at only every other moment. It is back, and asserts. |
 | `TestSparseTotalIsBounded` | Its new readings reach the same limit. `TestReadingsYearsApartHoldForAMinuteEach` has the old ones. |
 | `TestSummariesAgreeWithThePoints` | It is stricter, as its model has no margins. But its live writes, which the model lacks, had come within eight days of the windows. They are further off. |
 
@@ -280,6 +281,7 @@ These stand.
 | `TestLikeMetersWhoseLivesOverlapAreTwo` | Its readings were also those of a copy that lags. It still requires the sum, and a sure one of meters further apart. |
 | `TestAForgottenReadingThatIsReplacedAndDeletedComesOnce` | An error was always enough, and it now requires the one that names the cause. It and two like it write at the read of a feeder, and no longer at its listing. Planted. |
 | `TestMeterThatMovesAndIsDeletedDuringATotalCountsAtMostOnce`, `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce`, `TestPointsWithNoFeederThatAreDearToLookUpAreSaved`, `TestEveryKeepersListingNamesADelete` | They ask as much as before. Planted. |
+| `TestAnAnswerThatIsTooLongToHoldEndsWithAnErrorIfItMayHaveAReadingTwice` | The row that it no longer expects was written during the query, and is not owed. |
 | The other tests that are no longer expected to fail | Each requires the right answer, or the one right refusal. |
 | `TestZonesOutsideTheTimes`, `TestBackupToS3`, `TestTotalOfMoreSharedIDsThanACensusKeeps`, `TestErasingSeeds` | The same refusal in other words, a second request, a renamed limit, and one more act among the admin's. |
 
