@@ -109,3 +109,26 @@ func TestBulkEnvelopesPutOffNoHeartbeat(t *testing.T) {
 		t.Error("no heartbeat is due")
 	}
 }
+
+func TestOnlyAWatcherRetiresAStart(t *testing.T) {
+	for _, watches := range []bool{true, false} {
+		p := newPair()
+		p.run(true, true)
+		if !watches {
+			p.a.Watch(nil)
+		}
+		first := p.b
+		p.run(false, false)
+		p.b = New(cluster.Node{Name: nodeB.Name, Addr: "b:2"}, 3, beat, p.now)
+		p.b.Watch([]cluster.Node{nodeA})
+		if p.run(true, true); p.a.Incarnation("b") != 3 {
+			t.Fatal("the second process was not taken for a restart")
+		}
+		p.run(false, false)
+		p.b = first
+		p.a.Watch([]cluster.Node{nodeB})
+		if p.run(true, true); p.a.Alive("b") == watches {
+			t.Errorf("watching %v, it has start %d", watches, p.a.Incarnation("b"))
+		}
+	}
+}

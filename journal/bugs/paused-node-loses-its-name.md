@@ -12,4 +12,5 @@ and it starts again within its process, as after a failed disk. While the second
 **Test.** `TestANodeWhoseNameWasTakenForAMomentStartsAgain` and `TestNodeWhoseNameWasTakenInAPauseExitsOrRejoins`.
 
 **Again.** A model testing this fix had a second process restart a healthy node, which then could lose its name. A node that shares no range with the first does not watch it, and took the second for its restart.
-Only a partner's word now counts. `TestAStrangerRestartsNoHealthyNode`.
+Only a partner's word now counts. That was not enough, as such a node can become a partner later, and would then never have dealt with the first.
+So a start is retired only by those that were watching it. `TestAStrangerRestartsNoHealthyNode`, `TestOnlyAWatcherRetiresAStart`.
