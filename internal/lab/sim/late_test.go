@@ -11,6 +11,8 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
+	"meterline/internal/route/routetest"
+	"meterline/internal/whereabouts"
 )
 
 // abandonWrite has a write cancelled while its calls are held up. The function that it returns delivers them.
@@ -202,10 +204,12 @@ func TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut(t *testing.T) {
 		lost, retained := false, true
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if deliver := x.deliver; x.method == protocol.MethodWrite && retained {
+				// The meter may be registered again first, and the answer to a notice has a horizon too.
+				ofPoints := routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Kind == whereabouts.Points
 				x.deliver = func(frame []byte, report flow.Report) {
 					var reply protocol.WriteReply
 					_, _ = reply.UnmarshalMsg(frame)
-					if lost = lost || reply.Results[0].Horizon != nil; !lost {
+					if lost = lost || ofPoints && reply.Results[0].Horizon != nil; !lost {
 						deliver(frame, report)
 					}
 				}
@@ -216,7 +220,9 @@ func TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut(t *testing.T) {
 		points[0].time = 0
 		before := w.counts["writes too old"]
 		c.write(points[:1], func(err error) { w.complain(err); ended = true })
-		w.runFor(time.Second)
+		if w.runFor(time.Second); !lost {
+			w.failf("the story is stuck before an answer is lost")
+		}
 		w.complain(w.await(func(then func(error)) { a.retain(0, then) }))
 		retained = false
 		if w.until("the write ends", func() bool { return ended }); w.counts["writes too old"] == before {
