@@ -22,8 +22,10 @@ type farSearch struct {
 	// unsure says that there are too many to name, or that their feeders could not be looked up.
 	unsure bool
 	// held counts the series that the search has at hand.
-	held  int
-	spent Explanation
+	held int
+	// strays are the misfits of the last look that have few readings.
+	strays []keys.Series
+	spent  Explanation
 }
 
 // findFar sets the Far of a total of loads.
@@ -36,6 +38,7 @@ func (c *Client) findFar(ctx context.Context, total *route.Request) (spent Expla
 		return spent, nil
 	}
 	far, err := s.misfits(ctx, total.Meters, total.Spans, first)
+	strays, merges := s.strays, len(total.Meters) > 0 || total.ManyFeeders && total.Digest.Group == digest.AllTogether
 	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
 		far, err = s.misfits(ctx, nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
@@ -45,7 +48,10 @@ func (c *Client) findFar(ctx context.Context, total *route.Request) (spent Expla
 		spec, from, to := total.Digest.Sequels()
 		err = s.read(ctx, total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
-	if merges := len(total.Meters) > 0 || total.ManyFeeders && total.Digest.Group == digest.AllTogether; err == nil && !s.unsure && merges {
+	if err == nil && !s.unsure && merges {
+		far.Series, err = s.withStrays(ctx, inKeyOrder(far.Series), strays, first, horizon)
+	}
+	if err == nil && !s.unsure && merges {
 		far.Series, err = s.withOtherFeeders(ctx, far.Series, horizon)
 	}
 	if total.Far.All = s.unsure; !s.unsure {
@@ -76,10 +82,13 @@ func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.S
 		} else if adjoins {
 			far.Runs = append(far.Runs, far.Series[len(far.Series)-1].Span().Hull(series.Span()))
 		}
+		if edges.AreFew(series.Feeder != "") {
+			s.strays = append(s.strays, series)
+		}
 		far.Series, inRun = s.hold(far.Series, series), adjoins
 		return true
 	}
-	s.held = 0
+	s.held, s.strays = 0, nil
 	err = s.read(ctx, meters, spans, times, spec, func(part *route.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
@@ -92,8 +101,78 @@ func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.S
 	return far, err
 }
 
+// withStrays adds those that take their interval from their id's other feeders, if its readings on all of them do not fit the margins.
+func (s *farSearch) withStrays(ctx context.Context, found, strays []keys.Series, looks ...stretch) ([]keys.Series, error) {
+	strays = slices.DeleteFunc(strays, func(stray keys.Series) bool {
+		_, named := slices.BinarySearchFunc(found, stray, compareSeries)
+		return named
+	})
+	held := s.held
+	for some := range slices.Chunk(strays, metersPerLook) {
+		s.held = 0
+		lanes, err := s.onOtherFeeders(ctx, some)
+		if err != nil || s.unsure {
+			return nil, err
+		}
+		ids, seen := map[keys.Series]bool{}, map[keys.Series]bool{}
+		for _, lane := range slices.Concat(lanes, some) {
+			ids[idOf(lane)], seen[idOf(lane)] = seen[idOf(lane)], true
+		}
+		lanes = inKeyOrder(append(lanes, some...))
+		for _, times := range looks {
+			lanes = slices.DeleteFunc(lanes, func(lane keys.Series) bool { return !ids[idOf(lane)] })
+			if ids, err = s.misfitsTogether(ctx, lanes, times); err != nil {
+				return nil, err
+			}
+		}
+		s.held = held
+		for _, stray := range some {
+			if ids[idOf(stray)] {
+				found = s.hold(found, stray)
+			}
+		}
+		held = s.held
+	}
+	return found, nil
+}
+
+func idOf(series keys.Series) keys.Series {
+	return keys.Series{Meter: series.Meter, Channel: series.Channel}
+}
+
+// misfitsTogether takes series in key order, and returns the ids whose readings on all of them may not fit the margins.
+func (s *farSearch) misfitsTogether(ctx context.Context, lanes []keys.Series, times stretch) (ids map[keys.Series]bool, err error) {
+	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder}
+	far, edges := route.Far{Series: lanes}, map[keys.Series]digest.Edges{}
+	err = s.read(ctx, nil, s.asked(far.Spans(len(s.total.Meters) == 0)), times, spec, func(part *route.Digested) {
+		if at, wanted := slices.BinarySearchFunc(lanes, part.Series, compareSeries); wanted {
+			all := append(edges[idOf(lanes[at])], part.Edges...)
+			slices.Sort(all)
+			edges[idOf(lanes[at])] = slices.Compact(all).Join(nil, spec.Window)
+		}
+	})
+	ids = map[keys.Series]bool{}
+	for id, all := range edges {
+		ids[id] = !all.FitMargins(spec, times.from, times.to)
+	}
+	return ids, err
+}
+
 // withOtherFeeders adds the same channels of the same ids on the total's other feeders, where they have readings.
 func (s *farSearch) withOtherFeeders(ctx context.Context, found []keys.Series, times stretch) ([]keys.Series, error) {
+	others, err := s.onOtherFeeders(ctx, found)
+	if err != nil || s.unsure {
+		return nil, err
+	}
+	far := route.Far{Series: others}
+	err = s.read(ctx, nil, s.asked(far.Spans(false)), times, &digest.Spec{Kind: digest.Channels}, func(name *route.Digested) {
+		found = append(found, name.Series)
+	})
+	return found, err
+}
+
+// onOtherFeeders returns, in key order, the same channels of the same ids on their other feeders in the directory.
+func (s *farSearch) onOtherFeeders(ctx context.Context, found []keys.Series) (others []keys.Series, err error) {
 	known, ids := map[keys.Series]bool{}, map[Reading]bool{}
 	var readings []Reading
 	for _, series := range found {
@@ -103,7 +182,6 @@ func (s *farSearch) withOtherFeeders(ctx context.Context, found []keys.Series, t
 		}
 	}
 	slices.SortFunc(readings, func(a, b Reading) int { return keys.CompareIDs(a.Meter, b.Meter) })
-	var others []keys.Series
 	for some := range slices.Chunk(readings, metersPerLook) {
 		feeders, err := s.feedersOfMeters(ctx, some)
 		if err != nil && !s.total.Partial {
@@ -120,11 +198,7 @@ func (s *farSearch) withOtherFeeders(ctx context.Context, found []keys.Series, t
 			return nil, nil
 		}
 	}
-	far := route.Far{Series: inKeyOrder(others)}
-	err := s.read(ctx, nil, s.asked(far.Spans(false)), times, &digest.Spec{Kind: digest.Channels}, func(name *route.Digested) {
-		found = append(found, name.Series)
-	})
-	return found, err
+	return inKeyOrder(others), nil
 }
 
 // asked returns the keys of ascending spans that the total takes in.

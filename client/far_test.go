@@ -236,16 +236,70 @@ func TestADailyMeterCountsOnItsNewFeederAtOnce(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-// By its own feeder's readings, neither series holds in the hour.
+// By its own feeder's readings, each series fits the margins.
 func TestAStrayReadingsLoadIsTheSameInAShortWindow(t *testing.T) {
+	for _, feeder := range []string{"", "2"} {
+		f, c := start(t, 5)
+		f.putHours("1", 0, 24, 48)
+		f.putHours(feeder, 72)
+		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
+			for _, hour := range []int{72, 100, 110, 120, 130, 140} {
+				if got := hourAloneAndAmongAll(t, c, q, hour); got[0] != got[1] {
+					t.Errorf("feeder %q: hour %d has %q alone, and %q among all", feeder, hour, got[0], got[1])
+				}
+			}
+		}
+	}
+}
+
+// Keepers take the replaced copies for the series' last readings, and so it seems steady.
+func TestReplacedCopiesHideNoSlowSeriesFromAShortWindow(t *testing.T) {
 	f, c := start(t, 5)
-	f.putHours("1", 0, 24, 48)
-	f.putHours("", 72)
+	f.putHours("", 0, 24)
+	for hour := 40; hour < 60; hour++ {
+		f.putHours("", hour)
+		f.putHours("1", hour)
+	}
 	var symptom error
-	if got := hourAloneAndAmongAll(t, c, client.Query{All: true}, 120); got[0] != got[1] {
+	if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: emptyFeeder}, 50); got[0] != got[1] {
 		symptom = fmt.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
 	}
 	knownbug.Shows(t, symptom)
+}
+
+func TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval(t *testing.T) {
+	f, c := start(t, 5)
+	at := minute(60 * 120)
+	f.putHours("3", 0, 120)
+	f.Load(keys.Series{Meter: "1", Channel: "kw"}, []int64{at.Add(-2 * time.Second).UnixNano()}, []float64{6})
+	q := client.Query{All: true, From: at.Add(10 * time.Second), To: at.Add(20 * time.Second)}
+	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: 10 * time.Second, Total: true}); len(rows) != 1 || rows[0].Sum != 6 {
+		t.Errorf("got %+v", rows)
+	}
+}
+
+// One reading of each was misfiled, the day before the window or in it.
+func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
+	f, c := start(t, 5)
+	f.BlockPoints, f.FrameBytes = 360, 1<<20
+	for meter := range 40 {
+		var times []int64
+		for at := time.Duration(0); at < 3*oneDay; at += time.Minute {
+			times = append(times, minute(0).Add(at).UnixNano())
+		}
+		f.Load(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
+		stray := minute(60*[]int{30, 49}[meter%2] + 10).Add(time.Second)
+		f.Load(keys.Series{Feeder: []string{"", "2"}[meter/2%2], Meter: fmt.Sprint(meter), Channel: "kw"}, []int64{stray.UnixNano()}, []float64{1})
+	}
+	q := inHour(client.Query{All: true}, 49, true)
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if (scan.Digest == nil || scan.Digest.Kind == digest.Totals) && scan.Selection.Span.Overlaps(keys.Feeders("1", "1")) && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
+			t.Errorf("a scan of %+v", scan.Selection)
+		}
+	})
+	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count < 40 {
+		t.Errorf("got %+v", rows)
+	}
 }
 
 // What a restore has yet to write of the day before could be a daily meter's readings.

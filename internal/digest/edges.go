@@ -64,12 +64,20 @@ func (e Edges) FitMargins(s *Spec, from, to int64) bool {
 		if to < after(e[i], horizon+1) {
 			unseen += max(i+1+lead-len(e), 0)
 		}
+		// Among an id's other feeders, a lone reading has a rule of its own.
+		if i >= nearFirst && near > w.From && isLone(e[nearFirst:nearEnd], i-nearFirst) && (unseen > 0 || !isLone(e, i)) {
+			return false
+		}
 		if clip(holdEndWith(e, i, unseen, 0)) != near || clip(holdEndWith(e, i, unseen, longestInterval)) != near {
 			return false
 		}
 	}
 	return true
 }
+
+// AreFew reports whether the series has so few readings that an id's other feeders could decide their holds.
+// A named feeder's are judged by themselves, unless one is lone.
+func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) < context }
 
 // Sequels returns the digest that names the series which hold to the window's end, and have their next reading beyond the margins. It reads from <= t < to.
 // Where an id is on several feeders, only that reading shows that it has not moved.
@@ -171,10 +179,14 @@ func (b *Builder) sendEdges(whole bool) error {
 	points := g.points
 	edges, err := g.take(b.spec.Window, b.from, b.to)
 	fits := func() bool {
-		if b.spec.Group == EachMeter {
+		switch b.spec.Group {
+		case EachMeter:
 			return !edges.hasSequel(b.spec)
+		case EachFeeder:
+			return false
+		default:
+			return edges.FitMargins(b.spec, sel.From, sel.To)
 		}
-		return edges.FitMargins(b.spec, sel.From, sel.To)
 	}
 	if len(edges) == 0 || whole && fits() {
 		if g.passed >= 0 {

@@ -73,9 +73,10 @@ func (r *laneReading) holdEnd() (end int64, followed bool) {
 }
 
 // isLone reports whether the reading's lane has no other within its horizon.
-func (r *laneReading) isLone() bool {
-	times, i := r.lane.times, r.place-r.lane.spent
-	return (i == 0 || !inSight(times[i-1], r.time)) && (i+1 == len(times) || !inSight(r.time, times[i+1]))
+func (r *laneReading) isLone() bool { return isLone(r.lane.times, r.place-r.lane.spent) }
+
+func isLone(times []int64, i int) bool {
+	return (i == 0 || !inSight(times[i-1], times[i])) && (i+1 == len(times) || !inSight(times[i], times[i+1]))
 }
 
 // knowsBetter reports whether a reading's lane knows the usual interval better than that of its copy: it has more readings just before, or nearer ones.

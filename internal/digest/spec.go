@@ -35,7 +35,7 @@ const (
 	Entries
 	// Courses gives the Course of each series of Meters.
 	Courses
-	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachMeter, it is that of Sequels.
+	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
 	Fringes
 )
 

@@ -31,9 +31,16 @@ The only reading on a new feeder holds for as long as the last on the old one wo
 | 1,000 have just moved | 599, was 538 | 34, was 9 | 5,047, was 4,401 |
 | And 2,010 daily meters | 1,283, was 1,357 | 118, was 28 | 4,952, was 6,349 |
 
-**What remains.** Each series is judged by its own readings. A reading with no feeder, or a misfiled one, takes its interval from other feeders, and replaced copies can make a series look steady.
-With such strays added to the seeded test, about 100 of 6,000 windows differed from the whole, against 4,900 without the search. Looking up every such series would cost each total for days after one misfiled batch.
-A total of only the new feeder cannot see a moved meter's interval either.
+**Strays.** At first each series was judged by its own readings. But a reading with no feeder, or a lone one, takes its interval from other feeders, and the history checker found about 3 such wrong rows in 5,000.
+Now the ids of such readings are looked up, and the edges of all their feeders are judged together. A fast meter fits, so a misfiled batch costs a look-up and no points.
+A reading that is lone only in the margins does not fit either. With strays added to the seeded test, 69 of 2,400 windows still differ from the whole, where 152 did.
 
-**Tests.** `TestABucketsLoadIsTheSameInEveryWindow`, `TestADailyMetersLoadIsTheSameInAShortWindow` and `TestATotalFetchesNoEarlierDaysOfFastMeters`.
-`TestAStrayReadingsLoadIsTheSameInAShortWindow` and `TestADailyMeterCountsOnItsNewFeederAtOnce` are expected to fail.
+**What remains.** Keepers do not know which copies are replaced, and those can make a series with no feeder look steady. The search for copies goes by what keepers name, so neither can simply come first.
+The other differing windows were not traced.
+
+A total of only the new feeder cannot see a moved meter's interval. No simple rule gives it: one reading looks the same from a new meter of 10 s that went dark, and a longer hold would overstate that.
+Reading the other feeders would make a feeder's load fail whenever they or the directory are down, so it was not built.
+
+**Tests.** `TestABucketsLoadIsTheSameInEveryWindow`, `TestADailyMetersLoadIsTheSameInAShortWindow`, `TestATotalFetchesNoEarlierDaysOfFastMeters`, `TestAStrayReadingsLoadIsTheSameInAShortWindow`,
+`TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval` and `TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched`.
+`TestReplacedCopiesHideNoSlowSeriesFromAShortWindow` and `TestADailyMeterCountsOnItsNewFeederAtOnce` are expected to fail.
