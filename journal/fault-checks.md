@@ -292,7 +292,10 @@ The two slowest totals leave out overloads, faults of three nodes or more, and e
 - **Deletes, not mended.** Between its ticket and its use, a delete searches for older copies with no feeder. That takes about eight round trips, and writes wait for only a second.
   So, by our reading of the code, a delete of keys that are being written cannot finish while round trips take over about 120 ms. All 22 that failed through the Go client name that search.
 - **The six writes** of the first run with seed 1107 met changes of leader, 5 to 10 s after all datagrams were cut off. We found no fault in the fall back to TCP, and three such cuts on cores of their own failed no call.
-- **The wrong totals** came with 2dcc1f0, which changed the rules for holds: a run of 20 s had 22 there, and one at its parent none. The five that were printed are of one meter or one feeder, before any fault. We have not told a fault of the store from a model that is out of date.
+- **The wrong totals** came with 2dcc1f0, which changed the rules for holds: a run of 20 s had 22 there, and one at its parent none.
+  The checker's model was out of date: it read only the old margins. With the manual's rule, two new records went from 118 and 161 wrong rows to 3 each. The first one's 3 were worked out by hand, and are the
+  [open bug](bugs/slow-meter-in-a-short-total.md) with stray readings, which could explain the other 3 too. The record of the 1,884 was not kept.
+  The adapted checker caught a build with no search for slow meters, and one with a horizon of seven days. One with no inherited hold passed until the load had slow meters that move.
 
 ### Since 0.1.0
 
