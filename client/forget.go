@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,42 +34,15 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
 // What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
-	var nodes roster
-	if options.AcceptLoss {
-		nodes, err = c.undividedRoster(ctx, options.Names)
-	} else {
-		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+	nodes, forgotten, err := c.findGone(ctx, options)
+	// Word of a node that is kept out outlasts its last call.
+	for until := time.Now().Add(protocol.KeptApartLasts + pollInterval); errors.Is(err, errNotGone) && time.Now().Before(until) && pause(ctx, err) == nil; {
+		nodes, forgotten, err = c.findGone(ctx, options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	running, heard := nodes.answered(), nodes.hearers()
-	for _, reply := range nodes {
-		for _, seat := range reply.Seats {
-			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
-				forgotten = append(forgotten, name)
-			}
-		}
-	}
-	slices.Sort(forgotten)
-	forgotten = slices.Compact(forgotten)
-	for _, name := range options.Names {
-		switch {
-		case options.AcceptLoss: // its seats may all have been replaced by the time that this is run again
-		case running[name]:
-			return nil, fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", ErrInvalid, name)
-		case !slices.Contains(forgotten, name):
-			return nil, fmt.Errorf("%w: no range has a seat on a node named %q", ErrInvalid, name)
-		}
-	}
-	for _, reply := range nodes {
-		for _, apart := range reply.KeptApart {
-			if slices.Contains(forgotten, apart.Name) && !running[apart.Name] {
-				return nil, fmt.Errorf("%w: node %q is not gone: %s", ErrInvalid, apart.Name, apart.Problem)
-			}
-		}
-	}
-	order := forgetOrder{names: forgotten, running: running, acceptLoss: options.AcceptLoss}
+	order := forgetOrder{names: forgotten, running: nodes.answered(), acceptLoss: options.AcceptLoss}
 	if err := tell(ctx, c, protocol.MethodForget, order.requests(nodes)); err != nil || !options.AcceptLoss {
 		return forgotten, err
 	}
@@ -89,6 +63,47 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 			"forget any other lost nodes, and then run this again: %w", err)
 	}
 	return forgotten, nil
+}
+
+var errNotGone = errors.New("is not gone")
+
+// findGone returns the names that the options stand for, in order, unless one of those nodes runs.
+func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes roster, forgotten []string, err error) {
+	if options.AcceptLoss {
+		nodes, err = c.undividedRoster(ctx, options.Names)
+	} else {
+		nodes, err = c.roster(ctx, protocol.RosterRequest{Names: options.Names, Silent: options.Missing})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	running, heard := nodes.answered(), nodes.hearers()
+	for _, reply := range nodes {
+		for _, seat := range reply.Seats {
+			if name := seat.Node.Name; slices.Contains(options.Names, name) || options.Missing && !running[name] && heard[name] == "" {
+				forgotten = append(forgotten, name)
+			}
+		}
+	}
+	slices.Sort(forgotten)
+	forgotten = slices.Compact(forgotten)
+	for _, name := range options.Names {
+		switch {
+		case options.AcceptLoss: // its seats may all have been replaced by the time that this is run again
+		case running[name]:
+			return nil, nil, fmt.Errorf("%w: node %q is running; use `meterline node leave` for a node that works", ErrInvalid, name)
+		case !slices.Contains(forgotten, name):
+			return nil, nil, fmt.Errorf("%w: no range has a seat on a node named %q", ErrInvalid, name)
+		}
+	}
+	for _, reply := range nodes {
+		for _, apart := range reply.KeptApart {
+			if slices.Contains(forgotten, apart.Name) && !running[apart.Name] {
+				return nil, nil, fmt.Errorf("%w: node %q %w: %s", ErrInvalid, apart.Name, errNotGone, apart.Problem)
+			}
+		}
+	}
+	return nodes, forgotten, nil
 }
 
 // forgetOrder is an operator's word on some nodes.

@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/batch"
+	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
@@ -172,5 +174,27 @@ func TestALossIsAcceptedOnceItsNodesAreMissed(t *testing.T) {
 	f.kill(7)
 	if must(t, c.Forget(t.Context(), "n7", true)); told.Load() == 0 {
 		t.Error("no consent was given")
+	}
+}
+
+// A node that called just before it died is still reported as kept out, for a few seconds.
+func TestForgettingWaitsOutWordOfANodeThatHasSinceStopped(t *testing.T) {
+	f, c := start(t, 8)
+	began := time.Now()
+	f.handle(func(c call) ([][]byte, error) {
+		if c.method == protocol.MethodForget {
+			return answer(&protocol.Fault{})
+		} else if c.method != protocol.MethodRoster {
+			return f.honest(c)
+		}
+		reply := routetest.Decode[protocol.RosterReply](f.Handle(f.addrs[c.node], c.method, c.request)[0])
+		reply.Seats = append(reply.Seats, protocol.NamedSeat{Node: cluster.Node{Name: "gone"}})
+		if time.Since(began) < time.Second {
+			reply.KeptApart = []protocol.KeptApart{{Name: "gone", Problem: "it may be a copy"}}
+		}
+		return answer(reply)
+	})
+	if must(t, c.Forget(t.Context(), "gone", false)); time.Since(began) < time.Second {
+		t.Error("it was forgotten while it may have run")
 	}
 }

@@ -10,8 +10,7 @@ import (
 	"meterline/internal/protocol"
 )
 
-// doubtLasts outlasts the pauses between a partner's calls.
-const doubtLasts = 2 * seekEvery
+const doubtLasts = protocol.KeptApartLasts
 
 // doubt is a caller that is not welcome. It runs, so it must not pass for a machine that is gone.
 type doubt struct {

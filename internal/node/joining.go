@@ -16,7 +16,7 @@ import (
 const (
 	greetEvery = 200 * time.Millisecond
 	// seekEvery is how often a member asks where its silent partners are, in case they have moved.
-	seekEvery = 2 * time.Second
+	seekEvery = protocol.KeptApartLasts / 2
 	// remindEvery is how often a member knocks at a seed that is not known to be linked.
 	remindEvery = 6 * time.Second
 	// maxMet bounds the nodes that one waiting for a cluster keeps in touch with.

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/lineage"
@@ -128,6 +130,9 @@ type RosterReply struct {
 
 // KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.
 type KeptApart struct{ Name, Problem string }
+
+// KeptApartLasts is how long after its last call a node is still reported so. It outlasts the pauses between a partner's calls.
+const KeptApartLasts = 4 * time.Second
 
 // Setting is one of the cluster's. Version is zero if it has no value.
 type Setting struct {
