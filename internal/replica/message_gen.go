@@ -5,6 +5,7 @@ package replica
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
+	"meterline/internal/replica/rangestate"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -633,8 +634,8 @@ func (z *Lack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -734,6 +735,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Admission == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Admission.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Admission")
+			return
+		}
+	}
 	return
 }
 
@@ -745,8 +755,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 21 {
+		err = msgp.ArrayError{Wanted: 21, Got: zb0001}
 		return
 	}
 	{
@@ -947,6 +957,22 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Admission = nil
+	} else {
+		if z.Admission == nil {
+			z.Admission = new(rangestate.Admission)
+		}
+		bts, err = z.Admission.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Admission")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -989,6 +1015,11 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Spared.Msgsize()
+	}
+	if z.Admission == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Admission.Msgsize()
 	}
 	return
 }

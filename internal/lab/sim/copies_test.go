@@ -237,25 +237,6 @@ func TestAStrangerRestartsNoHealthyNode(t *testing.T) {
 	})
 }
 
-func TestANodeWhoseNameWasTakenStartsAgainThoughItsPeersHaveRestarted(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
-		first := w.machines[0]
-		twin := w.takeNameInAPause(first)
-		w.runFor(100 * time.Millisecond)
-		twin.stop(false)
-		for _, m := range w.machines[1:cluster.Voters] {
-			m.stop(false)
-			m.start()
-			w.runFor(5 * time.Second)
-		}
-		first.resume()
-		if w.runFor(10 * time.Second); first.node.Refusal() == nil && !first.missesAPartner() {
-			return errors.New("its peers have taken its old start back")
-		}
-		return nil
-	}))
-}
-
 func TestOldDisksRejoinAfterAnyNumberOfBlackouts(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)

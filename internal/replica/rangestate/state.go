@@ -18,6 +18,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple State
+//msgp:tuple Admission
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:1048576
 
@@ -68,6 +69,15 @@ type State struct {
 	// Departed are the latest nodes to have lost a seat, oldest first. One may run on a failed
 	// disk that holds deleted points, and nothing else names it. It is never changed in place.
 	Departed []cluster.Node
+	// Admissions has the latest of each seat since the last accepted loss. It is never changed in place.
+	Admissions []Admission
+}
+
+// Admission is a committed Rejoin entry, and the start of a node that asked for it.
+type Admission struct {
+	Seat  cluster.SeatID
+	Start uint64
+	At    cluster.Position
 }
 
 // Genesis returns the first state of a founding range.

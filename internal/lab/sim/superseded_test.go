@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
+	"meterline/internal/replica"
+	"meterline/internal/vfs"
+)
+
+// freezeAndReplace freezes a machine's process, and leaves an empty disk in its place. The
+// function that it returns ends whatever runs there by then, and wakes the first process.
+func (w *world) freezeAndReplace(m *machine) (wake func()) {
+	m.paused = true
+	w.runFor(5 * time.Second) // until all its timers wait in the backlog
+	frozen, disk := m.process, m.disk
+	m.process, m.disk, m.lost = nil, vfs.NewMemory(), true
+	return func() {
+		m.stop(true)
+		m.process, m.disk = frozen, disk
+		m.resume()
+	}
+}
+
+// wakeBesideTwo has a write saved without two machines, and wakes the first process on their side.
+// It reports whether the three then answer a query, which must have the write.
+func (w *world) wakeBesideTwo(m *machine, wake func(), two []*machine) (answered bool) {
+	w.requireHealth()
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return other == m || slices.Contains(two, other) })
+	w.weather.cut.part(two, append(others, m))
+	w.writeOn(append(others, m))
+	for _, other := range others {
+		other.paused = true
+	}
+	w.runFor(failoverLimit)
+	w.weather.cut = links{}
+	wake()
+	w.lossAccepted = true // so that only answers are checked, and not the logs
+	w.runFor(10 * time.Second)
+	answered = w.read() == nil
+	for _, other := range others {
+		other.resume()
+	}
+	return answered
+}
+
+func TestAWokenProcessLosesNoWriteThatItsSuccessorSaved(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		first, c, d, _, _ := w.seatsInTurn()
+		wake := w.freezeAndReplace(first)
+		first.start()
+		for _, m := range []*machine{c, d} {
+			w.requireHealth()
+			m.stop(false)
+			m.start()
+		}
+		if w.wakeBesideTwo(first, wake, []*machine{c, d}) {
+			w.failf("three seats that lack a write have answered a query")
+		}
+		w.until("the first recovers", func() bool { return first.serves(pointsRange) })
+		first.stop(false) // the two that were not restarted still ignore its start
+		first.start()
+		w.requireHealth()
+		w.requireService("once the first has recovered")
+	})
+}
+
+// With no leader the successor is cleared by a survey, which leaves no entry.
+func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) (symptom error) {
+		defer func() {
+			if found := recover(); found != nil {
+				symptom = fmt.Errorf("%v", found)
+				if !says(symptom, "a point is missing") {
+					panic(found)
+				}
+			}
+		}()
+		first, c, d, _, _ := w.seatsInTurn()
+		wake := w.freezeAndReplace(first)
+		w.blackout()
+		w.withholdAll(replica.KindRejoin)
+		startAll(w.machines)
+		w.wakeBesideTwo(first, wake, []*machine{c, d})
+		return nil
+	}))
+}
+
+func TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		first := w.machines[0]
+		wake := w.freezeAndReplace(first)
+		first.self.Addr += "0"
+		w.byAddr[first.self.Addr] = first
+		first.start()
+		for _, m := range w.machines[1:cluster.Voters] {
+			w.requireHealth()
+			m.stop(false)
+			m.start()
+		}
+		w.requireHealth()
+		w.requireService("with the second process")
+		first.self.Addr = first.self.Addr[:len(first.self.Addr)-1]
+		wake()
+		w.runFor(10 * time.Second)
+		w.requireHealth()
+		w.requireService("with the first process")
+	})
+}
