@@ -1,8 +1,9 @@
 package sim
 
 import (
-	"fmt"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,23 +73,28 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSaved(t *testing.T) {
 
 // With no leader the successor is cleared by a survey, which leaves no entry.
 func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) (symptom error) {
-		defer func() {
-			if found := recover(); found != nil {
-				symptom = fmt.Errorf("%v", found)
-				if !says(symptom, "a point is missing") {
+	t.Parallel()
+	var symptoms []error
+	for i := range cluster.Voters {
+		symptoms = append(symptoms, symptomOf(t, calm, func(w *world) (symptom error) {
+			defer func() {
+				found := recover()
+				if words, _ := found.(violation); strings.HasPrefix(string(words), "a point is missing") {
+					symptom = errors.New(string(words))
+				} else if found != nil {
 					panic(found)
 				}
-			}
-		}()
-		first, c, d, _, _ := w.seatsInTurn()
-		wake := w.freezeAndReplace(first)
-		w.blackout()
-		w.withholdAll(replica.KindRejoin)
-		startAll(w.machines)
-		w.wakeBesideTwo(first, wake, []*machine{c, d})
-		return nil
-	}))
+			}()
+			in := slices.Concat(w.machines[i:], w.machines[:i])
+			wake := w.freezeAndReplace(in[0])
+			w.blackout()
+			w.withholdAll(replica.KindRejoin)
+			startAll(w.machines)
+			w.wakeBesideTwo(in[0], wake, in[1:3])
+			return nil
+		}))
+	}
+	knownbug.Shows(t, errors.Join(symptoms...))
 }
 
 func TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted(t *testing.T) {
