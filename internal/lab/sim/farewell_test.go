@@ -73,7 +73,14 @@ func (w *world) tryImage(m *machine, image *vfs.Memory, holders ...*machine) {
 	m.stop(true)
 	m.restore(image)
 	m.start()
-	w.weather.withhold, w.weather.cut = nil, links{}
+	w.weather.cut = links{}
+	// Word of a later admission would stop a seat that was wrongly cleared, before the checks saw it.
+	w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool {
+		for i := range e.Seats {
+			e.Seats[i].Admission = nil
+		}
+		return false
+	}
 	side := append(holders, m)
 	w.weather.cut.part(side, slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return slices.Contains(side, other) }))
 	// Raft would panic at the first heartbeat, so the logs are checked as soon as a seat of it votes.
