@@ -182,7 +182,7 @@ func TestAnEmptyProcessUnderALiveNameIsToldToStop(t *testing.T) {
 func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
 	t.Parallel()
 	var symptoms []error
-	for seed := range 2 * cluster.Voters {
+	for seed := range 6 * cluster.Voters {
 		symptoms = append(symptoms, symptomOf(t, calm, func(w *world) error {
 			spare := w.spare()
 			w.runFor(time.Duration(5+seed) * time.Second)
