@@ -267,6 +267,18 @@ func TestReplacedCopiesHideNoSlowSeriesFromAShortWindow(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
+func TestADailyMeterThatMovesTwiceInADayKeepsItsLoad(t *testing.T) {
+	f, c := start(t, 5)
+	f.putHours("1", 0, 24, 48)
+	f.putHours("2", 60)
+	f.putHours("3", 80)
+	for hour, want := range map[int]string{70: "6 by 1", 80: "6 by 1", 107: "6 by 1", 108: ""} {
+		if got := hourAloneAndAmongAll(t, c, client.Query{All: true}, hour); got != [2]string{want, want} {
+			t.Errorf("hour %d: got %q", hour, got)
+		}
+	}
+}
+
 func TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval(t *testing.T) {
 	f, c := start(t, 5)
 	at := minute(60 * 120)

@@ -94,14 +94,19 @@ func (r *laneReading) justBefore() []int64 {
 	return times
 }
 
-// inheritedEnd lets the first reading after a move hold for as long as the last before it would have.
+// inheritedEnd lets the first reading after a move hold for as long as the last before it would have. Other lone ones pass that on.
 func (l *Lanes) inheritedEnd(i int) int64 {
-	if i > 0 {
-		if end, followed := l.readings[i-1].holdEnd(); !followed {
-			return end
+	inherited := int64(keys.MinTime)
+	for k := i - 1; k >= max(i-rhythmReach, 0); k-- {
+		r := &l.readings[k]
+		if end, followed := r.holdEnd(); !followed {
+			inherited = max(inherited, end)
+		}
+		if !r.isLone() {
+			break
 		}
 	}
-	return keys.MinTime
+	return inherited
 }
 
 // turnsAround counts the readings near one that keep its rhythm: those that follow one of another feeder, and those that follow one of their own.

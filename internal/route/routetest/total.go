@@ -108,6 +108,10 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		i, _ := slices.BinarySearch(times[r.Feeder], r.Time)
 		return i
 	}
+	isLone := func(r Row) bool {
+		own, at := times[r.Feeder], place(r)
+		return !slices.ContainsFunc(own[max(at-1, 0):min(at+2, len(own))], func(t int64) bool { return t != r.Time && inSight(t, r.Time) })
+	}
 	// lately is how many of the four readings before one on its feeder are in sight, and then the time of the first.
 	lately := func(r Row) []int64 {
 		near := slices.DeleteFunc(slices.Clone(times[r.Feeder][max(place(r)-4, 0):place(r)]), func(t int64) bool { return !inSight(t, r.Time) })
@@ -131,7 +135,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
 			h.end = own[at+1]
 		}
-		lone := !slices.ContainsFunc(own[max(at-1, 0):min(at+2, len(own))], func(t int64) bool { return t != h.Time && inSight(t, h.Time) })
+		lone := isLone(h.Row)
 		if h.Feeder == "" || lone && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
 			var merged []int64
 			for _, other := range around(all, i, 4, 5) {
@@ -139,11 +143,13 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 			}
 			merged = slices.Compact(merged)
 			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
-		} else if lone && i > 0 {
-			before, left := all[i-1], times[all[i-1].Feeder]
-			k := place(before.Row)
-			if end := before.Time + longestHold(left, k); k+1 == len(left) || left[k+1] > end {
-				h.end = max(h.end, end)
+		} else {
+			for back := 1; back <= min(i, 32) && isLone(all[i-back+1].Row); back++ {
+				before := all[i-back]
+				left, k := times[before.Feeder], place(before.Row)
+				if end := before.Time + longestHold(left, k); k+1 == len(left) || left[k+1] > end {
+					h.end = max(h.end, end)
+				}
 			}
 		}
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
