@@ -1,0 +1,13 @@
+# A late copy under another feeder outranked a correction with no feeder
+
+**Found by** a model testing the fixes for late writes.
+
+**How it showed.** A reading under feeder 8 was sent again under its meter's feeder 7, held up and given up. A correction with no feeder succeeded under 8.
+Then the call landed, and a summary by meter went back to the old value, in 3 runs of 3.
+
+**Cause.** Earlier writes were [shut out](late-write-beats-a-feederless-correction.md) only for readings that no feeder held.
+
+**Fix.** A reading is shut out of every named feeder of its meter that does not hold it, and is then looked up again. A copy that has landed by then makes the correction ambiguous, and it is refused.
+The correction of a meter that has been on one feeder costs what it did.
+
+**Tests.** `TestACorrectionShutsOutCopiesOnItsMetersOtherFeeders`, `TestACopyThatLandsJustBeforeItIsShutOutMakesACorrectionAmbiguous`.
