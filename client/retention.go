@@ -145,6 +145,8 @@ func (c *Client) ExpireEmptyFeeder(ctx context.Context, r Retention, until int64
 type ExpiredError struct {
 	// Points have no values.
 	Points []Point
+	// Saved counts the others. Points that came to have one key count once.
+	Saved int
 	// Horizon is the earliest time that is kept.
 	Horizon time.Time
 
@@ -152,8 +154,8 @@ type ExpiredError struct {
 }
 
 func newExpiredError(expired *route.ExpiredError, written int) *ExpiredError {
-	e := &ExpiredError{Horizon: time.Unix(0, expired.Horizon), outcome: ErrUnknown}
-	if len(expired.Points) == written {
+	e := &ExpiredError{Saved: written - len(expired.Points), Horizon: time.Unix(0, expired.Horizon), outcome: ErrUnknown}
+	if e.Saved == 0 {
 		e.outcome = ErrRefused
 	}
 	for _, key := range expired.Points {

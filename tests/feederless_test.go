@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/auth"
@@ -168,4 +169,13 @@ func TestLookUpOfCorrectionsReadsLittle(t *testing.T) {
 	read := served("meterline_points_read_total", ends)
 	check(t, expect(read < float64(len(history)), "two corrections read %v points", read))
 	check(t, expect(len(c.values(client.Query{Feeders: []client.FeederSpan{client.Feeder("")}, Meters: []string{"long"}})) == 0, "a correction was not placed"))
+}
+
+func TestAnExpiredReadingWithAndWithoutItsFeederIsNotCountedAsSaved(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.command("retention", "30d", "--yes").is(0))
+	file := filepath.Join(c.dir, "lines")
+	lines := fmt.Sprintf("p,feeder=1,meter=old kw=1 1000000000\np,meter=old kw=1 1000000000\np,feeder=1,meter=new kw=1 %d\n", time.Now().Unix())
+	check(t, os.WriteFile(file, []byte(lines), 0o600))
+	check(t, c.command("write", "--precision", "s", file).is(1, "refused 1 point for their age, and saved 1 point;"))
 }

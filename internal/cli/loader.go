@@ -51,10 +51,9 @@ func (l *loader) wait() (err error) {
 	if l.inFlight > 0 {
 		err = <-l.outcome
 		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
-			l.saved, l.expired, l.expiry, err = l.saved-len(expired.Points), l.expired+len(expired.Points), expired, nil
+			l.saved, l.expired, l.expiry, err = l.saved+expired.Saved, l.expired+len(expired.Points), expired, nil
 			expired.Points = expired.Points[:1]
-		}
-		if err == nil {
+		} else if err == nil {
 			l.saved += l.other.Len() // without the points that later ones replaced
 		}
 		l.inFlight = 0
