@@ -288,7 +288,7 @@ func PruneBackups(ctx context.Context, source Storage, keep int, progress func(B
 	if _, partial := errors.AsType[*PartialError](err); partial {
 		return BackupReport{}, invalid(fmt.Errorf("backup %d is partial, so no older one is removed", report.Number))
 	} else if err != nil {
-		return report, err
+		return report, archive.ExplainPruning(ctx, last, err)
 	}
 	return report, archive.PruneWithoutAdding(ctx, last, keep)
 }

@@ -161,7 +161,7 @@ func (a *Archive) Begin(ctx context.Context, m *Manifest, bounds []keys.Key, cut
 	for _, key := range cuts {
 		m.Parts = cutAt(m.Parts, key)
 	}
-	if err := a.store.Put(ctx, Entry{ID: m.ID}.name(), encode(m)); err != nil {
+	if err := a.put(ctx, m.ID, Entry{ID: m.ID}.name(), encode(m)); err != nil {
 		return "", err
 	}
 	// An earlier attempt that is not finished by now will find this one, and give way.
@@ -279,12 +279,12 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 		return err
 	}
 	notice, finished := manifestsFolder+"/"+string(m.ID)+finishingSuffix, Entry{m.ID, true}
-	err := a.store.Put(ctx, notice, []byte(m.ID)) // some stores refuse an empty object
+	err := a.put(ctx, m.ID, notice, []byte(m.ID)) // some stores refuse an empty object
 	if err == nil {
 		err = a.MayFinish(ctx, m.ID)
 	}
 	if err == nil {
-		if err = a.store.Put(ctx, finished.name(), encode(m)); err != nil && !isFull(err) {
+		if err = a.put(ctx, m.ID, finished.name(), encode(m)); err != nil && !isFull(err) {
 			return err // the manifest may yet arrive, so the notice stays
 		}
 	}
@@ -295,6 +295,17 @@ func (a *Archive) Finish(ctx context.Context, m *Manifest) error {
 		return err
 	}
 	return a.settle(ctx, m)
+}
+
+// put stores a file of an attempt among the manifests. The pruning of a later one may remove it half-way.
+func (a *Archive) put(ctx context.Context, id ID, name string, data []byte) error {
+	err := a.store.Put(ctx, name, data)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, overtaken := a.listIfNewest(ctx, id); errors.Is(overtaken, ErrInvalid) {
+			return overtaken
+		}
+	}
+	return err
 }
 
 // settle follows the storing of a manifest, during which a later attempt may have begun, or the mount have gone.

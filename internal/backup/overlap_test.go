@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+
+	"meterline/internal/objects"
 )
 
 // beforeManifest returns the archive as seen by a command that calls meanwhile just before it stores a finished manifest.
@@ -132,5 +136,68 @@ func TestAPlaceWithNoFinishedBackupIsPruned(t *testing.T) {
 	check(t, a.PruneWithoutAdding(t.Context(), "", 1))
 	if left, _ := filesOf(t, a.Place.Path); len(left) > 0 {
 		t.Errorf("these remain: %q", left)
+	}
+}
+
+// slowToGet calls before ahead of each read.
+type slowToGet struct {
+	objects.Store
+	before func()
+}
+
+func (s slowToGet) Get(ctx context.Context, name string, limit int64) ([]byte, error) {
+	s.before()
+	return s.Store.Get(ctx, name, limit)
+}
+
+// overtake adds a backup, and removes all others.
+func overtake(t *testing.T, a *Archive) {
+	later, _ := backUp(t, a, someReadings())
+	check(t, a.Prune(t.Context(), later.ID, 1))
+}
+
+func wantOvertaken(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "a later backup") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAPruningThatIsOvertakenSaysSo(t *testing.T) {
+	for _, prune := range []func(*Archive, context.Context, ID, int) error{(*Archive).Prune, (*Archive).PruneWithoutAdding} {
+		a := openArchive(t, t.TempDir())
+		m, _ := backUp(t, a, model{})
+		if err := a.ExplainPruning(t.Context(), m.ID, ErrDamaged); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with no later backup, damage became %v", err)
+		}
+		slow := openArchive(t, a.Place.Path)
+		slow.store = slowToGet{slow.store, sync.OnceFunc(func() { overtake(t, a) })}
+		wantOvertaken(t, prune(slow, t.Context(), m.ID, 1))
+		_, err := new(Worker).Do(t.Context(), Task{Action: Check, Place: a.Place, Backup: m.ID, Part: m.Parts[0]})
+		wantOvertaken(t, a.ExplainPruning(t.Context(), m.ID, err))
+		mustRestore(t, a, 2, someReadings())
+	}
+}
+
+func TestABackupWhoseDraftIsPrunedSaysThatItWasOvertaken(t *testing.T) {
+	for _, suffix := range []string{begunSuffix, finishingSuffix, finishedSuffix} {
+		a := openArchive(t, t.TempDir())
+		slow := openArchive(t, a.Place.Path)
+		slow.store = watched{slow.store, func(name string) error {
+			if !strings.HasSuffix(name, suffix) {
+				return nil
+			}
+			draft := name + ".tmp"
+			check(t, a.store.Put(t.Context(), draft, []byte("half")))
+			overtake(t, a)
+			overtake(t, a) // the first may have taken the same number
+			return os.Rename(filepath.Join(a.Place.Path, draft), filepath.Join(a.Place.Path, name))
+		}}
+		m, _, err := attempt(t.Context(), slow, &Worker{Points: model{}})
+		if err == nil {
+			err = slow.Finish(t.Context(), m)
+		}
+		wantOvertaken(t, err)
+		mustRestore(t, a, 0, someReadings())
 	}
 }

@@ -20,7 +20,7 @@ func (a *Archive) Prune(ctx context.Context, newest ID, keep int) error {
 	if err != nil {
 		return err
 	}
-	return a.prune(ctx, entries, newest, keep)
+	return a.ExplainPruning(ctx, newest, a.prune(ctx, entries, newest, keep))
 }
 
 // PruneWithoutAdding is Prune for a place that is too full to finish another backup. It also ends the attempts after newest, and removes what they have stored.
@@ -36,7 +36,17 @@ func (a *Archive) PruneWithoutAdding(ctx context.Context, newest ID, keep int) e
 	if err := a.removeUnfinished(ctx, entries, newest); err != nil || newest == "" {
 		return err
 	}
-	return a.prune(ctx, entries, newest, keep)
+	return a.ExplainPruning(ctx, newest, a.prune(ctx, entries, newest, keep))
+}
+
+// ExplainPruning names the cause if a pruning up to newest has missed files that the pruning of a later backup may have removed.
+func (a *Archive) ExplainPruning(ctx context.Context, newest ID, err error) error {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnseen) {
+		if entries, listErr := a.List(ctx); listErr == nil && LastFinished(entries) > newest {
+			return invalidf("a later backup to %s has finished meanwhile, and takes over from number %d", a.Place.Path, newest.Number())
+		}
+	}
+	return err
 }
 
 // removeUnfinished takes away the beginnings first. An attempt neither begins to finish without its own, nor builds on one that has none.
