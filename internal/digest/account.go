@@ -119,6 +119,7 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	a.eachDispute(dispute)
 	a.eachLoneSuspect(dispute)
 	a.eachUnclearFall(best.doubt)
+	a.eachUnclearRollover(best.doubt)
 	return best
 }
 

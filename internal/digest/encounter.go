@@ -46,6 +46,8 @@ type trace struct {
 	low, high        float64
 	// counter says that it begins again from what it could use in a month.
 	counter bool
+	// stalls are the levels that it repeats at the end of a stay.
+	stalls []int
 }
 
 func traceOf(all run.Points) *trace {
@@ -68,12 +70,27 @@ func traceOf(all run.Points) *trace {
 		t.measureDigits()
 		t.measureUse()
 	}
+	for k := range t.count() {
+		if t.first(k) < t.last(k) && t.leavesAfter(t.last(k)) {
+			t.stalls = append(t.stalls, k)
+		}
+	}
 	return t
+}
+
+// leavesAfter reports whether a reading ends a stay. A counter stays on while it reads zero.
+func (t *trace) leavesAfter(i int) bool {
+	times := t.Times
+	if t.counter {
+		times = t.all.Times
+		i, _ = slices.BinarySearch(times, t.Times[i])
+	}
+	return i+1 == len(times) || silenceAfter(times, i)
 }
 
 // withZeros is for a counter, whose zeros may be true.
 func (t trace) withZeros() *trace {
-	t.levels = levelsOf(t.all)
+	t.levels, t.stalls = levelsOf(t.all), nil
 	return &t
 }
 
@@ -145,6 +162,8 @@ func (m mark) reading() reading { return readingAt(m.Points, m.i) }
 
 // fits judges the steps to and from its level. A false reading does not, nor a replaced meter's first or last.
 func (m mark) fits() bool { return m.goesOn(m.of(m.i)-1) && m.goesOn(m.of(m.i)) }
+
+func (m mark) beginsStay() bool { return m.i == 0 || silenceAfter(m.Times, m.i-1) }
 
 // around returns the times of the nth readings before and after it.
 func (m mark) around(n int) period {
@@ -237,6 +256,11 @@ func (e encounter) ranOn() bool {
 
 // excused reports whether a mishap would explain a clash.
 func (e encounter) excused() bool { return !e.from.fits() || !e.to.fits() }
+
+// movesAtReset reports whether one stay ends and the other begins from zero, as one series does when it is reset.
+func (e encounter) movesAtReset() bool {
+	return e.from.leavesAfter(e.from.i) && e.to.beginsStay() && e.pace().likeliest(e.from.reading(), e.to.reading()).kind == newMeter
+}
 
 // near reports whether one reading could be a copy of the other's register that is corrected, or lags by up to a day.
 func (e encounter) near() bool { return e.from.near(e.to.trace, e.gap()) }

@@ -27,8 +27,14 @@ func (p period) with(other period) period {
 func (l *Lanes) findDoubts(lanes []*lane, traces map[*lane]*trace) {
 	for i, own := range lanes {
 		for _, other := range lanes[:i] {
+			if l.stopped() {
+				return
+			}
 			if own.meter != nil && other.meter != nil && !own.unlike[other] && !other.unlike[own] {
 				doubts := l.compare(own, other, traces[own], traces[other])
+				if own.meter != other.meter {
+					doubts = slices.Concat(doubts, traces[own].takeovers(traces[other]), traces[other].takeovers(traces[own]))
+				}
 				own.meter.doubt(doubts)
 				other.meter.doubt(doubts)
 			}
@@ -109,7 +115,7 @@ func eachRunOfClashes(a, b *trace, take func(inARow []encounter)) {
 			}
 			unequal = append(unequal, e)
 		// The register judges a mishap itself, unless another reading hides it.
-		case fit == clashes && (e.atOnce || !e.excused()):
+		case fit == clashes && (e.atOnce || !e.excused() && !e.movesAtReset()):
 			unequal, clashed = append(unequal, e), true
 		// Readings at different times may agree by chance.
 		case e.atOnce:
@@ -124,6 +130,27 @@ func doubtsOfTwo(a, b *trace) (doubts []period) {
 	for e := range encounters(a, b) {
 		if e.near() {
 			doubts = append(doubts, e.reach())
+		}
+	}
+	return doubts
+}
+
+// takeovers returns the times around which another trace begins a stay while this one only repeats its last value.
+// Without the repeats they would be one meter, whatever their values, with a step that neither of two meters has.
+func (t *trace) takeovers(other *trace) (doubts []period) {
+	skew := uint64(min(t.interval, other.interval) / slightShare)
+	for _, k := range t.stalls {
+		since := mark{t, t.first(k)}
+		i, _ := slices.BinarySearch(other.Times, after(since.reading().time, skew+1))
+		first := mark{other, i}
+		if i == len(other.Times) || other.Times[i] > after(t.Times[t.last(k)], skew) || !first.beginsStay() {
+			continue
+		}
+		if e := (encounter{from: since, to: first}); e.pace().likeliest(since.reading(), first.reading()).goesOn() {
+			doubts = append(doubts, e.reach())
+		} else {
+			next, _ := slices.BinarySearch(t.Times, before(other.Times[i], skew))
+			doubts = append(doubts, period{t.Times[next-1], other.Times[i]})
 		}
 	}
 	return doubts

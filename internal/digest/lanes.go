@@ -31,6 +31,20 @@ type Lanes struct {
 	stays []Stay
 
 	elsewhere elsewhere
+
+	// Interrupted, if set, is asked before each two lanes are compared, which takes long if they are many. Its error ends the work.
+	Interrupted func() error
+	err         error
+}
+
+// Err returns the error of Interrupted. After one, the total is not whole.
+func (l *Lanes) Err() error { return l.err }
+
+func (l *Lanes) stopped() bool {
+	if l.err == nil && l.Interrupted != nil {
+		l.err = l.Interrupted()
+	}
+	return l.err != nil
 }
 
 // Stay says that a meter's last reading is on Feeder, in the buckets from Start on.
@@ -139,7 +153,7 @@ func (l *Lanes) giveOut(limit int) {
 	if l.spec.Increase {
 		l.identify(limit)
 	}
-	for ; l.done < limit && l.total.Len() <= MaxRows; l.done++ {
+	for ; l.done < limit && l.err == nil && l.total.Len() <= MaxRows; l.done++ {
 		if l.spec.Increase {
 			l.giveStep(l.done)
 		} else {

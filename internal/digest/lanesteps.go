@@ -67,6 +67,9 @@ func (l *Lanes) assign(fresh []*lane, lanes map[*lane][]reading, meters map[*met
 		var alone *trace
 		var best meeting
 		for _, m := range l.meters {
+			if l.stopped() {
+				return
+			}
 			if alone == nil {
 				alone = traceOf(together(run.Points{}, lanes[own]))
 			}

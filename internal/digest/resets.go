@@ -54,6 +54,38 @@ func (a *accounts) eachUnclearFall(take func(from, to int64)) {
 	}
 }
 
+// eachUnclearRollover gives the times of rollovers that keep time with the fall before or after, as a counter's resets do.
+func (a *accounts) eachUnclearRollover(take func(from, to int64)) {
+	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
+		p := a.stops[at].best
+		if p.kind != rolledOver {
+			continue
+		}
+		first, last := a.stops[at].level, a.stops[p.stop].level-1
+		earlier, fell := a.nextDrop(first, -1)
+		later, falls := a.nextDrop(last, 1)
+		if fell && a.wholeDaysApart(earlier, first) || falls && a.wholeDaysApart(last, later) {
+			take(a.Times[p.from], a.Times[p.to])
+		}
+	}
+}
+
+// nextDrop finds the nearest fall by over half on one side of a change, within the margin. One odd reading makes none.
+func (l *levels) nextDrop(from, direction int) (k int, found bool) {
+	at := l.Times[l.last(from)]
+	for k = from + direction; k >= 0 && k+1 < l.count(); k += direction {
+		if t := l.Times[l.last(k)]; between(min(t, at), max(t, at)) > longestFalse {
+			break
+		}
+		dip := l.first(k+1) == l.last(k+1) && k+2 < l.count() && l.value(k+2) >= l.value(k)
+		spike := l.first(k) == l.last(k) && k > 0 && 0 < l.value(k-1) && l.value(k-1) <= l.value(k+1)
+		if l.value(k+1) < l.value(k)/2 && !dip && !spike {
+			return k, true
+		}
+	}
+	return 0, false
+}
+
 // wholeDaysApart reports whether two changes may have come at the same time on different days.
 func (l *levels) wholeDaysApart(earlier, later int) bool {
 	from, to := l.change(earlier)

@@ -49,6 +49,8 @@ type Request struct {
 	ManyFeeders bool
 	// Far is for a total of loads.
 	Far Far
+	// Interrupted, if set, is asked during long work between two calls. Its error fails the query.
+	Interrupted func() error
 	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
 	Background bool
 	Near       string

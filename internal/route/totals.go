@@ -89,7 +89,7 @@ func (t *totals) leaves(group keys.Series) bool {
 func (t *totals) add(p *part) {
 	if p.form == loadsForm {
 		t.total.AddLoads([]byte(p.Channel), p.Loads)
-		t.checkSize()
+		t.check()
 		return
 	}
 	name := p.Series
@@ -115,7 +115,7 @@ func (t *totals) add(p *part) {
 	default:
 		t.lanes.Add(p.Feeder, p.Channel, p.points.Times, p.points.Values)
 	}
-	t.checkSize()
+	t.check()
 }
 
 func (t *totals) endSeries() {
@@ -130,12 +130,15 @@ func (t *totals) endSeries() {
 	if err := t.integrator.Err(); err != nil {
 		t.query.fail(fmt.Errorf("cannot decode a block of %s: %w", keys.First(t.series.Key()), err))
 	}
-	t.checkSize()
+	t.check()
 	t.integrator.Reset()
 }
 
-func (t *totals) checkSize() {
+func (t *totals) check() {
 	if t.total.Len() > digest.MaxRows || t.integrator.Overflowed() {
 		t.query.fail(errTotalTooLarge)
+	}
+	if err := t.lanes.Err(); err != nil {
+		t.query.fail(err)
 	}
 }
