@@ -11,3 +11,4 @@
 **Test.** `TestARepeatedLastReadingLosesNoSureDay`.
 
 **What remains.** Such a day is marked, but its `sum` still lacks the step.
+A second meter that begins while the first is idle to the end of the readings in reach is in doubt too: 6 more of 149 generated pairs with a later second meter.
