@@ -12,7 +12,7 @@ The simulator then showed a loss, under 7 of 8 seeds, with both processes at one
 
 Ignoring every seat that was cleared before its latest admission was rejected. An entry that commits late, for a start that has ended, would have stopped the very seat that helped to commit it.
 
-**Cost.** A snapshot grows by up to about 40 bytes a seat. So does each message to a seat that was cleared by a survey or a farewell, until it next rejoins. If a late entry commits without a seat, that seat rejoins once more, for which it needs three others.
+**Cost.** A snapshot grows by up to about 40 bytes a seat. So does each message to a seat that was cleared by a survey or a farewell, until it next rejoins. If a late entry commits without a seat, that seat rejoins once more, for which it needs three others. That [can stop a range](late-rejoin-stops-a-range.md).
 
 **Still open.**
 

@@ -119,3 +119,42 @@ func TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted(t *testing.T)
 		w.requireService("with the first process")
 	})
 }
+
+// commitRejoinLate has the entry of a start that has ended commit without its seat, which a farewell has cleared since.
+// It leaves one machine dead, and the restarted one cut off.
+func (w *world) commitRejoinLate() (restarted *machine, others []*machine) {
+	r := w.settled(pointsRange)
+	leader, restarted, dead := r.leader, r.witnesses[0], r.witnesses[1]
+	two := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == leader || m == restarted || m == dead })
+	dead.stop(true)
+	w.runFor(failoverLimit)
+	w.stopCleanly(restarted)
+
+	w.weather.cut.part([]*machine{leader, restarted}, two)
+	w.withholdAll(replica.KindRaft) // no election may write the entry off
+	restarted.start()
+	w.runFor(1500 * time.Millisecond)
+	restarted.stop(false)
+
+	w.weather.cut = links{}
+	w.weather.cut.part([]*machine{leader}, w.machines)
+	restarted.start()
+	w.until("the farewell clears the seat", func() bool { return restarted.serves(pointsRange) })
+
+	others = append(two, leader)
+	w.weather.cut, w.weather.withhold = links{}, nil
+	w.weather.cut.part([]*machine{restarted}, others)
+	w.writeOn(others)
+	return restarted, others
+}
+
+func TestALateRejoinEntryStopsNoRangeWithThreeSeatsUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		_, others := w.commitRejoinLate()
+		w.weather.cut = links{}
+		others[0].stop(true)
+		w.runFor(failoverLimit)
+		return w.tryService("with two machines down")
+	}))
+}
