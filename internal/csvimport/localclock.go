@@ -63,7 +63,7 @@ type pass struct {
 	line        int
 	first, last int64
 	turned      bool
-	// doubled means that it turned by having its first time twice.
+	// doubled means that it turned at a row that repeats the time and the values of its first.
 	doubled bool
 	held    []heldPoint
 	// unordered, if set, is why its rows cannot tell the passes apart.
@@ -163,7 +163,8 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 			}
 		}
 		c.held -= len(p.held)
-		p.turned, p.doubled, p.held = true, position == p.last, nil
+		p.doubled = position == p.last && slices.EqualFunc(p.held, readings, func(h heldPoint, r reading) bool { return h.value == r.value })
+		p.turned, p.held = true, nil
 	}
 	p.last = position
 	if p.turned {

@@ -71,6 +71,8 @@ func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
 	checkFiles(t, []fileCase{
 		{doubled, Options{Zone: berlin}, "!twice in a row"},
 		{doubled, Options{Zone: berlin, RepeatedHour: FirstPass}, "!twice in a row"},
+		{strings.Replace(doubled, "02:00,2", "02:00,9", 1), Options{Zone: berlin},
+			"/1/w 2026-10-24T23:45:00 1; /1/w 2026-10-25T00:00:00 9; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T01:15:00 3; /1/w 2026-10-25T02:00:00 4"},
 		{days, Options{Zone: berlin, Channel: "w"}, "!the file has it once"},
 	})
 	got, err := readText(strings.NewReader(days), Options{Meter: "1", Channel: "w", Zone: berlin, RepeatedHour: FirstPass, LastWins: true})
@@ -81,7 +83,7 @@ func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
 
 func TestMonthsAndYearsDoNotPutTheDayFirst(t *testing.T) {
 	var cases []fileCase
-	for _, dates := range []string{"25.01.01 26.01.01", "24.12.31 25.12.31", "25.01.15 25.02.15 25.03.15 26.01.15"} {
+	for _, dates := range []string{"25.01.01 26.01.01", "24.12.31 25.12.31", "24.03.14 25.03.14 24.07.09 25.07.09", "25.01.15 25.02.15 25.03.15 26.01.15"} {
 		text := "meter,date,w\n"
 		for _, meter := range []string{"1", "2"} {
 			for date := range strings.FieldsSeq(dates) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// dayFirstOdds is how many times as often a date's first part must change alone as the rest does without it, to be taken for the day.
+// dayFirstOdds is how many steps between rows must speak for the day being first, for each that speaks against it.
 const dayFirstOdds = 10
 
 // findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
@@ -49,7 +49,7 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 		someDate(func(date written) bool {
 			if date.isOtherDayOf(w) {
 				firsts++
-			} else if date.changesAfterFirstPart(w) {
+			} else if date.isOtherMonthOrYearOf(w) {
 				others++
 			}
 			w = date

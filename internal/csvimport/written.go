@@ -79,9 +79,9 @@ func (w written) isOtherDayOf(other written) bool {
 	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12 && !slices.Contains([]int64{1, 30, 31}, w.parts[2])
 }
 
-// changesAfterFirstPart reports whether two dates differ, but not in their first part.
-func (w written) changesAfterFirstPart(other written) bool {
-	return w.parts[0] == other.parts[0] && w.parts != other.parts
+// isOtherMonthOrYearOf reports whether two dates differ in their last part, or in the middle one alone. Days in a row seldom do if the day is first.
+func (w written) isOtherMonthOrYearOf(other written) bool {
+	return w.parts[2] != other.parts[2] || w.parts[0] == other.parts[0] && w.parts[1] != other.parts[1]
 }
 
 func (w written) stamp(text string, order TimeFormat) (stamp, error) {

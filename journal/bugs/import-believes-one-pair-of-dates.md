@@ -10,4 +10,4 @@
 
 **Test.** `TestOnePairOfRowsDoesNotPutTheDayFirst`.
 
-**Again.** A model testing this fix misdated monthly and yearly readings in the same way. A change of the month alone now counts against the day being first, and dates that end in 01, 30 or 31 do not count for it. Yearly readings of any other day are the very text of daily ones, and are read so with a note. `TestMonthsAndYearsDoNotPutTheDayFirst`.
+**Again.** A model testing this fix misdated monthly and yearly readings in the same way. A change of the month alone now counts against the day being first, and dates that end in 01, 30 or 31 do not count for it. Any change of the last part counts against it too, since a third model misdated a fleet whose meters are each read on their own day of the year. One meter's yearly readings of any other day are the very text of daily ones, and are read so with a note. `TestMonthsAndYearsDoNotPutTheDayFirst`.

@@ -11,4 +11,4 @@
 **Test.** `TestRepeatedHourIsOnlyForSeriesThatHaveItOnce`.
 
 **Again.** A model testing this fix found that a row which came twice was now taken for the second pass, as it always had been without the flag. A row that is a whole day now has its passes to itself.
-A series that has its first time twice, and then goes on to another time of that hour, is refused. `TestARowThatComesAgainIsNoSecondPass`.
+A series that has its first row twice, and then goes on to another time of that hour, is refused. At first that went by the time alone, and a third model found that it blocked a meter which had only missed a reading. `TestARowThatComesAgainIsNoSecondPass`.
