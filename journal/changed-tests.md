@@ -288,3 +288,13 @@ These stand.
 The independent model of summaries now takes each hold from all of an id's readings. It passes on three seeds, and fails at 5a2adf5. It also fails on each of four planted bugs:
 no search for slow meters, too short a search, no hold after a move, and a stay elsewhere that is billed. Its earlier change for stays follows the manual, but for the doubt of a stay at the very limit, where it takes either answer.
 A run of 80 s meets only one to seven stays, and these met none in doubt.
+
+Other models checked these.
+
+| test | verdict |
+|---|---|
+| `TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut` | It failed under one seed, and was wrong: it lost the answer to a notice, so the points were first taken after the retention was off. It is stricter now. Planted. |
+| The farewell stories, which no longer see admissions | They catch the same five planted bugs. |
+| `TestASecondProcessUnderASparesNameIsToldToStop` | Its known bug stopped showing in ten timings, and shows in two of thirty. That is a weaker signal. |
+| The successors of the test of an old start that is taken back | They check answers. They have dropped the case of a second process that stops at once, and two exemptions in `yieldTo` can be removed with no test of these failing. |
+| The independent history checker's totals | They follow the manual, and fail on the earlier rule. The name `stray-total` also takes in other faults, so it excuses nothing. |

@@ -212,6 +212,17 @@ func TestARestoreThatFailsBeforeWritingLiftsItsMarks(t *testing.T) {
 	check(t, c.command("loss", "list").is(0, "no range is marked"))
 }
 
+func TestARepeatThatFailsLeavesTheMarksOfAnInterruptedRestore(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	c.interruptRestore(dest, client.RestoreOptions{}, "check")
+	check(t, os.Remove(backupFiles(t, dest, pieces)[0]))
+	check(t, c.command("restore", dest).is(1, "damaged"))
+	answer := c.command("loss", "list")
+	check(t, answer.is(0))
+	knownbug.Shows(t, answer.is(0, "These keys may lack points"))
+}
+
 func TestAnOlderBackupLiftsNoMarkOfAPartialOne(t *testing.T) {
 	old, dest := smallBackup(t)
 	old.interruptRestore(dest, client.RestoreOptions{VerifyOptions: onFeeder("2"), Overwrite: true}, "load")

@@ -11,3 +11,5 @@
 **Test.** `TestABlankCellBetweenSpacesShiftsNoValue`.
 
 **Again.** A model testing this fix shifted a value with a last column of notes that held `-`. Every column must now be filled.
+
+**Still open.** Another model made up the count of cells with a note of two words. The row is then the very text of a sound one, but for its alignment. `TestANoteOfTwoWordsHidesNoBlankCell` is expected to fail.

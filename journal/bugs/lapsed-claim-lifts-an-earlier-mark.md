@@ -9,3 +9,6 @@
 **Fix.** A mark records whether only such claims have made it, and they withdraw no other.
 
 **Test.** `TestAClaimThatLapsesLiftsTheMarksOfOtherClaimsOnly`.
+
+**Still open.** A model testing this fix found the same harm from a repeat that fails while it verifies, which withdraws the marks as a first run does. No fix has been tried; the mark could record that it was inherited.
+`TestARepeatThatFailsLeavesTheMarksOfAnInterruptedRestore` is expected to fail.
