@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -432,4 +433,28 @@ func TestLongNamesCountTowardsTheFarSeriesThatATotalHolds(t *testing.T) {
 			t.Errorf("names of %d bytes: the load is %v, and other keys are read from %s before", len(channel), load, back)
 		}
 	}
+}
+
+func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
+	const meters, poll = 300, 20
+	scansWith := func(feeder string) int64 {
+		f, c := start(t, 5)
+		f.FrameBytes = 1 << 20
+		for meter := range meters {
+			for half := range 60 {
+				f.put(map[bool]string{true: feeder, false: "1"}[half == poll], fmt.Sprint(meter), "kw", 30*half, 1)
+			}
+		}
+		var scans atomic.Int64
+		f.beforeScans(func(*protocol.ScanRequest) { scans.Add(1) })
+		if rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, 29, true), Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != meters {
+			t.Fatalf("got %+v", rows)
+		}
+		return scans.Load()
+	}
+	var symptom error
+	if named, unnamed := scansWith("1"), scansWith(""); unnamed >= named+meters/2 {
+		symptom = fmt.Errorf("a total of %d meters takes %d scans, and %d if the poll names its feeder", meters, unnamed, named)
+	}
+	knownbug.Shows(t, symptom)
 }

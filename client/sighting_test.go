@@ -144,21 +144,34 @@ func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 	knownbug.Shows(t, overTen(sums(t, c, growthByFeeder)))
 }
 
-// Nothing is remembered of a meter that was on one feeder, and a named feeder does not look at the empty one.
-func TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven(t *testing.T) {
+// growthWithLate asks for the growth by feeder, and files the late readings after meter 0's first feeder is read and before feeder 9 is listed.
+func growthWithLate(t *testing.T, filed, late string) map[string]float64 {
+	t.Helper()
 	f, c := start(t, 5)
-	f.file("      ---------")
-	for meter := range 30_000 { // so that feeder 9 is listed late
+	f.file(filed)
+	for meter := range 30_000 {
 		if f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1); meter%1000 == 0 {
 			f.Split(keys.Meter("5", fmt.Sprint(1+meter)).Start)
 		}
 	}
 	f.beforeScans(func(scan *protocol.ScanRequest) {
 		if scan.Digest != nil && scan.Digest.Kind == digest.Meters && scan.Selection.Span.Start == keys.Meter("5", "29001").Start {
-			f.file("999999         99")
+			f.file(late)
 		}
 	})
-	knownbug.Shows(t, overTen(sums(t, c, growthByFeeder)))
+	return sums(t, c, growthByFeeder)
+}
+
+// Nothing is remembered of a meter that was on one feeder, and a named feeder does not look at the empty one.
+func TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven(t *testing.T) {
+	knownbug.Shows(t, overTen(growthWithLate(t, "      ---------", "999999         99")))
+}
+
+// Feeder 7's read takes feeder 9 in, which then passes for known to feeder 1's too.
+func TestALateStayBeyondAThirdFeederHasEachStepOnce(t *testing.T) {
+	const late = "      999999999"
+	must(t, overTen(growthWithLate(t, "111111         11", late)))
+	knownbug.Shows(t, overTen(growthWithLate(t, "771111         11", late)))
 }
 
 func overTen(each map[string]float64) error {

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 )
 
 func (r *rig) lastWriteBefore(time int64) uint64 {
@@ -63,4 +65,22 @@ func TestCurrentWritesAreNotTakenForOldOnes(t *testing.T) {
 	if last != r.index {
 		t.Errorf("the last step is %d, and not %d", r.index, last)
 	}
+}
+
+// A query that is told of an old point after its first index fails at a step of retention.
+func TestARestartMakesNoCurrentWritePassForAnOldOne(t *testing.T) {
+	r := newRig(t, Options{})
+	series := keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}.Key()
+	began := r.index
+	r.write(point{keys.Key{Series: series, Time: epoch + hour}, 1})
+	r.flush()
+	if last := r.lastWriteBefore(epoch); last > began {
+		t.Fatalf("before the restart, a query is told of write %d", last)
+	}
+	r.crash()
+	var symptom error
+	if last := r.lastWriteBefore(epoch); last > began {
+		symptom = fmt.Errorf("a query that began at %d is told of an old point as late as %d", began, last)
+	}
+	knownbug.Shows(t, symptom)
 }

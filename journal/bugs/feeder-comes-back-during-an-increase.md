@@ -23,3 +23,7 @@ Past 65,536 series at a time, no more are remembered. A silence that is not amon
 
 **Test.** `TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder` makes twelve kinds of change before each scan in turn.
 `TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder` and `TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven` are expected to fail.
+
+**A third feeder.** A model testing this fix found that a late stay is still given to two feeders, 31 kWh for 24, if the meter was lately on a third that sorts between them.
+The middle feeder's read takes the last one in, which then no longer looks for steps that the first was given (`sightings.join`).
+It came too late for a fix to be tried. `TestALateStayBeyondAThirdFeederHasEachStepOnce` is expected to fail.

@@ -11,3 +11,7 @@ Then the call landed, and a summary by meter went back to the old value, in 3 ru
 The correction of a meter that has been on one feeder costs what it did.
 
 **Tests.** `TestACorrectionShutsOutCopiesOnItsMetersOtherFeeders`, `TestACopyThatLandsJustBeforeItIsShutOutMakesACorrectionAmbiguous`.
+
+**What it broke.** A model testing this fix found that a correction saved under feeder 2 makes the `yes` of a delete on feeder 1 lapse. With five corrections a second, none of six deletes that were answered after 1 s went through, where all six had.
+A write that only shuts out voids tickets as any other does, and held readings now send one. This is open: it came too late for a fix to be tried, and a refusal is less harm than the old wrong answer.
+`TestACorrectionOnAnotherFeederLeavesAConsentStanding` is expected to fail.

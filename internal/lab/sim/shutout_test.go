@@ -2,12 +2,16 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
 	"meterline/internal/vfs"
 )
 
@@ -95,4 +99,26 @@ func TestAShutOutHoldsThoughNoLogHasItsKeys(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A correction with no feeder sends such a write to each of its meter's feeders that lacks the reading.
+func TestACorrectionOnAnotherFeederLeavesAConsentStanding(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		w.complain(w.write(w.newClient(), w.readingOf("1", "42")))
+		admin, request := w.newClient(), protocol.EraseRequest{Spans: []keys.Span{keys.Meter("1", "42")}, From: keys.MinTime, To: keys.MaxTime}
+		ask := func() protocol.Ticket {
+			erase := admin.router.GetTickets(admin, request, queryPatience)
+			w.complain(w.finish(admin, erase))
+			return erase.Tickets()[0].ID
+		}
+		asked := ask()
+		if w.runFor(2 * protocol.MaxHold); ask() != asked {
+			w.failf("the consent lapsed by itself")
+		}
+		w.complain(w.await(func(then func(error)) { w.newClient().shutOut(w.readingOf("1", "42"), then) }))
+		if ask() != asked {
+			return errors.New("the consent lapsed, though no point was written")
+		}
+		return nil
+	}))
 }
