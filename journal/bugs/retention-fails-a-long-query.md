@@ -18,3 +18,4 @@ The query notes each range's index before it looks its copies up. After a step, 
 
 **What remains.** A model testing this fix found that such an increase still fails if nodes restart cleanly while it runs and a step falls in it, four times in four, though no old point was written.
 A reopened store takes all its flushed writes for ones of any age, and they reach past the query's index. It came too late for a fix to be tried. `TestARestartMakesNoCurrentWritePassForAnOldOne` is expected to fail.
+One restart is enough (five times in five). So is a split of a named feeder's range (five in six), since a new branch counts as backdated; that has no test.

@@ -122,3 +122,17 @@ func TestACorrectionOnAnotherFeederLeavesAConsentStanding(t *testing.T) {
 		return nil
 	}))
 }
+
+// The correction itself goes to another range, and fails if this write does.
+func TestAFullFormerFeederRefusesNoCorrection(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		shutOut := func(then func(error)) { w.newClient().shutOut(w.readingOf("1", "42"), then) }
+		w.complain(w.write(w.newClient(), w.readingOf("1", "42")))
+		w.complain(w.await(shutOut))
+		for _, m := range w.running() {
+			m.runShortOfSpace()
+		}
+		w.runFor(2 * time.Second)
+		return w.await(shutOut)
+	}))
+}
