@@ -41,8 +41,8 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			f.live(1)
 			absence.leave(absent)
 			c.awaitSilent(absent)
-			unrelated := rest.copiesBegunUnawareOf(c, absent)
 			throughout(t, absence.lasts, func() error { f.progress(); return nil })
+			unrelated := rest.copiesBegunUnawareOf(c, absent)
 			f.stop()
 			absence.rejoin(absent)
 			c.settle()
@@ -83,14 +83,13 @@ type copying struct {
 
 // copiesBegunUnawareOf returns the copies for balance that leaders began before they
 // noticed an absence, and that it therefore cannot have caused. They come at random times.
+// A node that is no partner of the absent one never logs the absence, so none of its copies is excused.
 func (marks logMarks) copiesBegunUnawareOf(c *cluster, absent *node) (copies []copying) {
 	for _, n := range c.nodes {
-		var unaware string
-		eventually(c.t, "each node to log the absence", func() error {
-			var noticed bool
-			unaware, _, noticed = strings.Cut(marks.since(n), `a partner is silent" name=`+absent.name)
-			return expect(noticed || n == absent, "%s has not", n)
-		})
+		unaware, _, noticed := strings.Cut(marks.since(n), `a partner is silent" name=`+absent.name)
+		if !noticed && n != absent {
+			continue
+		}
 		for _, begun := range copyBegun.FindAllStringSubmatch(unaware, -1) {
 			copies = append(copies, copying{begun[1], c.named(begun[2] + begun[3])})
 		}
