@@ -7,7 +7,6 @@ import (
 	"meterline/client"
 	"meterline/internal/digest"
 	"meterline/internal/keys"
-	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 )
@@ -129,7 +128,7 @@ func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.
 	}
 }
 
-// The later feeder cannot tell that the earlier has been given the steps.
+// The earlier feeder has been given the steps, and the later can no longer see its readings.
 func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 	f, c := start(t, 5)
 	f.file("99999911111111199")
@@ -141,7 +140,11 @@ func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
 			}
 		}
 	})
-	knownbug.Shows(t, overTen(sums(t, c, growthByFeeder)))
+	each, err := sumsOrError(t, c, growthByFeeder)
+	if must(t, overTen(each)); err != nil {
+		wantError(t, err, client.ErrUnavailable)
+		wantMention(t, err.Error(), "deleted during the query")
+	}
 }
 
 // growthWithLate asks for the growth by feeder, and files the late readings after meter 0's first feeder is read and before feeder 9 is listed.
@@ -162,16 +165,16 @@ func growthWithLate(t *testing.T, filed, late string) map[string]float64 {
 	return sums(t, c, growthByFeeder)
 }
 
-// Nothing is remembered of a meter that was on one feeder, and a named feeder does not look at the empty one.
+// A named feeder does not look at the empty one.
 func TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven(t *testing.T) {
-	knownbug.Shows(t, overTen(growthWithLate(t, "      ---------", "999999         99")))
+	must(t, overTen(growthWithLate(t, "      ---------", "999999         99")))
 }
 
-// Feeder 7's read takes feeder 9 in, which then passes for known to feeder 1's too.
+// Feeder 7's read could take feeder 9 in, though feeder 1's did not.
 func TestALateStayBeyondAThirdFeederHasEachStepOnce(t *testing.T) {
 	const late = "      999999999"
 	must(t, overTen(growthWithLate(t, "111111         11", late)))
-	knownbug.Shows(t, overTen(growthWithLate(t, "771111         11", late)))
+	must(t, overTen(growthWithLate(t, "771111         11", late)))
 }
 
 func overTen(each map[string]float64) error {

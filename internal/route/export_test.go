@@ -8,3 +8,10 @@ func SetMaxCensus(t *testing.T, meters int) {
 	censusBytes = meters * (nameBytes + 8)
 	t.Cleanup(func() { censusBytes = usual })
 }
+
+// SetFirstLookBytes is for such a test too.
+func SetFirstLookBytes(t *testing.T, bytes int) {
+	usual := firstLookBytes
+	firstLookBytes = bytes
+	t.Cleanup(func() { firstLookBytes = usual })
+}

@@ -76,6 +76,10 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 	return true
 }
 
+func (s *sifting) mayHaveReadings(meter keys.Series) bool {
+	return len(s.courses[meter]) > 0 || s.count > maxCourses
+}
+
 // mayGrow is false if a meter's own feeder has no step in the window, or is the empty one and has them all within another's.
 func (s *sifting) mayGrow(own keys.Series, others []string) bool {
 	for channel, course := range s.courses[own] {

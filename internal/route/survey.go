@@ -32,6 +32,7 @@ type survey struct {
 	feeders   map[string][]string
 	crowded   map[string]bool
 	sightings sightings
+	looks     firstLooks
 	// reads are in key order, and only the first few have begun.
 	reads []*surveyRead
 }
@@ -47,7 +48,9 @@ type surveyRead struct {
 	sighting *sighting
 	// follows says that an earlier read adds this feeder to the sighting.
 	follows bool
-	reader  partReader
+	// owed is false if this feeder had no step in the window when an earlier one was given its own. It is then not read.
+	owed   bool
+	reader partReader
 }
 
 type partReader interface {
@@ -64,7 +67,7 @@ func newSurvey(q *Query, spans []keys.Span) *survey {
 
 // newSurveyOf leaves out all but some meters, given as the ascending starts of their keys.
 func newSurveyOf(q *Query, spans []keys.Span, counted []string) *survey {
-	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series]bool{}}}
+	return &survey{query: q, rest: slices.Clone(spans), counted: counted, crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
 }
 
 func (s *survey) step() {
@@ -99,7 +102,7 @@ func (r *surveyRead) begin(q *Query) partReader {
 	}
 	m := &meterRead{query: q, meter: r.meter.Meter, only: &r.meter.Feeder, told: true, others: r.others, billed: r.billed, asPoints: true}
 	if m.settle([]string{r.meter.Feeder}); r.sighting != nil {
-		return &sightedRead{meterRead: m, sighting: r.sighting}
+		return newSightedRead(m, r.sighting)
 	}
 	return m
 }
@@ -187,6 +190,11 @@ func (s *survey) othersOf(name keys.Series) (others []string, crowded bool) {
 	return others, false
 }
 
+// inDirectory is false if a loss has taken the meter's entry for a named feeder, so that its earlier feeders could not know of that one.
+func (s *survey) inDirectory(name keys.Series) bool {
+	return name.Feeder == "" || slices.Contains(s.feeders[name.Meter], name.Feeder)
+}
+
 // plan turns the keys up to the batch's end into reads.
 func (s *survey) plan() {
 	meters := make([]string, len(s.batch))
@@ -208,21 +216,26 @@ func (s *survey) plan() {
 	for _, name := range s.batch {
 		span, next := keys.Meter(name.Feeder, name.Meter), surveyed
 		others, crowded := s.othersOf(name)
+		owed := true
 		if crowded {
 			next = unsurveyed
+		} else if s.listing != nil && s.inDirectory(name) {
+			others, owed = s.looks.recall(name, others, s.query, s.sifting)
 		}
-		r := surveyRead{meter: name, others: slices.DeleteFunc(others, func(feeder string) bool {
+		r := surveyRead{meter: name, owed: owed, others: slices.DeleteFunc(others, func(feeder string) bool {
 			return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
 		})}
 		if !crowded {
 			s.sightings.join(&r, s.query, s.sifting)
 		}
-		alone := len(r.others) > 0 || r.sighting != nil
+		alone := len(r.others) > 0 || r.sighting != nil || !r.owed
 		if next != spec || alone {
 			s.readUpTo(span.Start, spec)
 		}
 		if spec, end = next, span.End; alone {
 			s.take(span.End)
+		}
+		if alone && r.owed {
 			s.reads = append(s.reads, new(r))
 		}
 	}

@@ -18,12 +18,6 @@ Between named feeders a plain move back was safe. But a stay on one that was del
 **Cost.** A meter with no feeder in part of the window is also read by itself on its named one. With 5,000 such among 105,000 meters, an increase by feeder took 6.4 to 8.2 s, where it took 4.7 to 6.7.
 With none it took 0.5 to 0.7 s, and 0.5 to 0.9 before (three runs each, on a busy machine).
 
-**What remains.** A delete of the first feeder's readings between the reads lets the second have the steps too. So do a meter's very first named readings, if they come on both sides of those with none.
-Past 65,536 series at a time, no more are remembered. A silence that is not among a series' 16 longest is not either.
-
 **Test.** `TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder` makes twelve kinds of change before each scan in turn.
-`TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder` and `TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven` are expected to fail.
 
-**A third feeder.** A model testing this fix found that a late stay is still given to two feeders, 31 kWh for 24, if the meter was lately on a third that sorts between them.
-The middle feeder's read takes the last one in, which then no longer looks for steps that the first was given (`sightings.join`).
-It came too late for a fix to be tried. `TestALateStayBeyondAThirdFeederHasEachStepOnce` is expected to fail.
+This left [deletes, first feeders and third feeders](step-under-two-feeders-after-a-change.md).
