@@ -26,10 +26,11 @@ const (
 	maxDatagramMessage = 1200
 
 	// The receiver writes these bytes back on the connection.
-	ticketTaken, probeHeard, lossSeen = 'T', 'P', 'L'
+	ticketTaken, probeHeard, probeHeardAfterGap, lossSeen = 'T', 'P', 'G', 'L'
 	// A lost message is sent again only by a timer, so one loss turns datagrams off, for longer each time.
 	minBackOff, maxBackOff = 10 * time.Second, 5 * time.Minute
-	// probeEvery spaces out probes, which go unanswered for good behind some firewalls.
+	// probeEvery spaces out probes, which go unanswered for good behind some firewalls. They go on
+	// while datagrams are in use, since a receiver that gets none at all sees no gap.
 	probeEvery = time.Second
 	// A node whose datagrams pass while its connections do not would seem well, and could send no entry. So
 	// after probeEvery, and at least streak datagrams, a message goes by the connection. It has ackPatience to be acknowledged.
@@ -60,6 +61,8 @@ type shortcut struct {
 	proven   bool
 	probedAt time.Time
 	backOff  backOff
+	// retesting means that the latest probe was sent while proven, and has had no answer yet.
+	retesting bool
 	// The connection was last used at streamAt, and so many datagrams ago. It is checked once after that.
 	streamAt time.Time
 	since    int
@@ -104,7 +107,8 @@ func (s *shortcut) usable(message []byte, sure bool) bool {
 	if !s.checked && now.Sub(s.streamAt) > ackPatience {
 		s.checked, sure = true, sure || s.stream.awaitsAck()
 	}
-	s.proven, s.since = s.proven && !sure, s.since+1
+	unanswered := s.retesting && now.Sub(s.probedAt) > ackPatience
+	s.proven, s.since = s.proven && !sure && !unanswered, s.since+1
 	if s.proven && len(message) > 0 && len(message) <= maxDatagramMessage && (s.since <= streak || now.Sub(s.streamAt) < probeEvery) {
 		return true
 	}
@@ -130,9 +134,9 @@ func (s *shortcut) send(message []byte) {
 // probeIfDue comes before a message goes by the connection, which must have taken all those before.
 func (s *shortcut) probeIfDue() {
 	s.mu.Lock()
-	due := !s.proven && time.Since(s.probedAt) >= probeEvery && time.Now().After(s.backOff.until) && !s.stream.awaitsAck()
+	due := time.Since(s.probedAt) >= probeEvery && (s.proven || time.Now().After(s.backOff.until) && !s.stream.awaitsAck())
 	if due {
-		s.probedAt = time.Now()
+		s.probedAt, s.retesting = time.Now(), s.proven
 	}
 	s.mu.Unlock()
 	if due {
@@ -150,7 +154,9 @@ func (s *shortcut) heard(what byte) {
 	defer s.mu.Unlock()
 	// Reports that were under way when the back-off began neither end it nor lengthen it.
 	if now := time.Now(); now.After(s.backOff.until) {
-		if s.proven = what == probeHeard; !s.proven {
+		// A gap before a probe is no news if datagrams had already been given up.
+		s.proven, s.retesting = what == probeHeard || what == probeHeardAfterGap && !s.retesting, false
+		if !s.proven {
 			s.backOff.noteLoss(now)
 		}
 	}
@@ -163,15 +169,16 @@ type tickets struct {
 
 type ticket struct {
 	sealer cipher.AEAD
-	// probed asks the connection's writer to answer a probe, and lost to report a gap in the counters.
-	probed, lost chan struct{}
+	// These ask the connection's writer to answer a probe, or to report a gap in the counters.
+	probed, probedAfterGap, lost chan struct{}
 	// seen has a bit for each of the counters up to highest. Only the socket's reader uses them.
 	highest, seen uint64
 }
 
 // take honours a ticket until done is closed.
 func (t *tickets) take(data []byte, conn *wire, done <-chan struct{}) {
-	id, taken := binary.BigEndian.Uint64(data), &ticket{sealer: sealerOf(data), probed: make(chan struct{}, 1), lost: make(chan struct{}, 1)}
+	id := binary.BigEndian.Uint64(data)
+	taken := &ticket{sealer: sealerOf(data), probed: make(chan struct{}, 1), probedAfterGap: make(chan struct{}, 1), lost: make(chan struct{}, 1)}
 	if _, clash := t.byID.LoadOrStore(id, taken); clash {
 		return
 	}
@@ -183,6 +190,8 @@ func (t *tickets) take(data []byte, conn *wire, done <-chan struct{}) {
 		select {
 		case <-taken.probed:
 			answer[0] = probeHeard
+		case <-taken.probedAfterGap:
+			answer[0] = probeHeardAfterGap
 		case <-taken.lost:
 			answer[0] = lossSeen
 		case <-done:
@@ -206,10 +215,12 @@ func (t *tickets) open(datagram []byte) []byte {
 	if err != nil || !from.isNew(counter) {
 		return nil
 	}
-	// What is missing before a probe is of a time that the sender has already given up.
-	if len(message) == 0 {
+	switch probe, gap := len(message) == 0, counter > next; {
+	case probe && gap:
+		nudge(from.probedAfterGap)
+	case probe:
 		nudge(from.probed)
-	} else if counter > next {
+	case gap:
 		nudge(from.lost)
 	}
 	return message

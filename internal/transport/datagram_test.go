@@ -40,10 +40,12 @@ func newDatagramPath(t *testing.T, security Security) *datagramPath {
 			if err != nil {
 				return
 			}
+			// This is settled first, since a test may unblock the path once it has seen the datagram.
+			passes := !p.blocked.Load() && (odd || !p.lossy.Load())
 			if n > datagramHeaderBytes+16 {
 				p.seen <- bytes.Clone(room[:n])
 			}
-			if !p.blocked.Load() && (odd || !p.lossy.Load()) {
+			if passes {
 				_, _ = p.inner.Write(room[:n])
 			}
 		}
@@ -154,5 +156,45 @@ func TestEachLossSoonAfterAnotherKeepsDatagramsOffForLonger(t *testing.T) {
 	now = now.Add(maxBackOff)
 	if off.noteLoss(now); off.until.Sub(now) != minBackOff {
 		t.Errorf("after a long time with no loss, off for %v", off.until.Sub(now))
+	}
+}
+
+// Long messages go by the connection, so the peer is never overdue, and no datagram arrives to show it a gap.
+func TestLongMessagesHideNoLossOfAllDatagrams(t *testing.T) {
+	p, mesh := newDatagramPath(t, Security{}), newMesh(t, Security{}, nil)
+	p.prove(t, mesh)
+	p.blocked.Store(true)
+	for began := time.Now(); time.Since(began) < 5*probeEvery; {
+		mesh.Send(p.addr, LaneDatagram, []byte("a vote"))
+		mesh.Send(p.addr, LaneDatagram, make([]byte, maxDatagramMessage+1))
+		if string(receive(t, p.messages)) == "a vote" {
+			return
+		}
+		time.Sleep(ackPatience / 3)
+	}
+	t.Error("short messages still go as datagrams, though none arrives")
+}
+
+func TestAProbeHidesNoLossJustBeforeIt(t *testing.T) {
+	p, mesh := newDatagramPath(t, Security{}), newMesh(t, Security{}, nil)
+	p.prove(t, mesh)
+	mesh.mu.Lock()
+	s := mesh.links[linkKey{p.addr, LaneControl}].shortcut.Load()
+	mesh.mu.Unlock()
+
+	s.mu.Lock()
+	s.counter++ // as if a datagram had been lost
+	s.proven, s.probedAt = true, time.Time{}
+	s.mu.Unlock()
+	s.probeIfDue()
+	backsOff := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.backOff.length > 0
+	}
+	for began := time.Now(); !backsOff(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("the link goes on with datagrams")
+		}
 	}
 }
