@@ -284,14 +284,19 @@ func (r *restore) requireHeldEmpty(ctx context.Context, untouched keys.Spans) er
 	return nil
 }
 
-// withdraw lifts the marks of a restore that has failed before writing. One that was only interrupted
+// withdraw lifts the marks that a run has made, if it has failed before writing. One that was only interrupted
 // keeps them, or the readings that have come since would have its next run refused.
 func (r *restore) withdraw(ctx context.Context, failure error) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("the restore is unfinished, so repeat it: %w", failure)
 	}
-	if _, err := r.step(ctx, restoring.Withdraw); err != nil {
-		return fmt.Errorf("%w; its keys may still be marked, so repeat the restore, or give it up with `meterline loss resent --all`", failure)
+	const advice = "so repeat the restore, or give it up with `meterline loss resent --all`"
+	marks, err := r.step(ctx, restoring.Withdraw)
+	if err != nil {
+		return fmt.Errorf("%w; its keys may still be marked, %s", failure, advice)
+	}
+	if slices.ContainsFunc(marks, func(m restoring.Mark) bool { return m.Run == r.order.Run }) {
+		return fmt.Errorf("%w; its keys are still marked from an earlier run, %s", failure, advice)
 	}
 	return failure
 }

@@ -217,10 +217,21 @@ func TestARepeatThatFailsLeavesTheMarksOfAnInterruptedRestore(t *testing.T) {
 	c := newCluster(t, setup{}).found()
 	c.interruptRestore(dest, client.RestoreOptions{}, "check")
 	check(t, os.Remove(backupFiles(t, dest, pieces)[0]))
-	check(t, c.command("restore", dest).is(1, "damaged"))
-	answer := c.command("loss", "list")
-	check(t, answer.is(0))
-	knownbug.Shows(t, answer.is(0, "These keys may lack points"))
+	repeat := c.command("restore", dest)
+	check(t, c.command("loss", "list").is(0, "These keys may lack points"))
+	check(t, repeat.is(1, "damaged", "still marked"))
+	c.marked([]string{"--feeder", "2"}, []string{"--meter", "20"})
+}
+
+func TestARestoreThatIsGivenUpJustBeforeItEndsFails(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.nodes[0].post(kw("0", "0", -400*86400, 1)+kw("0", "0", 1, 1)).is(204))
+	c.backUp(dest)
+	check(t, c.command("retention", fmt.Sprintf("%dd", (time.Now().Unix()-epoch)/86400+30), "--yes").is(0))
+	err := c.restoreWith(dest, client.RestoreOptions{Overwrite: true}, "count", func(func()) {
+		check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
+	})
+	check(t, expect(err != nil && strings.Contains(err.Error(), "given up"), "it ended with %v", err))
 }
 
 func TestAnOlderBackupLiftsNoMarkOfAPartialOne(t *testing.T) {

@@ -64,6 +64,8 @@ type Mark struct {
 	Holds []Hold
 	// Tentative means that only tentative orders have claimed it.
 	Tentative bool
+	// Inherited means that an earlier run, which was not tentative, had claimed it. It then stands until the restore ends or is given up.
+	Inherited bool
 }
 
 // Marks has at most one for each Name. Its methods never change it.

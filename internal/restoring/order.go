@@ -20,7 +20,7 @@ const (
 	Look Step = iota
 	// Claim makes the mark, or takes it from an earlier run, which can then write no more.
 	Claim
-	// Withdraw lifts the mark if it is only Claimed.
+	// Withdraw lifts the mark if it is only Claimed, and not Inherited.
 	Withdraw
 	// Open makes it Loading.
 	Open
@@ -47,7 +47,7 @@ type Order struct {
 	Lacking []keys.Span
 	// Follows, unless it is zero, is the only run that Claim may take the mark from, and it may not make one.
 	Follows uint64
-	// Tentative is for a run that only claims. It withdraws no mark of a run that had begun.
+	// Tentative is for a run that only claims. The next run may withdraw its mark.
 	Tentative bool
 }
 
@@ -69,20 +69,21 @@ func (marks Marks) After(order *Order, span keys.Span) (Marks, error) {
 	case order.Step == Claim && order.Follows != 0 && len(wanted) > 0 && own.Run != order.Follows && own.Run != order.Run:
 		return nil, ErrOver
 	case order.Step == Claim:
+		own.Inherited = own.Inherited || marked && own.Run != order.Run && !own.Tentative
 		own.Tentative = order.Tentative && (!marked || own.Tentative)
 		if own.Run = order.Run; own.Phase == Claimed {
 			own.Holds = wanted
 		}
 	case order.Step == Withdraw:
-		if own.Run == order.Run && own.Phase == Claimed && own.Tentative == order.Tentative {
+		if own.Run == order.Run && own.Phase == Claimed && !own.Inherited {
 			own.Holds = nil
 		}
 	case marked && own.Run != order.Run:
 		return nil, ErrOver
+	case !marked && len(wanted) > 0:
+		return nil, ErrOver
 	case order.Step == Lift || len(wanted) == 0:
 		own.Holds = nil
-	case !marked:
-		return nil, ErrOver
 	case order.Step == Open:
 		own.Phase, own.Holds = max(own.Phase, Loading), wanted
 	default:

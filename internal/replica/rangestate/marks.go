@@ -25,10 +25,16 @@ func (s *State) Loss() (span keys.Span, marked bool) {
 // LastMarked is the latest entry that may have marked keys. A Resent that names another does nothing.
 func (s *State) LastMarked() uint64 { return max(s.LossAccepted, s.RestoreMarked) }
 
+// maxLifted bounds State.Lifted. A run that is forgotten before it hears of its success fails, as if it had been given up.
+const maxLifted = 16
+
 // stepRestore takes effect only if the sender knew of the last step, so that no late copy undoes a later one.
 func (s *State) stepRestore(c *Change) bool {
 	if c.Order == nil || c.Number < s.RestoreMarked || !s.covers(c.Selections) {
 		return false
+	}
+	if c.Order.Step == restoring.Lift && slices.Contains(s.Lifted, c.Order.Run) {
+		return true
 	}
 	marks, err := s.Restores.After(c.Order, s.Descriptor.Span)
 	if err != nil || c.Order.Step == restoring.Look {
@@ -37,6 +43,9 @@ func (s *State) stepRestore(c *Change) bool {
 	if c.Order.Step == restoring.Open {
 		lacking := keys.Spans(c.Order.Lacking).Within(s.Descriptor.Span)
 		s.Unrestored = slices.Concat(keys.Spans(s.Unrestored).Without(lacking...), lacking)
+	}
+	if c.Order.Step == restoring.Lift && len(marks) < len(s.Restores) {
+		s.Lifted = append(slices.Clone(s.Lifted[max(0, len(s.Lifted)+1-maxLifted):]), c.Order.Run)
 	}
 	s.Restores, s.RestoreMarked = marks, s.Applied.Index
 	return true

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"slices"
 	"testing"
 
 	"meterline/internal/batch"
@@ -139,5 +140,45 @@ func TestBothHalvesOfASplitKeepARestoresMark(t *testing.T) {
 	for half, at := range map[*restoreLog]int64{l: 14, right: 15} {
 		half.write(Held, 0, "2", at)
 		half.write(Saved, 1, "2", at)
+	}
+}
+
+func TestARunWithdrawsNoMarkOfAnEarlierOneThatHadBegun(t *testing.T) {
+	// Each is whether the runs that claim, one after another, are tentative. The last withdraws.
+	for _, runs := range [][]bool{{false}, {true}, {true, true}, {true, false}, {false, false}, {false, true}, {false, true, false}, {true, false, true, true}} {
+		l := newRestoreLog(t)
+		var o *restoring.Order
+		for i, tentative := range runs {
+			o = order(restoring.Claim, "b", uint64(i+1), "2")
+			o.Tentative = tentative
+			l.step(true, o)
+			l.step(true, o) // as after a lost reply
+		}
+		o.Step = restoring.Withdraw
+		if l.step(true, o); slices.Contains(runs[:len(runs)-1], false) {
+			l.write(Held, 0, "2", 15)
+		} else {
+			l.write(Saved, 0, "2", 15)
+		}
+	}
+}
+
+func TestALiftMayBeRepeatedButFailsOnceTheRunIsGivenUp(t *testing.T) {
+	l := newRestoreLog(t)
+	seal := func(run uint64) {
+		for _, step := range []restoring.Step{restoring.Claim, restoring.Open, restoring.Seal} {
+			l.step(true, order(step, "b", run, "2"))
+		}
+	}
+	seal(1)
+	l.step(true, order(restoring.Lift, "b", 1, "2"))
+	seal(3)
+	l.step(true, order(restoring.Lift, "b", 1, "2"))
+	l.write(Held, 0, "2", 15)
+	l.giveUp()
+	at := keys.Key{Series: string(keys.AppendSeries(nil, "2", "m", "kw")), Time: 15}
+	for _, half := range []*restoreLog{l, {t, l.apply(Command{Change: &Change{Action: Split, At: at, Number: 2}}).Right}} {
+		half.step(true, order(restoring.Lift, "b", 1, "2"))
+		half.step(false, order(restoring.Lift, "b", 3, "2"))
 	}
 }

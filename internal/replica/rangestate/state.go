@@ -71,6 +71,8 @@ type State struct {
 	Departed []cluster.Node
 	// Admissions has the latest of each seat since the last accepted loss. It is never changed in place.
 	Admissions []Admission
+	// Lifted are the latest runs that have ended their restores here, oldest first. It is never changed in place.
+	Lifted []uint64
 }
 
 // Admission is a committed Rejoin entry, and the start of a node that asked for it.

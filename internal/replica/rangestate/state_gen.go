@@ -75,8 +75,8 @@ func (z *Admission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -190,6 +190,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Admissions", za0005, "At")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lifted)))
+	for za0006 := range z.Lifted {
+		o = msgp.AppendUint64(o, z.Lifted[za0006])
 	}
 	return
 }
@@ -507,6 +511,31 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifted")
+			return
+		}
+		if zb0009 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lifted) >= int(zb0009) {
+			z.Lifted = (z.Lifted)[:zb0009]
+		} else {
+			z.Lifted = make([]uint64, zb0009)
+		}
+		for za0006 := range z.Lifted {
+			z.Lifted[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifted", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -546,5 +575,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Admissions {
 		s += 1 + z.Admissions[za0005].Seat.Msgsize() + msgp.Uint64Size + z.Admissions[za0005].At.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size))
 	return
 }
