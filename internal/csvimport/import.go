@@ -306,6 +306,11 @@ func (r *reader) parse(record row) error {
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
+	if !r.isTable { // which has no blank cell, and may change its widths
+		if err := r.checkSpacing(record); err != nil {
+			return err
+		}
+	}
 	var at moment
 	var err error
 	if r.slotted {

@@ -23,6 +23,9 @@ type layout struct {
 	taken []bool
 	// minWidth is the fewest cells that a row may have.
 	minWidth int
+	// spacings are those of some rows of the sample. evenGap is what parts the cells, if they seem to have no padding.
+	spacings []spacing
+	evenGap  int
 
 	feederColumn, meterColumn int
 	feeder, meter             string
@@ -74,6 +77,7 @@ func findLayout(f *file, o *Options) (*layout, error) {
 		if l.header == nil {
 			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
+		l.findSpacings()
 	}
 	return l, nil
 }

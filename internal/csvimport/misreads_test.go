@@ -1,13 +1,10 @@
 package csvimport
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"meterline/internal/knownbug"
 )
 
 func TestRepeatedHourIsOnlyForSeriesThatHaveItOnce(t *testing.T) {
@@ -49,16 +46,6 @@ func TestABlankCellBetweenSpacesShiftsNoValue(t *testing.T) {
 		{padded("time  kw   volts  note", "1.5  230.1  ok", "     230.1  -"), Options{}, "!line 11: the table has 4 columns, but this row has 3"},
 		{"time  kw  volts  \n2026-01-01T00:00:00Z  -   230  \n", Options{}, "/1/volts 2026-01-01T00:00:00 230"},
 	})
-}
-
-func TestANoteOfTwoWordsHidesNoBlankCell(t *testing.T) {
-	text := "time  kw  volts  note\n" + numbered("2026-01-01T00:%02d:00Z  1.5  230.1  ok\n", 1, 9) + "2026-01-01T00:10:00Z       230.1  - none\n"
-	got, err := readText(strings.NewReader(text), Options{Meter: "1"})
-	var symptom error
-	if err == nil && strings.Contains(got, "/1/kw 2026-01-01T00:10:00 230.1") {
-		symptom = errors.New("volts are saved as kilowatts")
-	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestOnePairOfRowsDoesNotPutTheDayFirst(t *testing.T) {

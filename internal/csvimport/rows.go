@@ -29,6 +29,8 @@ type row struct {
 	idsQuoted bool
 	// unended means that it is the last, and has no line end.
 	unended bool
+	// spacing is set if it is one line that is parted by spaces.
+	spacing spacing
 }
 
 func (r row) blank() bool { return r.width() == 0 }
@@ -90,6 +92,10 @@ func (r *rows) next() (row, error) {
 	if len(ahead) > 0 && strings.IndexByte(`"#EP`, ahead[0]) >= 0 {
 		mark = markOf(string(ahead))
 	}
+	var line string
+	if r.csv.Comma == ' ' {
+		line = r.peekLine()
+	}
 	cells, err := r.csv.Read()
 	if mark != nil && err != nil {
 		return row{}, mark
@@ -132,7 +138,27 @@ func (r *rows) next() (row, error) {
 		}
 		cells[i] = cell
 	}
-	return row{r.passed + first, cells, idsQuoted, r.end.inMidLine() && r.text.Buffered() == 0}, nil
+	read := row{line: r.passed + first, cells: cells, idsQuoted: idsQuoted, unended: r.end.inMidLine() && r.text.Buffered() == 0}
+	if line != "" && r.line == read.line {
+		starts := make([]int, read.width(), len(cells)+1)
+		for i := range starts {
+			_, column := r.csv.FieldPos(i)
+			starts[i] = min(column-1, len(line))
+		}
+		read.spacing = spacingOf(line, starts)
+	}
+	return read, nil
+}
+
+// peekLine returns the next line that is not empty, or nothing if that does not end within a block.
+func (r *rows) peekLine() string {
+	for size := 256; size <= blockBytes; size *= 2 {
+		ahead, err := r.text.Peek(size) // the decoder gives its error again, to csv
+		if line, _, ended := bytes.Cut(bytes.TrimLeft(ahead, "\r\n"), []byte("\n")); ended || err != nil {
+			return string(bytes.TrimSuffix(line, []byte("\r")))
+		}
+	}
+	return ""
 }
 
 // swallowsRows reports whether a cell of several lines is likelier the rows between two stray quotation marks.

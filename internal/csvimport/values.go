@@ -144,7 +144,7 @@ const enoughValues = 8
 // doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
 func (r *reader) doubtLastValue(cells []string) error {
 	column := len(cells) - 1
-	if !slices.ContainsFunc(r.values, func(v valueColumn) bool { return v.index == column }) {
+	if !r.isValue(column) {
 		return nil
 	}
 	isWord := !strings.ContainsFunc(cells[column], unicode.IsDigit) && strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number

@@ -1,0 +1,92 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"meterline/internal/knownbug"
+)
+
+// spaced puts a time before each of the rows, and above them the header. Their cells are given between commas.
+func spaced(format, header string, rows ...string) string {
+	var text []byte
+	for i, row := range append([]string{header}, rows...) {
+		cells := []any{fmt.Sprintf("2026-01-01T00:%02d:00Z", i)}
+		if i == 0 {
+			cells[0] = "time"
+		}
+		for cell := range strings.SplitSeq(row, ",") {
+			cells = append(cells, cell)
+		}
+		text = fmt.Appendf(text, format+"\n", cells...)
+	}
+	return string(text)
+}
+
+var spacings = []string{
+	"%-20s  %-7s  %-7s  %s", "%-20s %-7s %-7s %-7s", "%20s  %7s  %7s  %7s", "%20s %7s %7s %7s", "%-20s %7s %7s %s", "%s %s %s %s", "%s  %s  %s  %s",
+}
+
+func TestANoteOfTwoWordsHidesNoBlankCell(t *testing.T) {
+	cases := []fileCase{{
+		"time  kw  volts  note\n" + numbered("2026-01-01T00:%02d:00Z  1.5  230.1  ok\n", 1, 9) + "2026-01-01T00:10:00Z       230.1  - none\n",
+		Options{}, `!line 11: by its spacing, column "kw" may be blank and "- none" one cell`,
+	}}
+	ignored := Options{IgnoreColumns: []string{"note"}}
+	for _, format := range spacings {
+		for _, c := range [][3]string{
+			{"kw,volts,note", "1.5,230.1,ok", ",230.1,- none"},
+			{"kw,volts,note", "1.5,230.1,ok", ",230.1,NA 42"},
+			{"kw,volts,note", "1.5,230.1,ok", ",230.1,- 42"},
+			{"kw,volts,note", "1.5,230.1,7", "1.5,,3 4"},
+			{"kw,note,volts", "1.125,7,230.1", ",3 4,230.1"},
+			{"note,kw,volts", "ok,1.5,230.1", "NA 42,,230.1"},
+			{"note,kw,volts", "7,1.5,230.1", "3 4,1.5,"},
+			{"kw,note,volts", "1.5,ok,230.1", "1.5,für 4,"},
+		} {
+			cases = append(cases,
+				fileCase{spaced(format, c[0], c[1], c[1], c[2]), ignored, "!line 4: by its spacing"},
+				fileCase{spaced(format, c[0], c[2], c[2], c[1]), ignored, "!line 2: by its spacing"})
+		}
+	}
+	checkFiles(t, append(cases,
+		fileCase{spaced(spacings[0], "kw,volts,note", ",230.1,- none"), Options{}, "!line 2: by its spacing"},
+		fileCase{spaced(spacings[2], "kw,volts,wh", "1.5,230,999", ",230,1 000"), Options{}, "!line 3: by its spacing"},
+		fileCase{"time              kw   note\n2026-01-01 00:00       3 kids\n", Options{}, "!line 2: by its spacing"},
+		fileCase{"time        note    kw\n1767225600  ok      1.5\n1767225601  see 4\n", Options{}, "!line 3: by its spacing"},
+	))
+}
+
+func TestSoundRowsBetweenSpacesAreNotDoubted(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	values := []string{"0", "-", "NA", "7", "42", "230", "1.5", "-12.25", "230.125"}
+	notes := []string{"-", "ok", "4", "checked", "geprüft", `"a b"`}
+	for _, format := range append([]string{"%s %s %7s %s", "%s %-7s %s %7s", "%s %-7s %7s %s \r"}, spacings...) {
+		for _, header := range []string{"kw,volts,note", "kw,note,volts", "note,kw,volts"} {
+			for size := range 12 {
+				rows := make([]string, size+1)
+				for i := range rows {
+					pick := func(from []string) string { return from[dice.IntN(len(from))] }
+					rows[i] = strings.NewReplacer("kw", pick(values), "volts", pick(values[3:]), "note", pick(notes)).Replace(header)
+				}
+				text := spaced(format, header, rows...)
+				if _, err := readText(strings.NewReader(text), Options{Meter: "1", IgnoreColumns: []string{"note"}}); err != nil {
+					t.Fatalf("%v in\n%s", err, text)
+				}
+			}
+		}
+	}
+}
+
+func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
+	text := spaced("%s %s %s %s", "volts,hz,note", "230.1,50.0,ok", ",50.0,- none")
+	got, err := readText(strings.NewReader(text), Options{Meter: "1"})
+	var symptom error
+	if err == nil && strings.Contains(got, "/1/volts 2026-01-01T00:02:00 50") {
+		symptom = errors.New("hertz are saved as volts")
+	}
+	knownbug.Shows(t, symptom)
+}
