@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -386,18 +387,45 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 
 // giveSettings gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveSettings(ctx context.Context) error {
-	for _, name := range backedUpSettings {
-		if value, ok := r.manifest.Settings[name]; ok {
-			if err := r.giveSetting(ctx, settingLog{r.client, name}, value); err != nil {
-				return err
-			}
+	if buckets, ok := r.manifest.Settings[bucketsSetting]; ok {
+		if err := r.giveBuckets(ctx, buckets); err != nil {
+			return err
 		}
 	}
-	if _, ok := r.manifest.Settings[retentionSetting]; !ok {
+	retention, ok := r.manifest.Settings[retentionSetting]
+	if !ok {
 		return nil
+	}
+	if err := r.giveSetting(ctx, settingLog{r.client, retentionSetting}, retention); err != nil {
+		return err
 	}
 	_, err := r.client.spreadRetention(ctx)
 	return err
+}
+
+// giveBuckets parts the list from its first org again, as they were before the backup, if one setting has no room for both.
+func (r *restore) giveBuckets(ctx context.Context, value string) error {
+	log := settingLog{r.client, bucketsSetting}
+	var b Buckets
+	if len(value) <= keys.MaxChannelLength || json.Unmarshal([]byte(value), &b) != nil || len(b.Orgs) != 1 {
+		return r.giveSetting(ctx, log, value)
+	}
+	bounded, cancel := r.client.bounded(ctx)
+	defer cancel()
+	if own, err := setting.Get(bounded, log); err != nil || own.IsChosen() {
+		return err
+	}
+	org, err := json.Marshal(b.Orgs)
+	if err != nil {
+		return err
+	}
+	if value, err = (Buckets{Names: b.Names, FirstOrg: true}).encode(); err != nil {
+		return err
+	}
+	if err := r.giveSetting(ctx, settingLog{r.client, firstOrgSetting}, string(org)); err != nil {
+		return err
+	}
+	return r.giveSetting(ctx, log, value)
 }
 
 // giveSetting makes sure of its marks between its claim and its value. Whoever lifts them after that shuts out the claim.

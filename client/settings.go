@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
@@ -83,7 +84,7 @@ func settled(ctx context.Context, log setting.Log) (setting.State, error) {
 func (c *Client) shutOutChanges(ctx context.Context) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	for _, name := range backedUpSettings {
+	for _, name := range append(slices.Clone(backedUpSettings), firstOrgSetting) {
 		if _, err := setting.Settle(ctx, c.markedSetting(name)); err != nil {
 			return err
 		}

@@ -179,3 +179,10 @@ func TestAnExpiredReadingWithAndWithoutItsFeederIsNotCountedAsSaved(t *testing.T
 	check(t, os.WriteFile(file, []byte(lines), 0o600))
 	check(t, c.command("write", "--precision", "s", file).is(1, "refused 1 point for their age, and saved 1 point;"))
 }
+
+func TestAReadingWithAndWithoutItsFeederIsCountedOnce(t *testing.T) {
+	c := startCluster(t, setup{})
+	file := filepath.Join(c.dir, "lines")
+	check(t, os.WriteFile(file, []byte(kw("1", "2", 0, 1)+kw("", "2", 0, 1)), 0o600))
+	check(t, c.command("write", "--precision", "s", file).is(0, "saved 1 point\n"))
+}

@@ -321,3 +321,22 @@ func TestADeleteByFeederWaitsForARestoreOfReadingsWithNoFeeder(t *testing.T) {
 	check(t, c.command("delete", "--feeder", "7", "--yes").is(0))
 	c.wantCopies("1", "")
 }
+
+func TestALongListOfBucketsIsRestoredWithItsFirstOrg(t *testing.T) {
+	old, dest := startCluster(t, setup{}), t.TempDir()
+	var names []string
+	for i := range 37 {
+		names = append(names, fmt.Sprintf("district%02d", i))
+	}
+	const org = "tidewater-grid-operations"
+	check(t, old.db.SetBuckets(t.Context(), client.Buckets{Names: names}))
+	check(t, old.db.OfferOrg(t.Context(), org))
+	check(t, old.db.Write(t.Context(), []client.Point{{Feeder: "7", Meter: "7", Channel: "kw", Time: epoch * 1e9}}))
+	old.backUp(dest)
+
+	c := newCluster(t, setup{}).found()
+	check(t, c.db.OfferOrg(t.Context(), "other"))
+	check(t, c.command("restore", dest).is(0))
+	got, err := c.db.Buckets(t.Context())
+	check(t, expect(err == nil && slices.Equal(got.Names, names) && slices.Equal(got.Orgs, []string{org}) && !got.FirstOrg, "it has %+v, %v", got, err))
+}

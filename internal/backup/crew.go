@@ -11,7 +11,8 @@ import (
 )
 
 // Crew shares tasks among machines, each of which does one at a time. A machine takes the tasks
-// that are near it first, and then any. A task that fails goes to whichever is free.
+// that are near it first, and then any. A task that fails goes to whichever is free,
+// but a machine whose last task failed gives way to the others, or two that are cut off could pass it back and forth.
 //
 // Once tasks have been failing for the patience with no headway, no more are begun, and the work ends when the last one
 // fails too. Headway is a task that is done, or one that still moves points after running for the patience.
@@ -53,6 +54,8 @@ type board struct {
 	results []Result
 	done    int
 	running int
+	// idle counts the machines that wait for a task, and whose last did not fail.
+	idle    int
 	trouble trouble
 }
 
@@ -128,7 +131,7 @@ func (b *board) offerLast() {
 
 func (b *board) work(ctx context.Context, machine string) {
 	for rest := firstRest; ; {
-		i, ok := b.take(ctx, machine)
+		i, ok := b.take(ctx, machine, rest > firstRest)
 		if !ok {
 			return
 		}
@@ -148,13 +151,21 @@ func (b *board) work(ctx context.Context, machine string) {
 	}
 }
 
-func (b *board) take(ctx context.Context, machine string) (int, bool) {
+func (b *board) take(ctx context.Context, machine string, failed bool) (int, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !failed {
+		b.idle++
+		defer func() {
+			if b.idle--; b.idle == 0 {
+				b.changed.Broadcast()
+			}
+		}()
+	}
 	for ctx.Err() == nil {
 		var i int
 		switch near := b.near[machine]; {
-		case b.trouble.final || len(near)+len(b.waiting) == 0:
+		case b.trouble.final || len(near)+len(b.waiting) == 0 || failed && b.idle > 0:
 			b.changed.Wait()
 			continue
 		case len(near) > 0:

@@ -96,3 +96,22 @@ func TestACrewEndsThoughItsTasksMoveBeforeTheyFail(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoMachinesThatAreCutOffDoNotKeepATaskToThemselves(t *testing.T) {
+	for range 200 {
+		synctest.Test(t, func(t *testing.T) {
+			crew := Crew{Machines: []string{"a", "b", "c", "x", "y"}, Patience: 20 * time.Second, Do: func(_ context.Context, machine string, _ Task) (Result, error) {
+				if machine < "x" {
+					time.Sleep(time.Second)
+					return Result{}, nil
+				}
+				time.Sleep(15 * time.Second)
+				return Result{}, fs.ErrClosed
+			}}
+			for parts := range 8 {
+				_, err := crew.Run(t.Context(), Task{}, make([]Part, parts))
+				check(t, err)
+			}
+		})
+	}
+}

@@ -54,7 +54,7 @@ func (l *loader) wait() (err error) {
 			l.saved, l.expired, l.expiry, err = l.saved+expired.Saved, l.expired+len(expired.Points), expired, nil
 			expired.Points = expired.Points[:1]
 		} else if err == nil {
-			l.saved += l.other.Len() // without the points that later ones replaced
+			l.saved += l.other.Saved()
 		}
 		l.inFlight = 0
 	}

@@ -125,6 +125,11 @@ func (c *localClock) isNewestFirst(key passKey) (bool, error) {
 	return direction < 0, err
 }
 
+func (c *localClock) isAmidDoubles(key passKey) bool {
+	order, _ := c.order() // isNewestFirst has met any error
+	return order != nil && c.options.RepeatedHour != PairedPasses && order.hours[key].amidDoubles
+}
+
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
 	key := passKey{series: *source, change: clockChange(at, c.options.Zone)}
 	newestFirst, unordered := c.isNewestFirst(key)
@@ -156,6 +161,8 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or else remove the doubled row or write each time with its offset", line)
 	case p.turned && position <= p.last:
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
+	case !p.turned && position == p.last && position == p.first && c.isAmidDoubles(key):
+		return c.cannotTell(line, errors.New("rows next to it are doubled, so its second row may be no second pass; remove the doubled rows, or write each time with its offset"))
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
 		for _, point := range p.held {
 			if err := c.sink(point.line, point.series, point.at, point.value); err != nil {

@@ -1,10 +1,13 @@
 package csvimport
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/knownbug"
 )
 
 func TestRepeatedHourIsOnlyForSeriesThatHaveItOnce(t *testing.T) {
@@ -93,4 +96,44 @@ func TestMonthsAndYearsDoNotPutTheDayFirst(t *testing.T) {
 		cases = append(cases, fileCase{text, Options{}, "!which part is the year"})
 	}
 	checkFiles(t, cases)
+}
+
+func TestHourlyRowsThatAreDoubledAreNoSecondPass(t *testing.T) {
+	hourly := func(hours string) string {
+		text := "t,w\n"
+		for _, hour := range hours {
+			text += fmt.Sprintf("2026-10-25 0%c:00,%[1]c\n", hour)
+		}
+		return text
+	}
+	var cases []fileCase
+	for _, pass := range []RepeatedHour{"", FirstPass, SecondPass} {
+		options := Options{Meter: "1", Zone: zone(t, "Europe/Berlin"), RepeatedHour: pass}
+		for _, hours := range []string{"112233", "332211", "11223", "12233", "2233"} {
+			cases = append(cases, fileCase{hourly(hours), options, "!rows next to it are doubled"})
+		}
+		if got, err := readText(strings.NewReader(hourly("1223455")), options); err != nil || !strings.Contains(got, "T00:00:00 2; /1/w 2026-10-25T01:00:00 2") {
+			t.Errorf("a doubled row at another time: %s, %v", got, err)
+		}
+	}
+	checkFiles(t, cases)
+}
+
+func TestALoneDoubledRowOfTheRepeatedHourIsNoSecondPass(t *testing.T) {
+	const text = "t,w\n2026-10-25 01:00,1\n2026-10-25 02:00,2\n2026-10-25 02:00,2\n2026-10-25 03:00,3\n"
+	got, _ := readText(strings.NewReader(text), Options{Meter: "1", Zone: zone(t, "Europe/Berlin"), RepeatedHour: FirstPass})
+	var symptom error
+	if strings.Contains(got, "2026-10-25T01:00:00") {
+		symptom = errors.New("the copy is saved an hour later")
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestAColumnOfAMAndPMIsNotTakenForAZone(t *testing.T) {
+	const text = "date,hour,half,w\n2026-01-31,11,AM,1\n2026-01-31,1,PM,2\n"
+	checkFiles(t, []fileCase{
+		{text, Options{}, "!says AM or PM"},
+		{text, Options{Period: time.Hour, PeriodEdge: PeriodEnd}, "!says AM or PM"},
+		{strings.NewReplacer(",AM", ":00,AM", ",PM", ":00,PM").Replace(text), Options{}, "/1/w 2026-01-31T11:00:00 1; /1/w 2026-01-31T13:00:00 2"},
+	})
 }

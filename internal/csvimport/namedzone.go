@@ -135,6 +135,9 @@ func (l *layout) findZoneColumns(o *Options) error {
 			l.use(i)
 		case (o.Zone == nil || o.Zone == time.UTC) && l.mostly(i, isUTC):
 			l.taken[i], l.sides = true, append(l.sides, sideColumn{index: i, role: saysTimesAreUTC})
+		case l.mostly(i, isHalfDay):
+			return fmt.Errorf("%s says AM or PM, which is read only beside a time of day; write each as 1:00 or 1:00 PM, with no --period or --period-edge, or if the times are whole without it, pass --ignore-column %s",
+				l.describe(i), l.flagFor(i))
 		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool {
 			return zoneCell.MatchString(cell) || timeSuffix.MatchString(cell) || isUTC(cell)
 		}):
@@ -146,4 +149,8 @@ func (l *layout) findZoneColumns(o *Options) error {
 
 func isUTC(cell string) bool {
 	return strings.EqualFold(cell, "UTC") || strings.EqualFold(cell, "GMT") || cell == "Z"
+}
+
+func isHalfDay(cell string) bool {
+	return strings.EqualFold(cell, "AM") || strings.EqualFold(cell, "PM")
 }

@@ -74,8 +74,10 @@ type run struct {
 	steps
 	begun bool
 	last  int64
-	// in is set while the series is in an hour that comes twice.
-	in *crossing
+	// in is set while the series is in an hour that comes twice, and left while it is at the next time.
+	in, left *crossing
+	// doubled means that its last two rows have one time, outside such an hour.
+	doubled bool
 }
 
 // crossing is the steps of a series into and out of an hour that comes twice, and those within it.
@@ -84,6 +86,8 @@ type crossing struct {
 	rows          int
 	// broken means that rows of other hours lie among its own.
 	broken bool
+	// amidDoubles means that the time before it, or the one after, has two rows.
+	amidDoubles bool
 }
 
 // surveyOrder reads the whole file, since the head of a fleet's has only one row of each meter.
@@ -131,8 +135,20 @@ func (o *order) add(source keys.Series, at moment, zone *time.Location) error {
 			}
 		}
 	}
+	s.noteDoubles(at.early, in)
 	s.begun, s.last, s.in = true, at.early, in
 	return nil
+}
+
+func (s *run) noteDoubles(at int64, in *crossing) {
+	if in != nil && s.doubled {
+		in.amidDoubles = true
+	}
+	if s.doubled = s.begun && in == nil && at == s.last; !s.doubled {
+		s.left = s.in
+	} else if s.left != nil {
+		s.left.amidDoubles = true
+	}
 }
 
 // clockChange is when the clocks went back, in Unix seconds.

@@ -213,7 +213,8 @@ func (l *layout) spacingsBut(s spacing) iter.Seq[spacing] {
 
 // gapSuggests reports whether a row has in one gap the spaces that others have on both sides of the blank column, and padding does not explain it.
 func (l *layout) gapSuggests(s spacing, h shift) bool {
-	if l.evenGap == 0 && len(l.headerSpacing) == len(s) && s[h.blank].linesUpWith(l.headerSpacing[h.blank]) && s.keepsStep(l.headerSpacing, h.after(), allEdges) {
+	// A cell stands under that column's name.
+	if l.evenGap == 0 && len(l.headerSpacing) == len(s) && s[h.blank].linesUpWith(l.headerSpacing[h.blank]) {
 		return false
 	}
 	var others, unlike int

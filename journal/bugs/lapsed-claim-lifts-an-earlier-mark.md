@@ -10,5 +10,5 @@
 
 **Test.** `TestAClaimThatLapsesLiftsTheMarksOfOtherClaimsOnly`.
 
-**Still open.** A model testing this fix found the same harm from a repeat that fails while it verifies, which withdraws the marks as a first run does. No fix has been tried; the mark could record that it was inherited.
-`TestARepeatThatFailsLeavesTheMarksOfAnInterruptedRestore` is expected to fail.
+**Again.** A model testing this fix found the same harm from a repeat that fails while it verifies, which withdrew the marks as a first run does. A mark now records that it was inherited from a run that had begun, and no run withdraws such a one.
+The error says that the keys stay marked. `TestARepeatThatFailsLeavesTheMarksOfAnInterruptedRestore`, `TestARunWithdrawsNoMarkOfAnEarlierOneThatHadBegun`.
