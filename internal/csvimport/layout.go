@@ -67,6 +67,9 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	if err := l.findTimes(f, o); err != nil {
 		return nil, err
 	}
+	if err := l.checkClockName(o); err != nil {
+		return nil, err
+	}
 	if err := l.findValues(o); err != nil {
 		return nil, err
 	}
@@ -89,13 +92,13 @@ func (l *layout) nameColumns(o *Options) {
 		l.names = slices.Clone(o.ColumnNames)
 	case l.header != nil:
 		l.names = slices.Clone(l.header[:row{cells: l.header}.width()])
-		// A column that ends the rows but has no name, such as a time index.
-		for len(l.names) < min(len(l.header), len(first)) {
-			l.names = append(l.names, "")
-		}
 		// Spaces cut one column, headed "time", into a date and a time of day.
 		if clock := slices.IndexFunc(first, isClock); l.separator == ' ' && clock > 0 && len(l.names) == l.sample[0].width()-1 {
 			l.names = slices.Insert(l.names, clock, "")
+		}
+		// A column that ends the rows but has no name, such as a time index.
+		for len(l.names) < min(len(l.header), len(first)) {
+			l.names = append(l.names, "")
 		}
 	case len(first) == 5 && looksLikeTime(first[3]) && !isNumber(first[2]) && o.Meter == "":
 		l.names = []string{"feeder", "meter", "channel", "time", "value"}

@@ -171,7 +171,7 @@ func (l *layout) checkSpacing(r row) error {
 		words, numbers := r.cells[pair]+" "+r.cells[pair+1], isNumber(r.cells[pair]) && isNumber(r.cells[pair+1])
 		for blank := range width {
 			h := shift{blank, pair}
-			if after := h.after(); after < width && s.gapBefore(after) <= min(after, 1) {
+			if after := h.after(); after < width && s.gapBefore(after) <= min(after, 1) || l.standsUnderItsName(s, blank) {
 				continue
 			}
 			// A stray space is too little to take two numbers for one value or id.
@@ -183,6 +183,10 @@ func (l *layout) checkSpacing(r row) error {
 		}
 	}
 	return nil
+}
+
+func (l *layout) standsUnderItsName(s spacing, cell int) bool {
+	return l.evenGap == 0 && len(l.headerSpacing) == len(s) && s[cell].linesUpWith(l.headerSpacing[cell])
 }
 
 // alignmentSuggests goes by the header, or by half the other rows, as a few may be out of line. It passes over a row that is only pushed aside by a long cell.
@@ -213,10 +217,6 @@ func (l *layout) spacingsBut(s spacing) iter.Seq[spacing] {
 
 // gapSuggests reports whether a row has in one gap the spaces that others have on both sides of the blank column, and padding does not explain it.
 func (l *layout) gapSuggests(s spacing, h shift) bool {
-	// A cell stands under that column's name.
-	if l.evenGap == 0 && len(l.headerSpacing) == len(s) && s[h.blank].linesUpWith(l.headerSpacing[h.blank]) {
-		return false
-	}
 	var others, unlike int
 	for other := range l.spacingsBut(s) {
 		if others++; s.gapBefore(h.after()) < other.gapBefore(h.blank)+other.gapBefore(h.blank+1) {

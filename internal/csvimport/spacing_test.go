@@ -90,3 +90,17 @@ func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestOneNameOverADateAndATimeShiftsNoChannel(t *testing.T) {
+	const want = "/1/kw 2026-01-31T13:00:00 1.5; /1/volts 2026-01-31T13:00:00 230"
+	const row = "2026-01-31 13:00 1.5 230 ok"
+	checkFiles(t, []fileCase{
+		{"time kw volts note \n" + row + " \n", Options{}, want},
+		{"time kw volts note \n" + row + "\n", Options{}, want},
+		{"time (UTC) kw volts note\n" + row + "\n", Options{}, want},
+		{"Time Stamp kw volts note\n" + row + "\n", Options{}, want},
+		{"Date Heure kw volts note\n" + row + "\n", Options{}, want},
+		{"time kw volts my note\n" + row + "\n", Options{}, "!may be one column too far left"},
+		{"time kw volts my note\n" + row + "\n", Options{ColumnNames: []string{"time", "at", "kw", "volts", "note"}}, want},
+	})
+}

@@ -144,6 +144,19 @@ func (l *layout) findClockColumn(o *Options) error {
 	return nil
 }
 
+// checkClockName refuses a header between spaces that may have as many names as the rows have cells only since one is of two words.
+func (l *layout) checkClockName(o *Options) error {
+	if l.separator != ' ' || o.ColumnNames != nil || len(o.TimeColumns) == 2 || l.clockColumn != l.timeColumn+1 {
+		return nil
+	}
+	date, clock := l.names[l.timeColumn], l.names[l.clockColumn]
+	if !isTimeName(date) || slices.Contains([]string{"date", "datum"}, plainName(date)) ||
+		isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
+		return nil
+	}
+	return fmt.Errorf("%s holds the time of day, so the names may be one column too far left; name every column with --columns, the date and the time of day apart", l.describe(l.clockColumn))
+}
+
 // checkAgreement lets a file give its times twice, if they are the same times.
 func (l *layout) checkAgreement(others []int) error {
 	for _, other := range others {
