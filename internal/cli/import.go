@@ -91,7 +91,7 @@ func load(cmd *cobra.Command, c *client.Client, in io.Reader, o csvimport.Option
 	if err == nil {
 		err = l.flush()
 	}
-	err = errors.Join(err, l.wait())
+	err = l.end(err)
 	meter.clear()
 	switch {
 	case err != nil && l.saved == 0 && !errors.Is(err, client.ErrUnknown):

@@ -28,6 +28,7 @@ type loader struct {
 	inFlight, saved, expired int
 	expiry                   *client.ExpiredError
 	lastSent                 time.Time
+	failure                  error
 }
 
 func newLoader(ctx context.Context, c *client.Client) *loader {
@@ -46,19 +47,27 @@ func (l *loader) send() error {
 	return nil
 }
 
-// wait returns once no write is in flight.
-func (l *loader) wait() (err error) {
+// wait returns once no write is in flight. It keeps a failure, as an interrupted caller may drop it.
+func (l *loader) wait() error {
 	if l.inFlight > 0 {
-		err = <-l.outcome
+		err := <-l.outcome
 		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
 			l.saved, l.expired, l.expiry, err = l.saved+expired.Saved, l.expired+len(expired.Points), expired, nil
 			expired.Points = expired.Points[:1]
 		} else if err == nil {
 			l.saved += l.other.Saved()
 		}
-		l.inFlight = 0
+		l.inFlight, l.failure = 0, err
 	}
-	return err
+	return l.failure
+}
+
+// end waits for any write, and adds the failure of one to the cause that has ended the load.
+func (l *loader) end(cause error) error {
+	if failure := l.wait(); failure != nil && !errors.Is(cause, failure) {
+		return errors.Join(cause, failure)
+	}
+	return cause
 }
 
 // tooOld is the error of a load that has saved all but the points that are older than the retention.

@@ -53,7 +53,7 @@ func writeCommand() *cobra.Command {
 
 		l := newLoader(cmd.Context(), c)
 		err = writeLines(l, &parser, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-		err = errors.Join(err, l.wait())
+		err = l.end(err)
 		if parser.Refused.Count > 0 {
 			sayf(cmd.ErrOrStderr(), "%s", parser.Refused.Describe(parser.Refused.Count, "\n"))
 		}
