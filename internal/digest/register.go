@@ -89,16 +89,16 @@ func (r *register) book(s *shares, until int64) {
 			}
 		}
 		if r.booked = max(end, i+1); end > i {
-			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i]})
+			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i]}, false)
 		} else if times[i+1] > w.From && times[i] < w.To {
-			v, left := a.verdict(i), true
+			v, left, silent := a.verdict(i), true, silenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
-			v.doubtful = v.doubtful || v.kind == newMeter && silenceAfter(times, i)
+			v.doubtful = v.doubtful || v.kind == newMeter && silent
 			if v.growth > 0 && contested(i) {
 				v, left = r.elsewhere.claim(a.Points, i, v)
 			}
 			if left {
-				s.spread(times[i], times[i+1], v)
+				s.spread(times[i], times[i+1], v, silent)
 			}
 		}
 	}

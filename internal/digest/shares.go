@@ -15,11 +15,16 @@ type Share struct {
 	Area, Covered float64
 	// Length is the nanoseconds of the bucket that lie in the window, and have passed.
 	Length float64
+	// guessed is the nanoseconds of Covered whose growth is only a share of a long step's.
+	guessed float64
 	// Reported says that the series has a reading in the bucket, or one that holds to its end.
 	Reported bool
 	// Doubtful says that a step of the register in the bucket could mean another growth, or that a load could be of several meters.
 	Doubtful bool
 }
+
+// counts reports whether the series is in its bucket's count.
+func (s *Share) counts() bool { return s.Reported && !s.Doubtful && s.guessed <= s.Covered*3/4 }
 
 // bucket begins at start and stops before end. Only its times from <= t < to count.
 type bucket struct{ start, end, from, to int64 }
@@ -95,16 +100,25 @@ func (s *shares) add(time, end int64, value float64, doubtful bool) {
 }
 
 // spread takes a register's growth between two readings, which is taken to be even.
-func (s *shares) spread(time, next int64, v verdict) {
-	w := &s.spec.Window
+func (s *shares) spread(time, next int64, v verdict, silent bool) {
+	w, length := &s.spec.Window, between(time, next)
 	for t, end := max(time, w.From), min(next, w.To); t < end && len(s.list) <= MaxRows; {
 		b := s.bucketOf(t)
 		share := s.of(b)
 		inside := float64(min(end, b.end) - t)
-		share.Area, share.Covered = share.Area+v.growth*(inside/float64(uint64(next-time))), share.Covered+inside
+		share.Area, share.Covered = share.Area+v.growth*(inside/length), share.Covered+inside
 		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.doubtful
+		if v.growth != 0 && b.guesses(inside, length, silent) {
+			share.guessed += inside
+		}
 		t = b.end
 	}
+}
+
+// guesses reports whether a step says little about the part of it that is inside the bucket. It says enough if that is nearly
+// all of it, or if the meter is read about once a bucket, or if it is a silence that is brief beside the bucket.
+func (b *bucket) guesses(inside, length float64, silent bool) bool {
+	return inside < length*7/8 && (length > 1.5*between(b.start, b.end) || silent && length > between(b.from, b.to)/2)
 }
 
 // join appends the shares of a later part of the series.

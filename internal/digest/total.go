@@ -49,7 +49,7 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		} else if s.Covered != s.Length {
 			load.Sum, load.Held = s.Area/s.Length, s.Covered/s.Length
 		}
-		if s.Reported && !s.Doubtful {
+		if s.counts() {
 			load.Count = 1
 		}
 		c.loads[at].include(&load)

@@ -32,7 +32,7 @@ func TestIncreaseOfARegister(t *testing.T) {
 		days     string
 	}{
 		"the step to midnight":    {[]float64{100, 106, 112, 118, 124}, "[24 by 1]"},
-		"a day with no reading":   {[]float64{100, 106, nan, nan, nan, nan, nan, nan, nan, 154}, "[24 by 1 24 by 0 6 by 1]"},
+		"a day with no reading":   {[]float64{100, 106, nan, nan, nan, nan, nan, nan, nan, 154}, "[24 by 1 24 by 0 6 by 0]"},
 		"a decimal rollover":      {[]float64{99990, 99996, 2, 8, 14}, "[24 by 1]"},
 		"a binary rollover":       {[]float64{65526, 65532, 2, 8, 14}, "[24 by 1]"},
 		"a rollover and no more":  {[]float64{99998, 4}, "[6 by 1]"},
