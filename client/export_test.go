@@ -34,3 +34,9 @@ func SetMaxFar(t *testing.T, most int) {
 	maxFar = most
 	t.Cleanup(func() { maxFar = old })
 }
+
+func SetOutageBytes(t *testing.T, most int) {
+	old := outageBytes
+	outageBytes = most
+	t.Cleanup(func() { outageBytes = old })
+}

@@ -119,14 +119,17 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if err != nil {
 		return &Summaries{rows: &Rows{err: invalid(err)}}
 	}
-	if request.Digest.Kind != digest.Totals || q.Increase {
+	if request.Digest.Kind != digest.Totals {
 		return &Summaries{rows: c.readCurrent(ctx, request)}
 	}
-	if request.Digest.Window.Now, err = c.present(ctx); err != nil {
+	search := c.findFar
+	if q.Increase {
+		search = c.findOutages
+	} else if request.Digest.Window.Now, err = c.present(ctx); err != nil {
 		return &Summaries{rows: withNoPresent(request, err)}
 	}
 	ctx = sharingOutages(ctx, &request)
-	searched, err := c.findFar(ctx, &request)
+	searched, err := search(ctx, &request)
 	if err != nil {
 		return &Summaries{rows: &Rows{err: err}, searched: searched}
 	}

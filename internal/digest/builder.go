@@ -98,6 +98,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.from, b.to = b.selection.Window(r.Series)
 		if b.kind == Totals {
 			b.totaler.series.begin(b.beganEarlier())
+			b.totaler.series.NoteSeries(string(b.series))
 		}
 	}
 	if b.kind == Fringes {

@@ -179,6 +179,9 @@ func (b *Builder) sendEdges(whole bool) error {
 	points := g.points
 	edges, err := g.take(b.spec.Window, b.from, b.to)
 	fits := func() bool {
+		if b.spec.Increase {
+			return edges.ruleOutOutages(b.series, b.spec.Window)
+		}
 		switch b.spec.Group {
 		case EachMeter:
 			return !edges.hasSequel(b.spec)

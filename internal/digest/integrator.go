@@ -225,6 +225,9 @@ func (g *Integrator) part() Part {
 // DoubtSilences says that the series' meter may have been on feeders that are not read.
 func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
 
+// NoteSeries takes the series' key.
+func (g *Integrator) NoteSeries(key string) { g.register.outage.note(&g.spec.Outages, key) }
+
 // AddPart takes the next stretch of the series.
 func (g *Integrator) AddPart(p *Part) {
 	if r := &g.register; g.spec.Increase {

@@ -31,6 +31,7 @@ type Lanes struct {
 	stays []Stay
 
 	elsewhere elsewhere
+	outage    outage
 
 	// Interrupted, if set, is asked before each two lanes are compared, which takes long if they are many. Its error ends the work.
 	Interrupted func() error
@@ -92,11 +93,13 @@ func NewLanes(spec *Spec, total *Total, byMeter bool) *Lanes {
 }
 
 // Add takes the id's next points, which come in time order.
-func (l *Lanes) Add(feeder, channel string, times []int64, values []float64) {
+func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
+	feeder := series.Feeder
 	own := l.lanes[feeder]
 	if own == nil {
 		own = &lane{feeder: feeder}
-		l.lanes[feeder], l.channel = own, []byte(channel)
+		l.lanes[feeder], l.channel = own, []byte(series.Channel)
+		l.outage.note(&l.spec.Outages, series.Key())
 	}
 	l.elsewhere.named = l.elsewhere.named || feeder != ""
 	for i, t := range times {
@@ -183,7 +186,7 @@ func (l *Lanes) newMeter() *meter {
 
 // lend has add extend a meter's shares, and passes on those that no later reading can change.
 func (l *Lanes) lend(m *meter, add func(*shares)) {
-	l.list = append(l.list[:0], m.open...)
+	l.list, m.outage = append(l.list[:0], m.open...), l.outage
 	add(&l.shares)
 	closed := max(len(l.list)-1, 0)
 	if closed > 0 {
@@ -217,7 +220,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 		}
 	}
 	clear(l.lanes)
-	stays = l.stays
+	stays, l.outage = l.stays, outage{}
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
 	return stays
 }

@@ -19,6 +19,7 @@ type register struct {
 	booked int
 	// elsewhere is nil if the readings are all that the meter has.
 	elsewhere *elsewhere
+	outage    outage
 	// work is what its accounts have taken, in a frame's bytes.
 	work int
 }
@@ -80,6 +81,7 @@ func (r *register) book(s *shares, until int64) {
 	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
 	begun, _ := slices.BinarySearch(times, until)
+	fresh := r.booked == 0
 	for limit := min(len(times)-1, begun); r.booked < limit; {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
@@ -89,11 +91,11 @@ func (r *register) book(s *shares, until int64) {
 			}
 		}
 		if r.booked = max(end, i+1); end > i {
-			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i]}, false)
+			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i], doubtful: r.outage.around}, false)
 		} else if times[i+1] > w.From && times[i] < w.To {
 			v, left, silent := a.verdict(i), true, silenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
-			v.doubtful = v.doubtful || v.kind == newMeter && silent
+			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
 			if v.growth > 0 && contested(i) {
 				v, left = r.elsewhere.claim(a.Points, i, v)
 			}
@@ -101,6 +103,12 @@ func (r *register) book(s *shares, until int64) {
 				s.spread(times[i], times[i+1], v, silent)
 			}
 		}
+	}
+	if fresh && r.outage.before {
+		r.doubtOutage(s, a.Points, false)
+	}
+	if until == keys.MaxTime && r.outage.after {
+		r.doubtOutage(s, a.Points, true)
 	}
 	if rest, _ := slices.BinarySearch(r.readings.Times, times[r.booked]); rest > r.booked {
 		r.readings.Discard(rest - r.booked)
@@ -129,7 +137,7 @@ type storedRegister struct {
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	if r.booked, r.work, r.elsewhere = 0, 0, nil; spec.Absences {
+	if r.booked, r.work, r.elsewhere, r.outage = 0, 0, nil, (outage{}); spec.Absences {
 		r.elsewhere = &unknownWhereabouts
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet
 //msgp:limit arrays:65536
 
 // Kind says what a scan's points are reduced to.
@@ -36,6 +36,7 @@ const (
 	// Courses gives the Course of each series of Meters.
 	Courses
 	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
+	// With Increase it gives those that may be among its Outages.
 	Fringes
 )
 
@@ -59,7 +60,22 @@ type Spec struct {
 	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and otherwise under a feeder.
 	Meters []string
 	// Listed has a total leave out all but Meters.
-	Listed bool
+	Listed  bool
+	Outages Outages
+}
+
+// Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.
+type Outages struct {
+	// The step leads to the first reading within the margins, or on from the last.
+	Before, After SeriesSet
+	// Around has series with no feeder, where the step is a named feeder's and so takes in theirs.
+	Around SeriesSet
+}
+
+// SeriesSet is all series, or those of some ascending keys.
+type SeriesSet struct {
+	All  bool
+	Keys []string
 }
 
 // Picks reports whether the digest leaves out all but Meters.

@@ -154,6 +154,244 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Before.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Before.Keys)))
+	for za0001 := range z.Before.Keys {
+		o = msgp.AppendString(o, z.Before.Keys[za0001])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.After.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After.Keys)))
+	for za0002 := range z.After.Keys {
+		o = msgp.AppendString(o, z.After.Keys[za0002])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Around.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Around.Keys)))
+	for za0003 := range z.Around.Keys {
+		o = msgp.AppendString(o, z.Around.Keys[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outages) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Before.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before", "All")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before", "Keys")
+		return
+	}
+	if zb0003 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Before.Keys) >= int(zb0003) {
+		z.Before.Keys = (z.Before.Keys)[:zb0003]
+	} else {
+		z.Before.Keys = make([]string, zb0003)
+	}
+	for za0001 := range z.Before.Keys {
+		z.Before.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before", "Keys", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	if zb0004 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		return
+	}
+	z.After.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After", "All")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After", "Keys")
+		return
+	}
+	if zb0005 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.After.Keys) >= int(zb0005) {
+		z.After.Keys = (z.After.Keys)[:zb0005]
+	} else {
+		z.After.Keys = make([]string, zb0005)
+	}
+	for za0002 := range z.After.Keys {
+		z.After.Keys[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After", "Keys", za0002)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Around")
+		return
+	}
+	if zb0006 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		return
+	}
+	z.Around.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Around", "All")
+		return
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Around", "Keys")
+		return
+	}
+	if zb0007 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Around.Keys) >= int(zb0007) {
+		z.Around.Keys = (z.Around.Keys)[:zb0007]
+	} else {
+		z.Around.Keys = make([]string, zb0007)
+	}
+	for za0003 := range z.Around.Keys {
+		z.Around.Keys[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Around", "Keys", za0003)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outages) Msgsize() (s int) {
+	s = 1 + 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Before.Keys {
+		s += msgp.StringPrefixSize + len(z.Before.Keys[za0001])
+	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.After.Keys {
+		s += msgp.StringPrefixSize + len(z.After.Keys[za0002])
+	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Around.Keys {
+		s += msgp.StringPrefixSize + len(z.Around.Keys[za0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SeriesSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SeriesSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "All")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]string, zb0002)
+	}
+	for za0001 := range z.Keys {
+		z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SeriesSet) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Shift) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -198,8 +436,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -219,6 +457,11 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Meters[za0001])
 	}
 	o = msgp.AppendBool(o, z.Listed)
+	o, err = z.Outages.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Outages")
+		return
+	}
 	return
 }
 
@@ -230,8 +473,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -319,6 +562,11 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Listed")
 		return
 	}
+	bts, err = z.Outages.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outages")
+		return
+	}
 	o = bts
 	return
 }
@@ -329,7 +577,7 @@ func (z *Spec) Msgsize() (s int) {
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Outages.Msgsize()
 	return
 }
 

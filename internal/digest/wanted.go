@@ -8,9 +8,9 @@ import (
 	"meterline/internal/keys"
 )
 
-// Within returns the spec with only those of its Meters that may have keys in a span.
+// Within returns the spec with only those of its Meters and Outages that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() {
+	if s == nil || !s.Picks() && !s.Outages.namesAny() {
 		return s
 	}
 	from, _ := slices.BinarySearch(s.Meters, span.Start.Series)
@@ -20,6 +20,7 @@ func (s *Spec) Within(span keys.Span) *Spec {
 	to := sort.Search(len(s.Meters), func(i int) bool { return !keys.First(s.Meters[i]).Less(span.End) })
 	within := *s
 	within.Meters = s.Meters[from:max(from, to)]
+	within.Outages.cutTo(span)
 	return &within
 }
 

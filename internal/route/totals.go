@@ -106,6 +106,7 @@ func (t *totals) add(p *part) {
 	}
 	switch {
 	case p.form == keptForm:
+		t.integrator.NoteSeries(name.Key())
 		t.integrator.AddPart(&p.stretch)
 	case p.elsewhere:
 		if p.billed {
@@ -113,7 +114,7 @@ func (t *totals) add(p *part) {
 		}
 		t.lanes.AddElsewhere(p.points.Feeder, p.points.Times, p.points.Values)
 	default:
-		t.lanes.Add(p.Feeder, p.Channel, p.points.Times, p.points.Values)
+		t.lanes.Add(p.Series, p.points.Times, p.points.Values)
 	}
 	t.check()
 }
