@@ -17,8 +17,11 @@ func ForkEpoch(known uint64) uint64 { return (known/epochStride + 1) * epochStri
 // history that is written off, so that a position still names one entry, and the new log is the best.
 func FirstTerm(epoch uint64) uint64 { return epoch << 32 }
 
+// Fork returns the epoch of the latest fork before a position.
+func (p Position) Fork() uint64 { return p.Term >> 32 }
+
 // SameFork reports whether no fork lies between two positions.
-func (p Position) SameFork(other Position) bool { return p.Term>>32 == other.Term>>32 }
+func (p Position) SameFork(other Position) bool { return p.Fork() == other.Fork() }
 
 // Overrules reports whether other comes from a split that an accepted loss has written off.
 // Within one history, a range that begins inside d split off after it, and so has at least its epoch.

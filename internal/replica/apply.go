@@ -121,18 +121,18 @@ func (s *seat) applySplit(right *rangestate.State) {
 
 	id := right.Descriptor.ID
 	_, seated := right.Descriptor.Seat(s.id)
+	// An earlier start may have applied this split, and voted in the right half.
+	fresh := s.recovery == nil && s.state.Applied.Index > s.splitsSeenTo
 	// The root range keeps its id when it is founded again.
-	if old := h.seats[id]; seated && old != nil && old.known().Epoch < route.Epoch {
+	if old := h.seats[id]; seated && old != nil && (old.known().Epoch < route.Epoch || fresh && s.wasOutrunBy(old, &route)) {
 		old.remove(0)
 	}
 	if tombstone, buried := h.tombstones[id]; !seated || buried && tombstone.Known.Epoch >= route.Epoch || h.seats[id] != nil {
 		return
 	}
-	// An earlier start may have applied this split, and voted in the right half.
-	fresh := s.recovery == nil && s.state.Applied.Index > s.splitsSeenTo
 	half := h.addSeat(seatMeta{
 		ID: s.id, Known: route, FedAs: s.meta.FedAs, FedIn: s.meta.FedIn, Fenced: slices.Clone(s.meta.Fenced),
-		Intact: h.intactSpan(s.id, &right.Descriptor),
+		Intact: h.intactSpan(s.id, &right.Descriptor), Ranks: s.ranksBeforeSplit(fresh),
 	})
 	half.install(right)
 	half.reads.heldUntil = s.reads.heldUntil // or all its keepers would wait again, together
@@ -149,4 +149,12 @@ func (s *seat) applySplit(right *rangestate.State) {
 		}
 	}
 	h.replayEarly(id)
+}
+
+// wasOutrunBy reports whether news has made the seat that this one is about to, and nothing has happened there since.
+// It would pass for a lost disk. A range that is founded again lies outside its sponsor's keys, so no seat awaits it.
+func (s *seat) wasOutrunBy(early *seat, made *cluster.Route) bool {
+	claimedThere := func(known SeatRank) bool { return s.rankOf(known.Seat).less(known.Rank) }
+	return early.state == nil && early.id == s.id && early.known().Changed == made.Changed &&
+		len(early.meta.Fenced) == 0 && !slices.ContainsFunc(early.meta.Ranks, claimedThere)
 }

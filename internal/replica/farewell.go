@@ -70,7 +70,7 @@ func (s *seat) part() {
 	s.recoverAgain()
 	s.raiseBarrier()
 	f := &Farewell{
-		Start: uint64(h.Peers.Incarnation(h.Self.Name)), Standing: s.standing(),
+		Start: uint64(h.Peers.Incarnation(h.Self.Name)), Rank: s.rankOf(s.id), Standing: s.standing(),
 		Applied: s.state.Applied.Index, Epoch: s.state.Descriptor.Epoch, Voters: s.steadyVoters(),
 	}
 	for _, other := range voters(&s.state.Descriptor) {
@@ -120,20 +120,24 @@ func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
 		return nil
 	}
 	rejoins := func(c *rangestate.Change) bool {
-		return c.Action == rangestate.Rejoin && c.Seat.ID == asker.ID && c.Number != 0 && c.Number != nonce
+		return c.Action == rangestate.Rejoin && c.Seat.ID == asker.ID && c.Number != 0 && !sameRecovery(c.Number, nonce)
 	}
 	// Entries that came as a snapshot may have held a rejoin. Any in those that it has applied itself is among the admissions.
-	if s.farewells.blindTo > f.Applied || s.admissions[asker.ID].at.Index > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
+	if s.farewells.blindTo > f.Applied || s.admissions[asker.ID].besides(nonce) > f.Applied || slices.ContainsFunc(s.unappliedChanges(s.log.Last().Index), rejoins) {
 		return nil
 	}
 	return &f.Farewell
 }
 
 // resume clears a seat whose disk is just as it left it, once enough holders have vouched. It reports whether it has.
-func (s *seat) resume(holder cluster.SeatID, f *Farewell, held *Holding) bool {
+func (s *seat) resume(holder cluster.SeatID, round uint64, f *Farewell, held *Holding) bool {
 	// A seat that has been stopped by a fence needs more than a current disk.
 	if f == nil || held == nil || s.clearedAt != 0 || s.state == nil || s.meta.Intact.Empty() || !slices.Contains(f.Voters, s.id) ||
 		!f.Standing.equal(s.standing()) || s.awaitsRoot() {
+		return false
+	}
+	// A start that has claimed a rank keeps it, so the holders must have heard of that.
+	if r := s.recovery; r.claimed && round != r.survey.round || !r.claimed && f.Rank != s.rankOf(s.id) {
 		return false
 	}
 	if s.farewells.vouched == nil {

@@ -5,7 +5,6 @@ package replica
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
-	"meterline/internal/replica/rangestate"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -269,9 +268,14 @@ func (z *Excerpt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Farewell) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Start)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Rank.Fork)
+	o = msgp.AppendUint64(o, z.Rank.Commit)
+	o = msgp.AppendUint64(o, z.Rank.Step)
 	o, err = z.Standing.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Standing")
@@ -306,13 +310,38 @@ func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Rank.Fork, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Fork")
+		return
+	}
+	z.Rank.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Commit")
+		return
+	}
+	z.Rank.Step, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Step")
 		return
 	}
 	bts, err = z.Standing.UnmarshalMsg(bts)
@@ -330,20 +359,20 @@ func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Voters")
 		return
 	}
-	if zb0002 > zdc5d9100limitArrays {
+	if zb0003 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Voters) >= int(zb0002) {
-		z.Voters = (z.Voters)[:zb0002]
+	if cap(z.Voters) >= int(zb0003) {
+		z.Voters = (z.Voters)[:zb0003]
 	} else {
-		z.Voters = make([]cluster.SeatID, zb0002)
+		z.Voters = make([]cluster.SeatID, zb0003)
 	}
 	for za0001 := range z.Voters {
 		bts, err = z.Voters[za0001].UnmarshalMsg(bts)
@@ -352,20 +381,20 @@ func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Holders")
 		return
 	}
-	if zb0003 > zdc5d9100limitArrays {
+	if zb0004 > zdc5d9100limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Holders) >= int(zb0003) {
-		z.Holders = (z.Holders)[:zb0003]
+	if cap(z.Holders) >= int(zb0004) {
+		z.Holders = (z.Holders)[:zb0004]
 	} else {
-		z.Holders = make([]cluster.SeatID, zb0003)
+		z.Holders = make([]cluster.SeatID, zb0004)
 	}
 	for za0002 := range z.Holders {
 		bts, err = z.Holders[za0002].UnmarshalMsg(bts)
@@ -380,7 +409,7 @@ func (z *Farewell) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Farewell) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Standing.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Standing.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Voters {
 		s += z.Voters[za0001].Msgsize()
 	}
@@ -634,8 +663,8 @@ func (z *Lack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
@@ -735,15 +764,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Admission == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Admission.MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranks)))
+	for za0002 := range z.Ranks {
+		o, err = z.Ranks[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Admission")
+			err = msgp.WrapError(err, "Ranks", za0002)
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Ranked)
 	return
 }
 
@@ -755,8 +784,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 21 {
-		err = msgp.ArrayError{Wanted: 21, Got: zb0001}
+	if zb0001 != 22 {
+		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
 		return
 	}
 	{
@@ -957,21 +986,32 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Admission = nil
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranks")
+		return
+	}
+	if zb0005 > zdc5d9100limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Ranks) >= int(zb0005) {
+		z.Ranks = (z.Ranks)[:zb0005]
 	} else {
-		if z.Admission == nil {
-			z.Admission = new(rangestate.Admission)
-		}
-		bts, err = z.Admission.UnmarshalMsg(bts)
+		z.Ranks = make([]SeatRank, zb0005)
+	}
+	for za0002 := range z.Ranks {
+		bts, err = z.Ranks[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Admission")
+			err = msgp.WrapError(err, "Ranks", za0002)
 			return
 		}
+	}
+	z.Ranked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranked")
+		return
 	}
 	o = bts
 	return
@@ -1016,11 +1056,59 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Spared.Msgsize()
 	}
-	if z.Admission == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Admission.Msgsize()
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Ranks {
+		s += z.Ranks[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Rank) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Fork)
+	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendUint64(o, z.Step)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rank) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Fork, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fork")
+		return
+	}
+	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	z.Step, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Step")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rank) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1236,6 +1324,76 @@ func (z *Report) Msgsize() (s int) {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
 	s += msgp.Int64Size + 1 + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SeatRank) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Seat.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Rank.Fork)
+	o = msgp.AppendUint64(o, z.Rank.Commit)
+	o = msgp.AppendUint64(o, z.Rank.Step)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SeatRank) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Seat.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Rank.Fork, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Fork")
+		return
+	}
+	z.Rank.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Commit")
+		return
+	}
+	z.Rank.Step, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rank", "Step")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SeatRank) Msgsize() (s int) {
+	s = 1 + z.Seat.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

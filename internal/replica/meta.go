@@ -9,10 +9,11 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple seatMeta tenure
+//msgp:vartuple seatMeta
+//msgp:tuple tenure
 //msgp:limit arrays:65536
 
-// metaVersion 1 reads the same, but in 0.1.0 its seats had a field less.
+// metaVersion 1 reads the same, but in 0.1.0 it had no ranks, and its seats a field less.
 const metaVersion = 2
 
 // seatMeta is what a node stores about a seat, beside its log.
@@ -35,6 +36,8 @@ type seatMeta struct {
 	// FedAs is the seat under which the range's store was last fed, and FedIn the range's epoch then.
 	FedAs cluster.SeatID
 	FedIn uint64
+	// Ranks has the highest that is known of each seat, unless that is zero. It is never changed in place.
+	Ranks []SeatRank
 }
 
 // tenure is a seat, and the span over which the disk has lost nothing of it.

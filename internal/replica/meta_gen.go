@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -63,6 +63,14 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.FedIn)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranks)))
+	for za0003 := range z.Ranks {
+		o, err = z.Ranks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranks", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -74,98 +82,152 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = z.ID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Tombstone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstone")
-		return
-	}
-	bts, err = z.Known.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Known")
-		return
-	}
-	bts, err = z.Intact.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Intact")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Earlier")
-		return
-	}
-	if zb0002 > zf922a3e9limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Earlier) >= int(zb0002) {
-		z.Earlier = (z.Earlier)[:zb0002]
-	} else {
-		z.Earlier = make([]tenure, zb0002)
-	}
-	for za0001 := range z.Earlier {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Earlier", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Earlier[za0001].ID.UnmarshalMsg(bts)
+		z.Tombstone, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Earlier", za0001, "ID")
+			err = msgp.WrapError(err, "Tombstone")
 			return
 		}
-		bts, err = z.Earlier[za0001].Intact.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Known.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Earlier", za0001, "Intact")
+			err = msgp.WrapError(err, "Known")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fenced")
-		return
-	}
-	if zb0004 > zf922a3e9limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Fenced) >= int(zb0004) {
-		z.Fenced = (z.Fenced)[:zb0004]
-	} else {
-		z.Fenced = make([]cluster.SeatID, zb0004)
-	}
-	for za0002 := range z.Fenced {
-		bts, err = z.Fenced[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Intact.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fenced", za0002)
+			err = msgp.WrapError(err, "Intact")
 			return
 		}
-	}
-	bts, err = z.FedAs.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FedAs")
-		return
-	}
-	z.FedIn, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FedIn")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if zb0002 > zf922a3e9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Earlier) >= int(zb0002) {
+			z.Earlier = (z.Earlier)[:zb0002]
+		} else {
+			z.Earlier = make([]tenure, zb0002)
+		}
+		for za0001 := range z.Earlier {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0001)
+				return
+			}
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			bts, err = z.Earlier[za0001].ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0001, "ID")
+				return
+			}
+			bts, err = z.Earlier[za0001].Intact.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0001, "Intact")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fenced")
+			return
+		}
+		if zb0004 > zf922a3e9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Fenced) >= int(zb0004) {
+			z.Fenced = (z.Fenced)[:zb0004]
+		} else {
+			z.Fenced = make([]cluster.SeatID, zb0004)
+		}
+		for za0002 := range z.Fenced {
+			bts, err = z.Fenced[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fenced", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.FedAs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FedAs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FedIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranks")
+			return
+		}
+		if zb0005 > zf922a3e9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ranks) >= int(zb0005) {
+			z.Ranks = (z.Ranks)[:zb0005]
+		} else {
+			z.Ranks = make([]SeatRank, zb0005)
+		}
+		for za0003 := range z.Ranks {
+			bts, err = z.Ranks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -181,7 +243,10 @@ func (z *seatMeta) Msgsize() (s int) {
 	for za0002 := range z.Fenced {
 		s += z.Fenced[za0002].Msgsize()
 	}
-	s += z.FedAs.Msgsize() + msgp.Uint64Size
+	s += z.FedAs.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Ranks {
+		s += z.Ranks[za0003].Msgsize()
+	}
 	return
 }
 

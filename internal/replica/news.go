@@ -202,7 +202,7 @@ func (h *Host) stepWithoutSeat(from cluster.Node, m *Message) {
 func (h *Host) reply(to cluster.Node, request *Message, m Message) {
 	m.Range, m.From, m.To = request.Range, request.To, request.From
 	if s := h.seats[m.Range]; s != nil {
-		m.Lineage = s.mark()
+		m.Lineage, m.Ranks = s.mark(), s.meta.Ranks
 	}
 	h.send(to, m)
 }

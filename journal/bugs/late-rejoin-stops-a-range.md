@@ -8,6 +8,6 @@ The restarted node warned of another process, though no name was reused. Reads a
 
 **Cause.** The leader still held the short start's Rejoin entry, and committed it without the seat. The third start lacked the admission of another start, so it took itself for a process that had been frozen. It went back into recovery, which needs three others.
 
-**Still open.** The earlier fix stays, since the bug that it mended lost acknowledged writes.
+**Fix.** Only a higher rank now stops a seat. A start claims one after its first entry has committed, and from then on no farewell can clear a later start.
 
-**Test.** `TestALateRejoinEntryStopsNoRangeWithThreeSeatsUp` is expected to fail. With `yieldTo` switched off, the range serves.
+**Test.** `TestALateRejoinEntryStopsNoRangeWithThreeSeatsUp` fails under all eight seeds without the fix.

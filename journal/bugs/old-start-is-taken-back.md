@@ -8,16 +8,22 @@ The simulator then showed a loss, under 7 of 8 seeds, with both processes at one
 
 **Cause.** Peers remembered only in memory that a start is over. The first ran on without recovering from what the second had done in its name.
 
-**Fix.** A Rejoin entry names the start that asked for it, and the range's state keeps each seat's latest. A message to another start of that seat carries it. A running seat whose log lacks that entry recovers before it acts on the message, since every later start was cleared with it. Entries of earlier releases name no start, and replay as they did. An accepted loss clears the record.
+**First fix, since removed.** The range's state kept each seat's latest Rejoin entry, and a running seat that lacked it recovered. That missed a second process that a survey had cleared, and one whose entry the two peers had not applied. It also [could stop a range](late-rejoin-stops-a-range.md).
 
-Ignoring every seat that was cleared before its latest admission was rejected. An entry that commits late, for a start that has ended, would have stopped the very seat that helped to commit it.
+**Fix.** The starts of a seat have ranks, which need no leader and no clock. A first Rejoin entry or survey shows a start a rank above all earlier ones. It claims that, and only a second entry or round clears it. Every message has the ranks that its sender knows, and seats store them. An outranked start is ignored, and recovers when it is told.
 
-**Cost.** A snapshot grows by up to about 40 bytes a seat. So does each message to a seat that was cleared by a survey or a farewell, until it next rejoins. If a late entry commits without a seat, that seat rejoins once more, for which it needs three others. That [can stop a range](late-rejoin-stops-a-range.md).
+Three simpler rules each stop a sound seat, and are kept as planted bugs.
+
+- If a survey always waits for its claim to be synced, one full or stalled disk keeps the range down. It waits for a second.
+- If a right half inherits every rank, a seat that applies the split late brings in ranks that were claimed in the left half alone. It inherits those from before the split.
+- If a start's first entry voids its farewell, a leader that dies before the second stops the range. Only other starts' entries do.
+
+**Cost.** A second entry for each rejoin, a round and a sync for each survey, and about 20 bytes in each message for each seat that has ever recovered.
 
 **Still open.**
 
-- A second process that is cleared by a survey leaves no entry, and the simulator shows the same loss. It would have to vote only once a majority of the others had recorded it, which after a blackout no leader can arrange. No such fix was built.
-- By reasoning, so does one whose entry the two peers hold but have not applied when they are cut off.
+- A survey skips forgotten nodes. If two were only cut off, they and the woken process are a majority that has heard nothing. Only a clock could stop them. The second process needs a copy of the folder, since an empty one makes three lost disks. `TestAWokenProcessAndTwoForgottenNodesLoseNoWrite` is expected to fail.
+- If no other disk takes a survey's claim, and a blackout follows while the claimant is frozen, its successor may get a lower rank. To refuse such a survey would keep a range with full disks from serving reads. `TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite` is expected to fail.
 - A peer that has not restarted ignores the first process, and tells it to start again only if the two had different addresses. Otherwise it must be restarted by hand.
 
-**Tests.** `TestAWokenProcessLosesNoWriteThatItsSuccessorSaved` and `TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted` fail without the fix. `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout` is expected to fail.
+**Tests.** `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout`, `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedJustAfterAPartition` and `TestAWokenProcessLosesNoWriteAfterRestartsAndASplit` fail with only the first fix, in 24 of 40, 30 of 60 and 7 of 8 runs. `TestAWokenProcessLosesNoWriteThatItsSuccessorSaved` and `TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted` fail without either fix.

@@ -181,15 +181,16 @@ func TestAnEmptyProcessUnderALiveNameIsToldToStop(t *testing.T) {
 
 func TestASecondProcessUnderASparesNameIsToldToStop(t *testing.T) {
 	t.Parallel()
-	var symptoms []error
-	for seed := range 6 * cluster.Voters {
-		symptoms = append(symptoms, symptomOf(t, calm, func(w *world) error {
+	var symptom error
+	// As few as one timing in fifteen shows it, and any change to the messages draws them all anew.
+	for seed := 0; seed < 200 && symptom == nil; seed++ {
+		symptom = symptomOf(t, calm, func(w *world) error {
 			spare := w.spare()
 			w.runFor(time.Duration(5+seed) * time.Second)
 			return w.emptyTwinOf(spare, []string{w.machines[seed%cluster.Voters].self.Addr})
-		}))
+		})
 	}
-	knownbug.Shows(t, errors.Join(symptoms...))
+	knownbug.Shows(t, symptom)
 }
 
 // takeNameInAPause leaves the machine paused, and an empty process running under its name.

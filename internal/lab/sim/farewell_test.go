@@ -74,10 +74,10 @@ func (w *world) tryImage(m *machine, image *vfs.Memory, holders ...*machine) {
 	m.restore(image)
 	m.start()
 	w.weather.cut = links{}
-	// Word of a later admission would stop a seat that was wrongly cleared, before the checks saw it.
+	// Word of a higher rank would stop a seat that was wrongly cleared, before the checks saw it.
 	w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool {
 		for i := range e.Seats {
-			e.Seats[i].Admission = nil
+			e.Seats[i].Ranks, e.Seats[i].Ranked = nil, false
 		}
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
+	"meterline/internal/replica"
 )
 
 // beforeFounding runs a story on machines that have met, and whose clocks keep step. The seeds have the last names.
@@ -132,5 +133,26 @@ func TestASeedThatHasGivenUpItsSeatsStillLeadsClientsToTheRanges(t *testing.T) {
 		seed.start()
 		w.runFor(failoverLimit)
 		w.complain(w.read())
+	})
+}
+
+// The leader's seat in the new range calls the other four, which have yet to hear that the order is committed.
+func TestARangeIsFoundedAgainThoughNewsOfItComesFirst(t *testing.T) {
+	script(t, func(w *world) {
+		_, lost := w.destroyEverySeat(cluster.RootRange)
+		leader := w.settled(pointsRange).leader
+		w.weather.withhold = func(_, _ *machine, e *node.Envelope) bool {
+			if leader.serves(cluster.RootRange) {
+				e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange })
+			}
+			return false
+		}
+		w.until("the leader has founded it", func() bool {
+			w.refoundOnce(&lost)
+			return leader.serves(cluster.RootRange)
+		})
+		w.runFor(time.Second)
+		w.weather.withhold = nil
+		w.until("the keys have a range", func() bool { return w.trouble() == "" })
 	})
 }

@@ -251,7 +251,8 @@ var plantedBugs = []plantedBug{
 		new: "func (s *State) acceptLoss(c *Change) {\nif kept := s.Whereabouts; BUG {\ndefer func() { s.Whereabouts = kept }()\n}", story: "TestALostNoticeIsSentAgain",
 	},
 	{
-		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {", new: "if v.unsettled && !BUG {",
+		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {",
+		new:   "if reports := *v; BUG && !s.recovery.claimed {\ns.claimRank(Rank{})\n*v = reports\n}\nif v.unsettled && !BUG {",
 		story: "TestRecoveryCountsNoRepliesFromNodesThatHaveSinceRestarted",
 	},
 	{
@@ -315,6 +316,18 @@ var plantedBugs = []plantedBug{
 	{
 		name: "start a right half on a farewell from before its split", file: "replica/farewell.go", old: "s.farewells.vouched = nil\n",
 		new: "if s.farewells.vouched = nil; BUG {\ns.splitsSeenTo = f.Applied\n}\n", story: "TestAFarewellStartsNoRightHalfThatHasRunSince",
+	},
+	{
+		name: "give a right half every rank", file: "replica/ranks.go", old: "return !known.Rank.less(split)",
+		new: "return !BUG && !known.Rank.less(split)", story: "TestALateSplitStopsNoSeatOfItsRightHalf",
+	},
+	{
+		name: "wait for a stalled disk to take a rank", file: "replica/ranks.go", old: "h.now-s.records[at].since < recordPatience",
+		new: "(BUG || h.now-s.records[at].since < recordPatience)", story: "TestARangeReturnsFromABlackoutWithTwoStalledDisks",
+	},
+	{
+		name: "void a farewell by its heir's first entry", file: "replica/farewell.go", old: "s.admissions[asker.ID].besides(nonce) > f.Applied",
+		new: "s.admissions[asker.ID].besides(nonce) > f.Applied || BUG && s.admissions[asker.ID].at.Index > f.Applied", story: "TestALeaderThatDiesBetweenTwoRejoinEntriesStopsNoRange",
 	},
 	{
 		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",

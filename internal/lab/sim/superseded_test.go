@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,8 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/knownbug"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
 	"meterline/internal/replica"
 	"meterline/internal/vfs"
 )
@@ -32,6 +36,10 @@ func (w *world) freezeAndReplace(m *machine) (wake func()) {
 func (w *world) wakeBesideTwo(m *machine, wake func(), two []*machine) (answered bool) {
 	w.requireHealth()
 	others := slices.DeleteFunc(slices.Clone(w.machines), func(other *machine) bool { return other == m || slices.Contains(two, other) })
+	return w.wakeAcrossCut(m, wake, two, others)
+}
+
+func (w *world) wakeAcrossCut(m *machine, wake func(), two, others []*machine) (answered bool) {
 	w.weather.cut.part(two, append(others, m))
 	w.writeOn(append(others, m))
 	for _, other := range others {
@@ -71,30 +79,227 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSaved(t *testing.T) {
 	})
 }
 
-// With no leader the successor is cleared by a survey, which leaves no entry.
+// missingPoint turns a query's lack of a write into the symptom of a story.
+func missingPoint(story func(*world)) func(*world) error {
+	return func(w *world) (symptom error) {
+		defer func() {
+			found := recover()
+			if words, _ := found.(violation); strings.HasPrefix(string(words), "a point is missing") {
+				symptom = errors.New(string(words))
+			} else if found != nil {
+				panic(found)
+			}
+		}()
+		story(w)
+		return nil
+	}
+}
+
+// surveyAfterBlackout starts all machines again, and lets none be cleared by a leader.
+func (w *world) surveyAfterBlackout() {
+	w.blackout()
+	w.withholdAll(replica.KindRejoin)
+	startAll(w.machines)
+}
+
 func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout(t *testing.T) {
 	t.Parallel()
-	var symptoms []error
 	for i := range cluster.Voters {
-		symptoms = append(symptoms, symptomOf(t, calm, func(w *world) (symptom error) {
-			defer func() {
-				found := recover()
-				if words, _ := found.(violation); strings.HasPrefix(string(words), "a point is missing") {
-					symptom = errors.New(string(words))
-				} else if found != nil {
-					panic(found)
-				}
-			}()
-			in := slices.Concat(w.machines[i:], w.machines[:i])
-			wake := w.freezeAndReplace(in[0])
-			w.blackout()
-			w.withholdAll(replica.KindRejoin)
-			startAll(w.machines)
-			w.wakeBesideTwo(in[0], wake, in[1:3])
-			return nil
+		t.Run(fmt.Sprint("m", i), func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				in := slices.Concat(w.machines[i:], w.machines[:i])
+				wake := w.freezeAndReplace(in[0])
+				w.surveyAfterBlackout()
+				w.wakeBesideTwo(in[0], wake, in[1:3])
+			})
+		})
+	}
+}
+
+// The three have only been frozen or cut off, and no message has told them of the other side.
+func TestAWokenProcessAndTwoForgottenNodesLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, missingPoint(func(w *world) {
+		r := w.settled(pointsRange)
+		first, two, others := r.leader, r.witnesses, r.keepers
+		image := first.disk.Clone()
+		wake := w.freezeAndReplace(first)
+		first.disk = image
+		w.weather.cut.part(two, append(others, first))
+		first.start()
+		w.runFor(failoverLimit)
+		var order protocol.ForgetRequest
+		for _, route := range w.newestRoutes() {
+			for _, m := range two {
+				seat, _ := route.SeatOn(m.self.Name)
+				order.Seats = append(order.Seats, protocol.ForgottenSeat{Range: route.ID, Seat: seat.ID})
+			}
+		}
+		for _, m := range append(others, first) {
+			m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
+		}
+		w.wakeAcrossCut(first, wake, two, others)
+	})))
+}
+
+// The two are cut off as the successor is admitted, so they never hear that its entry is committed.
+func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedJustAfterAPartition(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		first, two := r.keepers[0], r.witnesses
+		others := []*machine{r.leader, r.keepers[1]}
+		wake := w.freezeAndReplace(first)
+		for _, m := range two {
+			m.stop(false)
+			m.start()
+			w.until("a restarted node is cleared", m.node.Cleared)
+		}
+		admitted := false
+		w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
+			admitted = admitted || slices.ContainsFunc(e.Seats, func(m replica.Message) bool { return m.Range == pointsRange && m.Kind == replica.KindFetch })
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool { return m.Kind == replica.KindRaft && slices.Contains(two, to) })
+			return admitted && slices.Contains(two, from) != slices.Contains(two, to)
+		}
+		first.start()
+		w.until("the successor is admitted", func() bool { return admitted })
+		w.weather.withhold = nil
+		w.wakeAcrossCut(first, wake, two, others)
+	})
+}
+
+// The first process has a rank of its own, which its successor must outdo in the right half too.
+func TestAWokenProcessLosesNoWriteAfterRestartsAndASplit(t *testing.T) {
+	script(t, func(w *world) {
+		first, c, d, _, _ := w.seatsInTurn()
+		for range 3 {
+			w.surveyAfterBlackout()
+			w.requireHealth()
+		}
+		w.holdDice(true)
+		w.splitUnseen(pointsRange, "2")
+		w.requireHealth()
+		wake := w.freezeAndReplace(first)
+		w.surveyAfterBlackout()
+		w.wakeBesideTwo(first, wake, []*machine{c, d})
+	})
+}
+
+// The seat that is late applies the split only after it has heard of a rank that holds in the left half alone.
+func TestALateSplitStopsNoSeatOfItsRightHalf(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		late, again := r.witnesses[0], r.witnesses[1]
+		w.weather.cut.part([]*machine{late}, w.machines)
+		for _, m := range w.machines {
+			m.flushLag = time.Minute // so that the split stays in the log
+		}
+		right := w.splitUnseen(pointsRange, "2")
+		w.withholdAll(replica.KindRejoin)
+		w.until("the right half runs", func() bool { return again.serves(right) })
+		seat, _ := r.SeatOn(again.self.Name)
+		r.leader.now(func() {
+			r.leader.node.Seats.Forget(r.leader.clock(), &protocol.ForgetRequest{Seats: []protocol.ForgottenSeat{{Range: pointsRange, Seat: seat.ID}}})
+		})
+		w.until("the left half's seat stops", func() bool { return !again.serves(pointsRange) })
+		w.weather.withhold = nil
+		w.until("it is cleared again", func() bool { return again.serves(pointsRange) })
+		w.weather.cut = links{}
+		if w.runUntil(10*time.Second, func() bool { return !again.serves(right) }) || !late.serves(right) {
+			w.failf("a seat of the right half does not run")
+		}
+	})
+}
+
+// clearAmongStalledDisks returns how long after its claim a machine's seat is cleared.
+func (w *world) clearAmongStalledDisks(m *machine) time.Duration {
+	w.blackout()
+	startAll(w.machines)
+	for _, other := range w.machines {
+		other.stalledUntil = w.now + time.Minute
+	}
+	var claimedAt time.Duration
+	w.weather.withhold = func(from, _ *machine, e *node.Envelope) bool {
+		if from == m && slices.ContainsFunc(e.Seats, func(m replica.Message) bool { return m.Ranked && m.Range == pointsRange }) {
+			claimedAt = cmp.Or(claimedAt, w.now)
+		}
+		return false
+	}
+	w.until("a seat is cleared", func() bool {
+		held, seated := m.node.Seats.Held(pointsRange)
+		return seated && !held.Recovering
+	})
+	return w.now - cmp.Or(claimedAt, w.now)
+}
+
+func TestASurveyWaitsAMomentForItsClaimToBeSynced(t *testing.T) {
+	script(t, func(w *world) {
+		if waited := w.clearAmongStalledDisks(w.machines[0]); waited < 700*time.Millisecond {
+			w.failf("it is cleared after %v, though no disk has its rank", waited)
+		}
+	})
+}
+
+// Nothing is left of the first process's rank, so its successor's is the lower one in half of the runs.
+func TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	for i := 0; i < 40 && symptom == nil; i++ {
+		symptom = symptomOf(t, calm, missingPoint(func(w *world) {
+			w.runFor(time.Duration(20+i) * 100 * time.Millisecond)
+			first := w.machines[4]
+			w.clearAmongStalledDisks(first)
+			wake := w.freezeAndReplace(first)
+			for _, m := range w.machines {
+				m.stalledUntil = 0
+			}
+			w.surveyAfterBlackout()
+			w.wakeBesideTwo(first, wake, w.machines[:2])
 		}))
 	}
-	knownbug.Shows(t, errors.Join(symptoms...))
+	knownbug.Shows(t, symptom)
+}
+
+func TestARangeReturnsFromABlackoutWithTwoStalledDisks(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		w.surveyAfterBlackout()
+		for _, m := range r.witnesses {
+			m.stalledUntil = w.now + time.Minute
+		}
+		w.runFor(2 * failoverLimit)
+		w.requireService("with two stalled disks")
+	})
+}
+
+// The seat's first entry must not void its farewell, since the two that are left cannot commit the second.
+func TestALeaderThatDiesBetweenTwoRejoinEntriesStopsNoRange(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		r := w.settled(pointsRange)
+		restarted, dead := r.witnesses[0], r.witnesses[1]
+		dead.stop(true)
+		w.runFor(failoverLimit)
+		w.stopCleanly(restarted)
+		claimed := false
+		w.weather.withhold = func(from, _ *machine, e *node.Envelope) bool {
+			e.Seats = slices.DeleteFunc(e.Seats, func(m replica.Message) bool {
+				claimed = claimed || from == restarted && m.Ranked && m.Range == pointsRange
+				return from == restarted && (m.Ranked || m.Kind == replica.KindSurvey)
+			})
+			return false
+		}
+		restarted.start()
+		w.until("the first entry commits", func() bool { return claimed })
+		w.runFor(500 * time.Millisecond)
+		r.leader.stop(true)
+		w.weather.withhold = nil
+		w.runFor(failoverLimit)
+		w.requireService("with two machines down")
+	})
 }
 
 func TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted(t *testing.T) {
@@ -149,12 +354,12 @@ func (w *world) commitRejoinLate() (restarted *machine, others []*machine) {
 }
 
 func TestALateRejoinEntryStopsNoRangeWithThreeSeatsUp(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
+		w.holdDice(true)
 		_, others := w.commitRejoinLate()
 		w.weather.cut = links{}
 		others[0].stop(true)
 		w.runFor(failoverLimit)
-		return w.tryService("with two machines down")
-	}))
+		w.complain(w.tryService("with two machines down"))
+	})
 }

@@ -138,9 +138,6 @@ func (s *State) change(c *Change) {
 		if seated && seat.Node != c.Seat.Node {
 			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
 		}
-		if seated && c.Start != 0 {
-			s.admit(Admission{Seat: seat.ID, Start: c.Start, At: s.Applied})
-		}
 	case Salvage:
 		s.acceptLoss(c)
 		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
@@ -161,14 +158,6 @@ func (s *State) change(c *Change) {
 	}
 }
 
-func (s *State) admit(latest Admission) {
-	kept := slices.DeleteFunc(slices.Clone(s.Admissions), func(old Admission) bool {
-		_, seated := s.Descriptor.Seat(old.Seat)
-		return !seated || old.Seat == latest.Seat
-	})
-	s.Admissions = append(kept, latest)
-}
-
 func (s *State) acceptLoss(c *Change) {
 	d := s.edit()
 	if d.Epoch++; c.Epoch != 0 {
@@ -179,8 +168,7 @@ func (s *State) acceptLoss(c *Change) {
 	}
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
-	s.Claims = nil     // no change could outbid one whose entry is lost
-	s.Admissions = nil // a fork commits entries without a majority
+	s.Claims = nil // no change could outbid one whose entry is lost
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {

@@ -106,8 +106,8 @@ type Change struct {
 	Order *restoring.Order
 	// Branches is absent before format 3. On a Reseat or a Rewind, it names those that were not known to be committed before it.
 	Branches []lineage.Branch
-	// Start is absent before format 3. On a Rejoin with a nonce, it is the incarnation that asked.
-	Start uint64
+	// Unused keeps the place of a field that stored entries may have.
+	Unused uint64
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

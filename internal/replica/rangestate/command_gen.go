@@ -112,7 +112,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendUint64(o, z.Unused)
 	return
 }
 
@@ -306,9 +306,9 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Unused, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Start")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

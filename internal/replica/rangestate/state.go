@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"meterline/internal/batch"
 	"meterline/internal/cluster"
 	"meterline/internal/format"
@@ -18,7 +20,6 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple State
-//msgp:tuple Admission
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:1048576
 
@@ -69,17 +70,10 @@ type State struct {
 	// Departed are the latest nodes to have lost a seat, oldest first. One may run on a failed
 	// disk that holds deleted points, and nothing else names it. It is never changed in place.
 	Departed []cluster.Node
-	// Admissions has the latest of each seat since the last accepted loss. It is never changed in place.
-	Admissions []Admission
+	// Unused keeps the place of a field that stored snapshots may have.
+	Unused msgp.Raw
 	// Lifted are the latest runs that have ended their restores here, oldest first. It is never changed in place.
 	Lifted []uint64
-}
-
-// Admission is a committed Rejoin entry, and the start of a node that asked for it.
-type Admission struct {
-	Seat  cluster.SeatID
-	Start uint64
-	At    cluster.Position
 }
 
 // Genesis returns the first state of a founding range.

@@ -17,62 +17,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Admission) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Seat.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Start)
-	o, err = z.At.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Admission) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Seat.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat")
-		return
-	}
-	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	bts, err = z.At.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Admission) Msgsize() (s int) {
-	s = 1 + z.Seat.Msgsize() + msgp.Uint64Size + z.At.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 24
@@ -175,25 +119,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Admissions)))
-	for za0005 := range z.Admissions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Admissions[za0005].Seat.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0005, "Seat")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Admissions[za0005].Start)
-		o, err = z.Admissions[za0005].At.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Admissions", za0005, "At")
-			return
-		}
+	o, err = z.Unused.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Unused")
+		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lifted)))
-	for za0006 := range z.Lifted {
-		o = msgp.AppendUint64(o, z.Lifted[za0006])
+	for za0005 := range z.Lifted {
+		o = msgp.AppendUint64(o, z.Lifted[za0005])
 	}
 	return
 }
@@ -466,70 +399,33 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Unused.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0007 uint32
 		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Admissions")
+			err = msgp.WrapError(err, "Lifted")
 			return
 		}
 		if zb0007 > ze2bed3a0limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Admissions) >= int(zb0007) {
-			z.Admissions = (z.Admissions)[:zb0007]
+		if cap(z.Lifted) >= int(zb0007) {
+			z.Lifted = (z.Lifted)[:zb0007]
 		} else {
-			z.Admissions = make([]Admission, zb0007)
+			z.Lifted = make([]uint64, zb0007)
 		}
-		for za0005 := range z.Admissions {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0005 := range z.Lifted {
+			z.Lifted[za0005], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Admissions", za0005)
-				return
-			}
-			if zb0008 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0008}
-				return
-			}
-			bts, err = z.Admissions[za0005].Seat.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Admissions", za0005, "Seat")
-				return
-			}
-			z.Admissions[za0005].Start, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Admissions", za0005, "Start")
-				return
-			}
-			bts, err = z.Admissions[za0005].At.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Admissions", za0005, "At")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lifted")
-			return
-		}
-		if zb0009 > ze2bed3a0limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Lifted) >= int(zb0009) {
-			z.Lifted = (z.Lifted)[:zb0009]
-		} else {
-			z.Lifted = make([]uint64, zb0009)
-		}
-		for za0006 := range z.Lifted {
-			z.Lifted[za0006], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lifted", za0006)
+				err = msgp.WrapError(err, "Lifted", za0005)
 				return
 			}
 		}
@@ -571,10 +467,6 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Departed {
 		s += z.Departed[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Admissions {
-		s += 1 + z.Admissions[za0005].Seat.Msgsize() + msgp.Uint64Size + z.Admissions[za0005].At.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size))
+	s += z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size))
 	return
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"meterline/internal/batch"
@@ -105,25 +104,4 @@ func FuzzRestore(f *testing.F) {
 			t.Errorf("a snapshot does not survive a round trip: %v", err)
 		}
 	})
-}
-
-func TestEachSeatsLatestAdmissionLastsUntilALossIsAccepted(t *testing.T) {
-	s := newState(1)
-	rejoin := func(seat cluster.SeatID, start uint64) Admission {
-		s.next(Command{Change: &Change{Action: Rejoin, Seat: cluster.Seat{ID: seat}, Number: 1, Start: start}})
-		return Admission{Seat: seat, Start: start, At: s.Applied}
-	}
-	rejoin(1, 11)
-	want := []Admission{rejoin(2, 21), rejoin(1, 13)}
-	rejoin(2, 0) // as an earlier release wrote it
-	rejoin(9, 91)
-	right := s.next(Command{Change: &Change{Action: Split, At: keys.Space(keys.SpacePoints).Start, Number: 3}}).Right
-	rejoin(2, 23)
-	restored, err := Restore(right.Snapshot())
-	if err != nil || !slices.Equal(restored.Admissions, want) {
-		t.Fatalf("the right half has %v, %v; want %v", restored, err, want)
-	}
-	if s.next(Command{Change: &Change{Action: Rewind, Epoch: cluster.ForkEpoch(0), Span: s.Descriptor.Span}}); len(s.Admissions) > 0 {
-		t.Errorf("after a fork there are %v", s.Admissions)
-	}
 }
