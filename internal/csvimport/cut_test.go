@@ -174,3 +174,20 @@ func TestAnExportOfAnyStoredPointImports(t *testing.T) {
 	}
 	checkFiles(t, []fileCase{{"t,w\n2262-04-11T00:00:00Z,1\n2262-04-11T23:59:59Z,1\n", Options{}, "!line 3"}})
 }
+
+func TestACutLastIDOrTimeReplacesNoOtherReading(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{"time,kw,meter\n1767225600,1,8812\n1767225601,2,88", Options{}, "!seems cut short"},
+		{"time,kw,meter\n1767225600,1,7\n1767225600,1,8812\n1767225601,1,7\n1767225601,2,88", Options{}, "!seems cut short"},
+		{"meter,kw,time\n1,1,2026-01-30 13:00:00\n1,2,2026-01-3", Options{SkipBadRows: true}, "!seems cut short"},
+		{"time,kw,meter\n1767225600,1,8812\n1767225600,2,8813", Options{}, "/8812/kw 2026-01-01T00:00:00 1; /8813/kw 2026-01-01T00:00:00 2"},
+		{"meter,kw,time\n1,1,2026-01-30\n1,2,2026-01-31", Options{}, "/1/kw 2026-01-30T00:00:00 1; /1/kw 2026-01-31T00:00:00 2"},
+	})
+}
+
+func TestACutExportThatWasSavedOnWindowsIsRefused(t *testing.T) {
+	whole := exported(t, export.CSV, 1, finish, keys.Series{Feeder: "14", Meter: "7", Channel: "kw"})
+	for _, text := range []string{"\ufeff" + whole, strings.ReplaceAll(whole, "\n", "\r\n")} {
+		checkFiles(t, []fileCase{{text, Options{}, "14/7/kw 2026-01-01T00:00:00 12345.678"}, {text[:len(text)-7], Options{}, "!stops in mid-row"}})
+	}
+}

@@ -23,8 +23,10 @@ const headBytes = 256 << 10
 // file is the input as UTF-8, with its head at hand.
 type file struct {
 	origin
-	encoding encoding.Encoding
-	text     *bufio.Reader
+	// endsItsRows means that a last row with no line end was cut.
+	endsItsRows bool
+	encoding    encoding.Encoding
+	text        *bufio.Reader
 	// head ends at a line end. It is valid until rows is called.
 	head     []byte
 	complete bool
@@ -57,7 +59,7 @@ func openFile(in io.Reader, encodingName string) (*file, error) {
 	if bytes.HasPrefix(start, []byte("\ufeff")) && f.encoding != encoding.Nop && f.encoding != unicode.UTF8 {
 		return nil, errors.New("--encoding: the file has the byte-order mark of UTF-8; drop the flag")
 	}
-	f.origin = originOf(start)
+	f.origin, f.endsItsRows = originOf(start), wasExport(start)
 	f.text = bufio.NewReaderSize(f.decode(buffered), headBytes)
 	f.head, err = f.text.Peek(headBytes)
 	if f.complete = errors.Is(err, io.EOF); err != nil && !f.complete {
@@ -105,7 +107,7 @@ func (f *file) close() {
 }
 
 func (f *file) decode(in io.Reader) io.Reader {
-	if f.isExport {
+	if f.endsItsRows {
 		in = &wholeRows{endWatch{Reader: in}}
 	}
 	steps := []transform.Transformer{unicode.BOMOverride(f.encoding.NewDecoder())}
@@ -172,7 +174,7 @@ func (f *file) rows(separator rune) *rows { return f.split(f.text, separator) }
 
 func (f *file) split(text io.Reader, separator rune) *rows {
 	r := newRows(text, separator)
-	r.marked = f.hasExportHeader
+	r.marked, r.exported = f.hasExportHeader, f.isExport
 	return r
 }
 

@@ -365,7 +365,7 @@ func (r *reader) checkWallClock(at moment, cells []string) error {
 			return r.disagreement(other)
 		}
 	}
-	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isNumber(cells[r.timeColumn])) {
+	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isNumber(cells[r.timeColumn]) && !isInstant(cells[r.timeColumn])) {
 		return nil
 	}
 	if !at.local {

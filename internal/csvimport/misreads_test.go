@@ -137,3 +137,58 @@ func TestAColumnOfAMAndPMIsNotTakenForAZone(t *testing.T) {
 		{strings.NewReplacer(",AM", ":00,AM", ",PM", ":00,PM").Replace(text), Options{}, "/1/w 2026-01-31T11:00:00 1; /1/w 2026-01-31T13:00:00 2"},
 	})
 }
+
+func TestStrayQuotesUnderAnExportsHeaderSwallowNoRow(t *testing.T) {
+	checkFiles(t, []fileCase{{exportHeader + "\n14,7,kw,2026-01-30 00:00,1\n\",7,kw,2026-01-30 01:00,2\n\",7,kw,2026-01-30 02:00,3\n", Options{}, "!takes in what look like rows"}})
+}
+
+func TestCompactTimesAreAskedAboutTheirMidnight(t *testing.T) {
+	const text = "time,w\n202601302330,1\n202601302345,2\n202601300000,3\n"
+	checkFiles(t, []fileCase{
+		{text, Options{}, "!--midnight"},
+		{"time,w\n1767225600,1\n", Options{Midnight: DayEnd}, "!--midnight end is for"},
+		{text, Options{Midnight: DayEnd}, "/1/w 2026-01-30T23:30:00 1; /1/w 2026-01-30T23:45:00 2; /1/w 2026-01-31T00:00:00 3"},
+	})
+}
+
+func TestNamingTheValueColumnMixesNoRegisters(t *testing.T) {
+	kwh := Options{ValueColumns: []string{"kwh"}}
+	const rows, all = ",kwh\n1767225600,1,5\n1767225601,2,9\n1767225602,1,6\n", "/1/kwh 2026-01-01T00:00:00 5; /1/kwh 2026-01-01T00:00:01 9; /1/kwh 2026-01-01T00:00:02 6"
+	checkFiles(t, []fileCase{
+		{"time,register" + rows, kwh, `!changes from "1" to "2"`},
+		{"time,serial" + rows, kwh, `!changes from "1" to "2"`},
+		{"time,register" + rows, Options{ValueColumns: kwh.ValueColumns, IgnoreColumns: []string{"register"}}, all},
+		{"time,id" + strings.Replace(rows, ",1,6", ",3,6", 1), kwh, all},
+	})
+}
+
+func TestAColumnThatIsLeftOutMovesNoUnnamedPeriod(t *testing.T) {
+	o := Options{Channel: "w", Period: 8 * time.Hour, PeriodEdge: PeriodStart}
+	const whole = "/1/w 2026-01-30T00:00:00 1; /1/w 2026-01-30T08:00:00 2; /1/w 2026-01-30T16:00:00 3"
+	checkFiles(t, []fileCase{
+		{"2026-01-30,1,ERR,3\n", o, "!may be one of the day's periods"},
+		{"2026-01-30,ERR,2,3\n", o, "!may be one of the day's periods"},
+		{"2026-01-30,site,1,2,3\n", o, whole},
+		{"2026-01-30,1,A,2,A,3,A\n", o, whole},
+	})
+}
+
+func TestOneMetersLongDayVouchesForNoOther(t *testing.T) {
+	text := "meter,date,period,w\n" + numbered("1,2026-10-25,%d,1\n", 1, 25) + numbered("2,2026-10-25,%d,1\n", 1, 24)
+	checkFiles(t, []fileCase{{text, Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart}, "!is a long day"}})
+}
+
+func TestANegativeValueIsNotTakenForAnOffset(t *testing.T) {
+	const text = "time kw\n2026-01-30 00:00 -1,25\n"
+	checkFiles(t, []fileCase{
+		{text, Options{}, "!--separator"},
+		{text, Options{Separator: ' '}, "/1/kw 2026-01-30T00:00:00 -1.25"},
+		{strings.Replace(text, " ", ",", 1), Options{}, "/1/kw 2026-01-30T01:00:00 25"},
+		{"2026-01-30 00:00 -0100,25\n", Options{}, "/1/value 2026-01-30T01:00:00 25"},
+	})
+}
+
+func TestAWordForNoReadingIsNotBelievedAsAnID(t *testing.T) {
+	const text = "feeder,meter,time,kw\nNA,7,1767225600,1\n"
+	checkFiles(t, []fileCase{{text, Options{}, "!looks like no id"}, {text, Options{IDsAsWritten: true}, "NA/7/kw 2026-01-01T00:00:00 1"}})
+}

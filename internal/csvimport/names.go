@@ -49,12 +49,14 @@ func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 		}
 		return nil
 	}
+	// An export does not quote such ids as NA.
+	missing := func(id string) bool { return safetext.LooksMissing(id) || !r.isExport && id != "" && isMissing(id) }
 	switch {
 	case r.feederColumn != none && safetext.LooksReformatted(s.Feeder):
 		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q looks like a reformatted number", s.Feeder))
 	case r.meterColumn != none && safetext.LooksReformatted(s.Meter):
 		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("meter %q looks like a reformatted number", s.Meter))
-	case r.feederColumn != none && safetext.LooksMissing(s.Feeder), r.meterColumn != none && safetext.LooksMissing(s.Meter):
+	case r.feederColumn != none && missing(s.Feeder), r.meterColumn != none && missing(s.Meter):
 		return doubt(&r.ids.doubted, !asExported, fmt.Sprintf("feeder %q, meter %q: one of these looks like no id", s.Feeder, s.Meter))
 	case s.Feeder == "" && r.source.Feeder != "":
 		r.ids.feedersUnmerged = r.ids.feedersUnmerged || asExported

@@ -54,6 +54,11 @@ func originOf(start []byte) origin {
 	return origin{hasExportHeader: true, isExport: first == nil || exportTime.Match(first[1])}
 }
 
+// wasExport also knows one that has since been given a byte-order mark or CR LF.
+func wasExport(start []byte) bool {
+	return originOf(bytes.ReplaceAll(bytes.TrimPrefix(start, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))).isExport
+}
+
 func (f *file) isEmptyExport() bool {
 	return f.complete && (string(bytes.TrimSpace(f.head)) == exportHeader || string(f.head) == emptyTable)
 }

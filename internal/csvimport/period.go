@@ -3,11 +3,14 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"meterline/internal/keys"
 )
 
 // PeriodEdge says at which end of its period a reading is saved.
@@ -90,7 +93,13 @@ type timeReader struct {
 	// offsets means that 04:45-05:00 is a time with its offset.
 	offsets bool
 	// longDays has the highest period seen of each day on which the clocks go back.
-	longDays map[int64]int
+	longDays map[longDay]int
+}
+
+// longDay is the start of such a day, and the hash of a series.
+type longDay struct {
+	from   int64
+	series uint64
 }
 
 func (t *timeReader) isLocal(text string) bool {
@@ -183,7 +192,7 @@ func (t *timeReader) period(text string) (moment, error) {
 }
 
 // numbered counts periods from the day's local midnight, so a day on which the clocks change has fewer or more.
-func (t *timeReader) numbered(date, number string) (moment, error) {
+func (t *timeReader) numbered(source keys.Series, date, number string) (moment, error) {
 	o := t.options
 	midnight, err := t.parser.parse(date)
 	if err != nil {
@@ -206,7 +215,10 @@ func (t *timeReader) numbered(date, number string) (moment, error) {
 		return moment{}, ambiguity{fmt.Errorf("%.40s has only %d periods of %s, and no number %s; check --period and --tz", date, periods, o.Period, number)}
 	}
 	if to-from > day {
-		t.longDays[from] = max(t.longDays[from], n)
+		key := longDay{from, maphash.Comparable(seriesSeed, source)}
+		if t.longDays[key] = max(t.longDays[key], n); len(t.longDays) > maxFollowed {
+			return moment{}, errTooManySeries
+		}
 	}
 	if o.PeriodEdge == PeriodEnd {
 		n++
@@ -217,10 +229,10 @@ func (t *timeReader) numbered(date, number string) (moment, error) {
 
 // finish catches periods that follow the clock on the wall, and so were misplaced after it went back.
 func (t *timeReader) finish() error {
-	for from, last := range t.longDays {
+	for long, last := range t.longDays {
 		if int64(last+1)*int64(t.options.Period) == day {
 			return fmt.Errorf("%s is a long day in %s, but has the usual %d periods; if the meter keeps standard time, pass its offset, as in --tz +01:00",
-				time.Unix(0, from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, last+1)
+				time.Unix(0, long.from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, last+1)
 		}
 	}
 	return nil
@@ -271,7 +283,11 @@ func (l *layout) findSlots(o *Options) error {
 			return err
 		}
 	case o.Period != 0 && len(numbered) > 0:
-		slots = numbered
+		if slots = numbered; l.names[slots[0].index] == "" {
+			if err := l.checkUnnamedSlots(slots, o); err != nil {
+				return err
+			}
+		}
 	case len(numbered) >= minNumberedSlots:
 		return fmt.Errorf("the %d columns from %s on look like a day's periods; give their length, as in --period 30m --period-edge start, or pass --period-edge none if they are channels",
 			len(numbered), l.describe(numbered[0].index))
@@ -288,6 +304,19 @@ func (l *layout) findSlots(o *Options) error {
 		o.notef("%s holds totals, and was left out", l.describe(v.index))
 	}
 	l.values, l.slotted = slots, true
+	return nil
+}
+
+// checkUnnamedSlots refuses to number too few periods by their order, if a column before the last was left out.
+func (l *layout) checkUnnamedSlots(slots []valueColumn, o *Options) error {
+	if int64(len(slots))*int64(o.Period) >= day {
+		return nil
+	}
+	for column := min(l.timeColumn, slots[0].index); column < slots[len(slots)-1].index; column++ {
+		if l.names[column] == "" && !l.isValue(column) && !l.isName(column) && !l.isTime(column) {
+			return fmt.Errorf("%s is left out, but may be one of the day's periods; give each period's column its number with --columns, as in date,1,2,3", l.describe(column))
+		}
+	}
 	return nil
 }
 

@@ -52,8 +52,8 @@ type rows struct {
 	end   *endWatch
 	// line is the last that was read, and passed counts those that csv has not seen.
 	line, passed int
-	// marked means that the text has been through a quoteMarker.
-	marked bool
+	// marked means that the text has been through a quoteMarker, and exported that its quotes are sound.
+	marked, exported bool
 }
 
 // endWatch notes how a text ends.
@@ -120,7 +120,7 @@ func (r *rows) next() (row, error) {
 	first, _ := r.csv.FieldPos(0)
 	last, _ := r.csv.FieldPos(len(cells) - 1)
 	r.line = r.passed + last + strings.Count(cells[len(cells)-1], "\n")
-	if r.line > r.passed+first && !r.marked && r.swallowsRows(cells) {
+	if r.line > r.passed+first && !r.exported && r.swallowsRows(cells) {
 		return row{line: r.passed + first}, ambiguity{fmt.Errorf("%w, and takes in what look like rows, up to line %d; remove it or, if the cell is right, its line ends", errQuoting, r.line)}
 	}
 	idsQuoted := r.marked

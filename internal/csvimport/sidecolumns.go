@@ -205,11 +205,22 @@ func (l *layout) countsRows(column int) bool {
 	return true
 }
 
+func (l *layout) holdsKinds(column int) bool {
+	isCode := func(cell string) bool { return len(strings.TrimSuffix(cell, ".0")) <= 3 && wholeText.MatchString(cell) }
+	return kindName.MatchString(plainName(l.names[column])) && l.nearlyAll(column, isCode)
+}
+
+// numbersSeries reports whether a column of numbers seems to say which series a row belongs to. Ids that never repeat are those of rows.
+func (l *layout) numbersSeries(column int) bool {
+	cells := l.cellsOf(column)
+	return l.holdsKinds(column) || l.meterColumn == none && idName.MatchString(plainName(l.names[column])) &&
+		l.nearlyAll(column, wholeText.MatchString) && len(slices.Compact(slices.Sorted(slices.Values(cells)))) < len(cells)
+}
+
 // checkIsReading refuses a column of numbers that is likelier to say whose, which or when a reading is.
 func (l *layout) checkIsReading(column int) error {
 	name := plainName(l.names[column])
 	whole, cells := l.nearlyAll(column, wholeText.MatchString), l.cellsOf(column)
-	isCode := func(cell string) bool { return len(strings.TrimSuffix(cell, ".0")) <= 3 && wholeText.MatchString(cell) }
 	var advice string
 	switch {
 	case partName.MatchString(name) && (whole || l.mayHoldTimeOfDay(column)):
@@ -219,7 +230,7 @@ func (l *layout) checkIsReading(column int) error {
 	case whole && (idName.MatchString(name) || column < l.timeColumn && blankName.MatchString(l.names[column]) ||
 		ownerName.MatchString(name) && (column < l.timeColumn || len(slices.Compact(cells)) == 1)):
 		advice = fmt.Sprintf("an id or a row number; pass --meter-column %s", l.flagFor(column))
-	case kindName.MatchString(name) && l.nearlyAll(column, isCode):
+	case l.holdsKinds(column):
 		advice = fmt.Sprintf("the kind of each reading; pass --channel-column %s", l.flagFor(column))
 	default:
 		return nil

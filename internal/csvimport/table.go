@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -20,6 +21,8 @@ type table struct {
 	// sample is the data rows in the file's head.
 	sample []row
 }
+
+var endsInSignedNumber = regexp.MustCompile(`:\d\d +[-+]1?\d$`)
 
 func findTable(f *file, o *Options) (table, error) {
 	if o.HeaderLine == 0 && o.Separator == 0 { // whatever the names look like
@@ -60,6 +63,9 @@ func findTable(f *file, o *Options) (table, error) {
 			t.titles = append(t.titles, r.cells)
 			o.notef("line %d is above the table, and was left out", r.line)
 		}
+	}
+	if at := slices.IndexFunc(t.sample[0].cells, endsInSignedNumber.MatchString); at >= 0 && t.separator == ',' && o.Separator == 0 && len(t.header) < 2 {
+		return t, fmt.Errorf("line %d: %.40q could end in an offset, or in a value with a decimal comma; pass --separator , or --separator space", t.sample[0].line, t.sample[0].cells[at])
 	}
 	t.keepInSample(func(r row) bool {
 		return !t.repeatsTop(r) && (!slices.ContainsFunc(r.cells, isTotal) || slices.ContainsFunc(r.cells, looksLikeTime))

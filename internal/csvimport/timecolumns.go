@@ -50,9 +50,9 @@ func (l *layout) timeText(cells []string) string {
 func (l *layout) timeOf(cells []string, slot string) (moment, error) {
 	switch numbered := l.times.options.Period != 0; {
 	case numbered && l.slotted:
-		return l.times.numbered(cells[l.timeColumn], slot)
+		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], slot)
 	case numbered && l.clockColumn != none:
-		return l.times.numbered(cells[l.timeColumn], cells[l.clockColumn])
+		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn])
 	case l.slotted:
 		return l.times.read(cells[l.timeColumn] + " " + slot)
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
@@ -62,7 +62,7 @@ func (l *layout) timeOf(cells []string, slot string) (moment, error) {
 }
 
 func (l *layout) findTimes(f *file, o *Options) (err error) {
-	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[int64]int{}}
+	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[longDay]int{}}
 	var others []int
 	if l.timeColumn == none {
 		if others, err = l.chooseTimeColumns(o); err != nil {
@@ -75,11 +75,14 @@ func (l *layout) findTimes(f *file, o *Options) (err error) {
 			return err
 		}
 	}
-	if o.Midnight == DayEnd && l.clockColumn == none && (l.nearlyAll(l.timeColumn, isBareDate) || !l.mostly(l.timeColumn, isWrittenTime)) {
-		return errors.New("--midnight end is for a file whose rows each have a date and a time of day")
-	}
 	if err := l.findTimeFormat(f, o); err != nil {
 		return err
+	}
+	spelt := func(cell string) bool {
+		return isWrittenTime(cell) || l.times.parser.format.unit() == 0 && isInstant(cell)
+	}
+	if o.Midnight == DayEnd && l.clockColumn == none && (l.nearlyAll(l.timeColumn, isBareDate) || !l.mostly(l.timeColumn, spelt)) {
+		return errors.New("--midnight end is for a file whose rows each have a date and a time of day")
 	}
 	if err := l.findZone(o); err != nil {
 		return err

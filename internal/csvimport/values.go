@@ -24,6 +24,9 @@ type valueColumn struct {
 func (l *layout) findValues(o *Options) error {
 	for _, i := range l.free() {
 		side, aside := l.sideOf(i)
+		if !aside && o.ValueColumns != nil && l.numbersSeries(i) {
+			side.role, side.byMeter, aside = qualifier, true, true
+		}
 		switch empty := len(l.cellsOf(i)) == 0; {
 		case aside:
 			if err := l.leaveOut(side, o); err != nil {
@@ -144,6 +147,9 @@ const enoughValues = 8
 // doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
 func (r *reader) doubtLastValue(cells []string) error {
 	column := len(cells) - 1
+	if r.isName(column) || r.isTime(column) {
+		return r.doubtLastKey(column, cells[column])
+	}
 	if !r.isValue(column) {
 		return nil
 	}
@@ -160,6 +166,26 @@ func (r *reader) doubtLastValue(cells []string) error {
 		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
 	}
 	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
+	return nil
+}
+
+// doubtLastKey is doubtLastValue for an id or a time, which if cut would put the value in another reading's place.
+func (r *reader) doubtLastKey(column int, cell string) error {
+	var others, longer int
+	begins := false
+	for _, above := range r.sample {
+		if above.unended || column >= len(above.cells) {
+			continue
+		}
+		if others++; len(above.cells[column]) > len(cell) {
+			longer++
+			begins = begins || strings.HasPrefix(above.cells[column], cell)
+		}
+	}
+	if begins || others > 0 && longer == others {
+		return ambiguity{fmt.Errorf("the file ends in %.40q, with no line end, and %s is longer above, so it seems cut short; if it is whole, add a line end", cell, r.describe(column))}
+	}
+	r.options.notef("the last row has no line end; if the file was cut short, %.40q in %s may be wrong", cell, r.describe(column))
 	return nil
 }
 
