@@ -15,6 +15,9 @@ var maxFar = 100_000
 
 const farNameBytes = 48
 
+// seriesPerScan bounds the meters that one call names.
+const seriesPerScan = 2048
+
 // farSearch finds the series whose load in a window depends on readings beyond its margins, such as those that report once a day.
 type farSearch struct {
 	lookUp
@@ -143,13 +146,11 @@ func idOf(series keys.Series) keys.Series {
 // misfitsTogether takes series in key order, and returns the ids whose readings on all of them may not fit the margins.
 func (s *farSearch) misfitsTogether(ctx context.Context, lanes []keys.Series, times stretch) (ids map[keys.Series]bool, err error) {
 	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder}
-	far, edges := route.Far{Series: lanes}, map[keys.Series]digest.Edges{}
-	err = s.read(ctx, nil, s.asked(far.Spans(len(s.total.Meters) == 0)), times, spec, func(part *route.Digested) {
-		if at, wanted := slices.BinarySearchFunc(lanes, part.Series, compareSeries); wanted {
-			all := append(edges[idOf(lanes[at])], part.Edges...)
-			slices.Sort(all)
-			edges[idOf(lanes[at])] = slices.Compact(all).Join(nil, spec.Window)
-		}
+	edges := map[keys.Series]digest.Edges{}
+	err = s.readSeries(ctx, lanes, times, *spec, func(lane keys.Series, part *route.Digested) {
+		all := append(edges[idOf(lane)], part.Edges...)
+		slices.Sort(all)
+		edges[idOf(lane)] = slices.Compact(all).Join(nil, spec.Window)
 	})
 	ids = map[keys.Series]bool{}
 	for id, all := range edges {
@@ -164,10 +165,7 @@ func (s *farSearch) withOtherFeeders(ctx context.Context, found []keys.Series, t
 	if err != nil || s.unsure {
 		return nil, err
 	}
-	far := route.Far{Series: others}
-	err = s.read(ctx, nil, s.asked(far.Spans(false)), times, &digest.Spec{Kind: digest.Channels}, func(name *route.Digested) {
-		found = append(found, name.Series)
-	})
+	err = s.readSeries(ctx, others, times, digest.Spec{Kind: digest.Channels}, func(other keys.Series, _ *route.Digested) { found = append(found, other) })
 	return found, err
 }
 
@@ -210,6 +208,28 @@ func (s *farSearch) asked(spans keys.Spans) (parts keys.Spans) {
 		parts = append(parts, spans.Near(own).Within(own)...)
 	}
 	return parts
+}
+
+// readSeries is read for some series in key order. Keepers skip the meters between them, so that they take few scans however they are scattered.
+func (s *farSearch) readSeries(ctx context.Context, series []keys.Series, times stretch, spec digest.Spec, take func(keys.Series, *route.Digested)) error {
+	var spans keys.Spans
+	// A total of some meters must not need the ranges between them.
+	perSpan := 1
+	if spec.Listed = len(s.total.Meters) == 0; spec.Listed {
+		perSpan = seriesPerScan
+		for _, each := range series {
+			spec.Meters = append(spec.Meters, keys.Series{Feeder: each.Feeder, Meter: each.Meter}.Key())
+		}
+		spec.Meters = slices.Compact(spec.Meters)
+	}
+	for some := range slices.Chunk(series, perSpan) {
+		spans = append(spans, some[0].Span().Hull(some[len(some)-1].Span()))
+	}
+	return s.read(ctx, nil, s.asked(spans), times, &spec, func(part *route.Digested) {
+		if at, wanted := slices.BinarySearchFunc(series, part.Series, compareSeries); wanted {
+			take(series[at], part)
+		}
+	})
 }
 
 // read gives each part of a digest to take, until the search is unsure.

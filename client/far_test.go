@@ -437,12 +437,12 @@ func TestLongNamesCountTowardsTheFarSeriesThatATotalHolds(t *testing.T) {
 
 func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 	const meters, poll = 300, 20
-	scansWith := func(feeder string) int64 {
+	scansWith := func(perFeeder, unnamed int) int64 {
 		f, c := start(t, 5)
 		f.FrameBytes = 1 << 20
 		for meter := range meters {
 			for half := range 60 {
-				f.put(map[bool]string{true: feeder, false: "1"}[half == poll], fmt.Sprint(meter), "kw", 30*half, 1)
+				f.put(map[bool]string{false: fmt.Sprint(1 + meter/perFeeder)}[half == unnamed], fmt.Sprint(meter), "kw", 30*half, 1)
 			}
 		}
 		var scans atomic.Int64
@@ -452,9 +452,9 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 		}
 		return scans.Load()
 	}
-	var symptom error
-	if named, unnamed := scansWith("1"), scansWith(""); unnamed >= named+meters/2 {
-		symptom = fmt.Errorf("a total of %d meters takes %d scans, and %d if the poll names its feeder", meters, unnamed, named)
+	for _, perFeeder := range []int{meters, 3} {
+		if named, unnamed := scansWith(perFeeder, -1), scansWith(perFeeder, poll); unnamed >= named+meters/2 {
+			t.Errorf("a total of %d meters, %d to a feeder, takes %d scans, and %d if the poll names its feeder", meters, perFeeder, unnamed, named)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }

@@ -45,5 +45,4 @@ Reading the other feeders would make a feeder's load fail whenever they or the d
 `TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval` and `TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched`.
 `TestReplacedCopiesHideNoSlowSeriesFromAShortWindow` and `TestADailyMeterCountsOnItsNewFeederAtOnce` are expected to fail.
 
-**What the fix for strays broke.** A model testing it found that one poll with no feeder, 20 hours ago, takes the last hour's total of 30,000 meters from under 0.5 s to 4 or 5 s.
-By the code, `misfitsTogether` names no runs, so each stray on the empty feeder is a scan. It came too late for a fix to be tried. `TestOnePollWithNoFeederCostsATotalNoScanForEachMeter` is expected to fail.
+The fix for strays made [one poll with no feeder slow later totals](one-poll-with-no-feeder-slowed-totals.md).
