@@ -26,6 +26,8 @@ const leastTurns = 6
 // hold is how far a meter's latest reading holds.
 type hold struct {
 	end int64
+	// uncut is when it would have ended, but for a reading on another feeder.
+	uncut int64
 	// followed says that the next reading of its own lane comes then.
 	followed bool
 	// doubtful says that the next reading may be another meter's.
@@ -51,20 +53,28 @@ func (l *Lanes) holdOf(i int) hold {
 	} else if lone {
 		end = max(end, l.inheritedEnd(i))
 	}
+	whole := hold{end: end, uncut: end, followed: followed}
 	if n == len(later) || later[n].time >= end {
-		return hold{end: end, followed: followed}
+		return whole
 	}
-	switch next := &later[n]; {
-	case !followed || r.shared || next.lane.feeder == "":
-		return hold{end: next.time}
-	case l.inRhythm(i, likeLoads):
+	cut := hold{end: later[n].time, uncut: end}
+	if !followed || r.shared || later[n].lane.feeder == "" {
+		return cut
+	}
+	if l.inRhythm(i, likeLoads) {
 		turns, stays := l.turnsAround(i)
-		return hold{end: next.time, doubtful: turns >= leastTurns && stays == 0}
-	case l.inRhythm(i, unlikeLoads):
-		turns, _ := l.turnsAround(i)
-		return hold{end, followed, turns >= leastTurns}
+		cut.doubtful = turns >= leastTurns && stays == 0
+		return cut
 	}
-	return hold{end: end, followed: followed}
+	if likely, surely := wanders(l.around(i, rhythmReach, rhythmReach), between(r.time, end)); likely {
+		cut.doubtful = !surely
+		return cut
+	}
+	if l.inRhythm(i, unlikeLoads) {
+		turns, _ := l.turnsAround(i)
+		whole.doubtful = turns >= leastTurns
+	}
+	return whole
 }
 
 // holdEnd goes by the reading's own lane.
@@ -96,7 +106,13 @@ func (r *laneReading) justBefore() []int64 {
 
 // inheritedEnd lets the first reading after a move hold for as long as the last before it would have. Other lone ones pass that on.
 func (l *Lanes) inheritedEnd(i int) int64 {
+	if i == 0 {
+		return keys.MinTime
+	}
 	inherited := int64(keys.MinTime)
+	if last := l.readings[i-1].lane.meter; last.end == l.readings[i].time {
+		inherited = last.uncut
+	}
 	for k := i - 1; k >= max(i-rhythmReach, 0); k-- {
 		r := &l.readings[k]
 		if end, followed := r.holdEnd(); !followed {
@@ -176,11 +192,12 @@ func (l *Lanes) inRhythm(i int, apart float64) bool {
 	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
 		return false
 	}
-	if stay <= even {
-		return true
-	}
+	return stay <= even || areAlike(l.around(i, rhythmReach, rhythmReach), apart)
+}
+
+// areAlike reports whether readings are at most apart times further from the next of another feeder than from their own feeder's next.
+func areAlike(wide []laneReading, apart float64) bool {
 	var across, along float64
-	wide := l.around(i, rhythmReach, rhythmReach)
 	for k := range wide {
 		if own := slices.IndexFunc(wide[k+1:], func(r laneReading) bool { return r.lane == wide[k].lane }); own > 0 {
 			across += math.Abs(wide[k+1].value - wide[k].value)

@@ -36,7 +36,8 @@ Now the ids of such readings are looked up, and the edges of all their feeders a
 A reading that is lone only in the margins does not fit either. With strays added to the seeded test, 69 of 2,400 windows still differ from the whole, where 152 did.
 
 **What remains.** Keepers do not know which copies are replaced, and those can make a series with no feeder look steady. The search for copies goes by what keepers name, so neither can simply come first.
-The other differing windows were not traced.
+To be exact, every such series would be searched over its 18 days, which is what failed above, so that was not built.
+Windows also differ because an id's feeders are told apart by the 32 readings on each side, and the margins hold fewer of a slow meter's. With seeded strays and wandering meters, 10 of 10,800 hours differed when asked alone, 3 of them in `sum`.
 
 A total of only the new feeder cannot see a moved meter's interval. No simple rule gives it: one reading looks the same from a new meter of 10 s that went dark, and a longer hold would overstate that.
 Reading the other feeders would make a feeder's load fail whenever they or the directory are down, so it was not built.

@@ -90,7 +90,8 @@ func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
 
 type hold struct {
 	Row
-	end int64
+	// uncut is its end, had no other feeder's reading come.
+	end, uncut int64
 	// shared says that another feeder has the reading too, and followed that it holds until its own feeder's next.
 	shared, followed bool
 	// doubtful says that it ends at a reading that may be another meter's.
@@ -144,6 +145,9 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 			merged = slices.Compact(merged)
 			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
 		} else {
+			if lone && i > 0 && all[i-1].end == h.Time {
+				h.end = max(h.end, all[i-1].uncut)
+			}
 			for back := 1; back <= min(i, 32) && isLone(all[i-back+1].Row); back++ {
 				before := all[i-back]
 				left, k := times[before.Feeder], place(before.Row)
@@ -152,6 +156,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 				}
 			}
 		}
+		h.uncut = h.end
 		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
 			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i, 1.5)) {
 				turns, stays := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
@@ -160,6 +165,9 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 			} else if next.Time < h.end {
 				turns, _ := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
 				h.doubtful = turns >= 6 && oneRhythm(all, i, 2.5)
+				if likely, surely := oneBeat(around(all, i, 32, 32), h.end-h.Time); likely {
+					h.end, h.followed, h.doubtful = next.Time, false, !surely
+				}
 			}
 		}
 	}
@@ -203,14 +211,53 @@ func oneRhythm(all []hold, i int, apart float64) bool {
 	if gaps := len(near) - 1; least == 0 || even < min(gaps/2+2, gaps) {
 		return false
 	}
+	return stays || likeValues(around(all, i, 32, 32), apart)
+}
+
+// oneBeat reports whether readings keep their shortest gap better than their feeders keep their own intervals.
+func oneBeat(wide []hold, silence int64) (likely, surely bool) {
+	var gaps []int64
+	times := map[string][]int64{}
+	for k, h := range wide {
+		if times[h.Feeder] = append(times[h.Feeder], h.Time); k > 0 {
+			gaps = append(gaps, h.Time-wide[k-1].Time)
+		}
+	}
+	var beats, stays, on, off int64
+	least := slices.Min(gaps)
+	for k, gap := range gaps {
+		if 2*gap <= 3*least {
+			if beats, on = beats+1, on+gap; wide[k].Feeder == wide[k+1].Feeder {
+				stays++
+			}
+		} else if gap <= silence {
+			off += gap
+		}
+	}
+	var alike, pairs float64
+	for _, own := range times {
+		for ; len(own) > 2; own = own[1:] {
+			first, second := own[1]-own[0], own[2]-own[1]
+			if pairs++; 4*max(first-second, second-first) < first {
+				alike++
+			}
+		}
+	}
+	surely = on > off && (3*stays >= beats || pairs > 0 && float64(beats)/float64(len(gaps)) > math.Sqrt(alike/pairs)+0.1)
+	if stays == 0 {
+		return surely && likeValues(wide, 2.5), surely
+	}
+	return on > off || 4*on > off && likeValues(wide, 2.5), surely
+}
+
+func likeValues(wide []hold, apart float64) bool {
 	var across, along float64
-	wide := around(all, i, 32, 32)
 	for k, h := range wide {
 		if own := slices.IndexFunc(wide[k+1:], func(later hold) bool { return later.Feeder == h.Feeder }); own > 0 {
 			across, along = across+math.Abs(wide[k+1].Value-h.Value), along+math.Abs(wide[k+1+own].Value-h.Value)
 		}
 	}
-	return stays || across <= apart*along
+	return across <= apart*along
 }
 
 // giveToMeters numbers the meters, so that no two readings of one hold at once.
