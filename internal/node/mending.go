@@ -15,6 +15,7 @@ import (
 type Mending struct {
 	hole   store.Hole
 	forks  cluster.Forks
+	passed uint64
 	filler *store.Filler
 	next   keys.Key
 	bytes  int
@@ -22,13 +23,13 @@ type Mending struct {
 
 // StartMending begins an attempt, which must be closed.
 func StartMending(repair *replica.Repair) *Mending {
-	return &Mending{hole: repair.Hole, forks: repair.Forks, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
+	return &Mending{hole: repair.Hole, forks: repair.Forks, passed: repair.Passed, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
 }
 
 // Request returns the encoded protocol.CopyRequest for what is left.
 func (m *Mending) Request() []byte {
 	need := m.filler.Need()
-	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: need.Retired, Applied: need.Applied, Forks: m.forks}
+	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: max(need.Retired, m.passed), Applied: need.Applied, Forks: m.forks}
 	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
 	return encoded
 }

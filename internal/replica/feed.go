@@ -21,6 +21,8 @@ type keeper struct {
 	fed   uint64
 	// flushedEarly is the latest flush of that store that was made for lack of memory.
 	flushedEarly uint64
+	// offerTicket is the log ticket of the offer that was made under the present consent, or zero.
+	offerTicket uint64
 	// baseSpan and baseErased are the range's at the log's base.
 	baseSpan   keys.Span
 	baseErased rangestate.Erased
@@ -127,7 +129,7 @@ func (s *seat) attachStore() bool {
 		s.store = nil
 		return false
 	}
-	if st := s.host.Stores.Store(s.rangeID); st != nil && st.WrittenOffBy(s.state.Forks) {
+	if st := s.host.Stores.Store(s.rangeID); st != nil && (st.WrittenOffBy(s.state.Forks) || st.Through() < s.writtenOffBefore()) {
 		s.logger.Warn("dropping files from before an accepted loss; the history will be copied again")
 		s.host.Stores.Drop(s.rangeID)
 		s.store = nil
@@ -135,7 +137,10 @@ func (s *seat) attachStore() bool {
 	if s.store == nil {
 		s.openStore()
 	}
-	s.dropWrittenOff()
+	if before := s.writtenOffBefore(); s.fed < before {
+		s.skipTo(before, s.state.Descriptor.Span)
+		s.fed = before
+	}
 	s.store.RaiseEdition(uint64(s.state.Whereabouts.Version()))
 	self, _ := s.state.Descriptor.Seat(s.id)
 	s.store.SetOrder(self.Order)
@@ -208,6 +213,8 @@ type Repair struct {
 	Hole  store.Hole
 	// Forks tell the sources which of their files are of the range's history.
 	Forks cluster.Forks
+	// Passed is an entry that a source must have been given, since stores from before it are written off.
+	Passed uint64
 	// Sources are the live keepers, present and former, in random order.
 	Sources []cluster.Node
 	// Urgent means that the range may be down to one copy of its history.
@@ -260,7 +267,7 @@ func (s *seat) repair(hole store.Hole) Repair {
 	urgent := len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2
 	slices.Reverse(nodes) // former keepers are probably down
 	return Repair{
-		Range: s.rangeID, Store: s.store, Hole: hole, Forks: s.state.Forks, Sources: nodes, Urgent: urgent,
-		WrittenOff: s.raft != nil && s.state.Salvager == s.id && hole.Through < s.state.LossAccepted && s.marks(hole.Span),
+		Range: s.rangeID, Store: s.store, Hole: hole, Forks: s.state.Forks, Passed: max(s.state.Salvaged, s.writtenOffBefore()), Sources: nodes, Urgent: urgent,
+		WrittenOff: s.raft != nil && s.isSalvager() && !s.meta.Spent && hole.Through < s.state.LossAccepted && s.marks(hole.Span),
 	}
 }

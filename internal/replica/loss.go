@@ -8,7 +8,6 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/replica/rangestate"
-	"meterline/internal/store"
 )
 
 // A range that has lost more than the promises cover stops until an operator
@@ -123,95 +122,6 @@ func (s *seat) unmarked(lost []cluster.Seat) (rest []cluster.Seat) {
 		}
 	}
 	return rest
-}
-
-// salvage writes off the history that no keeper holds, once an operator has accepted the loss.
-func (s *seat) salvage() {
-	if s.consent() > 0 && s.wholeKeepers(0) > 0 {
-		// A leader may have outlived its majority, whose seats have yet to ask for the consent.
-		if s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }) {
-			s.consentUntil, s.leader.woken = 0, true
-		}
-		return
-	}
-	if s.consent() == 0 || len(s.liveFormer()) > 0 {
-		return
-	}
-	for _, node := range s.state.Descriptor.Former {
-		if !s.host.Peers.Alive(node.Name) && s.host.Peers.Silence(node.Name) < auditAfter {
-			return // it is not yet known to be down
-		}
-	}
-	var fullest cluster.Seat
-	var best *Report
-	for _, other := range s.state.Descriptor.Seats {
-		report := s.reportOf(other)
-		switch {
-		case report == nil && !s.isGone(other.ID):
-			return // it may hold the history
-		case report == nil || !other.Keeper:
-		case report.Lacks == nil || other.ID == s.state.Salvager && s.marks(report.Lacks.Span):
-			return
-		case best == nil || report.fuller(best):
-			fullest, best = other, report
-		}
-	}
-	if best != nil && s.proposeChange(&rangestate.Change{Action: rangestate.Salvage, Seat: fullest, Span: best.Lacks.Span}) {
-		s.logger.Warn("writing off history that no keeper holds", "keys", best.Lacks.Span.String())
-	}
-}
-
-// fuller compares two keepers with holes. Sizes are the last resort, since a copy may be larger than its source.
-func (r *Report) fuller(other *Report) bool {
-	switch mine, theirs := r.Lacks, other.Lacks; {
-	case mine.Span == theirs.Span && mine.Since != theirs.Since:
-		return mine.Since > theirs.Since
-	case theirs.Span.Covers(mine.Span) != mine.Span.Covers(theirs.Span):
-		return theirs.Span.Covers(mine.Span)
-	}
-	return r.Bytes > other.Bytes
-}
-
-// dropWrittenOff empties a store from before an accepted loss, once others hold what the range has gone on with.
-// It may have points that they lack, and a query would then find those only now and then.
-func (s *seat) dropWrittenOff() {
-	state := s.state
-	if s.fed >= state.LossAccepted || state.Floor < state.LossAccepted && (state.Salvager == 0 || state.Salvager == s.id) {
-		return
-	}
-	s.host.Stores.Drop(s.rangeID)
-	s.useStore(s.host.Stores.Create(s.rangeID, state.Descriptor.Span))
-	s.skipTo(state.LossAccepted, state.Descriptor.Span)
-	s.fed = state.LossAccepted
-}
-
-// liveFormer returns the former keepers that answer, and so may still supply history.
-func (s *seat) liveFormer() []string {
-	var names []string
-	for _, node := range s.state.Descriptor.Former {
-		if s.host.Peers.Alive(node.Name) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// marks reports whether the range's loss covers all that the range has of a span.
-func (s *seat) marks(span keys.Span) bool {
-	span = span.Intersect(s.state.Descriptor.Span)
-	return span.Empty() || s.state.Lost.Covers(span)
-}
-
-// lacking sums up the holes within a span. It returns nil if there are no holes.
-func lacking(holes []store.Hole, within keys.Span) *Lack {
-	if len(holes) == 0 {
-		return nil
-	}
-	lack := &Lack{Since: holes[0].Since}
-	for _, hole := range holes {
-		lack.Span, lack.Since = lack.Span.Hull(hole.Span.Intersect(within)), min(lack.Since, hole.Since)
-	}
-	return lack
 }
 
 // Losses returns the marks that this machine's seats have applied.

@@ -17,11 +17,12 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint64(o, z.Flushed)
 	o = msgp.AppendBool(o, z.Unverified)
+	o = msgp.AppendUint64(o, z.Offered)
 	o = msgp.AppendBool(o, z.Replaying)
 	o = msgp.AppendBool(o, z.Pressed)
 	o = msgp.AppendBool(o, z.Draining)
@@ -40,8 +41,8 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Whole, bts, err = msgp.ReadBoolBytes(bts)
@@ -57,6 +58,11 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Unverified, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unverified")
+		return
+	}
+	z.Offered, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offered")
 		return
 	}
 	z.Replaying, bts, err = msgp.ReadBoolBytes(bts)
@@ -100,7 +106,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

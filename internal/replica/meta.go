@@ -38,6 +38,10 @@ type seatMeta struct {
 	FedIn uint64
 	// Ranks has the highest that is known of each seat, unless that is zero. It is never changed in place.
 	Ranks []SeatRank
+	// Offered is the applied index at which this disk's store was last offered for a salvage, or zero.
+	Offered uint64
+	// Spent means that the holes of that offer have been given up. Later ones are filled like any other keeper's.
+	Spent bool
 }
 
 // tenure is a seat, and the span over which the disk has lost nothing of it.

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -71,6 +71,8 @@ func (z *seatMeta) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Offered)
+	o = msgp.AppendBool(o, z.Spent)
 	return
 }
 
@@ -221,6 +223,22 @@ func (z *seatMeta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Offered, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -247,6 +265,7 @@ func (z *seatMeta) Msgsize() (s int) {
 	for za0003 := range z.Ranks {
 		s += z.Ranks[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

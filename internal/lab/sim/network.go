@@ -87,6 +87,8 @@ type exchange struct {
 	w       *world
 	method  protocol.Method
 	request []byte
+	// copier is the caller, if the call is for a copy of history.
+	copier *machine
 	// A call of the class Small asks for one frame.
 	class flow.Class
 	// deadline is when the caller gives up, on the world's clock.
@@ -270,7 +272,7 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 	}
 	p.mending[repair.Range] = true
 	mending, ended := node.StartMending(repair), false
-	x := &exchange{w: w, method: protocol.MethodCopy, class: flow.Bulk, request: mending.Request()}
+	x := &exchange{w: w, copier: m, method: protocol.MethodCopy, class: flow.Bulk, request: mending.Request()}
 	end := func() {
 		if !ended {
 			ended, x.closed = true, true

@@ -141,6 +141,9 @@ func (s *State) change(c *Change) {
 	case Salvage:
 		s.acceptLoss(c)
 		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
+		if c.Number != 0 {
+			s.Salvaged, s.Offered = s.Applied.Index, c.Number
+		}
 	case Reseat:
 		s.acceptLoss(c)
 		s.setSeats(c.Seats)

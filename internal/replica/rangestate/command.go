@@ -58,7 +58,7 @@ const (
 	SetRole
 	// Rejoin records the address of Seat, and names a start of it by the nonce in Number, if any.
 	Rejoin
-	// Salvage accepts that history is lost in Span: what keeper Seat holds becomes the whole.
+	// Salvage accepts that history is lost in Span: what keeper Seat offered at index Number becomes the whole.
 	Salvage
 	// Reseat accepts that a majority is lost, and with it any write in Span: Seats take the place of all seats.
 	Reseat

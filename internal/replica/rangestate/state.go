@@ -74,6 +74,8 @@ type State struct {
 	Unused msgp.Raw
 	// Lifted are the latest runs that have ended their restores here, oldest first. It is never changed in place.
 	Lifted []uint64
+	// Salvaged is the latest Salvage entry, and Offered the index at which its keeper had offered its store.
+	Salvaged, Offered uint64
 }
 
 // Genesis returns the first state of a founding range.

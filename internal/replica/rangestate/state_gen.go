@@ -19,8 +19,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -128,6 +128,8 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.Lifted {
 		o = msgp.AppendUint64(o, z.Lifted[za0005])
 	}
+	o = msgp.AppendUint64(o, z.Salvaged)
+	o = msgp.AppendUint64(o, z.Offered)
 	return
 }
 
@@ -432,6 +434,22 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Salvaged, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offered, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,6 +485,6 @@ func (z *State) Msgsize() (s int) {
 	for za0004 := range z.Departed {
 		s += z.Departed[za0004].Msgsize()
 	}
-	s += z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size))
+	s += z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

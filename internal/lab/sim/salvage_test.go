@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node"
+	"meterline/internal/protocol"
+	"meterline/internal/vfs"
+)
+
+// wholeKeepers returns the running machines that have all of a range's history.
+func (w *world) wholeKeepers(id cluster.RangeID) []*machine {
+	return slices.DeleteFunc(w.running(), func(m *machine) bool {
+		st := m.node.Stores.Store(id)
+		return st == nil || !st.Status().Whole || !m.serves(id)
+	})
+}
+
+// salvageUntilOneCopy has all keepers lose history, accepts that, and stops the copying when two are whole.
+// It returns the keeper that is salvaged from, and each keeper's disk from before the loss.
+func (w *world) salvageUntilOneCopy(lose func(*machine)) (salvager *machine, before map[*machine]*vfs.Memory) {
+	w.writeTimes(30)
+	w.runFor(5 * time.Second)
+	r := w.settled(pointsRange)
+	w.lossAccepted, w.weather.intercept, before = true, blockCopies, map[*machine]*vfs.Memory{}
+	for _, m := range append(r.keepers, r.leader) {
+		before[m] = m.disk.Clone()
+		lose(m)
+	}
+	w.runFor(5 * time.Second)
+	w.consent()
+	w.until("a keeper is salvaged from", func() bool { return len(w.wholeKeepers(pointsRange)) == 1 })
+	salvager = w.wholeKeepers(pointsRange)[0]
+	w.ledger.writeOff()
+	slow := r.keepers[0]
+	if slow == salvager {
+		slow = r.keepers[1]
+	}
+	w.weather.intercept = func(_ *machine, x *exchange) bool { return x.method == protocol.MethodCopy && x.copier == slow }
+	w.until("a second keeper is whole", func() bool { return len(w.wholeKeepers(pointsRange)) == 2 && len(w.wholeKeepers(cluster.RootRange)) >= 2 })
+	w.writeTimes(1)
+	return salvager, before
+}
+
+func (w *world) empty(m *machine) {
+	m.stop(true)
+	w.startEmptied(m)
+}
+
+func (m *machine) restartOn(image *vfs.Memory) {
+	m.stop(true)
+	m.restore(image)
+	m.start()
+}
+
+func (w *world) requireKeepersAlike() {
+	w.heal()
+	w.sayResent()
+	r := w.settled(pointsRange)
+	points := func(m *machine) []string {
+		frames, _ := m.openScan(r)
+		return w.drain(frames, r.Span)
+	}
+	for _, m := range r.keepers {
+		if own, leaders := points(m), points(r.leader); !slices.Equal(own, leaders) {
+			w.failf("%s has %d points, and %s has %d", m, len(own), r.leader, len(leaders))
+		}
+	}
+	w.readOften()
+}
+
+func TestTheSalvagersOldDiskBringsBackNothing(t *testing.T) {
+	script(t, func(w *world) {
+		salvager, before := w.salvageUntilOneCopy(w.empty)
+		salvager.restartOn(before[salvager])
+		w.runFor(5 * time.Second)
+		w.requireKeepersAlike()
+	})
+}
+
+func TestAnOldDiskBringsBackNothingOnceASalvageHasLeftTheLog(t *testing.T) {
+	script(t, func(w *world) {
+		salvager, before := w.salvageUntilOneCopy(w.empty)
+		w.heal()
+		w.runFor(5 * time.Second)
+		salvager.restartOn(before[salvager])
+		w.requireKeepersAlike()
+	})
+}
+
+func TestASalvagerGivesUpNoLaterHole(t *testing.T) {
+	script(t, func(w *world) {
+		early := map[*machine]*vfs.Memory{}
+		w.runFor(3 * time.Second)
+		for _, m := range w.machines {
+			early[m] = m.disk.Clone()
+		}
+		salvager, _ := w.salvageUntilOneCopy(func(m *machine) {
+			m.restartOn(early[m])
+			w.until("it is cleared", func() bool { return m.serves(pointsRange) && m.serves(cluster.RootRange) })
+		})
+		pick(w, w.empty, func(m *machine) { m.loseSegments(100) })(salvager)
+		w.runFor(5 * time.Second)
+		w.requireKeepersAlike()
+	})
+}
+
+// The old disk hears of no loss, and is the only one that answers a copy.
+func TestFilesFromBeforeASalvageFillNoHole(t *testing.T) {
+	script(t, func(w *world) {
+		salvager, before := w.salvageUntilOneCopy(w.empty)
+		second := slices.DeleteFunc(w.wholeKeepers(pointsRange), func(m *machine) bool { return m == salvager })[0]
+		w.weather.withhold = func(_, to *machine, e *node.Envelope) bool {
+			if to == second {
+				e.Seats = nil
+			}
+			return false
+		}
+		second.restartOn(before[second])
+		w.weather.intercept = func(to *machine, x *exchange) bool { return x.method == protocol.MethodCopy && to != second }
+		w.runFor(time.Minute)
+		w.requireKeepersAlike()
+	})
+}
