@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,22 +32,46 @@ func inDirectory(loss protocol.Loss) bool {
 }
 
 // Losses lists the marks of accepted losses in key order.
-// If no seat of some range answers, it returns those that it found and an error.
+// If some range has no leader that answers, it returns those that it found and an error.
 func (c *Client) Losses(ctx context.Context) ([]Loss, error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
+	nodes, err := c.rosterWithLeaders(ctx)
 	losses := []Loss{}
 	for _, loss := range nodes.losses() {
 		losses = append(losses, Loss{Range: loss.Range.String(), From: loss.Span.Start.String(), To: loss.Span.End.String(), Directory: inDirectory(loss)})
 	}
-	if silent := nodes.firstUnheld(); err == nil && silent != keys.Everything.End {
-		err = unavailable(fmt.Sprintf("cannot tell which ranges are marked, as no node answers for the keys from %s; see `meterline status`", silent))
-	}
 	return losses, err
 }
 
-// firstUnheld returns the first key whose range has no seat on these nodes.
-func (r roster) firstUnheld() keys.Key {
-	key, extents := keys.Everything.Start, r.extents()
+// leaderPatience outlasts an election.
+const leaderPatience = 10 * time.Second
+
+// rosterWithLeaders asks the nodes until each range's leader has been among them. Any other seat may have missed a mark.
+func (c *Client) rosterWithLeaders(ctx context.Context) (roster, error) {
+	nodes := roster{}
+	var led []protocol.Extent
+	var short error
+	for began := time.Now(); ; {
+		latest, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
+		if err != nil {
+			return nodes, cmp.Or(short, err)
+		}
+		maps.Copy(nodes, latest)
+		led = append(led, slices.DeleteFunc(latest.extents(), func(e protocol.Extent) bool { return !e.Led })...)
+		unled := firstOutside(led)
+		if unled == keys.Everything.End {
+			return nodes, nil
+		}
+		short = unavailable(fmt.Sprintf("cannot tell which ranges are marked, as no leader answers for the keys from %s; see `meterline status`", unled))
+		if time.Since(began) > leaderPatience || pause(ctx, short) != nil {
+			return nodes, short
+		}
+		led = slices.Compact(led)
+	}
+}
+
+// firstOutside sorts extents, and returns the first key that none has.
+func firstOutside(extents []protocol.Extent) keys.Key {
+	key := keys.Everything.Start
 	slices.SortFunc(extents, func(a, b protocol.Extent) int { return a.Span.Start.Compare(b.Span.Start) })
 	for _, e := range extents {
 		if e.Span.Contains(key) {
@@ -90,11 +115,9 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 			return fmt.Errorf("%w: no range of points named %q is marked; see `meterline loss list`", ErrInvalid, id)
 		}
 	}
-	// A fork may have taken a range back to an old retention, which would pass for the last once its mark is gone.
-	if slices.ContainsFunc(marked, isOfFork) {
-		if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
-			return err
-		}
+	// A loss may have taken a range back to an old retention, which would pass for the last once its mark is gone.
+	if err := persist(ctx, func() error { return c.mendSettings(ctx, marked, nil) }); err != nil {
+		return err
 	}
 	if err := c.lift(ctx, chosen, false); err != nil {
 		return err

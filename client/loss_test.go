@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
+	"meterline/internal/whereabouts"
 )
 
 // The first range may yet come back marked. Ranges whose marks had gone by then would vouch for its settings.
@@ -40,6 +42,52 @@ func TestResentLiftsNoMarkWhileTheFirstRangeIsDown(t *testing.T) {
 		}
 		if err := f.client(t, config).Resent(t.Context()); lifted.Load() == down || (err != nil) != down {
 			t.Errorf("with down = %t, lifted = %t, and it gave %v", down, lifted.Load(), err)
+		}
+	}
+}
+
+// A salvage is no fork, and moves the epoch on by one. The history that it gave up may have had a later change.
+func TestASalvageOfTheFirstRangeRevivesNoRetention(t *testing.T) {
+	for name, mend := range map[string]func(*client.Client) error{
+		"forget": func(c *client.Client) error { return c.Forget(t.Context(), "lost", true) },
+		"resent": func(c *client.Client) error { return c.Resent(t.Context()) },
+	} {
+		f, points := newFake(t, 5, plain), keys.Space(keys.SpacePoints)
+		f.Split(points.Start)
+		var lifted atomic.Bool
+		f.handle(func(c call) ([][]byte, error) {
+			switch c.method {
+			case protocol.MethodRoster:
+				reply := &protocol.RosterReply{Node: cluster.Node{Name: f.addrs[c.node], Addr: f.addrs[c.node]}, Extents: []protocol.Extent{{Span: keys.Everything}}}
+				if !lifted.Load() {
+					reply.Losses = []protocol.Loss{{Range: cluster.RootRange, Span: keys.Span{Start: keys.Everything.Start, End: points.Start}, Epoch: 1}}
+				}
+				return answer(reply)
+			case protocol.MethodResent:
+				lifted.Store(true)
+				return answer(&protocol.Fault{})
+			case protocol.MethodForget:
+				return answer(&protocol.Fault{})
+			case protocol.MethodRetain:
+				return answer(&protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Invalid}})
+			case protocol.MethodWrite:
+				if routetest.Decode[protocol.WriteRequest](c.request).Pieces[0].Kind == whereabouts.Doubt {
+					return answer(&protocol.WriteReply{Results: make([]protocol.WriteResult, 1)})
+				}
+				return f.honest(c)
+			default:
+				return f.honest(c)
+			}
+		})
+		c := f.client(t, client.Config{})
+		if err := c.SetRetention(t.Context(), time.Hour); err == nil || !strings.Contains(err.Error(), "the retention is set") {
+			t.Fatal(err)
+		}
+		if err := mend(c); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := c.Retention(t.Context()); err != nil || !got.Lost {
+			t.Errorf("after %s the retention is %+v, %v", name, got, err)
 		}
 	}
 }

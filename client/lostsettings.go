@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/protocol"
 	"meterline/internal/route"
@@ -60,7 +59,7 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 		return err
 	}
 	// A change stands though it missed some ranges, which may be all that are left. So a period, which removes points, is never believed.
-	if !retentionIsHeld || retention.Period != 0 && slices.ContainsFunc(marks, isOfFork) {
+	if !retentionIsHeld || retention.Period != 0 {
 		if err := setting.Set(ctx, c.markedSetting(retentionSetting), lostRetention); err != nil {
 			return err
 		}
@@ -68,8 +67,19 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 	return c.lift(ctx, marks, true)
 }
 
-// isOfFork is false for the marks of an earlier release, which made no forks, and has gone by the settings that were left.
-func isOfFork(loss protocol.Loss) bool { return loss.Epoch >= cluster.ForkEpoch(0) }
+// RetentionSince is for nodes, and no part of the public interface. It is RetentionInForce, given a version that a range held before the call.
+// If the setting is older, a loss has taken a change, and nothing says what came after that. It is then given up.
+func (c *Client) RetentionSince(ctx context.Context, held int64) (Retention, error) {
+	r, err := c.RetentionInForce(ctx)
+	if err != nil || r.Version >= held {
+		return r, err
+	}
+	// With no claim, every node adds the same entry, and an admin's change outranks it.
+	if err := (settingLog{c, retentionSetting}).Add(ctx, setting.Entry{Version: held + 1, Value: lostRetention}); err != nil {
+		return r, err
+	}
+	return c.RetentionInForce(ctx)
+}
 
 // someRangeIsWhole reports whether a range of points has lost nothing. It then holds the last retention that reached every range.
 func (c *Client) someRangeIsWhole(ctx context.Context) (bool, error) {

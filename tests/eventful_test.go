@@ -39,6 +39,11 @@ func (c *cluster) verifyEventful() {
 		check(c.t, expect(answer.code == http.StatusOK && answer.text == eventfulAnswer, "%s gives %v", selection, answer))
 	}
 	check(c.t, c.keepsEventfulRetention())
+	c.verifyEventfulBuckets()
+}
+
+func (c *cluster) verifyEventfulBuckets() {
+	c.t.Helper()
 	for source, status := range map[string]int{"raw&org=any": http.StatusNoContent, "": http.StatusNoContent, "staging": http.StatusServiceUnavailable} {
 		eventually(c.t, "the buckets", func() error { return c.nodes[0].postTo(source, "p,feeder=3,meter=30 kw=1 1767225600").is(status) })
 	}
@@ -81,6 +86,14 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			partial.verifyEventful()
 		})
 	}
+}
+
+func TestAnEarlierReleasesMarksStopNoCollector(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, setup{nodes: 6, prepare: unzip(filepath.Join("testdata", "eventful", "5a2adf5.zip"))})
+	c.awaitProblem("PARTIAL")
+	c.verifyEventfulBuckets()
+	eventually(t, "the retention", c.keepsEventfulRetention)
 }
 
 func TestWriteTheFoldersOfThisReleaseAfterEvents(t *testing.T) {

@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
+	"meterline/client"
 	"meterline/internal/protocol"
 	"meterline/internal/transport"
 )
@@ -108,4 +110,15 @@ func TestResentAfterAnInterruptedLossRevivesNoOldRetention(t *testing.T) {
 	})
 	check(t, c.command("loss", "resent", "--all").is(0))
 	check(t, c.command("retention").is(0, "unknown"))
+}
+
+// An earlier release left a cluster so, when a loss took the setting and spared a range of points.
+func TestARetentionThatOnlyRangesHoldIsGivenUp(t *testing.T) {
+	c := startCluster(t, setup{})
+	held := client.Retention{Period: time.Minute, Version: time.Now().UnixNano()}
+	eventually(t, "the period to be given up", func() error {
+		_, _ = c.db.ExpireEmptyFeeder(t.Context(), held, held.Version) // it fails once the range goes by a later one
+		return c.command("retention").is(0, "unknown")
+	})
+	eventually(t, "an old reading", func() error { return c.nodes[0].post("p,feeder=2,meter=20 kw=1 157766400").is(http.StatusNoContent) })
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -294,8 +293,7 @@ func TestLossListDoesNotGoByASeatThatMissedTheMarks(t *testing.T) {
 	kill(c.nodes[:4]...)
 	stale.start()
 	stale.awaitMetric("meterline_ready", positive)
-	answer := c.command("loss", "list")
-	knownbug.Shows(t, expect(answer.is(0, "no range is marked") != nil, "it says %q", answer.text))
+	check(t, c.command("loss", "list").is(1, "cannot tell"))
 }
 
 func TestLossListWithOneMarkDoesNotLeaveOutASilentRange(t *testing.T) {

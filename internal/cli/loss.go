@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,9 @@ func lossListCommand() *cobra.Command {
 		ctx, cancel := withinTimeout(cmd)
 		defer cancel()
 		losses, err := c.Losses(ctx)
-		if err != nil {
+		if err != nil && len(losses) > 0 && !*asJSON {
+			return errors.Join(show(cmd.OutOrStdout(), losses, false, printLosses), fmt.Errorf("this list may be short: %w", err))
+		} else if err != nil {
 			return err
 		}
 		return show(cmd.OutOrStdout(), losses, *asJSON, printLosses)

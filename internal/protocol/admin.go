@@ -89,6 +89,8 @@ type Extent struct {
 	Span  keys.Span
 	// Epoch and Changed, an index, are the descriptor's.
 	Epoch, Changed uint64
+	// Led means that the voter leads a majority, and has applied all that earlier leaders committed.
+	Led bool
 }
 
 // ForgottenSeat names one seat of a lost node.

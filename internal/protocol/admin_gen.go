@@ -131,9 +131,9 @@ func (z *Condition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Range"
-	o = append(o, 0x84, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o = append(o, 0x85, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -152,6 +152,9 @@ func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Changed"
 	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Changed)
+	// string "Led"
+	o = append(o, 0xa3, 0x4c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Led)
 	return
 }
 
@@ -197,6 +200,12 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Changed")
 				return
 			}
+		case "Led":
+			z.Led, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Led")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,7 +220,7 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Extent) Msgsize() (s int) {
-	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	s = 1 + 6 + z.Range.Msgsize() + 5 + z.Span.Msgsize() + 6 + msgp.Uint64Size + 8 + msgp.Uint64Size + 4 + msgp.BoolSize
 	return
 }
 

@@ -76,7 +76,8 @@ func (h *Host) Extents() (extents []protocol.Extent) {
 	for _, s := range h.ordered {
 		if own, _ := s.known().Seat(s.id); s.state != nil && own.Standing != cluster.Learner {
 			d := &s.state.Descriptor
-			extents = append(extents, protocol.Extent{Range: d.ID, Span: d.Span, Epoch: d.Epoch, Changed: d.Changed.Index})
+			led := s.leader != nil && s.hasLiveMajority() && s.state.Applied.Term == s.leader.term
+			extents = append(extents, protocol.Extent{Range: d.ID, Span: d.Span, Epoch: d.Epoch, Changed: d.Changed.Index, Led: led})
 		}
 	}
 	return extents

@@ -142,7 +142,7 @@ func (h *Host) Resent(now time.Duration, request *protocol.ResentRequest) {
 	h.now = now
 	var only keys.Span
 	if request.OnlySettings {
-		only = keys.Span{Start: keys.Space(keys.SpaceSettings).Start, End: firstPoint}
+		only = rangestate.MarkedSettings
 	}
 	for _, loss := range request.Losses {
 		// A split since the operator looked has only narrowed the range, so the word still covers it.

@@ -37,7 +37,11 @@ func (r *runner) followRetention(ctx context.Context) error {
 func (r *runner) clearSteps(ctx context.Context, due replica.DueSteps, last protocol.Retention) (protocol.Retention, error) {
 	ctx, cancel := context.WithTimeout(ctx, settingPatience)
 	defer cancel()
-	setting, err := r.gateway.RetentionInForce(ctx)
+	held, err := ask(ctx, r, r.node.Seats.LatestRetention)
+	if err != nil {
+		return protocol.Retention{}, err
+	}
+	setting, err := r.gateway.RetentionSince(ctx, held.Version)
 	if err != nil {
 		return protocol.Retention{}, err
 	}

@@ -10,5 +10,5 @@
 
 **Test.** `TestLossListWithOneMarkDoesNotLeaveOutASilentRange`.
 
-**Still open.** A model testing this fix left only one seat running, which had been down when the marks were made. The list was empty, with success. Queries of those keys fail all the same.
-To ask for a majority would also fail the list in the disasters that it is for. `TestLossListDoesNotGoByASeatThatMissedTheMarks` is expected to fail.
+**A second case.** A model testing this fix left only one seat running, which had been down when the marks were made. The list was empty, with success. Queries of those keys fail all the same.
+Now each range's leader must answer. If one does not in 10 s, the command prints what it found, says that it may be short, and exits with 1. `TestLossListDoesNotGoByASeatThatMissedTheMarks`.

@@ -13,7 +13,19 @@ func (s *State) Incomplete() keys.Spans {
 	if s.Lost.Empty() {
 		return s.Unrestored
 	}
-	return append(keys.Spans{s.Lost}, s.Unrestored...)
+	return append(s.lost(), s.Unrestored...)
+}
+
+// MarkedSettings is the settings' part of a mark. It reaches to the end of their range, so that one span is left without it.
+var MarkedSettings = keys.Span{Start: settingsSpace.Start, End: keys.Space(keys.SpacePoints).Start}
+
+// lost leaves the settings out of an earlier release's mark. That release recorded neither forks nor
+// salvages, and its cluster has gone by the settings that were left.
+func (s *State) lost() keys.Spans {
+	if len(s.Forks) == 0 && s.Salvaged == 0 {
+		return keys.Spans{s.Lost}.Without(MarkedSettings)
+	}
+	return keys.Spans{s.Lost}
 }
 
 // Loss covers the range's own part of those keys, which both halves of a split inherit whole, and what restores hold.

@@ -45,7 +45,7 @@ func (w *Write) settingEntries(yield func(string, int64) bool) {
 
 // isOvertaken is false while a loss marks the settings, since what it took is then written back with its old versions.
 func (s *State) isOvertaken(w *Write) bool {
-	if len(s.Claims) == 0 || s.Lost.Overlaps(settingsSpace) {
+	if len(s.Claims) == 0 || s.Incomplete().Overlaps(settingsSpace) {
 		return false
 	}
 	for name, version := range w.settingEntries {

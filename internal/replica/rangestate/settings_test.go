@@ -31,7 +31,7 @@ func TestASettingsValueIsRefusedOnceALaterVersionIsClaimed(t *testing.T) {
 	add(Saved, "buckets", 10)
 	add(Saved, "retention", 20)
 
-	l.apply(Command{Change: &Change{Action: Rewind, Span: keys.Everything}})
+	l.apply(Command{Change: &Change{Action: Rewind, Span: keys.Everything, Epoch: 16}})
 	add(Saved, "buckets", -30)
 	add(Saved, "buckets", 9)
 	l.Lost = keys.Span{}
