@@ -135,4 +135,3 @@ func lacking(holes []store.Hole, within keys.Span) *Lack {
 	}
 	return lack
 }
-

@@ -40,7 +40,9 @@ func (w *world) salvageUntilOneCopy(lose func(*machine)) (salvager *machine, bef
 		slow = r.keepers[1]
 	}
 	w.weather.intercept = func(_ *machine, x *exchange) bool { return x.method == protocol.MethodCopy && x.copier == slow }
-	w.until("a second keeper is whole", func() bool { return len(w.wholeKeepers(pointsRange)) == 2 && len(w.wholeKeepers(cluster.RootRange)) >= 2 })
+	w.until("a second keeper is whole", func() bool {
+		return len(w.wholeKeepers(pointsRange)) == 2 && len(w.wholeKeepers(cluster.RootRange)) >= 2
+	})
 	w.writeTimes(1)
 	return salvager, before
 }
