@@ -13,6 +13,12 @@ const epochStride = 16
 // ForkEpoch returns the epoch that a fork begins, given the latest that is known.
 func ForkEpoch(known uint64) uint64 { return (known/epochStride + 1) * epochStride }
 
+// missedForks is how many a range may have made without the rest of the cluster's knowledge. An epoch has only 16 bits.
+const missedForks = 8
+
+// RefoundEpoch is ForkEpoch for a range that has no seat left to say what its epoch was.
+func RefoundEpoch(known uint64) uint64 { return ForkEpoch(known + missedForks*epochStride) }
+
 // FirstTerm returns the term of the fork that begins an epoch. It is above all terms of the
 // history that is written off, so that a position still names one entry, and the new log is the best.
 func FirstTerm(epoch uint64) uint64 { return epoch << 32 }

@@ -55,7 +55,7 @@ func Gaps(all []Extent) (gaps []Gap) {
 
 // Refounding returns the order that gives up the range at the start of a gap, whose last known route is given.
 func (g Gap) Refounding(lost *cluster.Descriptor) Refounding {
-	return Refounding{Sponsor: g.Sponsor, Span: g.Span.Intersect(lost.Span), Level: lost.Level, Epoch: cluster.ForkEpoch(lost.Epoch)}
+	return Refounding{Sponsor: g.Sponsor, Span: g.Span.Intersect(lost.Span), Level: lost.Level, Epoch: cluster.RefoundEpoch(lost.Epoch)}
 }
 
 // sortExtents puts the newest of each range first.

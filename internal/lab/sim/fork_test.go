@@ -503,6 +503,39 @@ func TestTheRootRangeIsFoundedAgain(t *testing.T) {
 	script(t, func(w *world) { w.loseEverySeat(cluster.RootRange, byMeter("0")) })
 }
 
+// The five were cut off when they accepted a loss of their own, so the rest know only the epoch before it.
+func TestARangeThatIsFoundedAgainOverrulesAForkThatWasMissed(t *testing.T) {
+	script(t, func(w *world) {
+		id := w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		rest := slices.Clone(w.machines)
+		five, lost := w.destroyEverySeat(id)
+		w.weather.cut.part(rest, five)
+		startAll(five[:2])
+		for _, m := range five[2:] {
+			m.seeds = []string{five[0].self.Addr}
+		}
+		w.startEmptied(five[2:]...)
+		w.until("the five accept a loss", func() bool {
+			w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: id}}})
+			route, _ := five[0].node.Seats.Route(id)
+			return route.Epoch > 0 && five[4].serves(id)
+		})
+		w.runFor(5 * time.Second)
+		for _, m := range five {
+			m.stop(true)
+		}
+		clear(w.weather.cut)
+		w.until("the keys have a range", func() bool {
+			w.refoundOnce(&lost)
+			return w.trouble() == ""
+		})
+		w.ledger.writeOff()
+		w.sayResent()
+		w.writeTimes(3)
+		w.requireOneCluster()
+	})
+}
+
 // The command gives up a range only once nodes with its five names have answered with no log. These are their earlier disks.
 func TestFiveOldDisksServeNoRangeThatWasGivenUp(t *testing.T) {
 	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
