@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/digest"
 	"meterline/internal/keys"
+	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/route/routetest"
 )
@@ -167,4 +170,23 @@ func TestAnIncreaseIsNotSureOfAHistoryThatItCannotRead(t *testing.T) {
 			t.Errorf("with Partial %v, it ended with %v", q.Partial, summaries.Err())
 		}
 	}
+}
+
+func TestAnOutageThatEndsDuringAnIncreaseIsInDoubt(t *testing.T) {
+	f, c := start(t, 5)
+	f.loadStays("7", stay{"1", 0, 10, 0})
+	comeBack := sync.OnceFunc(func() { f.loadStays("7", stay{"1", 50, 51, 0}) })
+	f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+		if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; spec != nil && spec.Kind == digest.Totals {
+			comeBack()
+		}
+		return f.honest(c)
+	})
+	var symptom error
+	for _, row := range totalRows(t, c, daysOf("meter", 50, 51)) {
+		if row.Count > 0 && row.Sum != 24 {
+			symptom = fmt.Errorf("%v is sure, and 24 were used", row.Sum)
+		}
+	}
+	knownbug.Shows(t, symptom)
 }

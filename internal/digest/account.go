@@ -120,6 +120,8 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	a.eachLoneSuspect(dispute)
 	a.eachUnclearFall(best.doubt)
 	a.eachUnclearRollover(best.doubt)
+	a.eachRestartBesideATop(best.doubt)
+	a.eachUnclearLeap(&best, best.doubt)
 	return best
 }
 

@@ -94,3 +94,44 @@ func (l *levels) wholeDaysApart(earlier, later int) bool {
 	days := math.Floor(most / float64(longestInterval))
 	return days > 0 && days*float64(longestInterval) >= least
 }
+
+// eachRestartBesideATop gives the times around a restart that would be a rollover if only the reading before it were false.
+func (a *accounts) eachRestartBesideATop(take func(from, to int64)) {
+	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
+		p := a.stops[at].best
+		if p.kind != newMeter || p.from == 0 || a.Values[p.from-1] == a.Values[p.from] {
+			continue
+		}
+		from, to := readingAt(a.Points, p.from-1), readingAt(a.Points, p.to)
+		if a.pace(a.stops[at].level, 0).likeliest(from, to).kind == rolledOver {
+			take(from.time, to.time)
+		}
+	}
+}
+
+// eachUnclearLeap gives the times of a run of readings that the cheapest account calls false, though it books a step much like the leap to or from them.
+// The leap may be a burst of use, and the fall a swap for a lower meter. A lone burst shows no pace, so costs miss that.
+func (a *accounts) eachUnclearLeap(best *account, take func(from, to int64)) {
+	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
+		p := a.stops[at].best
+		if p.plain || p.to-p.from <= breakReach {
+			continue
+		}
+		for _, i := range [...]int{p.from, p.to - 1} {
+			if from, to := readingAt(a.Points, i), readingAt(a.Points, i+1); 0 < from.value && from.value < to.value && a.of(p.to) > a.of(p.from)+1 && best.hasUseLike(from, to) {
+				take(a.Times[p.from], a.Times[p.to])
+			}
+		}
+	}
+}
+
+// hasUseLike reports whether a rise would be plain use at the pace of any one step near it.
+func (a *account) hasUseLike(from, to reading) bool {
+	at, _ := slices.BinarySearch(a.Times, from.time)
+	for i := max(at-paceReach, 0); i < min(at+paceReach, len(a.verdicts)); i++ {
+		if to.value-from.value <= plainPace*a.verdicts[i].growth*min(1, between(from.time, to.time)/between(a.Times[i], a.Times[i+1])) {
+			return true
+		}
+	}
+	return false
+}

@@ -121,21 +121,31 @@ func TestALowReadingOfASmallRegisterIsNotSurelyAReset(t *testing.T) {
 
 // The meters are read four times a day or less, so one that is fitted may pass the old one's last reading within a few of its own.
 func TestASwapOfASlowMeterForALowerOneIsInDoubt(t *testing.T) {
-	var symptom error
 	for seed := range uint64(600) {
-		s := newSite(seed, slices.Sorted(maps.Keys(loads))[int(seed)%len(loads)], mishaps["a lower meter"])
-		if s.minutes <= 60 || s.shown[s.at] >= s.shown[s.at-1] {
-			continue
-		}
-		w, day := newWorld(t, seed, 5), s.at/s.perDay()
-		w.loadRegister(int64(s.minutes)*60, s.shown)
-		for _, row := range w.increase(digest.EachMeter, dayLength, int64(day-1)*dayLength, int64(day+1)*dayLength) {
-			if least, most := s.owed(int(row.Time / second / dayLength)); row.Count > 0 && (row.Sum < least || row.Sum > most) {
-				symptom = fmt.Errorf("seed %d: %v is called sure, and %v to %v were used", seed, row.Sum, least, most)
-			}
+		if err := swapOfASlowMeter(t, seed); err != nil {
+			t.Error(err)
 		}
 	}
-	knownbug.Shows(t, symptom)
+}
+
+// A sound register with one reading that is a tenth too low gives the same: 116, 116, 104, 116, 127.
+func TestASwapThatIsMadeUpForAtOnceIsInDoubt(t *testing.T) {
+	knownbug.Shows(t, swapOfASlowMeter(t, 9196))
+}
+
+func swapOfASlowMeter(t *testing.T, seed uint64) error {
+	s := newSite(seed, slices.Sorted(maps.Keys(loads))[int(seed)%len(loads)], mishaps["a lower meter"])
+	if s.minutes <= 60 || s.shown[s.at] >= s.shown[s.at-1] {
+		return nil
+	}
+	w, day := newWorld(t, seed, 5), s.at/s.perDay()
+	w.loadRegister(int64(s.minutes)*60, s.shown)
+	for _, row := range w.increase(digest.EachMeter, dayLength, int64(day-1)*dayLength, int64(day+1)*dayLength) {
+		if least, most := s.owed(int(row.Time / second / dayLength)); row.Count > 0 && (row.Sum < least || row.Sum > most) {
+			return fmt.Errorf("seed %d: %v is called sure, and %v to %v were used", seed, row.Sum, least, most)
+		}
+	}
+	return nil
 }
 
 // The meter is read once a day, and each has one false reading or two. The others rise.

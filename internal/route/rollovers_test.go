@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"meterline/internal/knownbug"
 )
 
 // The registers are sound, and are read once a day at sites that are used on a few days only.
@@ -37,4 +39,26 @@ func TestASwapJustAboveATopIsNoSureRollover(t *testing.T) {
 	if err := w.wrongAndSure([]float64{11, 12, 11, 8, 11, 11, 271, 273, 6, 11, 270, 8, 10, 9}, 0, 14); err != nil {
 		t.Error(err)
 	}
+}
+
+// The register uses 30 in six hours, and a false reading makes its rollover look like a swap for a new meter.
+func TestAFalseReadingMakesNoSureRestartOfARollover(t *testing.T) {
+	for _, c := range []struct {
+		at  int
+		off float64
+	}{{25, 28}, {25, 100}, {26, 35}, {26, 100}} {
+		w, shown := newWorld(t, 1, 5), readingsOf(49, func(k int) float64 { return math.Mod(99_975+30*float64(k-25), 100_000) })
+		shown[c.at] += c.off
+		w.loadRegister(6*hour, shown)
+		if err := w.wrongAndSure(readingsOf(12, func(int) float64 { return 120 }), 0, 12); err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+// It uses 59.375 an hour, and ends each week at 9,975. Within a day's margins, a register that rolls over gives the same readings.
+func TestAWeeklyResetBelowATopIsNoSureRollover(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadRegister(hour, readingsOf(21*24, func(h int) float64 { return 59.375 * float64((h+167)%168+1) }))
+	knownbug.Shows(t, w.wrongAndSure(readingsOf(21, func(int) float64 { return 59.375 * 24 }), 7, 8))
 }

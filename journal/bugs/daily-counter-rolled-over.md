@@ -10,4 +10,4 @@
 
 **Test.** `TestACounterThatEndsADayBelowATopDoesNotSurelyRollOver`. `TestARegisterThatRollsOverOftenIsSure` checks the other side.
 
-**What remains.** The day is marked, but its `sum` is still the rollover's. A weekly or monthly counter has no other reset in reach, so it reads as a register that rolls over.
+**What remains.** The day is marked, but its `sum` is still the rollover's. A weekly or monthly counter has no other reset in reach, so it reads as a register that rolls over. `TestAWeeklyResetBelowATopIsNoSureRollover` is expected to fail, and no fix was tried.

@@ -4,8 +4,11 @@
 
 **How it shows.** A daily register reads 99976, a false 99999 for 99989, and 5. Days of 13 and 16 are given as a sure 23 and 6.
 
-**Cause.** In this case the false value lies on the register's course, so the readings are those of a sound meter. The tester's own cases were not examined, and may have other causes.
+**Cause.** In this case the false value lies on the register's course, so the readings are those of a sound meter.
+In others it lies past the top, or above the next reading, so that the fall from it passed for a new meter.
 
-**Still open.** No fix was tried.
+**Fix, of the others.** A restart is in doubt if leaving out the reading before it would make it a rollover. Of 3,849 generated sites with a false reading off the course, 12 had a day that was wrong and sure, and now 1.
 
-**Test.** `TestAFalseReadingBesideARolloverIsInDoubt` is expected to fail.
+**Still open.** A false value on the course cannot be told from a true one.
+
+**Test.** `TestAFalseReadingMakesNoSureRestartOfARollover`. `TestAFalseReadingBesideARolloverIsInDoubt` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Still open.** A slightly corrected copy gives the very same readings, so any rule that doubts one doubts the other.
 
+**What failed.** Doubting a slight difference that lasts over six readings, or over three days, put 36% or 33% of the days with corrected copies in doubt. `TestAnIDOnTwoFeedersIsRightOrInDoubt` allows 30%.
+
 **Test.** `TestMetersThatKeepASlightDistanceAreNotSurelyOne` is expected to fail.
