@@ -192,3 +192,14 @@ func TestAWordForNoReadingIsNotBelievedAsAnID(t *testing.T) {
 	const text = "feeder,meter,time,kw\nNA,7,1767225600,1\n"
 	checkFiles(t, []fileCase{{text, Options{}, "!looks like no id"}, {text, Options{IDsAsWritten: true}, "NA/7/kw 2026-01-01T00:00:00 1"}})
 }
+
+func TestOtherSpellingsOfWhatIsAskedAbout(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{"date,time,half,w\n2026-01-31,1:00,p.m.,1\n", Options{}, "!says AM or PM"},
+		{"time,drift,w\n2026-01-31 13:00,+00:03,1\n", Options{}, "!no zone's offset"},
+		{"time (UTC–5),w\n2026-01-31 13:00,1\n", Options{}, "!--tz"},
+		{"time,w\n201001120000,1\n", Options{}, "!YYMMDDhhmmss"},
+		{"time,w\n201001120000,1\n", Options{TimeFormat: yearFirst}, "/1/w 2010-01-12T00:00:00 1"},
+		{"meter,time,w\n1,2026-01-31,1\nGrand Total,2026-01-31,1\n", Options{}, "!is no id"},
+	})
+}

@@ -11,7 +11,7 @@ import (
 const (
 	zoneAbbreviations = `[CEW]ES?T|MES?Z|[ACEMPNH][SDP]T|AK[SD]T|[BIJK]ST|A[CEW][SD]?T|NZ[SD]?T|SAST|HKT|SGT|MSK|BRT|[EW]AT`
 	zoneRegions       = `Africa|America|Asia|Atlantic|Australia|Europe|Pacific`
-	zoneOffset        = `(UTC|GMT) ?([-+−]|_?(plus|minus)_?) ?\d[\d:]*`
+	zoneOffset        = `(UTC|GMT) ?([+\p{Pd}−]|_?(plus|minus)_?) ?\d[\d:]*`
 	zoneSpellings     = zoneAbbreviations + `|` + zoneOffset + `|(` + zoneRegions + `|US|Canada|Etc)/[\w/+-]+`
 	zonePhrases       = `local[ _-]?(times?|timestamps?|clock)|(times?|timestamps?)\W+((are|is|in|given) )*local|ortszeit|lokalzeit|lokale zeit|(sommer|winter|normal)zeit|` +
 		`(standard|daylight|savings?|summer|winter|prevailing|eastern|central|western|mountain|pacific|atlantic|european) time`
@@ -136,7 +136,7 @@ func (l *layout) findZoneColumns(o *Options) error {
 		case (o.Zone == nil || o.Zone == time.UTC) && l.mostly(i, isUTC):
 			l.taken[i], l.sides = true, append(l.sides, sideColumn{index: i, role: saysTimesAreUTC})
 		case l.mostly(i, isHalfDay):
-			return fmt.Errorf("%s says AM or PM, which is read only beside a time of day; write each as 1:00 or 1:00 PM, with no --period or --period-edge, or if the times are whole without it, pass --ignore-column %s",
+			return fmt.Errorf("%s says AM or PM, which is read only so spelt, and beside a time of day; write each as 1:00 or 1:00 PM, with no --period or --period-edge, or if the times are whole without it, pass --ignore-column %s",
 				l.describe(i), l.flagFor(i))
 		case zoneName.MatchString(plainName(l.names[i])) || l.mostly(i, func(cell string) bool {
 			return zoneCell.MatchString(cell) || timeSuffix.MatchString(cell) || isUTC(cell)
@@ -152,5 +152,5 @@ func isUTC(cell string) bool {
 }
 
 func isHalfDay(cell string) bool {
-	return strings.EqualFold(cell, "AM") || strings.EqualFold(cell, "PM")
+	return plainName(cell) == "am" || plainName(cell) == "pm"
 }

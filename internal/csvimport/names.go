@@ -69,7 +69,9 @@ func (r *reader) doubtNames(s keys.Series, asExported bool) error {
 	return nil
 }
 
-func isNoID(cell string) bool { return safetext.LooksMissing(cell) || strings.EqualFold(cell, "total") }
+func isNoID(cell string) bool {
+	return safetext.LooksMissing(cell) || strings.EqualFold(cell, "total") || strings.EqualFold(cell, "grand total")
+}
 
 func nameIn(cells []string, column int, otherwise string) string {
 	if column == none {

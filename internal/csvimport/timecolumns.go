@@ -57,8 +57,16 @@ func (l *layout) timeOf(cells []string, slot string) (moment, error) {
 		return l.times.read(cells[l.timeColumn] + " " + slot)
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
 		return moment{}, fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
+	case l.suffixColumn != none && hasOddMinutes(cells[l.suffixColumn]):
+		return moment{}, ambiguity{fmt.Errorf("%s seemed to complete it, but %.40q is no zone's offset; mend it, or pass --ignore-column %s",
+			l.describe(l.suffixColumn), cells[l.suffixColumn], l.flagFor(l.suffixColumn))}
 	}
 	return l.times.read(l.timeText(cells))
+}
+
+func hasOddMinutes(offset string) bool {
+	_, minutes, ok := strings.Cut(offset, ":")
+	return ok && !slices.Contains([]string{"00", "30", "45"}, minutes)
 }
 
 func (l *layout) findTimes(f *file, o *Options) (err error) {

@@ -63,7 +63,7 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 	return nil
 }
 
-// checkIsUnix asks about ten digits that spell a date and a time of day, as few Unix times do.
+// checkIsUnix asks about ten digits that spell a date and a time of day, as few Unix times do, and about twelve that spell two.
 func (l *layout) checkIsUnix(first string) error {
 	for _, form := range []struct{ name, layout, remedy string }{
 		{"YYYYMMDDHH", "2006010215", "--time-format ymd"},
@@ -71,15 +71,22 @@ func (l *layout) checkIsUnix(first string) error {
 		{"DDMMYYhhmm", "0201061504", "write them as YYYYMMDDhhmm"},
 		{"MMDDYYhhmm", "0102061504", "write them as YYYYMMDDhhmm"},
 	} {
-		if l.nearlyAll(l.timeColumn, func(cell string) bool {
-			if len(cell) != len(form.layout) {
-				return false
-			}
-			at, err := time.Parse(form.layout, cell)
-			return err == nil && at.Year() >= 1990 && at.Year() < 2050
-		}) {
+		if l.timesSpell(form.layout) {
 			return fmt.Errorf("%s: %s could be Unix seconds or %s; pass --time-format s or %s", l.describe(l.timeColumn), first, form.name, form.remedy)
 		}
 	}
+	if isInstant(first) && l.timesSpell("060102150405") {
+		return fmt.Errorf("%s: %s could be YYYYMMDDhhmm or YYMMDDhhmmss; pass --time-format ymd or write the year in full", l.describe(l.timeColumn), first)
+	}
 	return nil
+}
+
+func (l *layout) timesSpell(form string) bool {
+	return l.nearlyAll(l.timeColumn, func(cell string) bool {
+		if len(cell) != len(form) {
+			return false
+		}
+		at, err := time.Parse(form, cell)
+		return err == nil && at.Year() >= 1990 && at.Year() < 2050
+	})
 }
