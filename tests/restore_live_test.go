@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -337,4 +338,17 @@ func TestALongListOfBucketsIsRestoredWithItsFirstOrg(t *testing.T) {
 	check(t, c.command("restore", dest).is(0))
 	got, err := c.db.Buckets(t.Context())
 	check(t, expect(err == nil && slices.Equal(got.Names, names) && slices.Equal(got.Orgs, []string{org}) && !got.FirstOrg, "it has %+v, %v", got, err))
+}
+
+func TestAnUpgradedClusterThatIsRestoredTakesAFirstBucket(t *testing.T) {
+	t.Parallel()
+	old, dest := newCluster(t, setup{prepare: unzip("testdata/releases/5a2adf5.zip")}), t.TempDir()
+	old.awaitHealthy()
+	old.backUp(dest)
+	c := newCluster(t, setup{}).found()
+	check(t, c.command("restore", dest).is(0))
+	check(t, c.db.OfferBucket(t.Context(), "north"))
+	got, err := c.db.Buckets(t.Context())
+	check(t, err)
+	knownbug.Shows(t, expect(got.Accepts("north"), "it has %+v", got))
 }
