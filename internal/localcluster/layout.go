@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
 
 	"meterline/internal/cluster"
 	"meterline/internal/format"
+	"meterline/internal/loopback"
 	"meterline/internal/vfs"
 )
 
@@ -83,11 +83,9 @@ func (l *layout) findPorts() error {
 // checkPorts also keeps us from mistaking another cluster's nodes for our own.
 func (l *layout) checkPorts(first, end int) error {
 	for node := first; node < end; node++ {
-		listener, err := net.Listen("tcp", l.addr(node))
-		if err != nil {
+		if err := loopback.CheckTCP(l.Port + node); err != nil {
 			return fmt.Errorf("node %d cannot have its port: %w", node, err)
 		}
-		listener.Close()
 	}
 	return nil
 }

@@ -2,13 +2,14 @@
 package testport
 
 import (
-	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
+
+	"meterline/internal/loopback"
 )
 
 // Ports lie below those of outgoing connections and of local clusters,
@@ -29,13 +30,13 @@ func Reserve(t testing.TB) string {
 		if slices.Contains(barredInBrowsers, port) {
 			continue
 		}
-		claim, err := net.ListenPacket("udp", loopback(port+portCount))
+		claim, err := net.ListenPacket("udp", addrOf(port+portCount))
 		if err != nil {
 			continue
 		}
 		t.Cleanup(func() { _ = claim.Close() })
-		if addr := loopback(port); closed(net.Listen("tcp", addr)) && closed(net.ListenPacket("udp", addr)) {
-			return addr
+		if loopback.CheckTCP(port) == nil && loopback.CheckUDP(port) == nil {
+			return addrOf(port)
 		}
 	}
 	t.Fatal("no free port")
@@ -52,6 +53,4 @@ func ReserveMany(t testing.TB, n int) []string {
 	return addrs
 }
 
-func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-func closed(socket io.Closer, err error) bool { return err == nil && socket.Close() == nil }
+func addrOf(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
