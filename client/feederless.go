@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -38,9 +39,16 @@ func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvali
 // ErrManyLookUps refuses a batch for its MaxLookUps.
 var ErrManyLookUps = errors.New("their meters have been on too many feeders for one write")
 
-// place returns a batch's points, with each that has no feeder moved to where its
-// reading is, in the cluster or in the batch. Only a new reading stays on the empty feeder, and those are in fresh.
-func (c *Client) place(ctx context.Context, b *Batch) (placed *batch.Builder, fresh []Reading, err error) {
+// placement is a batch's points, with each that has no feeder moved to where its reading is, in the cluster or in the batch.
+type placement struct {
+	points *batch.Builder
+	// fresh are the new readings, which alone stay on the empty feeder.
+	fresh []Reading
+	// corrections are those whose feeder only the cluster gave.
+	corrections map[Reading]bool
+}
+
+func (c *Client) place(ctx context.Context, b *Batch) (placement, error) {
 	var readings []Reading
 	for feeder, r := range b.readings {
 		if feeder == "" {
@@ -52,24 +60,27 @@ func (c *Client) place(ctx context.Context, b *Batch) (placed *batch.Builder, fr
 		holders, err = c.holdersIn(ctx, b, readings)
 		return err
 	}); err != nil {
-		return nil, nil, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
+		return placement{}, fmt.Errorf("%w: looking for the feeders of points that name none: %w", ErrRefused, err)
 	}
 	if len(holders) == 0 {
-		return &b.points, readings, nil
+		return placement{points: &b.points, fresh: readings}, nil
 	}
-	ambiguous := map[Reading][]string{}
+	ambiguous, corrections := map[Reading][]string{}, make(map[Reading]bool, len(holders))
 	for r, feeders := range holders {
-		if len(feeders) > 1 {
+		if corrections[r] = true; len(feeders) > 1 {
 			ambiguous[r] = feeders
 		}
 	}
 	if len(ambiguous) > 0 {
-		return nil, nil, &AmbiguousError{ambiguous}
+		return placement{}, &AmbiguousError{ambiguous}
 	}
 	// The batch stays in the order of adding, which says whether a point or its correction is the later.
 	placed, i := new(batch.Builder), 0
 	var moved []byte
 	for feeder, r := range b.readings {
+		if feeder != "" {
+			delete(corrections, r)
+		}
 		series, _, value := b.points.Point(i)
 		if i++; feeder != "" || holders[r] == nil {
 			placed.Add(series, r.Time, value)
@@ -78,7 +89,7 @@ func (c *Client) place(ctx context.Context, b *Batch) (placed *batch.Builder, fr
 		moved = keys.AppendSeries(moved[:0], holders[r][0], r.Meter, r.Channel)
 		placed.Add(moved, r.Time, value)
 	}
-	return placed, slices.DeleteFunc(readings, func(r Reading) bool { return holders[r] != nil }), nil
+	return placement{placed, slices.DeleteFunc(readings, func(r Reading) bool { return holders[r] != nil }), corrections}, nil
 }
 
 // confirmFresh follows the saving of readings on the empty feeder. One may have been sent with a feeder since it was looked up,
@@ -111,16 +122,22 @@ func keepLooking(ctx context.Context, try func() error) error {
 
 // readings yields the feeder and the reading of each point.
 func (b *Batch) readings(yield func(string, Reading) bool) {
-	var last []byte
-	var name keys.Series
-	for i := range b.Len() {
-		series, at, _ := b.points.Point(i)
-		if !bytes.Equal(series, last) {
-			last = series
-			name, _ = keys.ParseSeries(series) // checked when it was added
-		}
-		if !yield(name.Feeder, Reading{name.Meter, name.Channel, at}) {
-			return
+	readingsIn(&b.points, 0, b.Len())(yield)
+}
+
+func readingsIn(points *batch.Builder, from, to int) iter.Seq2[string, Reading] {
+	return func(yield func(string, Reading) bool) {
+		var last []byte
+		var name keys.Series
+		for i := from; i < to; i++ {
+			series, at, _ := points.Point(i)
+			if !bytes.Equal(series, last) {
+				last = series
+				name, _ = keys.ParseSeries(series) // checked when it was added
+			}
+			if !yield(name.Feeder, Reading{name.Meter, name.Channel, at}) {
+				return
+			}
 		}
 	}
 }

@@ -44,8 +44,11 @@ type piece struct {
 	told   bool
 	// whole is a piece that this one was cut from while it had attempts open. Those are this one's too.
 	whole *piece
-	// settled means saved, or replaced by smaller pieces.
+	// settled means saved, withdrawn, or replaced by smaller pieces.
 	settled bool
+	// checking means that it waits for the outcome of a Check.
+	checking bool
+	proviso  proviso
 
 	// unregistered lists the series whose directory entries are being written, by position.
 	unregistered []uint32
@@ -215,6 +218,9 @@ func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protoc
 	if repeatable || !p.maybeSaved() || known < p.since {
 		p.since = known
 	}
+	if p.proviso.in == at.route.ID {
+		p.since = min(p.since, p.proviso.upTo)
+	}
 	next := protocol.WritePiece{
 		Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
 	}
@@ -251,6 +257,9 @@ func (p *piece) passOver(addr string) {
 
 // describe says what is holding the piece up.
 func (p *piece) describe() string {
+	if p.checking {
+		return "still looking for the readings that it corrects, from " + p.first.String()
+	}
 	if p.route == nil && p.search != nil {
 		return p.search.describe()
 	}

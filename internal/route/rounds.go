@@ -44,6 +44,9 @@ type rounds struct {
 	kind       whereabouts.Kind
 	// restore is the run of the restore whose points these are, or zero.
 	restore uint64
+	// checks are due, and have not been taken.
+	checks      []Check
+	needsChecks bool
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -133,7 +136,7 @@ func (r *rounds) send() {
 			continue
 		}
 		at, ok := r.place(i)
-		if !ok {
+		if !ok || r.needsChecks && r.awaitsCheck(r.pieces[i], at) {
 			continue
 		}
 		p := r.pieces[i]
@@ -222,7 +225,7 @@ func (r *rounds) cut(i int, at place) {
 	if bound >= p.to {
 		return
 	}
-	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered}
+	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered, proviso: p.proviso}
 	if len(p.open) > 0 {
 		half.whole = p
 	}
@@ -341,6 +344,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 			r.noteExpired(p, *result.Horizon)
 		}
 	case protocol.Outdated:
+		p.proviso.refused(route.ID, result.Index, true)
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		if p.complaints.note(addr, FaultText(fault)); p.route != nil && p.route.ID == route.ID {
 			p.since = max(p.since, result.Index)
@@ -361,6 +365,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 			p.unregistered, p.askedAt, p.notify = result.Unregistered, result.Index, result.Notify
 		}
 	case protocol.Forgotten:
+		p.proviso.refused(route.ID, result.Index, false)
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		if p.evicted = true; p.inDoubt() && !r.repeatable {
 			r.fail(fmt.Errorf("%w: range %s: %s", ErrUnavailable, route.ID, FaultText(fault)))

@@ -52,6 +52,8 @@ type shard struct {
 	// sequences is the retry table, last emptied at index evicted.
 	sequences map[uint64]uint64
 	evicted   uint64
+	// deleted is the index of the last Delete.
+	deleted uint64
 }
 
 // New founds a cluster of one range on five or more nodes, named n0, n1 and so on.

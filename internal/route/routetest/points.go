@@ -53,6 +53,16 @@ func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
 // Remove deletes points without a client.
 func (c *Cluster) Remove(gone func(Row) bool) { c.remove(gone, 0) }
 
+// Delete removes a span that lies in one range. As a real one, it turns back the writes that were sent without knowing of it.
+func (c *Cluster) Delete(span keys.Span) {
+	c.Remove(func(row Row) bool { return span.Contains(keys.Key{Series: row.Key(), Time: row.Time}) })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.shards[c.holder(span.Start)]
+	s.index++
+	s.deleted = s.index
+}
+
 // Expire is a step of retention. As a real one, it counts also if it finds no point.
 func (c *Cluster) Expire(horizon int64) {
 	c.remove(func(row Row) bool { return row.Time < horizon }, horizon)
@@ -154,6 +164,9 @@ func (c *Cluster) writePiece(addr string, request *protocol.WriteRequest, piece 
 	}
 	if piece.Kind != whereabouts.Points {
 		return protocol.WriteResult{Index: whereabouts.Stamp(s.index)} // the model's ranges never vouch
+	}
+	if piece.Since.Index() < s.deleted {
+		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Outdated}, Index: whereabouts.Stamp(s.deleted)}
 	}
 	if missing := c.unregistered(points); len(missing) > 0 && piece.Registered == 0 {
 		return protocol.WriteResult{Fault: protocol.Fault{Code: protocol.Unregistered}, Index: whereabouts.Stamp(s.index), Unregistered: missing}

@@ -1,0 +1,120 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"meterline/client"
+	"meterline/internal/batch"
+	"meterline/internal/keys"
+	"meterline/internal/protocol"
+	"meterline/internal/route/routetest"
+	"meterline/internal/whereabouts"
+)
+
+var (
+	corrected  = keys.Meter("14", "1")
+	errNoReply = errors.New("the reply is lost")
+)
+
+// onCorrection has h answer the first call that brings points to feeder 14. Any other waits for that.
+func (f *fake) onCorrection(h handler) {
+	var once sync.Once
+	f.on(protocol.MethodWrite, func(c call) (frames [][]byte, err error) {
+		for _, piece := range routetest.Decode[protocol.WriteRequest](c.request).Pieces {
+			if piece.Kind == whereabouts.Points && !piece.Asks && batch.Batch(piece.Batch).Within(keys.Feeders("14", "14")) {
+				once.Do(func() { frames, err = h(c) })
+			}
+		}
+		if frames != nil || err != nil {
+			return frames, err
+		}
+		return f.honest(c)
+	})
+}
+
+func (f *fake) wantStored(t *testing.T, want string) {
+	t.Helper()
+	var got []string
+	for _, row := range f.Rows() {
+		got = append(got, fmt.Sprintf("%s/%s=%v", row.Feeder, row.Meter, row.Value))
+	}
+	if strings.Join(got, " ") != want {
+		t.Errorf("%q are stored, want %s", got, want)
+	}
+}
+
+// startCorrections returns a batch that corrects meters 1 and 2, and has points with feeders in their range and in another.
+func startCorrections(t *testing.T) (*fake, *client.Client, *client.Batch) {
+	f, c := start(t, 5)
+	f.Split(keys.Feeders("14", "14").Start)
+	f.put("14", "1", "kw", 0, 1)
+	f.put("14", "2", "kw", 0, 1)
+	f.put("14", "3", "kw", 0, 1)
+	var b client.Batch
+	for i, feeder := range []string{"", "", "14", "9"} {
+		must(t, b.Add(client.Point{Feeder: feeder, Meter: fmt.Sprint(i + 1), Channel: "kw", Time: newYear.UnixNano(), Value: float64(i + 11)}))
+	}
+	return f, c, &b
+}
+
+func TestACorrectionThatADeleteOvertakesIsPlacedAgain(t *testing.T) {
+	const onNoFeeder = "/1=11 9/4=14 14/2=12 14/3=13"
+	for name, test := range map[string]struct {
+		meanwhile func(*fake, call)
+		reply     error
+		want      string
+	}{
+		"deleted":         {func(f *fake, _ call) { f.Delete(corrected) }, nil, onNoFeeder},
+		"after no answer": {func(f *fake, _ call) { f.Delete(corrected) }, errNoReply, onNoFeeder},
+		"filed anew":      {func(f *fake, _ call) { f.Delete(corrected); f.put("15", "1", "kw", 0, 3) }, nil, "9/4=14 14/2=12 14/3=13 15/1=11"},
+		"with its feeder": {func(f *fake, _ call) { f.Delete(keys.Feeders("14", "14")) }, nil, "/1=11 /2=12 9/4=14 14/3=13"},
+		"another meter":   {func(f *fake, _ call) { f.Delete(keys.Meter("14", "7")) }, nil, "9/4=14 14/1=11 14/2=12 14/3=13"},
+		"saved before":    {func(f *fake, c call) { _, _ = f.honest(c); f.Delete(corrected) }, errNoReply, "9/4=14 14/2=12 14/3=13"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, c, b := startCorrections(t)
+			f.onCorrection(func(c call) ([][]byte, error) {
+				c.node = 0 // the leader
+				test.meanwhile(f, c)
+				return nil, test.reply
+			})
+			must(t, c.WriteBatch(t.Context(), b))
+			f.wantStored(t, test.want)
+			for value := 11.0; value <= 14; value++ {
+				if f.Saves(value) != 1 || b.Saved() != 4 {
+					t.Errorf("%v was saved %d times, and %d points are counted", value, f.Saves(value), b.Saved())
+				}
+			}
+		})
+	}
+}
+
+// The client has heard of the delete by the time that it sends the point, so the range would take it.
+func TestACorrectionIsPlacedAgainIfADeleteFollowsItsLookUp(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("14", "1", "kw", 0, 1)
+	remove := sync.OnceFunc(func() { f.Delete(corrected) })
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		remove() // as a new client asks for the range's index
+		return f.honest(c)
+	})
+	must(t, c.Write(t.Context(), correction))
+	f.wantStored(t, "/1=2")
+}
+
+func TestAWriteThatIsSavedInPartIsNotRefusedWhenPlacedAgain(t *testing.T) {
+	f, c, b := startCorrections(t)
+	f.onCorrection(func(call) ([][]byte, error) {
+		f.Delete(corrected)
+		f.put("15", "1", "kw", 0, 3)
+		f.put("16", "1", "kw", 0, 4)
+		return nil, nil
+	})
+	if err := c.WriteBatch(t.Context(), b); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) {
+		t.Errorf("the write ended with %v", err)
+	}
+}
