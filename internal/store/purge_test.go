@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"path"
 	"slices"
@@ -149,5 +151,34 @@ func TestTheManifestKeepsNoNameOfAFileThatWentWhole(t *testing.T) {
 		if must(t, err); bytes.Contains(content, []byte("dialysis")) {
 			t.Errorf("%s: the manifest has the name", how)
 		}
+	}
+}
+
+// Earlier releases left a delete's names in the edits before the one that ended it.
+func TestAPurgeWaitsUntilAnEarlierReleasesManifestIsWrittenAnew(t *testing.T) {
+	r, _ := twins(t, Options{})
+	name := path.Join(storeDir, manifest.Name)
+	var old []byte
+	for i, edit := range []manifest.Edit{
+		{Stores: []manifest.Store{{ID: r.store.ID(), Deletions: []manifest.Deletion{{Selection: keys.Selection{Channels: []string{"secret"}}}}}}},
+		{Stores: r.engine.manifest.Stores()},
+	} {
+		body, err := edit.MarshalMsg(nil)
+		must(t, err)
+		le := binary.LittleEndian
+		frame := append(le.AppendUint32(le.AppendUint64(le.AppendUint32(nil, 2), uint64(i)), uint32(len(body))), body...)
+		old = append(le.AppendUint32(append(old, "MTRLMAN\n"...), crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli))), frame...)
+	}
+	must(t, vfs.WriteAtomic(r.disk, name, old))
+	if r.crash(); !r.engine.HasRemnants() {
+		t.Error("no remnant is reported")
+	}
+	drain(t, r.engine.Flush)
+	content, err := vfs.ReadFile(r.disk, name)
+	if must(t, err); bytes.Contains(content, []byte("secret")) || r.engine.HasRemnants() {
+		t.Errorf("the name is still there, or a remnant is reported: %v", r.engine.HasRemnants())
+	}
+	if r.crash(); !r.store.Status().Whole || r.engine.HasRemnants() {
+		t.Errorf("after another start the store has %+v, and a remnant is reported: %v", r.store.Status(), r.engine.HasRemnants())
 	}
 }

@@ -25,7 +25,7 @@ func (e *Engine) save() (bool, error) {
 	}
 	saves, ties := e.takeSavable()
 	var err error
-	if len(saves) > 0 {
+	if len(saves) > 0 || e.manifest.Outdated() {
 		err = e.manifest.Commit(editOf(saves))
 		e.namesSaved.Store(err != nil || e.manifest.NamesADelete())
 		e.finishSaves(saves, ties, err)

@@ -12,6 +12,8 @@ const (
 	magic      = "MTRLMAN\n"
 	version    = 3
 	headerSize = 28
+	// Before version firstToDropNames, a file kept the edits that named a delete.
+	firstToDropNames = 3
 	// sectorSize is the unit in which disks go bad, and in which a torn write may spoil bytes.
 	sectorSize = 4 << 10
 )
@@ -71,7 +73,8 @@ func replay(file []byte, apply func(*Edit)) (unsure []placed, damaged bool, err 
 		if frame == nil {
 			continue
 		}
-		if v := order.Uint32(frame[12:]); v > version {
+		v := order.Uint32(frame[12:])
+		if v > version {
 			return nil, false, format.Check("the manifest", v, version)
 		}
 		sequence := order.Uint64(frame[16:])
@@ -80,6 +83,7 @@ func replay(file []byte, apply func(*Edit)) (unsure []placed, damaged bool, err 
 			if _, err := edit.UnmarshalMsg(frame[headerSize:]); err != nil || sequence > next {
 				return nil, true, nil
 			}
+			edit.Anew = v < firstToDropNames
 			apply(&edit)
 			unsure, next = nil, next+1
 		}

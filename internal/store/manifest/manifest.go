@@ -38,6 +38,7 @@ type Manifest struct {
 	unsettled []byte
 	unsure    []placed
 	damaged   bool
+	outdated  bool
 }
 
 // Read reads the manifest in dir, and changes nothing. A corrupt file gives an
@@ -51,7 +52,10 @@ func Read(disk vfs.FS, dir string) (*Manifest, error) {
 	case err != nil:
 		return nil, err // it may pass, and without a manifest every file would be set aside
 	}
-	if m.unsure, m.damaged, err = replay(content, func(e *Edit) { apply(m.stores, e) }); err != nil {
+	if m.unsure, m.damaged, err = replay(content, func(e *Edit) {
+		apply(m.stores, e)
+		m.outdated = m.outdated || e.Anew
+	}); err != nil {
 		return nil, fmt.Errorf("%s: %w", m.name, err)
 	}
 	m.unsettled = content
@@ -149,14 +153,17 @@ func (m *Manifest) endsADelete(edit *Edit) bool {
 		slices.ContainsFunc(edit.Stores, func(s Store) bool { return ends(s.ID, s.Deletions) })
 }
 
-// NamesADelete reports whether some store has a deletion that may name what was deleted.
+// Outdated reports whether the file is an earlier release's, which may name deletes that have ended. Any Commit replaces it.
+func (m *Manifest) Outdated() bool { return m.outdated }
+
+// NamesADelete reports whether the file may name what was deleted.
 func (m *Manifest) NamesADelete() bool {
 	for _, s := range m.stores {
 		if slices.ContainsFunc(s.Deletions, func(d Deletion) bool { return !d.Lazy }) {
 			return true
 		}
 	}
-	return false
+	return m.outdated
 }
 
 // Detached reports whether the open file has been deleted or replaced from outside.
@@ -189,7 +196,7 @@ func (m *Manifest) rewrite(edit *Edit) error {
 		return err
 	}
 	m.file, m.stores, m.sequence, m.size = file, stores, 1, int64(len(frames))
-	m.limit = growthLimit*m.size + growthSlack
+	m.limit, m.outdated = growthLimit*m.size+growthSlack, false
 	return nil
 }
 
