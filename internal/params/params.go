@@ -40,6 +40,9 @@ func (s Selection) Query(now time.Time) (q client.Query, err error) {
 	if q.From, q.To, err = s.Window(now); err != nil {
 		return q, err
 	}
+	if q.Latest && s.To == "" {
+		q.To = time.Time{} // last would end it at this clock, which may be slow
+	}
 	return q, q.Validate()
 }
 

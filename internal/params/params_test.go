@@ -133,3 +133,11 @@ func TestTheMachinesOwnZoneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// With no end, the client goes by the cluster's present, which a slow clock here does not hold back.
+func TestLastHasNoEffectOnLatest(t *testing.T) {
+	q, err := Selection{All: true, Latest: true, Last: "1h"}.Query(time.Date(2026, 4, 1, 12, 0, 0, 0, time.UTC))
+	if err != nil || !q.To.IsZero() {
+		t.Errorf("the query ends at %v: %v", q.To, err)
+	}
+}
