@@ -46,6 +46,16 @@ export class Clock {
     return this.#reading(ms).toISOString().replace("T", " ").replace(/(\.000)?Z/, "") + this.#suffix(ms);
   }
 
+  // bucketEnd is where the node ends the bucket that begins at a time. A change of the clock makes one longer or shorter.
+  bucketEnd(time, length) {
+    const unit = Math.min(length, DAY), due = Math.floor((time + this.#offsetAt(time)) / unit) * unit + length;
+    const endIn = ({ start, offset }) => {
+      const repeated = length < DAY && start > time ? Math.ceil((start + offset) / length) * length : Infinity;
+      return Math.max(start, Math.min(due, repeated) - offset);
+    };
+    return endIn(this.#spans.find((span) => time < span.end && endIn(span) < span.end));
+  }
+
   // ticks returns about `most` round times for an axis, or fewer, each with its label.
   ticks({ from, to }, most) {
     const step = TICK_STEPS.find((each) => each >= (to - from) / most) ?? TICK_STEPS.at(-1);

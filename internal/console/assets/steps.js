@@ -34,14 +34,14 @@ function rampIn(run, ramp) {
 
 // judgeSteps returns the window's runs. Each step is marked finished or not, and drawn
 // if it is finished or its run has nothing better.
-export function judgeSteps(steps, { from, to, now }, bucket, pace) {
-  const ramp = rampOf(bucket, pace);
+export function judgeSteps(steps, { from, to, now, clock }, bucket, pace) {
+  const ramp = rampOf(bucket, pace), endOf = (step) => clock.bucketEnd(step.time, bucket);
   return runsOf(steps, pace).map((run) => {
     // Meters that drop out of a run which reaches the present are news, and must show.
-    const ended = run.at(-1).time + bucket + NOW_SLACK_MS <= now;
+    const ended = endOf(run.at(-1)) + NOW_SLACK_MS <= now;
     const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), ramp) : [])]);
-    const finished = (step) => !ends.has(step) && from <= step.time && step.time + bucket <= Math.min(to, now);
-    const inside = run.filter((step) => from < step.time + bucket && step.time < to), anyFinished = inside.some(finished);
+    const finished = (step) => !ends.has(step) && from <= step.time && endOf(step) <= Math.min(to, now);
+    const inside = run.filter((step) => from < endOf(step) && step.time < to), anyFinished = inside.some(finished);
     return inside.map((step) => ({ ...step, finished: finished(step), drawn: finished(step) || !anyFinished }));
   }).filter((run) => run.length > 0);
 }
