@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"meterline/client"
 	"meterline/internal/batch"
@@ -116,5 +118,45 @@ func TestAWriteThatIsSavedInPartIsNotRefusedWhenPlacedAgain(t *testing.T) {
 	})
 	if err := c.WriteBatch(t.Context(), b); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) {
 		t.Errorf("the write ended with %v", err)
+	}
+}
+
+// Time is counted in points read, and a delete of other keys comes twice in the time that the whole batch takes to look up.
+func TestFrequentDeletesStarveNoLargeBatchOfCorrections(t *testing.T) {
+	f, c := start(t, 5)
+	const many = 60_000
+	var points []client.Point
+	times, values := make([]int64, many), make([]float64, many)
+	for i := range many {
+		times[i], values[i] = minute(i).UnixNano(), 1
+		points = append(points, client.Point{Meter: "1", Channel: "kw", Time: times[i], Value: 2})
+	}
+	f.Load(keys.Series{Feeder: "14", Meter: "1", Channel: "kw"}, times, values)
+	ctx, giveUp := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer giveUp()
+	var mu sync.Mutex
+	var last keys.Span
+	read, deletes := 0, 0
+	f.handle(func(c call) ([][]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if c.method == protocol.MethodWrite {
+			last = keys.Span{}
+		} else if c.method == protocol.MethodScan {
+			// A hedged scan counts once.
+			if span := routetest.Decode[protocol.ScanRequest](c.request).Selection.Span; corrected.Covers(span) && span != last {
+				last, read = span, read+int((span.End.Time-span.Start.Time)/int64(time.Minute))
+			}
+		}
+		if read >= many/2 {
+			f.Delete(keys.Meter("14", "7"))
+			if read, deletes = 0, deletes+1; deletes == 50 {
+				giveUp()
+			}
+		}
+		return f.honest(c)
+	})
+	if must(t, c.Write(ctx, points)); f.Saves(2) != many {
+		t.Errorf("%d points were saved", f.Saves(2))
 	}
 }

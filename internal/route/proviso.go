@@ -10,6 +10,9 @@ import (
 // A write may depend on something that a delete can take away. A range refuses a piece whose Since precedes its last delete.
 // So such a piece names only an entry that was known before a check began, and no delete can come between the check and its saving.
 
+// pointsPerCheck bounds such a piece, so that it can be checked and saved between two of a range's deletes.
+const pointsPerCheck = 8192
+
 // proviso is what a piece's last check allows.
 type proviso struct {
 	in   cluster.RangeID
@@ -31,9 +34,23 @@ var errDeletedInDoubt = fmt.Errorf("%w: points that it corrects were deleted whi
 // OnlyIfChecked has each piece wait for a Check, at first and after each delete in its range. It is for before the first Step.
 func (w *Write) OnlyIfChecked() { w.rounds.needsChecks = true }
 
-// TakeChecks returns those that have come due. Each is to be answered with Checked.
+// TakeChecks returns some that are due. Each is to be answered with Checked.
 func (w *Write) TakeChecks() (due []Check) {
-	due, w.rounds.checks = w.rounds.checks, nil
+	r := &w.rounds
+	for points := 0; len(r.unchecked) > 0 && points < pointsPerCheck; r.unchecked = r.unchecked[1:] {
+		p := r.unchecked[0]
+		at := w.router.lookup(p.first)
+		if p.settled || at.route == nil {
+			p.checking = false
+			w.stepAgain()
+			continue
+		}
+		allows := proviso{in: at.route.ID, upTo: at.committed()}
+		if p.proviso.in == allows.in {
+			allows.upTo = max(allows.upTo, p.proviso.upTo)
+		}
+		due, points = append(due, Check{p.from, p.to, p, allows}), points+p.to-p.from
+	}
 	return due
 }
 
@@ -57,16 +74,11 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 
 // awaitsCheck reports whether a piece may not be sent yet.
 func (r *rounds) awaitsCheck(p *piece, at place) bool {
-	sameRange := p.proviso.in == at.route.ID
-	if !p.checking && (sameRange && !p.proviso.lapsed || p.asksFirst(r.env, at)) {
+	if !p.checking && (p.proviso.in == at.route.ID && !p.proviso.lapsed || p.asksFirst(r.env, at)) {
 		return false
 	}
 	if !p.checking && r.encode(p) {
-		allows := proviso{in: at.route.ID, upTo: at.committed()}
-		if sameRange {
-			allows.upTo = max(allows.upTo, p.proviso.upTo)
-		}
-		p.checking, r.checks = true, append(r.checks, Check{p.from, p.to, p, allows})
+		p.checking, r.unchecked = true, append(r.unchecked, p)
 		r.env.leave() // or slow reads would hold up other writes at the gate
 	}
 	return true

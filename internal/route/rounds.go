@@ -44,8 +44,8 @@ type rounds struct {
 	kind       whereabouts.Kind
 	// restore is the run of the restore whose points these are, or zero.
 	restore uint64
-	// checks are due, and have not been taken.
-	checks      []Check
+	// unchecked are the pieces whose checks are due, and have not been taken.
+	unchecked   []*piece
 	needsChecks bool
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
@@ -243,11 +243,13 @@ func (r *rounds) encode(p *piece) bool {
 	if p.batch != nil {
 		return true
 	}
-	limit := firstPieceBytes
+	limit, to := firstPieceBytes, p.to
 	if p.sized {
 		limit = protocol.MaxPieceBytes
+	} else if r.needsChecks {
+		to = min(to, p.from+pointsPerCheck)
 	}
-	encoded, next := r.points.Encode(nil, p.from, p.to, limit)
+	encoded, next := r.points.Encode(nil, p.from, to, limit)
 	if next < p.to {
 		if p.sized {
 			// In the next round the rest could be saved a second time, or share a range with another piece.
