@@ -140,9 +140,10 @@ func TestFrequentDeletesStarveNoLargeBatchOfCorrections(t *testing.T) {
 	f.handle(func(c call) ([][]byte, error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if c.method == protocol.MethodWrite {
+		switch c.method {
+		case protocol.MethodWrite:
 			last = keys.Span{}
-		} else if c.method == protocol.MethodScan {
+		case protocol.MethodScan:
 			// A hedged scan counts once.
 			if span := routetest.Decode[protocol.ScanRequest](c.request).Selection.Span; corrected.Covers(span) && span != last {
 				last, read = span, read+int((span.End.Time-span.Start.Time)/int64(time.Minute))
