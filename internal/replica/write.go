@@ -42,6 +42,7 @@ type Write struct {
 	Done func(protocol.WriteResult)
 
 	queuedAt time.Duration
+	answered bool
 	// These are set when an ordered write is taken from the queue. own leaves out the points that have taken a later write's value.
 	times timeSpan
 	own   batch.Batch
@@ -298,6 +299,9 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 		if verdicts[i] == rangestate.Saved && w.ordered() {
 			s.keepSaved(&w)
 		}
+		if w.answered {
+			continue
+		}
 		result := s.result(&w, verdicts[i])
 		if familiar != nil && verdicts[i] == rangestate.Saved {
 			result.Sifted, result.Familiar = true, familiar[i]
@@ -309,6 +313,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 }
 
 // abandonWrites answers all waiting writes when the seat can no longer see them through.
+// What is proposed may still commit under this leader, which must then order other writes and deletes against it.
 func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
 	for _, w := range q.queued {
 		w.Done(protocol.WriteResult{Fault: refusal})
@@ -316,11 +321,19 @@ func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
 	unknown := refusal
 	unknown.Code = protocol.Unknown
 	for _, p := range q.proposed {
-		for _, w := range p.writes {
-			w.Done(protocol.WriteResult{Fault: unknown})
+		for i := range p.writes {
+			p.writes[i].answerEarly(unknown)
 		}
 	}
-	*q = writeQueue{}
+	q.queued, q.queuedBytes = nil, 0
+}
+
+// answerEarly lets the caller and its memory go, and leaves the write fit to be applied.
+func (w *Write) answerEarly(fault protocol.Fault) {
+	if !w.answered {
+		w.Batch, w.own, w.answered = slices.Clone(w.Batch), slices.Clone(w.own), true
+		w.Done(protocol.WriteResult{Fault: fault})
+	}
 }
 
 func (s *seat) majorityProblem() string {

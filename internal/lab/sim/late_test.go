@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,33 @@ func TestAnAbandonedWriteUndoesNoCorrection(t *testing.T) {
 				// So that the first client's next write does not shut out the abandoned one.
 				w.clients[0].router = w.newClient().router
 				between(w)
+				deliver()
+				w.readOften()
+			})
+		})
+	}
+}
+
+// After some of these pauses the leader has called the correction's outcome unknown, yet keeps the lead and commits it.
+func TestAnAbandonedWriteUndoesNoCorrectionThatOutlastedALossOfMajority(t *testing.T) {
+	for pause := 400 * time.Millisecond; pause <= 1600*time.Millisecond; pause += 200 * time.Millisecond {
+		t.Run(pause.String(), func(t *testing.T) {
+			script(t, func(w *world) {
+				w.holdDice(true)
+				corrector := w.newClient()
+				w.complain(w.write(w.clients[0], w.spread()))
+				points := w.spread()
+				deliver := w.abandonWrite(w.clients[0], points)
+				w.complain(w.write(corrector, w.spread()))
+				keepers, witnesses := w.seatsOfLastRange()
+				leader := w.settled(pointsRange).leader
+				for _, m := range slices.DeleteFunc(slices.Concat(keepers, witnesses), func(m *machine) bool { return m == leader })[:3] {
+					m.paused = true
+					w.after(pause, m.resume)
+				}
+				corrector.timeout = time.Minute
+				w.complain(w.write(corrector, points))
+				w.clients[0].router = w.newClient().router
 				deliver()
 				w.readOften()
 			})
