@@ -49,9 +49,12 @@ func (c *Client) AwaitPurge(ctx context.Context, progress func([]Unpurged)) erro
 				progress(left)
 			}
 			last, settled = left, settled || !spreading
-			err = fmt.Errorf("%d nodes may still hold deleted points, such as %s (%s)", len(left), left[0].Name, left[0].Where)
 		} else if !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 			return err
+		}
+		// A round that the end of the wait cut short says less than the one before it.
+		if len(last) > 0 && (err == nil || ctx.Err() != nil) {
+			err = fmt.Errorf("%d nodes may still hold deleted points, such as %s (%s)", len(last), last[0].Name, last[0].Where)
 		}
 		if err := pause(ctx, err); err != nil {
 			return err

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 
+	"meterline/client"
 	"meterline/internal/auth"
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
@@ -26,4 +28,21 @@ func TestPurgePassesOverAStrangerAtAReplacedNodesAddress(t *testing.T) {
 	if left, err := c.Unpurged(t.Context()); err != nil || len(left) > 0 {
 		t.Errorf("got %v and %v", left, err)
 	}
+}
+
+func TestAWaitForAPurgeThatEndsWhileAskingSaysWhatWasLeft(t *testing.T) {
+	f, c := start(t, 5)
+	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
+		return answer(&protocol.PurgeReply{Custody: []protocol.Custody{{Span: keys.Everything, Deleted: 9}}})
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := c.AwaitPurge(ctx, func([]client.Unpurged) {
+		f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
+			cancel()
+			return nil, errStall
+		})
+	})
+	wantError(t, err, context.Canceled)
+	wantMention(t, err.Error(), "may still hold deleted points")
 }
