@@ -280,7 +280,7 @@ func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
 	f, c := start(t, 5)
 	f.register("", "1")
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Digest != nil && scan.Digest.Increase && scan.Selection.Span.Covers(nine) {
+		if scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Covers(nine) {
 			f.register("9", "1")
 		}
 	})
