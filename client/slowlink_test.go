@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/keys"
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+)
+
+// slowBytes take a quarter of a second at 20 Mbit/s.
+const slowBytes = 625_000
+
+// largePiece takes more than slowBytes.
+func largePiece() (points []client.Point) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for i := range 100_000 {
+		points = append(points, client.Point{Feeder: "14", Meter: "1", Channel: "kw", Time: minute(i).UnixNano(), Value: r.Float64()})
+	}
+	return points
+}
+
+// A delete of another meter comes while each large call is on its way.
+func TestDeletesOfOtherKeysStarveNoSlowWriter(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("14", "1", "kw", 0, 1)
+	ctx, giveUp := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer giveUp()
+	var deletes atomic.Int64
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		if len(c.request) > slowBytes {
+			if f.Delete(keys.Meter("7", "2")); deletes.Add(1) == 20 {
+				giveUp()
+			}
+		}
+		return f.honest(c)
+	})
+	knownbug.Shows(t, c.Write(ctx, largePiece()))
+}
+
+func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
+	t.Parallel()
+	f, c := start(t, 5)
+	f.put("14", "1", "kw", 0, 1)
+	var copies atomic.Int64
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		if len(c.request) > slowBytes {
+			copies.Add(1)
+			select {
+			case <-time.After(2 * time.Second):
+			case <-c.ctx.Done():
+			}
+		}
+		return f.honest(c)
+	})
+	err := c.Write(t.Context(), largePiece())
+	if n := copies.Load(); err == nil && n > 1 {
+		err = fmt.Errorf("it was sent %d times", n)
+	}
+	knownbug.MayShow(t, err)
+}
