@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -30,7 +31,12 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			var held, before float64
 			eventually(t, "a time in which no copy begins", func() error {
 				rest = c.markLogs()
-				absent = c.busiest(c.stillFor(settleTime))
+				spans := c.stillFor(settleTime)
+				absent = c.busiest(spans)
+				// A cluster is also still before it splits, when the spares have yet to be given their share.
+				if len(spans) < len(c.nodes) || len(c.strangersTo(absent, spans)) > 0 {
+					return fmt.Errorf("the ranges have yet to spread: %v", layoutOf(spans))
+				}
 				held, before = absent.stored(), c.total((*node).copied)
 				if name == "reboot" {
 					before -= absent.copied() // its counter starts again
@@ -41,8 +47,8 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			f.live(1)
 			absence.leave(absent)
 			c.awaitSilent(absent)
-			throughout(t, absence.lasts, func() error { f.progress(); return nil })
 			unrelated := rest.copiesBegunUnawareOf(c, absent)
+			throughout(t, absence.lasts, func() error { f.progress(); return nil })
 			f.stop()
 			absence.rejoin(absent)
 			c.settle()
@@ -56,6 +62,17 @@ func TestShortAbsenceCopiesOnlyWhatWasMissed(t *testing.T) {
 			f.verifyCopy(absent)
 		})
 	}
+}
+
+// strangersTo returns the nodes that share none of some ranges with a node, and so may not notice its absence.
+func (c *cluster) strangersTo(n *node, spans []span) []*node {
+	strangers := c.nodes
+	for _, s := range spans {
+		if slices.Contains(s.seats, n) {
+			strangers = without(strangers, s.seats...)
+		}
+	}
+	return strangers
 }
 
 // logMarks holds how long each node's log was at some time.
@@ -83,13 +100,14 @@ type copying struct {
 
 // copiesBegunUnawareOf returns the copies for balance that leaders began before they
 // noticed an absence, and that it therefore cannot have caused. They come at random times.
-// A node that is no partner of the absent one never logs the absence, so none of its copies is excused.
 func (marks logMarks) copiesBegunUnawareOf(c *cluster, absent *node) (copies []copying) {
 	for _, n := range c.nodes {
-		unaware, _, noticed := strings.Cut(marks.since(n), `a partner is silent" name=`+absent.name)
-		if !noticed && n != absent {
-			continue
-		}
+		var unaware string
+		eventually(c.t, "each node to log the absence", func() error {
+			var noticed bool
+			unaware, _, noticed = strings.Cut(marks.since(n), `a partner is silent" name=`+absent.name)
+			return expect(noticed || n == absent, "%s has not", n)
+		})
 		for _, begun := range copyBegun.FindAllStringSubmatch(unaware, -1) {
 			copies = append(copies, copying{begun[1], c.named(begun[2] + begun[3])})
 		}
