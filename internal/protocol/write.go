@@ -94,4 +94,6 @@ type WriteResult struct {
 	Ticket Ticket
 	// Restores are the range's marks after a step of MethodMark.
 	Restores restoring.Marks
+	// BeganBy comes with Overtaken. No seat had committed a later entry.
+	BeganBy whereabouts.Stamp
 }

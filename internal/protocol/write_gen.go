@@ -306,8 +306,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -336,6 +336,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Restores")
 		return
 	}
+	o = msgp.AppendUint64(o, uint64(z.BeganBy))
 	return
 }
 
@@ -347,8 +348,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -454,6 +455,15 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Restores")
 		return
 	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BeganBy")
+			return
+		}
+		z.BeganBy = whereabouts.Stamp(zb0006)
+	}
 	o = bts
 	return
 }
@@ -466,6 +476,6 @@ func (z *WriteResult) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + z.Restores.Msgsize()
+	s += msgp.Uint64Size + z.Restores.Msgsize() + msgp.Uint64Size
 	return
 }

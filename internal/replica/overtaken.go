@@ -27,6 +27,9 @@ func (s *seat) commitToProposeOn() (commit uint64, ok bool) {
 		status.GetTerm() == s.leader.term && s.state.Applied.Term == s.leader.term
 }
 
+// lastMaybeCommitted bounds what any sender can have seen so far. Followers can commit by census before their leader does.
+func (s *seat) lastMaybeCommitted() uint64 { return s.log.Last().Index }
+
 // order is where a queued write belongs.
 type order uint8
 
@@ -58,9 +61,9 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 			return order
 		}
 	}
-	table.note(recent, footprint, commit+1, s.host.Tuning.RecentSeries)
+	table.note(recent, footprint, s.lastMaybeCommitted()+1, s.host.Tuning.RecentSeries)
 	if w.mayBringMeters() {
-		s.noteMetersOf(w, commit+1)
+		s.noteMetersOf(w, s.lastMaybeCommitted()+1)
 	}
 	return inThisEntry
 }
@@ -105,7 +108,10 @@ func (s *seat) orderByKeys(w *Write, entry []Write, seen uint64) order {
 
 // turnBack asks the sender to show that it is still there.
 func (s *seat) turnBack(w *Write, commit uint64) {
-	w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overtaken, "later writes may have reached its keys"), Index: s.stampAt(commit)})
+	w.Done(protocol.WriteResult{
+		Fault: s.fault(protocol.Overtaken, "later writes may have reached its keys"),
+		Index: s.stampAt(commit), BeganBy: s.stampAt(s.lastMaybeCommitted()),
+	})
 }
 
 // keepSaved takes a write that the entry just applied has saved.

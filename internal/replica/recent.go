@@ -30,7 +30,7 @@ type recentTable struct {
 type seriesHash uint64
 
 // lastWrite bounds the writes to one series: none has a later time, or a later mark.
-// A write's mark is the first index that was not committed when it was proposed.
+// A write's mark is the first index that no seat can have committed when it was proposed.
 type lastWrite struct {
 	mark   uint64
 	newest int64

@@ -41,12 +41,11 @@ func (s *seat) proposeShutOut() {
 	if len(o.asking) == 0 || o.proposal != 0 || s.host.now < o.nextAt {
 		return
 	}
-	commit, ok := s.commitToProposeOn()
-	if !ok {
+	if _, ok := s.commitToProposeOn(); !ok {
 		return
 	}
 	if command := (rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}); s.raft.Propose(command.Encode()) == nil {
-		*o = shuttingOut{proposed: o.asking, proposal: command.Proposal, mark: commit + 1}
+		*o = shuttingOut{proposed: o.asking, proposal: command.Proposal, mark: s.lastMaybeCommitted() + 1}
 	}
 }
 

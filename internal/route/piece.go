@@ -30,9 +30,10 @@ type piece struct {
 	sized bool
 	// since is below the log index of every attempt that may have been saved.
 	since whereabouts.Stamp
-	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back, and beganBy the one before, if any.
-	overtakenAt, beganBy whereabouts.Stamp
-	overtakenIn          cluster.RangeID
+	// overtakenAt is the entry that range overtakenIn named when it last turned the piece back.
+	// nextBeganBy is that answer's BeganBy, and beganBy that of the answer before, if any.
+	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
+	overtakenIn                       cluster.RangeID
 	// doubt means that an attempt has ended, or was given up, with its outcome unknown.
 	doubt bool
 	// evicted means that a leader has refused it because it no longer knows the writer.

@@ -355,10 +355,10 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 	case protocol.Overtaken:
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		p.complaints.note(addr, FaultText(fault))
-		if p.beganBy = result.Index; p.overtakenIn == route.ID {
-			p.beganBy = min(p.beganBy, p.overtakenAt)
+		if p.beganBy = result.BeganBy; p.overtakenIn == route.ID {
+			p.beganBy = min(p.beganBy, p.nextBeganBy)
 		}
-		p.overtakenIn, p.overtakenAt, p.nextAt, p.relayed = route.ID, result.Index, 0, false
+		p.overtakenIn, p.overtakenAt, p.nextBeganBy, p.nextAt, p.relayed = route.ID, result.Index, result.BeganBy, 0, false
 	case protocol.Unregistered:
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		if result.Index <= p.registered || len(result.Unregistered) == 0 {
