@@ -298,3 +298,27 @@ Other models checked these.
 | `TestASecondProcessUnderASparesNameIsToldToStop` | Its known bug stopped showing in ten timings, and shows in two of thirty. That is a weaker signal. |
 | The successors of the test of an old start that is taken back | They check answers. They have dropped the case of a second process that stops at once, and two exemptions in `yieldTo` can be removed with no test of these failing. |
 | The independent history checker's totals | They follow the manual, and fail on the earlier rule. The name `stray-total` also takes in other faults, so it excuses nothing. |
+
+## Since be2dbd4
+
+A model that wrote none of these changes compared every test that lost a line. One was weaker, and is restored.
+
+| test | what had gone |
+|---|---|
+| `TestShortAbsenceCopiesOnlyWhatWasMissed` | It no longer required any node to log the absence, and [still failed when its case was forced](bugs/absence-test-waits-for-a-stranger.md). It has all its first checks again, and waits for the ranges to spread. Planted. |
+
+These stand.
+
+| test | why |
+|---|---|
+| The relay of the datagram tests | It only decides earlier. Every check is as it was. |
+| The planted "survey in one round" | It now also skips the claim of a rank. Its story does not notice that alone, so what it catches is still the single round. |
+| The farewell stories, which no longer see ranks | Ranks replace admissions, and are withheld for the same reason. |
+| `TestEachSeatsLatestAdmissionLastsUntilALossIsAccepted` | It went with its field, which no release had. Three planted bugs in what replaces it are caught. |
+| `TestASecondProcessUnderASparesNameIsToldToStop` | It still requires its known bug, but in one timing of up to 200. That is a weaker signal. |
+| `TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder` | It was expected to fail. It has the same bound, and takes only the error that names the delete. That came in 296 runs of 300, and the right sum in the rest. |
+| `TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce` | Its write lands at the same read as before. It also passes with its old trigger, 300 times of 300. |
+| `TestIncreaseOfARegister`, and the plain model of totals | They follow new rules of the manual, and compare as exactly. The day that is now in doubt has an eighth of a step of two days, and nothing else. |
+| `TestColumnsThatAreNoReadings` | The file is refused earlier, and the old refusal is kept as a second case. |
+| `TestASettingsValueIsRefusedOnceALaterVersionIsClaimed`, `TestSeatMessagesChangeOnlyWithTheEnvelopesVersion` | The same checks, of an entry as this release writes it, and of a version that is not yet released. |
+| The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |
