@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/route"
+)
+
+// slowBackfill writes old points, in calls that take longer to arrive than a leader keeps batches.
+func (w *world) slowBackfill(live bool) error {
+	w.holdDice(true)
+	c, old := w.newClient(), w.spread()
+	w.complain(w.write(c, w.spread()))
+	var begun, arrived []*route.Call
+	c.timeout, c.detains = time.Minute, func(call *route.Call) bool {
+		if !slices.Contains(begun, call) {
+			begun = append(begun, call)
+			w.after(keptFor, func() { arrived = append(arrived, call) })
+		}
+		return call.Method == protocol.MethodWrite && !slices.Contains(arrived, call)
+	}
+	var outcome error
+	ended := false
+	c.write(old, func(err error) { outcome, ended = err, true })
+	for ; !ended; w.runFor(time.Second) {
+		if live {
+			w.complain(w.write(w.clients[0], w.spread()))
+		}
+	}
+	return outcome
+}
+
+func TestLiveReadingsStarveNoSlowBackfill(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.slowBackfill(false))
+		knownbug.Shows(t, w.slowBackfill(true))
+	})
+}
