@@ -74,7 +74,7 @@ func (c *Client) ClaimRestore(ctx context.Context, source Storage, options Resto
 }
 
 func (c *Client) planRestore(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (r *restore, err error) {
-	order := restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1, Follows: claim}
+	order := restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1, Follows: claim, Strict: true}
 	r = &restore{client: c, options: options, order: order, horizon: keys.MinTime}
 	if r.chosen, err = options.open(source); err != nil {
 		return nil, err
@@ -103,10 +103,18 @@ func (c *Client) RestoreClaimed(ctx context.Context, source Storage, options Res
 		err = r.finish(ctx, &report)
 	}
 	if err != nil {
-		return BackupReport{}, fmt.Errorf("the restore is unfinished, so repeat it: %w", err)
+		return BackupReport{}, adviseOnRestore(err)
 	}
 	report.Relayed = r.crew.relayed.Load()
 	return report, report.partial()
+}
+
+// adviseOnRestore is for a run that has begun to write. It goes by the text, which is all that is left of an error from a node that loads.
+func adviseOnRestore(err error) error {
+	if strings.Contains(err.Error(), restoring.ErrOver.Error()) {
+		return fmt.Errorf("%w; what it has written stays, so if it was given up, restore into a new cluster, or ask to overwrite", err)
+	}
+	return fmt.Errorf("the restore is unfinished, so repeat it: %w", err)
 }
 
 // restore is one run of a restore. Package restoring has the ranges' side.

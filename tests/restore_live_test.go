@@ -231,7 +231,7 @@ func TestARestoreThatIsGivenUpJustBeforeItEndsFails(t *testing.T) {
 	err := c.restoreWith(dest, client.RestoreOptions{Overwrite: true}, "count", func(func()) {
 		check(t, c.command("loss", "resent", "--all").is(0, "no range is marked"))
 	})
-	check(t, expect(err != nil && strings.Contains(err.Error(), "given up"), "it ended with %v", err))
+	check(t, expect(err != nil && strings.Contains(err.Error(), "given up") && !strings.Contains(err.Error(), "so repeat it"), "it ended with %v", err))
 }
 
 func TestAnOlderBackupLiftsNoMarkOfAPartialOne(t *testing.T) {

@@ -49,6 +49,8 @@ type Order struct {
 	Follows uint64
 	// Tentative is for a run that only claims. The next run may withdraw its mark.
 	Tentative bool
+	// Strict is false only in older entries, which must replay as they did: their Claim inherits nothing, and their Lift needs no mark.
+	Strict bool
 }
 
 // ErrOver refuses the steps and the writes of a run that no mark names.
@@ -69,18 +71,18 @@ func (marks Marks) After(order *Order, span keys.Span) (Marks, error) {
 	case order.Step == Claim && order.Follows != 0 && len(wanted) > 0 && own.Run != order.Follows && own.Run != order.Run:
 		return nil, ErrOver
 	case order.Step == Claim:
-		own.Inherited = own.Inherited || marked && own.Run != order.Run && !own.Tentative
+		own.Inherited = own.Inherited || order.Strict && marked && own.Run != order.Run && !own.Tentative
 		own.Tentative = order.Tentative && (!marked || own.Tentative)
 		if own.Run = order.Run; own.Phase == Claimed {
 			own.Holds = wanted
 		}
 	case order.Step == Withdraw:
-		if own.Run == order.Run && own.Phase == Claimed && !own.Inherited {
+		if own.Run == order.Run && own.Phase == Claimed && own.Tentative == order.Tentative && !own.Inherited {
 			own.Holds = nil
 		}
 	case marked && own.Run != order.Run:
 		return nil, ErrOver
-	case !marked && len(wanted) > 0:
+	case !marked && len(wanted) > 0 && (order.Strict || order.Step != Lift):
 		return nil, ErrOver
 	case order.Step == Lift || len(wanted) == 0:
 		own.Holds = nil

@@ -17,7 +17,7 @@ func (w *world) restoreWhatIsThere(from, to int64) {
 	leader := w.settled(pointsRange).leader
 	var last protocol.WriteResult
 	for _, step := range []restoring.Step{restoring.Claim, restoring.Open, restoring.Seal, restoring.Lift} {
-		order := restoring.Order{Step: step, Name: restoring.Name{Backup: "b"}, Run: 1, Holds: []restoring.Hold{{Span: allPoints.Spans[0], From: from, To: to}}}
+		order := restoring.Order{Step: step, Name: restoring.Name{Backup: "b"}, Run: 1, Strict: true, Holds: []restoring.Hold{{Span: allPoints.Spans[0], From: from, To: to}}}
 		request, done := protocol.EraseRequest{Range: pointsRange, Since: last.Index, Spans: allPoints.Spans, Mark: &order}, false
 		leader.now(func() {
 			leader.node.Seats.Erase(leader.clock(), &request, func(result protocol.WriteResult) { last, done = result, true })

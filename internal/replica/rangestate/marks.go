@@ -56,7 +56,7 @@ func (s *State) stepRestore(c *Change) bool {
 		lacking := keys.Spans(c.Order.Lacking).Within(s.Descriptor.Span)
 		s.Unrestored = slices.Concat(keys.Spans(s.Unrestored).Without(lacking...), lacking)
 	}
-	if c.Order.Step == restoring.Lift && len(marks) < len(s.Restores) {
+	if c.Order.Step == restoring.Lift && c.Order.Strict && len(marks) < len(s.Restores) {
 		s.Lifted = append(slices.Clone(s.Lifted[max(0, len(s.Lifted)+1-maxLifted):]), c.Order.Run)
 	}
 	s.Restores, s.RestoreMarked = marks, s.Applied.Index

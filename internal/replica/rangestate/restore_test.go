@@ -32,7 +32,7 @@ func (l *restoreLog) apply(command Command) Effect {
 
 // order is for times 10 to 19 on one feeder.
 func order(step restoring.Step, backup string, run uint64, feeder string) *restoring.Order {
-	return &restoring.Order{Step: step, Name: restoring.Name{Backup: backup}, Run: run, Holds: []restoring.Hold{{Span: keys.Feeders(feeder, feeder), From: 10, To: 20}}}
+	return &restoring.Order{Step: step, Name: restoring.Name{Backup: backup}, Run: run, Strict: true, Holds: []restoring.Hold{{Span: keys.Feeders(feeder, feeder), From: 10, To: 20}}}
 }
 
 func (l *restoreLog) step(want bool, o *restoring.Order) {
@@ -180,5 +180,25 @@ func TestALiftMayBeRepeatedButFailsOnceTheRunIsGivenUp(t *testing.T) {
 	for _, half := range []*restoreLog{l, {t, l.apply(Command{Change: &Change{Action: Split, At: at, Number: 2}}).Right}} {
 		half.step(true, order(restoring.Lift, "b", 1, "2"))
 		half.step(false, order(restoring.Lift, "b", 3, "2"))
+	}
+}
+
+func TestOrdersThatWereLoggedBeforeTheStrictRulesReplayAsTheyDid(t *testing.T) {
+	l := newRestoreLog(t)
+	replay := func(run uint64, tentative bool, steps ...restoring.Step) {
+		for _, step := range steps {
+			o := order(step, "b", run, "2")
+			l.step(true, &restoring.Order{Step: step, Name: o.Name, Run: run, Holds: o.Holds, Tentative: tentative})
+		}
+	}
+	replay(1, false, restoring.Claim)
+	replay(3, true, restoring.Claim, restoring.Withdraw)
+	l.write(Held, 0, "2", 15)
+	replay(5, false, restoring.Claim, restoring.Withdraw)
+	l.write(Saved, 0, "2", 15)
+	replay(7, false, restoring.Claim, restoring.Open, restoring.Seal, restoring.Lift)
+	replay(9, false, restoring.Lift)
+	if len(l.Lifted) > 0 {
+		t.Errorf("it remembers the runs %d, unlike a replica that did not replay them", l.Lifted)
 	}
 }
