@@ -24,8 +24,9 @@ type layout struct {
 	// minWidth is the fewest cells that a row may have.
 	minWidth int
 	// spacings are those of some rows of the sample. evenGap is what parts the cells, if they seem to have no padding.
-	spacings []spacing
-	evenGap  int
+	spacings     []spacing
+	evenGap      int
+	paddedHeader bool
 
 	feederColumn, meterColumn int
 	feeder, meter             string
@@ -57,7 +58,9 @@ func findLayout(f *file, o *Options) (*layout, error) {
 		return nil, err
 	}
 	l := &layout{table: t, feeder: o.Feeder, meter: o.Meter}
-	l.nameColumns(o)
+	if err := l.nameColumns(o); err != nil {
+		return nil, err
+	}
 	if err := l.takeGiven(o); err != nil {
 		return nil, err
 	}
@@ -85,16 +88,17 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	return l, nil
 }
 
-func (l *layout) nameColumns(o *Options) {
+func (l *layout) nameColumns(o *Options) error {
 	first := l.sample[0].cells
 	switch {
 	case o.ColumnNames != nil:
 		l.names = slices.Clone(o.ColumnNames)
 	case l.header != nil:
 		l.names = slices.Clone(l.header[:row{cells: l.header}.width()])
-		// Spaces cut one column, headed "time", into a date and a time of day.
 		if clock := slices.IndexFunc(first, isClock); l.separator == ' ' && clock > 0 && len(l.names) == l.sample[0].width()-1 {
-			l.names = slices.Insert(l.names, clock, "")
+			if err := l.placeMissingName(clock); err != nil {
+				return err
+			}
 		}
 		// A column that ends the rows but has no name, such as a time index.
 		for len(l.names) < min(len(l.header), len(first)) {
@@ -106,6 +110,7 @@ func (l *layout) nameColumns(o *Options) {
 		l.names = make([]string, len(first))
 	}
 	l.taken = make([]bool, len(l.names))
+	return nil
 }
 
 // plainName drops case, spaces and punctuation.

@@ -203,3 +203,19 @@ func TestOtherSpellingsOfWhatIsAskedAbout(t *testing.T) {
 		{"meter,time,w\n1,2026-01-31,1\nGrand Total,2026-01-31,1\n", Options{}, "!is no id"},
 	})
 }
+
+func TestEmptyPeriodsVouchForNoLongDay(t *testing.T) {
+	hours := Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart}
+	wide := func(periods int, last string) string {
+		return "date" + numbered(",%d", 1, periods) + "\n2026-10-25" + strings.Repeat(",1", 23) + last + "\n"
+	}
+	checkFiles(t, []fileCase{
+		{wide(25, ",1,"), hours, "!is a long day"},
+		{wide(24, ","), hours, "!is a long day"},
+		{"date,period,w\n" + numbered("2026-10-25,%d,1\n", 1, 24) + "2026-10-25,25,\n", hours, "!is a long day"},
+	})
+	hours.Meter = "1"
+	if _, err := readText(strings.NewReader(wide(25, ",,1")), hours); err != nil {
+		t.Error(err)
+	}
+}

@@ -92,9 +92,12 @@ type timeReader struct {
 	zone    zoneTable
 	// offsets means that 04:45-05:00 is a time with its offset.
 	offsets bool
-	// longDays has the highest period seen of each day on which the clocks go back.
-	longDays map[longDay]int
+	// longDays has the highest periods of each day on which the clocks go back.
+	longDays map[longDay]lastPeriods
 }
+
+// lastPeriods are the highest that a file lists, and the highest that has a value.
+type lastPeriods struct{ listed, filled int }
 
 // longDay is the start of such a day, and the hash of a series.
 type longDay struct {
@@ -192,7 +195,7 @@ func (t *timeReader) period(text string) (moment, error) {
 }
 
 // numbered counts periods from the day's local midnight, so a day on which the clocks change has fewer or more.
-func (t *timeReader) numbered(source keys.Series, date, number string) (moment, error) {
+func (t *timeReader) numbered(source keys.Series, date, number string, filled func() bool) (moment, error) {
 	o := t.options
 	midnight, err := t.parser.parse(date)
 	if err != nil {
@@ -216,7 +219,11 @@ func (t *timeReader) numbered(source keys.Series, date, number string) (moment, 
 	}
 	if to-from > day {
 		key := longDay{from, maphash.Comparable(seriesSeed, source)}
-		if t.longDays[key] = max(t.longDays[key], n); len(t.longDays) > maxFollowed {
+		last := t.longDays[key]
+		if last.listed = max(last.listed, n); filled() {
+			last.filled = max(last.filled, n)
+		}
+		if t.longDays[key] = last; len(t.longDays) > maxFollowed {
 			return moment{}, errTooManySeries
 		}
 	}
@@ -230,9 +237,9 @@ func (t *timeReader) numbered(source keys.Series, date, number string) (moment, 
 // finish catches periods that follow the clock on the wall, and so were misplaced after it went back.
 func (t *timeReader) finish() error {
 	for long, last := range t.longDays {
-		if int64(last+1)*int64(t.options.Period) == day {
+		if usual := int(day / int64(t.options.Period)); last.listed+1 == usual || last.filled+1 == usual {
 			return fmt.Errorf("%s is a long day in %s, but has the usual %d periods; if the meter keeps standard time, pass its offset, as in --tz +01:00",
-				time.Unix(0, long.from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, last+1)
+				time.Unix(0, long.from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, usual)
 		}
 	}
 	return nil

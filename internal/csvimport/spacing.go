@@ -22,6 +22,8 @@ type place struct {
 	// bytes is what some programs pad by.
 	bytes  int
 	quoted bool
+	// unsigned means that a space may stand for its sign.
+	unsigned bool
 }
 
 // edges returns all that a column may be aligned by. The first numberEdges are the usual ones for numbers.
@@ -47,7 +49,8 @@ func spacingOf(line string, starts []int) spacing {
 		if mark := strings.LastIndexAny(cell, ".,"); mark >= 0 {
 			whole = cell[:mark]
 		}
-		s = append(s, place{at, at + utf8.RuneCountInString(cell), at + utf8.RuneCountInString(whole), len(cell), strings.HasPrefix(cell, `"`)})
+		unsigned := strings.IndexAny(cell, "0123456789") == 0 || cell == "nan"
+		s = append(s, place{at, at + utf8.RuneCountInString(cell), at + utf8.RuneCountInString(whole), len(cell), strings.HasPrefix(cell, `"`), unsigned})
 		at += utf8.RuneCountInString(padded)
 	}
 	return append(s, place{start: at, end: at, point: at})
@@ -152,7 +155,7 @@ func (l *layout) findSpacings() {
 			l.spacings = append(l.spacings, r.spacing)
 		}
 	}
-	if 3*even >= len(l.sample) {
+	if l.paddedHeader = gap == 0; 3*even >= len(l.sample) {
 		l.evenGap = gap
 	}
 	// One name may head both the date and the time of day.
@@ -176,13 +179,77 @@ func (l *layout) checkSpacing(r row) error {
 			}
 			// A stray space is too little to take two numbers for one value or id.
 			if (l.alignmentSuggests(s, h) || (!numbers || !l.isValue(h.joined()) && !l.isName(h.joined())) && l.gapSuggests(s, h)) &&
-				l.readsOtherwise(r.cells, slices.Insert(slices.Concat(r.cells[:pair], []string{words}, r.cells[pair+2:]), blank, ""), h) {
+				l.readsOtherwise(r.cells, slices.Insert(slices.Concat(r.cells[:pair], []string{words}, r.cells[pair+2:]), blank, ""), h) && !l.paddingExplains(s, h) {
 				return fmt.Errorf("by its spacing, %s may be blank and %.40q one cell; between spaces, write - for a missing value and put two words in quotes, or else space it as the other rows",
 					l.describe(blank), words)
 			}
 		}
 	}
 	return nil
+}
+
+// paddingExplains reports whether one format could have printed the gaps that a shift rests on, in this row and all the others.
+func (l *layout) paddingExplains(s spacing, h shift) bool {
+	if l.evenGap == 1 && s.evenGap() == 1 && s.gapBefore(h.after()) == 0 {
+		return true // even if others have stray spaces
+	}
+	others := l.spacings
+	// A header may have been written by hand, so it counts only if every row lines up with it.
+	if l.paddedHeader && len(l.headerSpacing) == len(s) && !slices.ContainsFunc(others, func(other spacing) bool { return !l.followsHeader(other, h) }) {
+		others = append(slices.Clip(others), l.headerSpacing)
+	}
+	return s.padsLike(others, h.after()) && s.padsLike(others, h.pair+1)
+}
+
+// followsHeader reports whether a row lines up with the header, as it stands or shifted.
+func (l *layout) followsHeader(s spacing, h shift) bool {
+	for cell := range len(s) - 1 {
+		if !l.isTime(cell) && !l.standsUnderItsName(s, cell) {
+			return s.leavesEmpty(l.headerSpacing, h)
+		}
+	}
+	return true
+}
+
+// minPadded and maxPadded bound the widths that padsLike tries. A narrower one would explain a blank beside any short cell, so other rows must show it.
+const minPadded, maxPadded = 5, 32
+
+// padsLike looks for widths of a cell and the one before that give all rows their gaps between the two.
+func (s spacing) padsLike(others []spacing, cell int) bool {
+	narrowest, gaps := minPadded, map[int]bool{}
+	for _, other := range others {
+		if len(other) != len(s) {
+			return false
+		}
+		if !slices.Equal(other, s) {
+			gaps[other.gapBefore(cell)] = true
+		}
+	}
+	if len(gaps) > 1 {
+		narrowest = 1
+	}
+	least := min(1, cell, len(s)-1-cell) // only the line's ends need no space
+	for sign := range 2 {
+		for left := 0; left <= maxPadded; left = max(left+1, narrowest) {
+			for right := 0; right <= maxPadded; right = max(right+1, narrowest) {
+				fixed := s.unpaddedGap(cell, left, right, sign)
+				differs := func(other spacing) bool { return other.unpaddedGap(cell, left, right, sign) != fixed }
+				if fixed >= least && !slices.ContainsFunc(others, differs) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// unpaddedGap is the gap before a cell, less what fills the one before to the width left, and itself to the width right or by a sign's.
+func (s spacing) unpaddedGap(cell, left, right, sign int) int {
+	if !s[cell].unsigned {
+		sign = 0
+	}
+	before := s.before(cell)
+	return s.gapBefore(cell) - max(0, left-(before.end-before.start)) - max(sign, right-(s[cell].end-s[cell].start))
 }
 
 func (l *layout) standsUnderItsName(s spacing, cell int) bool {

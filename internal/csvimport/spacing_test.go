@@ -82,13 +82,24 @@ func TestSoundRowsBetweenSpacesAreNotDoubted(t *testing.T) {
 }
 
 func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
-	text := spaced("%s %s %s %s", "volts,hz,note", "230.1,50.0,ok", ",50.0,- none")
-	got, err := readText(strings.NewReader(text), Options{Meter: "1"})
-	var symptom error
-	if err == nil && strings.Contains(got, "/1/volts 2026-01-01T00:02:00 50") {
-		symptom = errors.New("hertz are saved as volts")
+	for name, text := range map[string]string{
+		"first": spaced("%s %s %s %s", "volts,hz,note", "230.1,50.0,ok", ",50.0,- none"),
+		"last":  spaced("%s %s %s %s", "note,hz,volts", "ok,50.0,230.1", "- 4,50.0,"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			got, err := readText(strings.NewReader(text), Options{Meter: "1"})
+			var symptom error
+			if err == nil && strings.Contains(got, "/1/volts 2026-01-01T00:02:00 50") {
+				symptom = errors.New("hertz are saved as volts")
+			}
+			knownbug.Shows(t, symptom)
+		})
 	}
-	knownbug.Shows(t, symptom)
+}
+
+func TestPaddingThatLooksLikeABlankCellIsRead(t *testing.T) {
+	_, err := readText(strings.NewReader(spaced("%s %s %2s %s", "kw,amps,note", "1.5,230.1,7", "1.5,230.1,7", "1.5,3,4")), Options{Meter: "1"})
+	knownbug.Shows(t, err)
 }
 
 func TestOneNameOverADateAndATimeShiftsNoChannel(t *testing.T) {
@@ -103,4 +114,54 @@ func TestOneNameOverADateAndATimeShiftsNoChannel(t *testing.T) {
 		{"time kw volts my note\n" + row + "\n", Options{}, "!may be one column too far left"},
 		{"time kw volts my note\n" + row + "\n", Options{ColumnNames: []string{"time", "at", "kw", "volts", "note"}}, want},
 	})
+}
+
+func TestAnUnnamedLastCellMovesNoNameRight(t *testing.T) {
+	const want = "/1/kw 2026-01-31T13:00:00 1.5; /1/volts 2026-01-31T13:00:00 230"
+	const row = "2026-01-31 13:00 1.5 230 ok \n"
+	checkFiles(t, []fileCase{
+		{"Datum Uhrzeit kw volts \n" + row, Options{}, want},
+		{"Date HH:MM kw volts \n" + row, Options{}, want},
+		{"day hour kw volts \n" + row, Options{}, want},
+		{"Time Stamp kw volts \n" + row, Options{}, want},
+		{"date time kw volts \n" + row, Options{}, want},
+		{"date time kw volts \n" + row, Options{TimeColumns: []string{"1", "2"}}, want},
+		{"Datum Uhrzeit kw volts\n" + row, Options{}, want},
+		{"Data Godzina kw volts \n" + row, Options{}, "!--columns"},
+		{"ReadDate ReadTime kw volts \n2026-01-31 13:00 1.5 230 0 \n", Options{}, "!--columns"},
+		{"date kw volts note\n" + row, Options{}, want},
+		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{}, want},
+	})
+}
+
+func TestAnUnknownNameForTheTimeOfDayMovesNoNameRight(t *testing.T) {
+	got, err := readText(strings.NewReader("Data Godzina kw volts\n2026-01-31 13:00 1.5 230 0\n"), Options{Meter: "1"})
+	var symptom error
+	if err == nil && strings.Contains(got, "/1/kw 2026-01-31T13:00:00 230") {
+		symptom = errors.New("volts are saved as kilowatts")
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestRowsThatOneFormatHasPrintedAreNotDoubted(t *testing.T) {
+	dice := rand.New(rand.NewPCG(3, 4))
+	value := func() float64 { return (dice.Float64() - 0.2) * []float64{1, 100, 1e4}[dice.IntN(3)] }
+	for _, f := range []struct{ header, format string }{
+		{"time active_power reactive_power note", "%d %.1f %.1f %s\n"},
+		{"timestamp energy voltage note", "%d %.1f %.0f %s\n"},
+		{"time p q note", "%d % .2f % .2f %s\n"},
+		{" time    kw volts note ", "%5d %5.2f %5.1f %-5s\n"},
+		{"time   kw     volts  note  ", "%-6d %-6.3f %-6.1f %-6s\n"},
+	} {
+		for size := range 60 {
+			text := f.header + "\n"
+			for i := range size + 1 {
+				text += fmt.Sprintf(f.format, 1767225600+900*i, value(), value(), []string{"ok", "x", "checked"}[dice.IntN(3)])
+			}
+			if _, err := readText(strings.NewReader(text), Options{Meter: "1"}); err != nil {
+				t.Errorf("%v in\n%s", err, text)
+				break
+			}
+		}
+	}
 }

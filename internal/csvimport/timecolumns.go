@@ -48,11 +48,14 @@ func (l *layout) timeText(cells []string) string {
 
 // timeOf reads the time of a row or, if it is a whole day, of one slot.
 func (l *layout) timeOf(cells []string, slot string) (moment, error) {
+	filled := func() bool {
+		return slices.ContainsFunc(l.values, func(v valueColumn) bool { return v.slot == slot && v.index < len(cells) && !isMissing(cells[v.index]) })
+	}
 	switch numbered := l.times.options.Period != 0; {
 	case numbered && l.slotted:
-		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], slot)
+		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], slot, filled)
 	case numbered && l.clockColumn != none:
-		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn])
+		return l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn], filled)
 	case l.slotted:
 		return l.times.read(cells[l.timeColumn] + " " + slot)
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
@@ -70,7 +73,7 @@ func hasOddMinutes(offset string) bool {
 }
 
 func (l *layout) findTimes(f *file, o *Options) (err error) {
-	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[longDay]int{}}
+	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[longDay]lastPeriods{}}
 	var others []int
 	if l.timeColumn == none {
 		if others, err = l.chooseTimeColumns(o); err != nil {
@@ -155,14 +158,35 @@ func (l *layout) findClockColumn(o *Options) error {
 	return nil
 }
 
+func namesDateAndClock(name string) bool {
+	return isTimeName(name) && !slices.Contains([]string{"date", "datum"}, plainName(name))
+}
+
+var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm|hhmmss|zeit|uhrzeit|heure|hora|ora|tijd|tid)(utc|local)?$`)
+
+// placeMissingName is for a header between spaces that is one name short. Either they have cut one column,
+// headed "time", into a date and a time of day, or the last column has no name.
+func (l *layout) placeMissingName(clock int) error {
+	last := len(l.names)
+	if clock < last {
+		switch date, next := l.names[clock-1], l.names[clock]; {
+		case clockName.MatchString(plainName(next)) || plainName(date+next) == "timestamp" && plainName(next) != "":
+			clock = last
+		case !namesDateAndClock(date) && len(l.header) > last && (mentionsTime(next) || !l.mostly(last, isNumber)):
+			return fmt.Errorf("the header is one name short, and %.40q may head the time of day or the next column; name every column with --columns, the date and the time of day apart", next)
+		}
+	}
+	l.names = slices.Insert(l.names, clock, "")
+	return nil
+}
+
 // checkClockName refuses a header between spaces that may have as many names as the rows have cells only since one is of two words.
 func (l *layout) checkClockName(o *Options) error {
 	if l.separator != ' ' || o.ColumnNames != nil || len(o.TimeColumns) == 2 || l.clockColumn != l.timeColumn+1 {
 		return nil
 	}
 	date, clock := l.names[l.timeColumn], l.names[l.clockColumn]
-	if !isTimeName(date) || slices.Contains([]string{"date", "datum"}, plainName(date)) ||
-		isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
+	if !namesDateAndClock(date) || isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
 		return nil
 	}
 	return fmt.Errorf("%s holds the time of day, so the names may be one column too far left; name every column with --columns, the date and the time of day apart", l.describe(l.clockColumn))
