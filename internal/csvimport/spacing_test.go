@@ -98,7 +98,7 @@ func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
 }
 
 func TestPaddingThatLooksLikeABlankCellIsRead(t *testing.T) {
-	_, err := readText(strings.NewReader(spaced("%s %s %2s %s", "kw,amps,note", "1.5,230.1,7", "1.5,230.1,7", "1.5,3,4")), Options{Meter: "1"})
+	_, err := readText(strings.NewReader(spaced("%s %s %2s %s", "kw,amps,note", "1.5,230.1,7", "1.5,230.1,7", "1.5,3,4")), Options{Meter: "1", IgnoreColumns: []string{"note"}})
 	knownbug.Shows(t, err)
 }
 
