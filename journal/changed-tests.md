@@ -322,3 +322,6 @@ These stand.
 | `TestColumnsThatAreNoReadings` | The file is refused earlier, and the old refusal is kept as a second case. |
 | `TestASettingsValueIsRefusedOnceALaterVersionIsClaimed`, `TestSeatMessagesChangeOnlyWithTheEnvelopesVersion` | The same checks, of an entry as this release writes it, and of a version that is not yet released. |
 | The other tests that are no longer expected to fail | Each forbids its symptom, in the same cases or more. |
+| The tests of a restore's orders | Their orders are `Strict`, as the client's are. Older orders have a test of their own. |
+| `TestABlankCellThatLooksLikePaddingShiftsNoValue` | It has a second case, and each must show the known bug. |
+| The independent checkers' guesses, outages and beats | We only read these. They follow the manual, and the model's counts stay exact. The history checker takes either answer where a nearby reading is unsure, or the rule hangs on like values. That is weaker. Its rule for a beat is much like the plain model's, so it cannot show the rule itself to be wrong. |
