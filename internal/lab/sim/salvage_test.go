@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
 	"meterline/internal/vfs"
@@ -58,16 +60,25 @@ func (m *machine) restartOn(image *vfs.Memory) {
 	m.start()
 }
 
+func (w *world) cloneDisks() map[*machine]*vfs.Memory {
+	disks := map[*machine]*vfs.Memory{}
+	for _, m := range w.machines {
+		disks[m] = m.disk.Clone()
+	}
+	return disks
+}
+
+func (m *machine) pointsOf(r *target) []string {
+	frames, _ := m.openScan(r)
+	return m.w.drain(frames, r.Span)
+}
+
 func (w *world) requireKeepersAlike() {
 	w.heal()
 	w.sayResent()
 	r := w.settled(pointsRange)
-	points := func(m *machine) []string {
-		frames, _ := m.openScan(r)
-		return w.drain(frames, r.Span)
-	}
 	for _, m := range r.keepers {
-		if own, leaders := points(m), points(r.leader); !slices.Equal(own, leaders) {
+		if own, leaders := m.pointsOf(r), r.leader.pointsOf(r); !slices.Equal(own, leaders) {
 			w.failf("%s has %d points, and %s has %d", m, len(own), r.leader, len(leaders))
 		}
 	}
@@ -95,11 +106,8 @@ func TestAnOldDiskBringsBackNothingOnceASalvageHasLeftTheLog(t *testing.T) {
 
 func TestASalvagerGivesUpNoLaterHole(t *testing.T) {
 	script(t, func(w *world) {
-		early := map[*machine]*vfs.Memory{}
 		w.runFor(3 * time.Second)
-		for _, m := range w.machines {
-			early[m] = m.disk.Clone()
-		}
+		early := w.cloneDisks()
 		salvager, _ := w.salvageUntilOneCopy(func(m *machine) {
 			m.restartOn(early[m])
 			w.until("it is cleared", func() bool { return m.serves(pointsRange) && m.serves(cluster.RootRange) })
@@ -126,4 +134,58 @@ func TestFilesFromBeforeASalvageFillNoHole(t *testing.T) {
 		w.runFor(time.Minute)
 		w.requireKeepersAlike()
 	})
+}
+
+// faultBeforeAnyCopy has all keepers lose their latest history, accepts that, and strikes the salvager before it is copied.
+// The fault is given that keeper's disk from just before the consent. The symptom is that salvaged points are gone.
+func (w *world) faultBeforeAnyCopy(fault func(salvager *machine, before *vfs.Memory)) error {
+	w.writeTimes(30)
+	w.runFor(5 * time.Second)
+	early := w.cloneDisks()
+	w.writeTimes(30)
+	w.runFor(5 * time.Second)
+	r := w.settled(pointsRange)
+	w.lossAccepted, w.weather.intercept = true, blockCopies
+	for _, m := range append(r.keepers, r.leader) {
+		m.restartOn(early[m])
+		w.until("it is cleared", func() bool { return m.serves(pointsRange) && m.serves(cluster.RootRange) })
+	}
+	w.runFor(5 * time.Second)
+	before := w.cloneDisks()
+	w.consent()
+	w.until("a keeper is salvaged from", func() bool { return len(w.wholeKeepers(pointsRange)) == 1 })
+	w.ledger.writeOff()
+	w.runFor(5 * time.Second)
+	salvager := w.wholeKeepers(pointsRange)[0]
+	salvaged := salvager.pointsOf(r)
+	if len(salvaged) == 0 {
+		w.failf("nothing was salvaged")
+	}
+	fault(salvager, before[salvager])
+	w.runFor(10 * time.Second)
+	w.consent()
+	w.requireKeepersAlike()
+	if left := w.settled(pointsRange).leader.pointsOf(r); len(left) < len(salvaged) {
+		return fmt.Errorf("%d of the %d salvaged points are left", len(left), len(salvaged))
+	}
+	return nil
+}
+
+func TestASalvageOutlivesARestartOfItsKeeper(t *testing.T) {
+	script(t, func(w *world) {
+		w.complain(w.faultBeforeAnyCopy(func(m *machine, _ *vfs.Memory) {
+			m.stop(true)
+			m.start()
+		}))
+	})
+}
+
+func TestASalvageOutlivesItsKeepersDiskFromJustBefore(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.faultBeforeAnyCopy((*machine).restartOn) }))
+}
+
+func TestASalvageOutlivesTheLossOfItsKeepersDisk(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		return w.faultBeforeAnyCopy(func(m *machine, _ *vfs.Memory) { w.empty(m) })
+	}))
 }
