@@ -25,6 +25,8 @@ type direct struct {
 	out                 [][]byte
 	hasty               bool
 	writeErr            error
+	// onProgress, if set, is called whenever the kernel takes some of a write.
+	onProgress func()
 }
 
 func newDirect(raw syscall.RawConn) *direct {
@@ -75,6 +77,9 @@ func (d *direct) tryWrite(fd uintptr) (done bool) {
 		if err != nil && !errors.Is(err, unix.EINTR) {
 			d.writeErr = err
 			return true
+		}
+		if n > 0 && d.onProgress != nil {
+			d.onProgress()
 		}
 		for len(d.out) > 0 && n >= len(d.out[0]) {
 			n, d.out = n-len(d.out[0]), d.out[1:]

@@ -9,7 +9,7 @@ import (
 const (
 	// fullOutboxBytes is the backlog from which no new reply is begun for a session.
 	fullOutboxBytes = 1 << 20
-	// outboxStallTimeout is how long the other end may take to read a backlog.
+	// outboxStallTimeout is how long the other end may take to read a backlog or, while that is wanted, any more of it.
 	outboxStallTimeout = 10 * time.Second
 )
 
@@ -28,6 +28,8 @@ type outbox struct {
 	waiters []func()
 	writing bool
 	closed  bool
+	// wantedUntil is the latest deadline of a client's calls.
+	wantedUntil time.Time
 	// catchingUp has a goroutine while the socket is full.
 	catchingUp sync.WaitGroup
 }
@@ -57,6 +59,14 @@ func (o *outbox) add(h header, parts ...[]byte) error {
 		o.count(headerBytes + h.length)
 		return nil
 	})
+}
+
+func (o *outbox) wantUntil(deadline time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if deadline.After(o.wantedUntil) {
+		o.wantedUntil = deadline
+	}
 }
 
 func (o *outbox) count(bytes int) {
@@ -128,9 +138,16 @@ func (o *outbox) startCatchingUp(bytes int) {
 	if o.closed {
 		return
 	}
+	wantedUntil := o.wantedUntil
 	o.catchingUp.Go(func() {
-		_ = o.wire.SetWriteDeadline(time.Now().Add(outboxStallTimeout))
-		if o.wire.socket.catchUp() != nil {
+		allowTime := func() { _ = o.wire.SetWriteDeadline(time.Now().Add(outboxStallTimeout)) }
+		// On a new connection, a request that is only slow would begin again and never arrive.
+		onProgress := func() {
+			if time.Now().Before(wantedUntil) {
+				allowTime()
+			}
+		}
+		if allowTime(); o.wire.socket.catchUp(onProgress) != nil {
 			_ = o.wire.Close()
 			return
 		}

@@ -124,6 +124,7 @@ func (s *session) send(c *Call) {
 	h := header{kind: kindCall, method: c.Method, class: c.Class, unhurried: c.Unhurried, id: s.lastID}
 	if !c.Deadline.IsZero() {
 		h.clock = s.clock.translate(c.Deadline, c.sentAt)
+		s.out.wantUntil(c.Deadline)
 	}
 	_ = s.out.add(h, c.Request) // fails only once closed, which ends the pending calls
 }

@@ -56,10 +56,13 @@ func (s *socket) cause(err error) error {
 	return cmp.Or(s.failure, err)
 }
 
-func (s *socket) catchUp() error {
+// catchUp waits for the kernel to take what an upgraded socket has left unsent. onProgress may be nil.
+func (s *socket) catchUp(onProgress func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.direct.onProgress = onProgress
 	_, err := s.send(nil)
+	s.direct.onProgress = nil
 	return err
 }
 
