@@ -11,4 +11,5 @@ Shut-outs and a meter's first write were marked alike. So was the beginning of a
 **Fix.** All four go by the leader's last entry, beyond which no seat can have committed. An `Overtaken` answer carries that in a new field.
 
 **Tests.** `TestAnAbandonedWriteThatSawAFollowersCommitUndoesNoCorrection` and `TestACorrectionTakesNoValueFromAnAbandonedWriteThatSawAFollowersCommit`, each of which failed under all eight seeds.
-The marks of shut-outs and first writes have no test of this case.
+So do `TestAnAbandonedWriteThatSawAFollowersCommitIsShutOutForADelete` and `TestAnAbandonedFirstWriteThatSawAFollowersCommitCrossesNoDeleteByMeter`,
+if only the marks of shut-outs and first writes go by the commit index.

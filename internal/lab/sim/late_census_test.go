@@ -4,16 +4,22 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/keys"
 	"meterline/internal/node"
 	"meterline/internal/protocol"
+	"meterline/internal/route"
 	"meterline/internal/whereabouts"
 )
 
 // abandonAheadOfTheLeader has the followers commit an entry by census while their leader hears nothing, and a write given up
 // whose sender had seen that entry, as a follower's answer lets it. After meanwhile, the leader hears again and the write arrives.
 func (w *world) abandonAheadOfTheLeader(points []point, meanwhile func()) {
+	w.deliverAheadOfTheLeader(w.giveUp(points), meanwhile)
+}
+
+// giveUp has a write of the first client's fail, and returns its call, which was held up.
+func (w *world) giveUp(points []point) (held *exchange) {
 	c := w.clients[0]
-	var held *exchange
 	w.weather.intercept = func(_ *machine, x *exchange) bool {
 		if x.method == protocol.MethodWrite {
 			held = x
@@ -25,8 +31,11 @@ func (w *world) abandonAheadOfTheLeader(points []point, meanwhile func()) {
 	}
 	w.weather.intercept, c.router = nil, w.newClient().router
 	w.complain(w.write(c, w.spread()))
+	return held
+}
 
-	r := w.quietRange()
+func (w *world) deliverAheadOfTheLeader(held *exchange, meanwhile func()) {
+	c, r := w.clients[0], w.quietRange()
 	log := r.leader.node.Log.Group(pointsRange)
 	entry := log.Last()
 	entry.Index++
@@ -81,6 +90,69 @@ func TestACorrectionTakesNoValueFromAnAbandonedWriteThatSawAFollowersCommit(t *t
 		var resume func()
 		w.abandonAheadOfTheLeader(points, func() { resume = w.pauseSecondAttempt(corrector, points) })
 		resume()
+		w.readOften()
+	})
+}
+
+func TestAnAbandonedWriteThatSawAFollowersCommitIsShutOutForADelete(t *testing.T) {
+	for name, shutsOut := range map[string]bool{"with a delete": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			tellShaped(t, proposeAtOnce, func(w *world) {
+				w.holdDice(true)
+				w.quietRange()
+				admin := w.newClient()
+				shutOut := func() {
+					erase := admin.router.GetTickets(admin, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, ShutOut: true}, queryPatience)
+					admin.run(erase, time.Minute, func() {}, func() { w.complain(erase.Err()) })
+				}
+				shutOut() // so that the admin knows the leader
+				w.runFor(2 * time.Second)
+				w.complain(w.write(w.clients[0], w.readingOf("", "42")))
+				points := w.readingOf("", "42")
+				w.abandonAheadOfTheLeader(points, func() {
+					if shutsOut {
+						shutOut()
+					}
+					w.runFor(beforeElection / 4)
+				})
+				w.complain(w.await(func(then func(error)) { admin.query(everything, then) }))
+				landed := false
+				for _, r := range admin.answer {
+					landed = landed || r.point == points[0]
+				}
+				if landed == shutsOut {
+					w.failf("whether the abandoned write has landed: %v", landed)
+				}
+			})
+		})
+	}
+}
+
+func TestAnAbandonedFirstWriteThatSawAFollowersCommitCrossesNoDeleteByMeter(t *testing.T) {
+	tellShaped(t, proposeAtOnce, func(w *world) {
+		w.holdDice(true)
+		w.quietRange()
+		a := w.hireAdmin()
+		w.complain(w.write(w.clients[0], w.spread()))
+		held := w.giveUp(w.readingOf("1", "42"))
+		w.complain(w.await(func(then func(error)) {
+			a.delete(route.Request{Meters: []string{"42"}, From: keys.MinTime, To: keys.MaxTime}, then)
+		}))
+		// The attempt that follows the directory's entries waits until the leader hears nothing.
+		writer, attempts, paused := w.newClient(), map[*route.Call]int{}, true
+		w.complain(w.write(writer, w.spread()))
+		writer.timeout, writer.detains = time.Minute, func(call *route.Call) bool {
+			if call.Method == protocol.MethodWrite && attempts[call] == 0 {
+				attempts[call] = len(attempts) + 1
+			}
+			return paused && attempts[call] > 2
+		}
+		writer.write(append(w.readingOf("1", "42"), w.readingOf("1", "42")...), w.complain) // large enough to be proposed at once
+		w.until("the meter is in the directory", func() bool { return len(attempts) > 2 })
+		w.deliverAheadOfTheLeader(held, func() {
+			paused = false
+			w.runFor(beforeElection / 4)
+		})
 		w.readOften()
 	})
 }
