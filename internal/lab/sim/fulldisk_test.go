@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/replica"
 )
@@ -89,4 +90,30 @@ func TestASeatThatIsElectedBeforeItHasSyncedItsRecoveryPassesTheLeadOn(t *testin
 		w.runFor(failoverLimit)
 		w.requireService("beside a full disk")
 	})
+}
+
+// Each seat that recovers answers read checks with entries that no majority can sync.
+func TestQueriesGoOnAfterRestartsWhileDisksTakeNoByte(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		r := w.quietRange()
+		for _, m := range w.running() {
+			m.fillDisk()
+		}
+		w.runFor(5 * time.Second)
+		w.complain(w.read())
+		for _, m := range slices.Concat(r.witnesses, r.keepers) {
+			m.stop(false)
+			m.start()
+			m.fillDisk()
+			w.until("it is cleared", func() bool { return m.serves(pointsRange) })
+			w.runFor(5 * time.Second)
+		}
+		symptom := w.read()
+		for _, m := range w.running() {
+			m.disk.SetCapacity(ampleDisk)
+		}
+		w.requireHealth()
+		w.complain(w.read())
+		return symptom
+	}))
 }
