@@ -10,7 +10,7 @@ Once three seats answer so, every majority names an entry that cannot commit.
 
 **Why it is open.** No small fix is plainly safe.
 
-- *Answering with less.* A seat cannot tell that its disk is current, so it may have acknowledged any entry of the surveyed log before it restarted.
+- *Answering with less.* Answering with the last applied entry was tried, and lets the test's query through. But a seat cannot tell that its disk is current, so it may have acknowledged any entry of the surveyed log before it restarted.
   It and two seats that lag would be a majority that misses an acknowledged write.
 - *Proposing no Rejoin while a majority cannot sync.* Any other entry that was on its way when the disks filled does the same harm. Recovery would also come to depend on reports, which can be stale.
 - *Passing over last entries that change no point.* That may be safe, but it changes the rule on which every read rests, and does not help if a write is among them.
