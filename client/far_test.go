@@ -458,3 +458,33 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 		}
 	}
 }
+
+// Its nine readings near the minute show no beat, but those of a week before do.
+func TestAWanderingMeterHasTheSameTotalInAShortWindow(t *testing.T) {
+	f, c := start(t, 5)
+	const week = 7 * 24 * 60
+	put := func(feeder string, second int, load float64) {
+		at := minute(0).Add(time.Duration(second) * time.Second)
+		f.Load(keys.Series{Feeder: feeder, Meter: "1", Channel: "kw"}, []int64{at.UnixNano()}, []float64{load})
+	}
+	for k := range 100 {
+		put("1", 10*k, 5)
+	}
+	for k, second := range []int{382, 460, 476, 497, 513, 520, 567, 574, 648} {
+		put("313132133"[k:k+1], 60*week+second, 5+float64(second%7)/10)
+	}
+	lastMinute := func(from int) string {
+		q := client.Query{Meters: []string{"1"}, From: minute(from), To: minute(week + 10)}
+		rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Minute, Total: true})
+		return fmt.Sprintf("%.0f by %d", rows[len(rows)-1].Sum, rows[len(rows)-1].Count)
+	}
+	const want = "5 by 1"
+	if got := lastMinute(0); got != want {
+		t.Fatalf("among all, the minute has %s", got)
+	}
+	var symptom error
+	if got := lastMinute(week + 9); got != want {
+		symptom = fmt.Errorf("alone, the minute has %s", got)
+	}
+	knownbug.Shows(t, symptom)
+}

@@ -57,17 +57,18 @@ func (a *accounts) eachUnclearFall(take func(from, to int64)) {
 // eachUnclearRollover gives the times of rollovers that keep time with the fall before or after, as a counter's resets do.
 func (a *accounts) eachUnclearRollover(take func(from, to int64)) {
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
-		p := a.stops[at].best
-		if p.kind != rolledOver {
-			continue
-		}
-		first, last := a.stops[at].level, a.stops[p.stop].level-1
-		earlier, fell := a.nextDrop(first, -1)
-		later, falls := a.nextDrop(last, 1)
-		if fell && a.wholeDaysApart(earlier, first) || falls && a.wholeDaysApart(last, later) {
+		if p := a.stops[at].best; p.kind == rolledOver && a.keepsTime(at) {
 			take(a.Times[p.from], a.Times[p.to])
 		}
 	}
+}
+
+// keepsTime reports whether the passage from a stop is whole days from the fall before or after.
+func (a *accounts) keepsTime(at int) bool {
+	first, last := a.stops[at].level, a.stops[a.stops[at].best.stop].level-1
+	earlier, fell := a.nextDrop(first, -1)
+	later, falls := a.nextDrop(last, 1)
+	return fell && a.wholeDaysApart(earlier, first) || falls && a.wholeDaysApart(last, later)
 }
 
 // nextDrop finds the nearest fall by over half on one side of a change, within the margin. One odd reading makes none.
@@ -96,6 +97,7 @@ func (l *levels) wholeDaysApart(earlier, later int) bool {
 }
 
 // eachRestartBesideATop gives the times around a restart that would be a rollover if only the reading before it were false.
+// One that keeps time with another is a counter's reset.
 func (a *accounts) eachRestartBesideATop(take func(from, to int64)) {
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
 		p := a.stops[at].best
@@ -103,7 +105,7 @@ func (a *accounts) eachRestartBesideATop(take func(from, to int64)) {
 			continue
 		}
 		from, to := readingAt(a.Points, p.from-1), readingAt(a.Points, p.to)
-		if a.pace(a.stops[at].level, 0).likeliest(from, to).kind == rolledOver {
+		if a.pace(a.stops[at].level, 0).likeliest(from, to).kind == rolledOver && !a.keepsTime(at) {
 			take(from.time, to.time)
 		}
 	}

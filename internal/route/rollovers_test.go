@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"meterline/internal/digest"
 	"meterline/internal/knownbug"
 )
 
@@ -61,4 +62,14 @@ func TestAWeeklyResetBelowATopIsNoSureRollover(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadRegister(hour, readingsOf(21*24, func(h int) float64 { return 59.375 * float64((h+167)%168+1) }))
 	knownbug.Shows(t, w.wrongAndSure(readingsOf(21, func(int) float64 { return 59.375 * 24 }), 7, 8))
+}
+
+// Its last reading but one of each day is just below 10,000, and its last is above.
+func TestADailyCounterThatPassesATopBeforeItsResetIsSure(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.loadRegister(hour, readingsOf(12*24, func(h int) float64 { return 425 * float64((h+23)%24+1) }))
+	rows := w.increase(digest.EachMeter, dayLength, 5*dayLength, 6*dayLength)
+	if len(rows) != 1 || rows[0].Count != 1 || rows[0].Sum != 425*24 {
+		t.Errorf("got %+v", rows)
+	}
 }

@@ -107,7 +107,7 @@ func (r *sightedRead) finish() progress {
 			continue
 		}
 		if !slices.ContainsFunc(q.gaps, func(gap Gap) bool { return gap.Span.Overlaps(keys.Meter(name.feeder, r.meter)) }) {
-			q.fail(fmt.Errorf("%w: readings of meter %q were deleted during the query, so it cannot be sure of giving each step to one feeder; ask again", ErrUnavailable, r.meter))
+			q.fail(fmt.Errorf("%w: readings of meter %q expired or were deleted during the query, so it cannot be sure of giving each step to one feeder; ask again", ErrUnavailable, r.meter))
 			return waiting
 		}
 	}
