@@ -14,7 +14,7 @@
 
 - A meter's first look-up notes which later feeders have readings, and which have steps in the window (`internal/route/firstlooks.go`). Any other feeder's steps came during the query, and are left out.
 - A sighting counts each stay's readings. If a stay that was given has lost some, within the readings of a later feeder, the query fails and names the meter.
-  A stay that has only lost its start, as by retention, fails nothing unless that feeder has earlier readings.
+  A stay that has only lost its start, as by retention, fails nothing unless the loss reaches the window and that feeder has earlier readings.
 - Whether an earlier read took a feeder in is kept for each pair.
 
 **Cost.** Up to 16 MiB, of the 64 that a total is charged for. An increase that meets such a delete must be asked again.
