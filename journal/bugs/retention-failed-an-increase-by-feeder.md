@@ -8,6 +8,6 @@
 
 **Fix.** A stay may also lose its start if what is left reaches back to the window's start. No step in the window can then change feeder.
 
-**What remains.** The query can still fail if the loss reaches its window. Where a whole stay goes, its steps would otherwise be given twice. Where only copies go they would not, but a sighting does not record which are copies.
+**What remains.** The query can still fail if the loss reaches its window, as 5 of 155 of the last hour did. Where a whole stay goes, its steps would otherwise be given twice. Where only copies go they would not, but a sighting does not record which are copies.
 
 **Tests.** Three cases of `TestALaterFeederKeepsToWhatAnEarlierWasGiven`. `TestAnIncreaseIsServedWhileAStayInItsWindowExpires` is expected to fail.
