@@ -23,6 +23,8 @@ type keeper struct {
 	flushedEarly uint64
 	// offerTicket is the log ticket of the offer that was made under the present consent, or zero.
 	offerTicket uint64
+	// copied is the salvage after which another keeper is known to have become whole.
+	copied uint64
 	// baseSpan and baseErased are the range's at the log's base.
 	baseSpan   keys.Span
 	baseErased rangestate.Erased
@@ -86,7 +88,7 @@ func (s *seat) behindOnFeed() bool {
 
 // feed gives the store a message's worth of the applied entries that it lacks, and reports whether it did.
 func (s *seat) feed() bool {
-	if !s.attachStore() || s.fed >= s.state.Applied.Index {
+	if !s.attachStore() || s.inReserve() || s.fed >= s.state.Applied.Index {
 		return false
 	}
 	return s.feedEntries(s.fetch(s.fed+1, s.state.Applied.Index+1, func() { s.feed() }), whileRoom)
@@ -94,7 +96,7 @@ func (s *seat) feed() bool {
 
 // feedAll gives it all of them, even if that means waiting for the disk.
 func (s *seat) feedAll(how feeding) {
-	for more := true; more && s.attachStore() && s.fed < s.state.Applied.Index; {
+	for more := true; more && s.attachStore() && !s.inReserve() && s.fed < s.state.Applied.Index; {
 		more = s.feedEntries(s.entries(s.fed+1, s.state.Applied.Index+1, s.host.Tuning.MessageBytes), how)
 	}
 }
@@ -228,7 +230,7 @@ func (h *Host) Repairs() []Repair {
 	var urgent, others []Repair
 	for _, s := range h.ordered {
 		// A seat that has yet to apply a fork could not tell which files it wrote off.
-		if s.store == nil || !s.known().Changed.SameFork(s.state.Applied) {
+		if s.store == nil || s.inReserve() || !s.known().Changed.SameFork(s.state.Applied) {
 			continue
 		}
 		holes := s.store.Status().Holes

@@ -99,12 +99,46 @@ func (s *seat) isSalvager() bool { return s.state.Salvager == s.id && s.tookOffe
 // An older store may have points that they lack, and a query would then find those only now and then.
 func (s *seat) writtenOffBefore() uint64 {
 	switch state := s.state; {
+	case s.inReserve():
 	case state.Floor >= state.LossAccepted || state.Salvager != 0 && !s.isSalvager():
 		return state.LossAccepted
 	case !s.tookOffer(s.meta.Offered):
 		return state.Salvaged // a fork has followed it
 	}
 	return 0
+}
+
+// inReserve reports whether the salvager's seat is on another disk, whose store may be the fullest that is left.
+// That store stays short of the salvage, so it serves no read and no copy, until a second salvage takes it or it is dropped.
+// It is dropped once another keeper is whole, the mark is lifted, the range splits, or the log begins after the salvage.
+func (s *seat) inReserve() bool {
+	state := s.state
+	if state.Salvager != s.id || s.isSalvager() || s.copied == state.Salvaged || state.Lost.Empty() {
+		return false
+	}
+	st := s.host.Stores.Store(s.rangeID)
+	return st != nil && state.LastSplit <= st.Through() && max(st.Through(), s.log.Base().Index) < state.Salvaged
+}
+
+// storeStatus is what the leader is told of the store. One in reserve is never whole.
+func (s *seat) storeStatus() store.Status {
+	status := s.store.Status()
+	if s.inReserve() && len(status.Holes) == 0 {
+		status.Holes = []store.Hole{{Span: s.state.Lost, Since: status.Through, Through: s.state.Salvaged}}
+	}
+	status.Whole = status.Whole && !s.inReserve()
+	return status
+}
+
+// releaseReserve tells the salvager's seat if it has no need to keep a store in reserve.
+func (s *seat) releaseReserve(sender cluster.Seat, report *Report) {
+	switch {
+	case sender.ID != s.state.Salvager || report.Whole || !report.Replaying || s.wholeKeepers(sender.ID) == 0:
+	case sender.ID == s.id:
+		s.copied = s.state.Salvaged
+	default:
+		s.sendTo(sender, Message{Kind: KindCopied, Nonce: s.state.Salvaged})
+	}
 }
 
 // liveFormer returns the former keepers that answer, and so may still supply history.

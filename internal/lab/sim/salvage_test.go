@@ -181,7 +181,7 @@ func TestASalvageOutlivesARestartOfItsKeeper(t *testing.T) {
 }
 
 func TestASalvageOutlivesItsKeepersDiskFromJustBefore(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.faultBeforeAnyCopy((*machine).restartOn) }))
+	script(t, func(w *world) { w.complain(w.faultBeforeAnyCopy((*machine).restartOn)) })
 }
 
 func TestASalvageOutlivesTheLossOfItsKeepersDisk(t *testing.T) {
