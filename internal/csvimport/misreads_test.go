@@ -178,6 +178,31 @@ func TestOneMetersLongDayVouchesForNoOther(t *testing.T) {
 	checkFiles(t, []fileCase{{text, Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart}, "!is a long day"}})
 }
 
+// secondMetersLastHour imports a long day on which one of two meters has no 25th value, and returns the time of its 24th.
+func secondMetersLastHour(t *testing.T) string {
+	text := "meter,date" + numbered(",%d", 1, 25) + "\n1,2026-10-25" + strings.Repeat(",1", 25) + "\n2,2026-10-25" + strings.Repeat(",1", 23) + ",24,NA\n"
+	got, err := readText(strings.NewReader(text), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart})
+	before, _, found := strings.Cut(got, ":00 24")
+	if err != nil || !found {
+		t.Fatalf("got %q and %v", got, err)
+	}
+	return before[strings.LastIndex(before, "T")+1:]
+}
+
+func TestAMeterThatMissesTheLastHourOfALongDayStopsNoFleet(t *testing.T) {
+	if at := secondMetersLastHour(t); at != "22:00" {
+		t.Errorf("its 24th hour begins at %s", at)
+	}
+}
+
+func TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced(t *testing.T) {
+	var symptom error
+	if at := secondMetersLastHour(t); at != "23:00" {
+		symptom = errors.New("its last hour begins at " + at)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 func TestANegativeValueIsNotTakenForAnOffset(t *testing.T) {
 	const text = "time kw\n2026-01-30 00:00 -1,25\n"
 	checkFiles(t, []fileCase{

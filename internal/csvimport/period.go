@@ -236,8 +236,13 @@ func (t *timeReader) numbered(source keys.Series, date, number string, filled fu
 
 // finish catches periods that follow the clock on the wall, and so were misplaced after it went back.
 func (t *timeReader) finish() error {
+	// One series may lack its last hour. If all do, the cells for it are padding.
+	filled := map[int64]int{}
 	for long, last := range t.longDays {
-		if usual := int(day / int64(t.options.Period)); last.listed+1 == usual || last.filled+1 == usual {
+		filled[long.from] = max(filled[long.from], last.filled)
+	}
+	for long, last := range t.longDays {
+		if usual := int(day / int64(t.options.Period)); last.listed+1 == usual || filled[long.from]+1 == usual {
 			return fmt.Errorf("%s is a long day in %s, but has the usual %d periods; if the meter keeps standard time, pass its offset, as in --tz +01:00",
 				time.Unix(0, long.from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, usual)
 		}

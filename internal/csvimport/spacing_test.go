@@ -130,7 +130,10 @@ func TestAnUnnamedLastCellMovesNoNameRight(t *testing.T) {
 		{"Data Godzina kw volts \n" + row, Options{}, "!--columns"},
 		{"ReadDate ReadTime kw volts \n2026-01-31 13:00 1.5 230 0 \n", Options{}, "!--columns"},
 		{"date kw volts note\n" + row, Options{}, want},
-		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{}, want},
+		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{}, "!--columns"},
+		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{ColumnNames: []string{"date", "time", "kw", "volts"}}, want},
+		{"Date Hours kw volts \n2026-01-31 13:00 1.5 230 0 \n", Options{}, "!--columns"},
+		{"timestamp hour kw volts\n2026-01-31 13:00 13 1.5 230\n", Options{ValueColumns: []string{"kw"}}, "!--columns"},
 	})
 }
 

@@ -169,10 +169,11 @@ var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm
 func (l *layout) placeMissingName(clock int) error {
 	last := len(l.names)
 	if clock < last {
-		switch date, next := l.names[clock-1], l.names[clock]; {
-		case clockName.MatchString(plainName(next)) || plainName(date+next) == "timestamp" && plainName(next) != "":
+		date, next := l.names[clock-1], l.names[clock]
+		switch headsBoth, headsClock := namesDateAndClock(date), clockName.MatchString(plainName(next)); {
+		case headsClock && !headsBoth || plainName(date+next) == "timestamp" && plainName(next) != "":
 			clock = last
-		case !namesDateAndClock(date) && len(l.header) > last && (mentionsTime(next) || !l.mostly(last, isNumber)):
+		case headsClock || !headsBoth && len(l.header) > last:
 			return fmt.Errorf("the header is one name short, and %.40q may head the time of day or the next column; name every column with --columns, the date and the time of day apart", next)
 		}
 	}

@@ -6,6 +6,10 @@
 
 **Cause.** The highest period counted, whether or not it had a value.
 
-**Fix.** The highest with a value is checked too.
+**Fix.** The highest that has a value in any series is checked too.
 
-**Test.** `TestEmptyPeriodsVouchForNoLongDay`.
+**What failed.** Checking that for each series refused a fleet's file in which one meter had missed its last hour, as a model testing the fix found.
+
+**Tests.** `TestEmptyPeriodsVouchForNoLongDay`, `TestAMeterThatMissesTheLastHourOfALongDayStopsNoFleet`.
+
+**Still open.** A meter that follows the wall clock, padded beside one that does not, has that same text. `TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced` is expected to fail.

@@ -6,7 +6,10 @@
 
 **Cause.** A header that was one name short was always taken to lack that of the time of day.
 
-**Fix.** A known name for the time of day keeps its place. After a name for the date alone, a header that ends in a space is refused if the next name mentions a time or the last column is text.
+**Fix.** After a name for the date alone, a known name for the time of day keeps its place, and any other is refused if the header ends in a space.
+After a name for both, a known name is refused, as it may head a column of its own.
+
+**What failed.** At first a known name always kept its place, and a model testing that had `timestamp hour kw` save hours as kilowatts. Guessing from the last column misread `Date Hours kw volts `.
 
 **Test.** `TestAnUnnamedLastCellMovesNoNameRight`.
 
