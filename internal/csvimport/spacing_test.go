@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/internal/knownbug"
 )
@@ -167,4 +168,30 @@ func TestRowsThatOneFormatHasPrintedAreNotDoubted(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWidePaddedRowsAreReadInTimeInProportion(t *testing.T) {
+	const columns = 200
+	dice := rand.New(rand.NewPCG(5, 6))
+	var text strings.Builder
+	text.WriteString("time" + numbered(",kw%dx", 1, columns) + ",status\n")
+	for i := range 40 {
+		fmt.Fprint(&text, 1768262400+60*i)
+		for range columns {
+			fmt.Fprintf(&text, ",%6.2f", dice.Float64()*[]float64{9, 5000}[dice.IntN(2)])
+		}
+		text.WriteString(",ok\n")
+	}
+	took := func(separator string) time.Duration {
+		began := time.Now()
+		if _, err := readText(strings.NewReader(strings.ReplaceAll(text.String(), ",", separator)), Options{Meter: "1", PeriodEdge: "none"}); err != nil {
+			t.Fatal(err)
+		}
+		return time.Since(began)
+	}
+	var symptom error
+	if commas, spaces := took(","), took(" "); spaces > 5*commas {
+		symptom = fmt.Errorf("%v between spaces, against %v between commas", spaces, commas)
+	}
+	knownbug.MayShow(t, symptom)
 }
