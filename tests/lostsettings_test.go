@@ -47,12 +47,19 @@ func TestNodesBringBackTheBucketsThatALossTook(t *testing.T) {
 	eventually(t, "a write", func() error { return c.nodes[0].postTo("raw", copyLines("1", "9@0=2")).is(http.StatusNoContent) })
 }
 
-// loseFirstRangeAlone destroys the keepers of the settings, and spares some range of points. meanwhile runs just before, and gets them and their range's other seats.
+// loseFirstRangeAlone sets a retention, destroys the keepers of the settings, and spares some range of points. meanwhile runs just before, and gets them and their range's other seats.
 func loseFirstRangeAlone(t *testing.T, meanwhile func(c *cluster, lost, survivors []*node)) *cluster {
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
 	c.fill(2)
-	points := c.settle()
-	root := c.directory()[0]
+	check(t, c.command("retention", "36500d", "--yes").is(0))
+	var points []span
+	var root span
+	// settle looks only at ranges of points. In the middle of a move, the first has a sixth seat or a fourth keeper.
+	eventually(t, "the first range to settle", func() error {
+		before := layoutOf(c.directory()[:1])
+		points, root = c.settle(), c.directory()[0]
+		return expect(len(root.seats) == 5 && len(root.keepers) == 3 && slices.Equal(before, layoutOf([]span{root})), "it was %v", before)
+	})
 	survivors := without(root.seats, root.keepers...)
 	lost := without(root.seats, survivors...)
 	check(t, expect(slices.ContainsFunc(points, func(r span) bool { return len(without(r.seats, lost...)) > 2 }), "every range would lose its majority"))
@@ -66,7 +73,6 @@ func loseFirstRangeAlone(t *testing.T, meanwhile func(c *cluster, lost, survivor
 
 func TestARangeThatLostNothingBringsBackARetentionThatIsOff(t *testing.T) {
 	c := loseFirstRangeAlone(t, func(c *cluster, _, survivors []*node) {
-		check(t, c.command("retention", "36500d", "--yes").is(0))
 		kill(survivors...)
 		eventually(t, "the retention", func() error { return c.command("retention", "off").is(0) })
 	})
@@ -75,7 +81,6 @@ func TestARangeThatLostNothingBringsBackARetentionThatIsOff(t *testing.T) {
 
 func TestARangeThatMissedAChangeBringsBackNoOldRetention(t *testing.T) {
 	c := loseFirstRangeAlone(t, func(c *cluster, lost, _ []*node) {
-		check(t, c.command("retention", "36500d", "--yes").is(0))
 		kill(without(c.nodes, lost...)...)
 		eventually(t, "the retention", func() error {
 			return c.command("retention", "off", "--timeout", "2s").is(1, "the retention is set")

@@ -1163,8 +1163,8 @@ func (z Reckoning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1200,6 +1200,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Reckoning.At)
 	o = msgp.AppendBool(o, z.Reckoning.Counted)
+	o = msgp.AppendBool(o, z.Blank)
 	return
 }
 
@@ -1211,8 +1212,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -1312,6 +1313,11 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reckoning", "Counted")
 		return
 	}
+	z.Blank, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Blank")
+		return
+	}
 	o = bts
 	return
 }
@@ -1329,7 +1335,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Int64Size + 1 + msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size + 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

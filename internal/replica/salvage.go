@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"meterline/internal/cluster"
 	"meterline/internal/keys"
 	"meterline/internal/replica/rangestate"
@@ -145,11 +147,36 @@ func (s *seat) releaseReserve(sender cluster.Seat, report *Report) {
 func (s *seat) liveFormer() []string {
 	var names []string
 	for _, node := range s.state.Descriptor.Former {
-		if s.host.Peers.Alive(node.Name) {
+		if s.host.Peers.Alive(node.Name) && !s.reportedBlank(node) {
 			names = append(names, node.Name)
 		}
 	}
 	return names
+}
+
+// reportedBlank is false for a node with no seat, which sends no report.
+func (s *seat) reportedBlank(node cluster.Node) bool {
+	other, seated := s.state.Descriptor.SeatOn(node.Name)
+	if !seated || s.leader == nil {
+		return false
+	}
+	report := s.reportOf(other)
+	return report != nil && report.Blank
+}
+
+// isBlank looks at orphans too, since they serve repairs.
+func (s *seat) isBlank() bool {
+	for _, st := range s.host.Stores.Stores() {
+		status := st.Status()
+		held := status.Span.Intersect(s.state.Descriptor.Span)
+		lacksAll := func(hole store.Hole) bool {
+			return hole.Since == 0 && hole.Through >= s.log.Base().Index && hole.Span.Covers(held)
+		}
+		if !held.Empty() && !slices.ContainsFunc(status.Holes, lacksAll) {
+			return false
+		}
+	}
+	return true
 }
 
 // marks reports whether the range's loss covers all that the range has of a span.

@@ -8,7 +8,11 @@
 
 **What was done.** When the command fails, it prints the problems of the ranges that are still down, which name the node to stop.
 
-**Still open.** The order does not say which of the named nodes are really empty, so to go by their names could write off history that one of them holds. A former keeper may have no seat, and then sends no report.
+A former keeper that still has a seat now says in its report that its machine has none of the history, and the leader then goes on. That came after `TestARangeThatLostNothingBringsBackARetentionThatIsOff`
+had failed once on busy cores: the command gave up after 45 s, and its orders listed one of the emptied nodes twice for the first range, as they do a former keeper. We infer this cause from that.
+`TestAnEmptiedFormerKeeperWithASeatHoldsUpNoLoss` shows it, and `TestAFormerKeeperWithASeatAndItsFilesStillPreventsALoss` is its control.
+
+**Still open,** for one with no seat. The order does not say which of the named nodes are really empty, so to go by their names could write off history that one of them holds. A former keeper may have no seat, and then sends no report.
 It would have to vouch in a new message that it holds nothing. That was not built, since the refusal loses nothing and has a remedy.
 
 **Test.** `TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated` requires the list. `TestAnEmptiedFormerKeeperHoldsUpNoLoss` is expected to fail, and requires that the remedy works.

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meterline/internal/knownbug"
+	"meterline/internal/protocol"
+	"meterline/internal/replica"
 )
 
 // A keeper's seat has moved, and the history is yet to be copied, when that machine and both other keepers are emptied.
@@ -44,4 +47,61 @@ func TestAnEmptiedFormerKeeperHoldsUpNoLoss(t *testing.T) {
 		w.sayResent()
 		return symptom
 	}))
+}
+
+// demoteThenLoseKeepers makes a keeper a witness while nobody can copy its history, and then empties the two other keepers that had that.
+func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
+	w.writeTimes(1)
+	w.runFor(3 * time.Second)
+	r := w.settled(pointsRange)
+	former, heir := r.keepers[0], r.witnesses[0]
+	setKeeper := func(m *machine, keeper bool) {
+		w.until("a role changes", func() bool {
+			now := w.aimAt(pointsRange)
+			if now == nil {
+				return false
+			}
+			seat, _ := now.SeatOn(m.self.Name)
+			now.order(func(led *replica.LedRange) bool { return seat.Keeper != keeper && led.SetKeeper(seat.ID, keeper) })
+			return seat.Keeper == keeper
+		})
+	}
+	w.weather.intercept = blockCopies
+	former.stop(true)
+	w.runFor(2 * time.Second)
+	setKeeper(heir, true)
+	setKeeper(former, false)
+	w.runFor(time.Second)
+	r.leader.stop(true)
+	r.keepers[1].stop(true)
+	w.lossAccepted = true
+	if w.startEmptied(r.leader, r.keepers[1]); emptiesFormer {
+		w.startEmptied(former)
+	} else {
+		former.start()
+	}
+	for range 20 {
+		w.consent()
+		w.runFor(time.Second)
+	}
+	w.weather.intercept = nil
+	w.requireHealth()
+}
+
+func TestAnEmptiedFormerKeeperWithASeatHoldsUpNoLoss(t *testing.T) {
+	script(t, func(w *world) {
+		w.demoteThenLoseKeepers(true)
+		w.requireLossMarked()
+		w.ledger.writeOff()
+		w.sayResent()
+	})
+}
+
+func TestAFormerKeeperWithASeatAndItsFilesStillPreventsALoss(t *testing.T) {
+	script(t, func(w *world) {
+		w.demoteThenLoseKeepers(false)
+		if at := slices.IndexFunc(w.losses(), func(loss protocol.Loss) bool { return loss.Range == pointsRange }); at >= 0 {
+			w.failf("history that a former keeper held was written off")
+		}
+	})
 }
