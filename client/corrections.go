@@ -14,10 +14,10 @@ import (
 // after a delete, it would stand beside the reading once that is sent with another feeder.
 
 // sendPlaced saves the points, but for those that it returns to be placed again.
-func (c *Client) sendPlaced(ctx context.Context, p placement, restore uint64) (withdrawn []route.Check, err error) {
+func (c *Client) sendPlaced(ctx context.Context, p placement, b *Batch) (withdrawn []route.Check, err error) {
 	prepare := func(write *route.Write) {
-		if write.AsRestore(restore); len(p.corrections) > 0 {
-			write.OnlyIfChecked()
+		if write.AsRestore(b.restore); len(p.corrections) > 0 {
+			write.OnlyIfChecked(b.smallPieces)
 		}
 	}
 	err = c.send(ctx, p.points, prepare, func(write *route.Write, checks []route.Check) {
@@ -43,6 +43,9 @@ func (c *Client) stillHeld(ctx context.Context, p placement, checks []route.Chec
 	var readings []Reading
 	feeders, holders := map[string][]string{}, map[Reading][]string{}
 	for _, check := range checks {
+		if check.TooLarge {
+			continue
+		}
 		for feeder, r := range readingsIn(p.points, check.From, check.To) {
 			if !p.corrections[r] {
 				continue
@@ -56,8 +59,9 @@ func (c *Client) stillHeld(ctx context.Context, p placement, checks []route.Chec
 	if errors.Is(err, ErrDenied) {
 		holders, err = c.askHolders(ctx, readings, false)
 	}
-	passed := slices.Repeat([]bool{true}, len(checks))
+	passed := make([]bool, len(checks))
 	for i, check := range checks {
+		passed[i] = !check.TooLarge
 		for feeder, r := range readingsIn(p.points, check.From, check.To) {
 			if p.corrections[r] && !slices.Contains(holders[r], feeder) {
 				passed[i] = false
@@ -69,8 +73,9 @@ func (c *Client) stillHeld(ctx context.Context, p placement, checks []route.Chec
 
 // unplaced returns the points of the checks as they were in b.
 func (p placement) unplaced(b *Batch, checks []route.Check) *Batch {
-	rest := &Batch{TrustTimes: true, restore: b.restore}
+	rest := &Batch{TrustTimes: true, restore: b.restore, smallPieces: b.smallPieces}
 	for _, check := range checks {
+		rest.smallPieces = rest.smallPieces || check.TooLarge
 		i := check.From
 		for feeder, r := range readingsIn(p.points, check.From, check.To) {
 			_, _, value := p.points.Point(i)

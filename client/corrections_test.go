@@ -161,3 +161,68 @@ func TestFrequentDeletesStarveNoLargeBatchOfCorrections(t *testing.T) {
 		t.Errorf("%d points were saved", f.Saves(2))
 	}
 }
+
+// manyCorrections stores an hour of 500 meters on feeder 14, and returns corrections of it all.
+func (f *fake) manyCorrections() (points []client.Point) {
+	for meter := range 500 {
+		name := keys.Series{Feeder: "14", Meter: fmt.Sprint(meter), Channel: "kw"}
+		times := make([]int64, 60)
+		for i := range times {
+			times[i] = minute(i).UnixNano()
+			points = append(points, client.Point{Meter: name.Meter, Channel: "kw", Time: times[i], Value: 2})
+		}
+		f.Load(name, times, make([]float64, len(times)))
+	}
+	return points
+}
+
+func TestCorrectionsGoInWholePiecesUntilDeletesKeepTurningThemBack(t *testing.T) {
+	for deletes, want := range []int{1, 1, 5, 5} {
+		f, c := start(t, 5)
+		points := f.manyCorrections()
+		var mu sync.Mutex
+		rounds, checked := map[[2]uint64]bool{}, map[whereabouts.Stamp]bool{}
+		f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			request := routetest.Decode[protocol.WriteRequest](c.request)
+			for _, piece := range request.Pieces {
+				if piece.Kind != whereabouts.Points || piece.Asks {
+					continue
+				}
+				if !checked[piece.Since] && len(checked) < deletes {
+					f.Delete(keys.Meter("14", "other"))
+				}
+				rounds[[2]uint64{request.Writer, request.Sequence}], checked[piece.Since] = true, true
+			}
+			return f.honest(c)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		must(t, c.Write(ctx, points))
+		cancel()
+		mu.Lock()
+		if len(rounds) != want || f.Saves(2) != len(points) {
+			t.Errorf("with %d deletes, %d points were saved in %d rounds, want %d in %d", deletes, f.Saves(2), len(rounds), len(points), want)
+		}
+		mu.Unlock()
+	}
+}
+
+// Otherwise each piece of a large write would read the whole feeder.
+func TestALookUpScansAFeederOnlyFromItsFirstMeterToItsLast(t *testing.T) {
+	f, c := start(t, 5)
+	var readings []client.Reading
+	for meter := 100; meter < 300; meter++ {
+		f.put("14", fmt.Sprint(meter), "kw", 0, 1)
+		readings = append(readings, client.Reading{Meter: fmt.Sprint(meter), Channel: "kw", Time: newYear.UnixNano()})
+	}
+	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if span := scan.Selection.Span; span.Overlaps(keys.Meter("14", "149")) || span.Overlaps(keys.Meter("14", "250")) {
+			t.Errorf("%v was scanned", span)
+		}
+	})
+	holders, err := c.FeedersOf(t.Context(), readings[50:150])
+	if must(t, err); len(holders) != 100 {
+		t.Errorf("%d readings were found", len(holders))
+	}
+}

@@ -57,7 +57,7 @@ func (c complaints) denial() error {
 // describe names each node as the route does, if there is one.
 func (c complaints) describe(route *cluster.Route) string {
 	if len(c) == 0 {
-		return "no node was asked"
+		return "the next request had yet to be sent"
 	}
 	parts := make([]string, len(c))
 	for i, each := range c {

@@ -47,6 +47,7 @@ type rounds struct {
 	// unchecked are the pieces whose checks are due, and have not been taken.
 	unchecked   []*piece
 	needsChecks bool
+	smallPieces bool
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -246,7 +247,7 @@ func (r *rounds) encode(p *piece) bool {
 	limit, to := firstPieceBytes, p.to
 	if p.sized {
 		limit = protocol.MaxPieceBytes
-	} else if r.needsChecks {
+	} else if r.smallPieces {
 		to = min(to, p.from+pointsPerCheck)
 	}
 	encoded, next := r.points.Encode(nil, p.from, to, limit)
