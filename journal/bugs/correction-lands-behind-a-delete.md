@@ -10,9 +10,9 @@
 If the range turns it back, it is checked again. If a reading has gone, the piece is withdrawn, which is safe since the range has said that it saved no attempt, and its points are placed anew.
 Retention needs nothing more: an expired point is refused, and a longer period counts as a delete.
 
-**What failed.** At first pieces kept their size, and a batch of 100,000 corrections starved while other keys of its range were deleted three times a second. They now have at most 8,192 points.
+**What failed.** At first pieces kept their size, and a batch of 100,000 corrections starved while other keys of its range were deleted three times a second. They now have at most 8,192 points, but [only once deletes keep turning them back](small-checks-timed-out-large-writes.md).
 
-**Cost.** One more read for each piece, and another after each delete in its range. On a busy machine 100,000 corrections in one Go call took 3.4 s against 1.0 (one run each).
+**Cost.** One more read for each piece, and another after each delete in its range.
 A writer that cannot read and send a piece between two deletes times out. The outcome is unknown if a piece has an unanswered attempt, meets a split, and has a reading deleted.
 
 **Test.** `TestACorrectionThatADeleteOvertakesIsPlacedAgain`, `TestACorrectionIsPlacedAgainIfADeleteFollowsItsLookUp`, `TestAWriteThatIsSavedInPartIsNotRefusedWhenPlacedAgain`, `TestFrequentDeletesStarveNoLargeBatchOfCorrections`.
