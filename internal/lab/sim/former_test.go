@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/cluster"
 	"meterline/internal/knownbug"
 	"meterline/internal/protocol"
 	"meterline/internal/replica"
@@ -49,8 +50,8 @@ func TestAnEmptiedFormerKeeperHoldsUpNoLoss(t *testing.T) {
 	}))
 }
 
-// demoteThenLoseKeepers makes a keeper a witness while nobody can copy its history, and then empties the two other keepers that had that.
-func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
+// demoteUncopied stops the first keeper, and has it swap roles with the first witness while nobody can copy history.
+func (w *world) demoteUncopied() (before *target) {
 	w.writeTimes(1)
 	w.runFor(3 * time.Second)
 	r := w.settled(pointsRange)
@@ -72,6 +73,13 @@ func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
 	setKeeper(heir, true)
 	setKeeper(former, false)
 	w.runFor(time.Second)
+	return r
+}
+
+// demoteThenLoseKeepers makes a keeper a witness while nobody can copy its history, and then empties the two other keepers that had that.
+func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
+	r := w.demoteUncopied()
+	former := r.keepers[0]
 	r.leader.stop(true)
 	r.keepers[1].stop(true)
 	w.lossAccepted = true
@@ -104,4 +112,43 @@ func TestAFormerKeeperWithASeatAndItsFilesStillPreventsALoss(t *testing.T) {
 			w.failf("history that a former keeper held was written off")
 		}
 	})
+}
+
+// replaceKeepersAfterADemotion has new machines take the seats of all three keepers, while a witness still has all its files.
+func (w *world) replaceKeepersAfterADemotion() error {
+	r := w.demoteUncopied()
+	former, lost := r.keepers[0], []*machine{r.leader, r.keepers[1], r.witnesses[0]}
+	former.start()
+	w.until("the former keeper votes", func() bool { return former.serves(pointsRange) })
+	w.runFor(time.Second)
+	owed := w.ledger.owed(&everything)
+	w.lossAccepted = true
+	w.destroyAll(lost...)
+	w.weather.intercept = nil
+	w.runFor(5 * time.Second)
+	w.forgetAll(true, lost...)
+	// The balancer might choose the former keeper, which would then need no copy.
+	for _, m := range w.machines[cluster.Voters:] {
+		w.until("a new seat is a keeper", func() bool {
+			now := w.aimAt(pointsRange)
+			if now == nil {
+				return false
+			}
+			seat, seated := now.SeatOn(m.self.Name)
+			now.order(func(led *replica.LedRange) bool { return seated && !seat.Keeper && led.SetKeeper(seat.ID, true) })
+			return seat.Keeper
+		})
+	}
+	w.heal()
+	w.requireLossMarked()
+	c, request := w.newClient(), everything
+	request.Partial = true
+	w.complain(w.await(func(then func(error)) { c.query(request, then) }))
+	w.ledger.writeOff()
+	w.sayResent()
+	return checkComplete(&everything, owed, c.answer, nil)
+}
+
+func TestNewSeatsCopyTheHistoryOfAFormerKeeper(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, (*world).replaceKeepersAfterADemotion))
 }
