@@ -159,8 +159,10 @@ func (l *layout) findClockColumn(o *Options) error {
 }
 
 func namesDateAndClock(name string) bool {
-	return isTimeName(name) && !slices.Contains([]string{"date", "datum"}, plainName(name))
+	return isTimeName(name) && !dateName.MatchString(plainName(name))
 }
+
+var dateName = regexp.MustCompile(`^(date|datum)(utc|local)?$`)
 
 var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm|hhmmss|zeit|uhrzeit|heure|hora|ora|tijd|tid)(utc|local)?$`)
 
@@ -169,11 +171,11 @@ var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm
 func (l *layout) placeMissingName(clock int) error {
 	last := len(l.names)
 	if clock < last {
-		date, next := l.names[clock-1], l.names[clock]
+		date, next, endsInSpace := l.names[clock-1], l.names[clock], len(l.header) > last
 		switch headsBoth, headsClock := namesDateAndClock(date), clockName.MatchString(plainName(next)); {
-		case headsClock && !headsBoth || plainName(date+next) == "timestamp" && plainName(next) != "":
+		case headsClock && !headsBoth && endsInSpace || plainName(date+next) == "timestamp" && plainName(next) != "":
 			clock = last
-		case headsClock || !headsBoth && len(l.header) > last:
+		case headsClock || !headsBoth && endsInSpace:
 			return fmt.Errorf("the header is one name short, and %.40q may head the time of day or the next column; name every column with --columns, the date and the time of day apart", next)
 		}
 	}

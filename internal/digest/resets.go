@@ -97,7 +97,7 @@ func (l *levels) wholeDaysApart(earlier, later int) bool {
 }
 
 // eachRestartBesideATop gives the times around a restart that would be a rollover if only the reading before it were false.
-// One that keeps time with another is a counter's reset.
+// One that keeps time with another is a counter's reset, unless it is read so seldom that any two falls might.
 func (a *accounts) eachRestartBesideATop(take func(from, to int64)) {
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
 		p := a.stops[at].best
@@ -105,7 +105,8 @@ func (a *accounts) eachRestartBesideATop(take func(from, to int64)) {
 			continue
 		}
 		from, to := readingAt(a.Points, p.from-1), readingAt(a.Points, p.to)
-		if a.pace(a.stops[at].level, 0).likeliest(from, to).kind == rolledOver && !a.keepsTime(at) {
+		isReset := to.time-from.time < int64(longestInterval) && a.keepsTime(at)
+		if a.pace(a.stops[at].level, 0).likeliest(from, to).kind == rolledOver && !isReset {
 			take(from.time, to.time)
 		}
 	}

@@ -74,8 +74,8 @@ func (e extent) nothingFound() extent {
 // That feeder's readings go from first to last.
 func (e extent) hasLostWithin(found extent, w digest.Window, first, last int64) bool {
 	for i, s := range e {
-		// Retention takes the start of a stay all the time. That moves no step if it ends before the window, or if the other feeder has nothing earlier.
-		aged := found[i].first != s.first && found[i].count > 0 && (found[i].first <= w.From || s.first <= first)
+		// Retention takes the start of a stay all the time. If the other feeder has nothing earlier, it has no step around that.
+		aged := found[i].first != s.first && found[i].count > 0 && s.first <= first
 		if found[i].count < s.count && s.count > 1 && s.first < min(w.To, last) && max(w.From, first) < s.last && !aged {
 			return true
 		}

@@ -73,3 +73,14 @@ func TestADailyCounterThatPassesATopBeforeItsResetIsSure(t *testing.T) {
 		t.Errorf("got %+v", rows)
 	}
 }
+
+// Any two falls of a register that is read daily are whole days apart, so that shows no counter.
+func TestFalseZerosMakeNoRestartBesideATopSure(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	readings := readingsOf(16, func(day int) float64 { return float64((100000 - 7*24 + 10 + 24*day) % 100000) })
+	readings[6], readings[9], readings[10] = 100000, 0, 0
+	w.loadRegister(dayLength, readings)
+	if err := w.wrongAndSure(readingsOf(16, func(int) float64 { return 24 }), 1, 14); err != nil {
+		t.Error(err)
+	}
+}

@@ -89,9 +89,10 @@ func TestALaterFeederKeepsToWhatAnEarlierWasGiven(t *testing.T) {
 		"the old feeder is deleted":    {"11111111199999999", "xxxxxxxxx", false},
 		"its oldest readings expire":   {"11111111199911199", "xxxxxxx", false},
 		"and among readings in turn":   {"     " + strings.Repeat("19", 30), "     xxxx", false},
-		"one range expires ahead":      {"91111111111111199", "xxx", false},
-		"up to the window":             {"91111111111111199", "xxxxx", false},
-		"and among copies":             {" 111111+99999  9999999999", "xxx", false},
+		"one range expires ahead":      {"91111111111111199", "xxx", true},
+		"up to the window":             {"91111111111111199", "xxxxx", true},
+		"and among copies":             {" 111111+99999  9999999999", "xxx", true},
+		"both ends of a stay go":       {" 1111111111+9      9      9  9", "xxxx xxxxxxxxx", true},
 		"a stray is deleted":           {"99999999919999999", "xxxxxxxxxxxxxxxxx", false},
 		"the day is filed anew":        {"11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
 		"its move is dated back":       {"1111111111111111199", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
@@ -114,14 +115,16 @@ func TestADayThatIsFiledAnewIsGivenOnceAmongMoreMetersThanAreRemembered(t *testi
 	knownbug.Shows(t, symptom)
 }
 
-// The stay on feeder 1 expires, while the range of feeder 9 still has a reading before it.
-func TestAnIncreaseIsServedWhileAStayInItsWindowExpires(t *testing.T) {
-	failed, symptom := growthWithChange(t, "     911199999999", "xxxxxxxxx")
-	if symptom != nil {
-		t.Fatal(symptom)
+// The stay on feeder 1 expires, in the window or before it, while the range of feeder 9 still has an earlier reading.
+func TestAnIncreaseIsServedWhileAStayExpires(t *testing.T) {
+	for filed, change := range map[string]string{"     911199999999": "xxxxxxxxx", "91111111111111199": "xxx"} {
+		failed, symptom := growthWithChange(t, filed, change)
+		if symptom != nil {
+			t.Fatal(symptom)
+		}
+		if failed > 0 {
+			symptom = fmt.Errorf("%d queries failed", failed)
+		}
+		knownbug.Shows(t, symptom)
 	}
-	if failed > 0 {
-		symptom = fmt.Errorf("%d queries failed", failed)
-	}
-	knownbug.Shows(t, symptom)
 }

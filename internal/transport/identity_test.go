@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -82,6 +83,28 @@ func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
 		mustEcho(t, pool, first, write)
 	}
 	mustBeRefused(t, poolFor(stranger, first), first, "lead to different clusters")
+}
+
+func TestASlowSeedStillBreaksATie(t *testing.T) {
+	first, _ := startMember(t, "ours", 1)
+	second, _ := startMember(t, "ours", 1)
+	stranger, _ := startMember(t, "theirs", 9)
+	slow, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer slow.Close()
+	far, err := net.Dial("tcp", second)
+	must(t, err)
+	defer far.Close()
+	time.AfterFunc(3*pollGrace, func() {
+		if near, err := slow.Accept(); err == nil {
+			defer near.Close()
+			go func() { _, _ = io.Copy(far, near) }()
+			_, _ = io.Copy(near, far)
+		}
+	})
+	pool := NewPoolFor(Security{}, []string{stranger, first, slow.Addr().String()})
+	defer pool.Close()
+	mustEcho(t, pool, first, write)
 }
 
 func TestAClientWaitsForANodeThatIsOnABranchWhichHasEnded(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	// pollPatience bounds the wait for a first seed, and pollGrace that for the others after it.
 	pollPatience = 500 * time.Millisecond
 	pollGrace    = 100 * time.Millisecond
+	// disputePatience replaces the grace once two seeds disagree, since the rest then decide.
+	disputePatience = 2 * time.Second
 )
 
 // NewPoolFor returns a pool that keeps to the cluster which most of the given addresses belong to.
@@ -41,8 +43,10 @@ type camp struct {
 
 // poll ties the pool to the largest camp. It fails if there are two of that size.
 func (p *Pool) poll(seeds []string) error {
-	ctx, cancel := context.WithTimeout(p.ctx, pollPatience)
+	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
+	end := time.AfterFunc(pollPatience, cancel)
+	defer end.Stop()
 	answers := make(chan camp, len(seeds))
 	for _, addr := range seeds {
 		security := p.security
@@ -59,10 +63,13 @@ func (p *Pool) poll(seeds []string) error {
 			continue
 		}
 		if len(camps) == 0 {
-			defer time.AfterFunc(pollGrace, cancel).Stop()
+			end.Reset(pollGrace)
 		}
 		if camps = enlist(camps, answer); len(camps) == 1 && len(camps[0].addrs) > 1 {
 			break
+		}
+		if len(camps) > 1 {
+			end.Reset(disputePatience)
 		}
 	}
 	if len(camps) == 0 {

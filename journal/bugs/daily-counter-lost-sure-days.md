@@ -11,3 +11,6 @@
 **Cost.** The rule no longer guards a register that rolls over twice within four days, at the same time of day.
 
 **Test.** `TestADailyCounterThatPassesATopBeforeItsResetIsSure`.
+
+**What failed.** At first that held for registers that are read daily too, whose falls are always whole days apart. A model testing it got sure days of 38 and 10, for 24 each, beside false zeros.
+It now needs readings under half a day apart. `TestFalseZerosMakeNoRestartBesideATopSure`.

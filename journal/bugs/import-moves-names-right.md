@@ -6,10 +6,10 @@
 
 **Cause.** A header that was one name short was always taken to lack that of the time of day.
 
-**Fix.** After a name for the date alone, a known name for the time of day keeps its place, and any other is refused if the header ends in a space.
-After a name for both, a known name is refused, as it may head a column of its own.
+**Fix.** If the header ends in a space and names the date alone, a known name for the time of day keeps its place, and any other is refused.
+Otherwise a known name is refused, as it may head a column of its own.
 
-**What failed.** At first a known name always kept its place, and a model testing that had `timestamp hour kw` save hours as kilowatts. Guessing from the last column misread `Date Hours kw volts `.
+**What failed.** At first a known name always kept its place, and a model testing that had `timestamp hour kw` save hours as kilowatts. Trusting it after any unknown name did the same to `read_at hour kw`. Guessing from the last column misread `Date Hours kw volts `.
 
 **Test.** `TestAnUnnamedLastCellMovesNoNameRight`.
 

@@ -6,8 +6,9 @@
 
 **Cause.** A stay could lose its start only if the later feeder had nothing earlier. But ranges take their steps at different times, so that feeder often has.
 
-**Fix.** A stay may also lose its start if what is left reaches back to the window's start. No step in the window can then change feeder.
+**Tried and undone.** A stay could also lose its start if what was left reached back to the window's start. But a sighting only counts its readings, so that hid any loss inside the window too.
+A model testing it deleted both ends of a stay, and got 695.7 where 690 was used. A refusal is the lesser harm.
 
-**What remains.** The query can still fail if the loss reaches its window, as 5 of 155 of the last hour did. Where a whole stay goes, its steps would otherwise be given twice. Where only copies go they would not, but a sighting does not record which are copies.
+**Still open.** A fix would have to count a stay's readings in the window apart, and record which are copies.
 
-**Tests.** Three cases of `TestALaterFeederKeepsToWhatAnEarlierWasGiven`. `TestAnIncreaseIsServedWhileAStayInItsWindowExpires` is expected to fail.
+**Tests.** `TestAnIncreaseIsServedWhileAStayExpires` is expected to fail. `TestALaterFeederKeepsToWhatAnEarlierWasGiven` forbids a wrong sum in these cases. Its three that came with the undone fix may be refused again.
