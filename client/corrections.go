@@ -73,9 +73,8 @@ func (c *Client) stillHeld(ctx context.Context, p placement, checks []route.Chec
 
 // unplaced returns the points of the checks as they were in b.
 func (p placement) unplaced(b *Batch, checks []route.Check) *Batch {
-	rest := &Batch{TrustTimes: true, restore: b.restore, smallPieces: b.smallPieces}
+	rest := &Batch{TrustTimes: true, restore: b.restore, smallPieces: true}
 	for _, check := range checks {
-		rest.smallPieces = rest.smallPieces || check.TooLarge
 		i := check.From
 		for feeder, r := range readingsIn(p.points, check.From, check.To) {
 			_, _, value := p.points.Point(i)

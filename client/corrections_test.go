@@ -226,3 +226,31 @@ func TestALookUpScansAFeederOnlyFromItsFirstMeterToItsLast(t *testing.T) {
 		t.Errorf("%d readings were found", len(holders))
 	}
 }
+
+func TestCorrectionsGoOnInSmallPiecesOnceADeleteHasTakenOne(t *testing.T) {
+	f, c := start(t, 5)
+	points := f.manyCorrections()
+	var mu sync.Mutex
+	rounds := map[[2]uint64]bool{}
+	f.on(protocol.MethodWrite, func(c call) ([][]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		request := routetest.Decode[protocol.WriteRequest](c.request)
+		if piece := request.Pieces[0]; piece.Kind == whereabouts.Points && !piece.Asks {
+			if len(rounds) == 0 {
+				f.Delete(keys.Meter("14", "7"))
+			}
+			rounds[[2]uint64{request.Writer, request.Sequence}] = true
+		}
+		return f.honest(c)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	must(t, c.Write(ctx, points))
+	mu.Lock()
+	defer mu.Unlock()
+	// Each such delete would otherwise withdraw them all again.
+	if len(rounds) < 5 || f.Saves(2) != len(points) {
+		t.Errorf("%d of %d points were saved in %d rounds", f.Saves(2), len(points), len(rounds))
+	}
+}

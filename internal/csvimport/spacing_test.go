@@ -129,6 +129,8 @@ func TestAnUnnamedLastCellMovesNoNameRight(t *testing.T) {
 		{"date time kw volts \n" + row, Options{TimeColumns: []string{"1", "2"}}, want},
 		{"Datum Uhrzeit kw volts\n" + row, Options{}, "!--columns"},
 		{"read_at hour kw\n2026-01-31 13:00 13 1.5\n", Options{ValueColumns: []string{"kw"}}, "!--columns"},
+		{"read_at hour kw note \n2026-01-31 13:00 13 1.5 ok \n", Options{}, "!--columns"},
+		{"date_utc kw volts quality flag\n" + row, Options{}, "!--columns"},
 		{"Date(UTC) Hours kw volts \n" + row, Options{}, "!--columns"},
 		{"Date_UTC Time_UTC kw volts \n" + row, Options{}, want},
 		{"Data Godzina kw volts \n" + row, Options{}, "!--columns"},
@@ -146,6 +148,15 @@ func TestAnUnknownNameForTheTimeOfDayMovesNoNameRight(t *testing.T) {
 	var symptom error
 	if err == nil && strings.Contains(got, "/1/kw 2026-01-31T13:00:00 230") {
 		symptom = errors.New("volts are saved as kilowatts")
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestAColumnOfHoursAfterTheDateMovesNoNameLeft(t *testing.T) {
+	got, err := readText(strings.NewReader("date hour kw note \n2026-01-31 13:00 13 1.5 ok \n"), Options{Meter: "1"})
+	var symptom error
+	if err == nil && strings.Contains(got, "/1/kw 2026-01-31T13:00:00 13") {
+		symptom = errors.New("hours are saved as kilowatts")
 	}
 	knownbug.Shows(t, symptom)
 }

@@ -162,7 +162,7 @@ func namesDateAndClock(name string) bool {
 	return isTimeName(name) && !dateName.MatchString(plainName(name))
 }
 
-var dateName = regexp.MustCompile(`^(date|datum)(utc|local)?$`)
+var dateName = regexp.MustCompile(`^(date|datum|day)(utc|local)?$`)
 
 var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm|hhmmss|zeit|uhrzeit|heure|hora|ora|tijd|tid)(utc|local)?$`)
 
@@ -173,7 +173,7 @@ func (l *layout) placeMissingName(clock int) error {
 	if clock < last {
 		date, next, endsInSpace := l.names[clock-1], l.names[clock], len(l.header) > last
 		switch headsBoth, headsClock := namesDateAndClock(date), clockName.MatchString(plainName(next)); {
-		case headsClock && !headsBoth && endsInSpace || plainName(date+next) == "timestamp" && plainName(next) != "":
+		case headsClock && dateName.MatchString(plainName(date)) && endsInSpace || plainName(date+next) == "timestamp" && plainName(next) != "":
 			clock = last
 		case headsClock || !headsBoth && endsInSpace:
 			return fmt.Errorf("the header is one name short, and %.40q may head the time of day or the next column; name every column with --columns, the date and the time of day apart", next)
@@ -189,7 +189,7 @@ func (l *layout) checkClockName(o *Options) error {
 		return nil
 	}
 	date, clock := l.names[l.timeColumn], l.names[l.clockColumn]
-	if !namesDateAndClock(date) || isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
+	if !isTimeName(date) || slices.Contains([]string{"date", "datum"}, plainName(date)) || isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
 		return nil
 	}
 	return fmt.Errorf("%s holds the time of day, so the names may be one column too far left; name every column with --columns, the date and the time of day apart", l.describe(l.clockColumn))

@@ -15,6 +15,9 @@ const (
 	// seatsShowIn is how long a node that has lost its disk takes to hear of all its seats, idle ones included.
 	seatsShowIn = 3 * time.Second
 
+	// statusLag is how long the tree may still hold what a node said of its ranges before it was restarted.
+	statusLag = 5 * time.Second
+
 	describeEvery = 500 * time.Millisecond
 )
 

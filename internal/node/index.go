@@ -86,6 +86,9 @@ func (n *Node) Settings() cluster.Settings { return n.settings }
 func (n *Node) Status() protocol.StatusReply {
 	status, ok := n.index.Status()
 	status.Cluster = n.settings.ID
+	if n.now < n.startedAt+statusLag {
+		status.RangesUnderReplicated = max(status.RangesUnderReplicated, min(n.Seats.Recovering(), status.Ranges))
+	}
 	reply := protocol.StatusReply{Status: status}
 	if n.settings.ID == "" {
 		reply.Fault = n.fault(protocol.Unavailable, n.Unjoined())

@@ -45,6 +45,16 @@ func (h *Host) Ranges() []cluster.RangeID {
 	return ids
 }
 
+// Recovering counts this machine's seats that cannot vote yet.
+func (h *Host) Recovering() (seats int) {
+	for _, s := range h.ordered {
+		if s.recovery != nil {
+			seats++
+		}
+	}
+	return seats
+}
+
 // reportGrace is how long an election, and then the reports to the new leader, may take unremarked.
 const reportGrace = time.Second
 

@@ -85,6 +85,26 @@ func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
 	mustBeRefused(t, poolFor(stranger, first), first, "lead to different clusters")
 }
 
+func TestAPollThatIsDecidedWaitsForNoSilentSeed(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	stranger, _ := startMember(t, "theirs", 9)
+	seeds := []string{stranger, silent.Addr().String()}
+	for range 3 {
+		ours, _ := startMember(t, "ours", 1)
+		seeds = append(seeds, ours)
+	}
+	for range 20 { // so that the stranger is at times among the first to answer
+		pool, began := NewPoolFor(Security{}, seeds), time.Now()
+		_ = pool.poll(seeds) // only its length matters here
+		pool.Close()
+		if took := time.Since(began); took >= disputePatience {
+			t.Fatalf("it took %v", took)
+		}
+	}
+}
+
 func TestASlowSeedStillBreaksATie(t *testing.T) {
 	first, _ := startMember(t, "ours", 1)
 	second, _ := startMember(t, "ours", 1)

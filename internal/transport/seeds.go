@@ -57,7 +57,7 @@ func (p *Pool) poll(seeds []string) error {
 		})
 	}
 	var camps []camp
-	for range seeds {
+	for awaited := len(seeds) - 1; awaited >= 0; awaited-- {
 		answer := <-answers
 		if named := p.security.Member.Cluster(); answer.member.Cluster() == "" || named != "" && answer.member.Cluster() != named {
 			continue
@@ -69,6 +69,9 @@ func (p *Pool) poll(seeds []string) error {
 			break
 		}
 		if len(camps) > 1 {
+			if len(camps[0].addrs) > len(camps[1].addrs)+awaited {
+				break
+			}
 			end.Reset(disputePatience)
 		}
 	}

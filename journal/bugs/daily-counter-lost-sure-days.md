@@ -14,3 +14,4 @@
 
 **What failed.** At first that held for registers that are read daily too, whose falls are always whole days apart. A model testing it got sure days of 38 and 10, for 24 each, beside false zeros.
 It now needs readings under half a day apart. `TestFalseZerosMakeNoRestartBesideATopSure`.
+With closer readings, false zeros still count as a fall, and no fix was tried. `TestFalseZerosDaysLaterMakeNoHourlyRestartSure` is expected to fail.

@@ -14,3 +14,4 @@ Otherwise a known name is refused, as it may head a column of its own.
 **Test.** `TestAnUnnamedLastCellMovesNoNameRight`.
 
 **Still open.** `Data Godzina kw` has the shape of `date volts kw`, and only the words tell them apart. `TestAnUnknownNameForTheTimeOfDayMovesNoNameRight` is expected to fail.
+So is `TestAColumnOfHoursAfterTheDateMovesNoNameLeft`, for the mirror case.

@@ -13,3 +13,8 @@ It is not cut where it is, which could give a range two pieces with one sequence
 **Cost.** The two cases take 18.9 s (one run) and 2.1 to 2.8 s (five), on a busy machine. Under frequent deletes a large piece is read three times and sent twice in vain, and the write is then as slow as before.
 
 **Test.** `TestCorrectionsGoInWholePiecesUntilDeletesKeepTurningThemBack`, `TestALookUpScansAFeederOnlyFromItsFirstMeterToItsLast`, `TestATimeoutBetweenRoundsSpeaksOnlyOfTheNext`.
+
+**What failed.** At first a piece went on whole after a delete had taken one of its readings, so deleting its meters one by one starved it, as a model testing the fix found. Any piece that is withdrawn now goes on in small ones.
+`TestCorrectionsGoOnInSmallPiecesOnceADeleteHasTakenOne`.
+
+**Still open.** One unrelated delete every 4 s timed out 258,000 corrections on a crowded feeder, 2 of 2 times, where be2dbd4 took 10 s. The checks stay, since a second copy is worse. `TestDeletesOfOtherKeysStarveNoSlowWriter` shows the mechanism, but no test shows this case.
