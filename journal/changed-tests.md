@@ -325,3 +325,11 @@ These stand.
 | The tests of a restore's orders | Their orders are `Strict`, as the client's are. Older orders have a test of their own. |
 | `TestABlankCellThatLooksLikePaddingShiftsNoValue` | It has a second case, and each must show the known bug. |
 | The independent checkers' guesses, outages and beats | We only read these. They follow the manual, and the model's counts stay exact. The history checker takes either answer where a nearby reading is unsure, or the rule hangs on like values. That is weaker. Its rule for a beat is much like the plain model's, so it cannot show the rule itself to be wrong. |
+
+Other models checked these. The last two did not exist at be2dbd4.
+
+| test | verdict |
+|---|---|
+| The two that lose the first range alone | As strict. They wait for that range to settle first. |
+| `TestAnUnnamedLastCellMovesNoNameRight` | As strict against wrong values. Two headers that read two ways must now be refused. |
+| `TestALaterFeederKeepsToWhatAnEarlierWasGiven` | Weaker: three cases may be refused again, since [their fix was undone](bugs/retention-failed-an-increase-by-feeder.md). The sums are checked as before. |

@@ -89,7 +89,7 @@ func TestFalseZerosDaysLaterMakeNoHourlyRestartSure(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	const rollover = 7*24 + 9
 	readings := readingsOf(16*24, func(h int) float64 { return float64((100000 + 10 + 24*(h-rollover)) % 100000) })
-	readings[rollover-1], readings[rollover+48], readings[rollover+49] = 100000, 0, 0
+	readings[rollover-1], readings[rollover+48], readings[rollover+49] = 100010, 0, 0
 	w.loadRegister(hour, readings)
 	symptom := w.wrongAndSure(readingsOf(16, func(int) float64 { return 24 * 24 }), 5, 9)
 	knownbug.Shows(t, symptom)

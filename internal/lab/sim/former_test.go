@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -77,17 +78,14 @@ func (w *world) demoteUncopied() (before *target) {
 }
 
 // demoteThenLoseKeepers makes a keeper a witness while nobody can copy its history, and then empties the two other keepers that had that.
-func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
+func (w *world) demoteThenLoseKeepers(startFormer func(*machine)) {
 	r := w.demoteUncopied()
 	former := r.keepers[0]
 	r.leader.stop(true)
 	r.keepers[1].stop(true)
 	w.lossAccepted = true
-	if w.startEmptied(r.leader, r.keepers[1]); emptiesFormer {
-		w.startEmptied(former)
-	} else {
-		former.start()
-	}
+	w.startEmptied(r.leader, r.keepers[1])
+	startFormer(former)
 	for range 20 {
 		w.consent()
 		w.runFor(time.Second)
@@ -98,7 +96,7 @@ func (w *world) demoteThenLoseKeepers(emptiesFormer bool) {
 
 func TestAnEmptiedFormerKeeperWithASeatHoldsUpNoLoss(t *testing.T) {
 	script(t, func(w *world) {
-		w.demoteThenLoseKeepers(true)
+		w.demoteThenLoseKeepers(func(former *machine) { w.startEmptied(former) })
 		w.requireLossMarked()
 		w.ledger.writeOff()
 		w.sayResent()
@@ -107,11 +105,42 @@ func TestAnEmptiedFormerKeeperWithASeatHoldsUpNoLoss(t *testing.T) {
 
 func TestAFormerKeeperWithASeatAndItsFilesStillPreventsALoss(t *testing.T) {
 	script(t, func(w *world) {
-		w.demoteThenLoseKeepers(false)
-		if at := slices.IndexFunc(w.losses(), func(loss protocol.Loss) bool { return loss.Range == pointsRange }); at >= 0 {
-			w.failf("history that a former keeper held was written off")
-		}
+		w.demoteThenLoseKeepers((*machine).start)
+		w.complain(w.pointsWrittenOff())
 	})
+}
+
+func (w *world) pointsWrittenOff() error {
+	if slices.ContainsFunc(w.losses(), func(loss protocol.Loss) bool { return loss.Range == pointsRange }) {
+		return errors.New("history that a former keeper held was written off")
+	}
+	return nil
+}
+
+func TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory(t *testing.T) {
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		held := func() int {
+			r := w.settled(pointsRange)
+			frames, _ := r.leader.openScan(r)
+			return len(w.drain(frames, r.Span))
+		}
+		before := held()
+		w.demoteThenLoseKeepers(func(former *machine) {
+			for _, name := range former.disk.Files() {
+				if strings.HasPrefix(name, "log/") {
+					w.complain(former.disk.Remove(name))
+				}
+			}
+			former.lost = true
+			former.start()
+		})
+		w.ledger.writeOff()
+		w.sayResent()
+		if after := held(); after < before {
+			return fmt.Errorf("%d of %d points are left", after, before)
+		}
+		return nil
+	}))
 }
 
 // replaceKeepersAfterADemotion has new machines take the seats of all three keepers, while a witness still has all its files.

@@ -1,0 +1,7 @@
+# A former keeper that had lost its log deleted the last copy
+
+**Found by** a model testing accepted losses, in 7 of 8 runs, and 5 of 6 at be2dbd4. It takes four damaged disks, and the keys are marked.
+
+**Cause,** from the code. The log records the epoch in which a store was fed. Without that record, `openStore` cannot tell that the store has no entry which the loss wrote off, and drops it.
+
+**Not fixed,** and there was no time to try. `TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory` is expected to fail.
