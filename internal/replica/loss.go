@@ -72,7 +72,7 @@ func (s *seat) reseat(own, best *Holding, g *goal) bool {
 	for i := range seats {
 		seats[i].Standing = cluster.Voter
 	}
-	return s.rewrite(own, best, g, &rangestate.Change{Action: rangestate.Reseat, Seats: seats})
+	return s.rewrite(own, best, g, &rangestate.Change{Action: rangestate.Reseat, Seats: seats, Level: rangestate.KeepsFormer})
 }
 
 // rewrite commits a change that marks the whole range, by an entry that no majority

@@ -179,5 +179,5 @@ func (w *world) replaceKeepersAfterADemotion() error {
 }
 
 func TestNewSeatsCopyTheHistoryOfAFormerKeeper(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, (*world).replaceKeepersAfterADemotion))
+	script(t, func(w *world) { w.complain(w.replaceKeepersAfterADemotion()) })
 }

@@ -147,7 +147,9 @@ func (s *State) change(c *Change) {
 	case Reseat:
 		s.acceptLoss(c)
 		s.setSeats(c.Seats)
-		s.Descriptor.Former = nil
+		if c.Level != KeepsFormer {
+			s.Descriptor.Former = nil
+		}
 	case Rewind:
 		s.acceptLoss(c)
 	case Prove:

@@ -84,6 +84,9 @@ const (
 	Refound
 )
 
+// KeepsFormer is the Level of a Reseat that keeps the former keepers, which may hold the last copy. Older entries dropped them.
+const KeepsFormer = 1
+
 // Change is any entry other than point writes.
 type Change struct {
 	Action Action
