@@ -332,6 +332,8 @@ The load averages are samples, so the peaks were higher. The two long runs need 
 | 2dc4655 | 9,551 from 31,500,000 | 0 |
 | 789a438 | 9,201 from 31,700,000 | **1, not mended:** in seed 31,701,927 a write ended unknown. Its first attempt went to a paused leader, and the range had evicted the writer. The excuse for that did not apply, probably as a flood had filled a table of 100. |
 | 789a438 | 3,320 from 31,800,000, `--erase` | 0 |
+| 2d754b6 | 12,000 from 5,100,000 | 0 |
+| 2d754b6 | 8,000 from 5,200,000, `--erase` | 0 |
 
 ### Up to 0.1.0
 
