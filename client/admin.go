@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
 )
 
 // InitOptions are fixed for the life of a cluster.

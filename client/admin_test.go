@@ -11,9 +11,9 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 func answer(message msgp.Marshaler) ([][]byte, error) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/transport"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/backup"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/objects"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/objects"
+	"meterline/internal/wire/protocol"
 )
 
 // Errors of a backup that cannot be used. Their text names the file or the backup.

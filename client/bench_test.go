@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/chunk"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/meters"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
-	"meterline/internal/transport"
+	"meterline/internal/points/chunk"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // replay makes the nodes answer from memory, so that only the client and the sockets are timed.

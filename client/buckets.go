@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/keys"
-	"meterline/internal/setting"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
 )
 
 // The first org has a setting of its own, since an admin may list the names before any write has come.

@@ -10,9 +10,9 @@ import (
 	"sort"
 	"unsafe"
 
-	"meterline/internal/admission"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 )
 
 // A series takes one claim, unless its readings take turns with another feeder's.

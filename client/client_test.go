@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/auth"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/protocol"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/admission"
-	"meterline/internal/route"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
 )
 
 // A point with no feeder goes to a feeder only while that holds its reading. If it landed there

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
-	"meterline/internal/whereabouts"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var (

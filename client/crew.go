@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/backup"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/transport"
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // relaysAtOnce bounds the tasks that a client does for nodes that do not see a folder.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // Count returns how many points a query would give. The keepers do the counting.

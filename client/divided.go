@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // Three seats that are only cut off go on serving their range, and cannot know that their loss has

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/admission"
-	"meterline/internal/route"
-	"meterline/internal/transport"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/transport"
 )
 
 // driver runs one route.Operation over real connections. The operation is

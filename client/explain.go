@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
 )
 
 // Explanation says how a query was answered.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
-	"meterline/internal/transport"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // fake serves a model cluster on real loopback sockets.

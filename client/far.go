@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // maxFar bounds the series that a total names as far. Past it, all are. One counts again for each farNameBytes of its names.

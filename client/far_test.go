@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var totalSeeds = flag.Uint64("total-seeds", 12, "how many sites the test of totals' windows makes")

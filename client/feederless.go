@@ -9,9 +9,9 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 )
 
 // Reading names a point without its feeder.

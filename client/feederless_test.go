@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
-	"meterline/internal/whereabouts"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // onShutOut calls back for each of the feeders on which a write shuts out readings of meter 1.

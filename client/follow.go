@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
 )
 
 // DefaultFollowBytes is the default for Config.FollowBytes.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // ForgetOptions says which nodes are gone for good.

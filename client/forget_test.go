@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/batch"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // lossWatcher records what a model cluster is sent while a loss is accepted.

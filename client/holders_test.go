@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 func TestLookUpIsBoundedAndCoversItsReadings(t *testing.T) {

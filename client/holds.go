@@ -3,9 +3,9 @@ package client
 import (
 	"slices"
 
-	"meterline/internal/backup"
-	"meterline/internal/keys"
-	"meterline/internal/restoring"
+	"meterline/internal/caller/backup"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/keys"
 )
 
 // scope returns the feeders that were asked for.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"meterline/internal/digest"
+	"meterline/internal/points/digest"
 )
 
 // Level says what a listing names.

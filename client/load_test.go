@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // Workers share one client. Each writes to a meter of its own that hops between

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A write with no feeder makes such a look-up three times.

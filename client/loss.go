@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // Loss is keys that may lack acknowledged points of any time, since an operator accepted a loss or a restore is incomplete.

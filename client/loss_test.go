@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
-	"meterline/internal/whereabouts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // The first range may yet come back marked. Ranges whose marks had gone by then would vouch for its settings.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // Settings that an accepted loss has marked cannot be read until they are mended,

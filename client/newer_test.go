@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/chunk"
-	"meterline/internal/protocol"
+	"meterline/internal/points/chunk"
+	"meterline/internal/wire/protocol"
 )
 
 func TestNewerBlockIsAnErrorAndNeverAnAnswer(t *testing.T) {

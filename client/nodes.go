@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // NodeState says whether a node is doing its work.

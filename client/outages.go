@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // outageBytes bounds each set of series that an increase names. Past it, the set has all.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var firstDay = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)

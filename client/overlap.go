@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // Looking points up one by one takes long. So keepers' summaries first show when a meter was on the empty feeder and on another at once.

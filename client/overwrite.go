@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/backup"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
+	"meterline/internal/caller/backup"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 )
 
 // A backup's reading with no feeder may since have been sent with one, which hides whatever a restore writes on the empty feeder.

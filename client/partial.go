@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
 )
 
 // PartialError ends an answer that lacks some keys.

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 // Place is a position in the key space. The zero value is its start. Its text form is safe in a URL.

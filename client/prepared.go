@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // ErrOvertaken is why a Prepared act fails if what it would change may have changed since.

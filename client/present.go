@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"meterline/internal/admission"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const (

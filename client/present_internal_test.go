@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 func TestAPauseDoesNotSetThePresentBack(t *testing.T) {

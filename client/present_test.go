@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // aDayAhead has a load of 1 for the last 12 hours and of 9 for the next. By this machine's clock, and one node's,

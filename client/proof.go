@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 const (

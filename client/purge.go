@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // Unpurged is a node whose disk may still hold the bytes of deleted points.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // Each range has the address at which a node left it, and the node may have moved between two.

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/auth"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/protocol"
 )
 
 func TestPurgePassesOverAStrangerAtAReplacedNodesAddress(t *testing.T) {

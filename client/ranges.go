@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/route"
 )
 
 // Range is one node of the tree. Its parent is the nearest range to its left with a higher Level.

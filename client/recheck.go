@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // An answer may have copies that it did not look up itself: a total names no readings, and a sieve may lack room.

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/admission"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var (

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // refoundLostRanges has new ranges take the keys of those that have no log left, if the order names one of their seats.

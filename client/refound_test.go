@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/wire/protocol"
 )
 
 // No node has a log. The last has heard of a first founding, whose log was lost with the founder's disk.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // relay gives an answer that is made from several reads.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/admission"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A write that names a feeder is not looked up, so a copy of its reading may stay stored on the empty feeder.

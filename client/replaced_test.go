@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/admission"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
-	"meterline/internal/whereabouts"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var newYear = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)

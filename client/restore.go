@@ -11,12 +11,12 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/backup"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/restoring"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/backup"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // RestoreOptions may be left zero.

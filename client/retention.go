@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const retentionSetting = "retention"

@@ -9,7 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // nodesAtOnce bounds the calls in flight when every node is asked or told. A silent node holds one for quickAnswer.

@@ -11,7 +11,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 var rosterNodes = flag.Int("roster-nodes", 60, "mock nodes for TestForgettingEveryMissingNodeAsksEachNodeOnce; a fleet has 3000")

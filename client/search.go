@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/wire/protocol"
 )
 
 // SearchPath is the way that one search took through the tree.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/setting"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // settingLog is a setting's entries as points: the value is the channel, and the version the time.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sort"
 
-	"meterline/internal/admission"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // The search for replaced copies comes before the scans, and writes go on meanwhile. So an answer in key order is read in two parts:

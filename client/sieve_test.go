@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/admission"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/base/admission"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // beforeScans has meanwhile run before each scan is served.

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // file stores meter 0's register from minute -5 on. Each character is the feeder of a minute's reading: - is none, and a space no reading.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // slowBytes take a quarter of a second at 20 Mbit/s.

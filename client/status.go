@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // Status is the cluster's health. It lags by a few seconds.

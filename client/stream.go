@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/flow"
-	"meterline/internal/route"
-	"meterline/internal/transport"
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/transport"
 )
 
 // stream joins an operation's call to a session. A busy node may make it take several tries.

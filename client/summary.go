@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
 )
 
 // MaxBuckets bounds the buckets in a window that has a start. An open end counts as now.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // A node with no seat in a range keeps the files that it has set aside only while the range's report names it.

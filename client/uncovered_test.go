@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // lose has every scan of some keys find nothing but a mark of loss.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route/routetest"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const wideNodes = protocol.WideNodes + 2

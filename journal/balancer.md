@@ -1,7 +1,7 @@
 # Balancer
 
 Every leader plans for its own ranges, from reports that are one to three seconds old. Figures marked *model* come from the seeded model in
-internal/balance (24 machines, seed 0, no Raft), with one rule changed at a time. The others come from `meterlab balance`, on a shared and overloaded 32-core machine.
+internal/node/balance (24 machines, seed 0, no Raft), with one rule changed at a time. The others come from `meterlab balance`, on a shared and overloaded 32-core machine.
 
 ## The first version
 

@@ -9,7 +9,7 @@ So a compressor pays only if it spends less than that for each byte that it save
 
 ## What was tried
 
-`go test -bench Write ./internal/export`, on generated power. The machine's load was 40 to 60, where everything takes up to twice as long, so compare within a sitting. Cells are bytes, then ns, a point.
+`go test -bench Write ./internal/dataio/export`, on generated power. The machine's load was 40 to 60, where everything takes up to twice as long, so compare within a sitting. Cells are bytes, then ns, a point.
 
 | first sitting | a feeder's hour | its last five minutes | a meter's nine days |
 |---|---|---|---|

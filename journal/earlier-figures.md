@@ -219,7 +219,7 @@ meterlab bench $fleet --mix meter-1h --saturate --workers 24 --warmup 5s --durat
 
 ## Interfaces
 
-At ec750d7, `go test ./internal/cli -run xx -bench Interfaces` on three busy cores:
+At ec750d7, `go test ./internal/app/cli -run xx -bench Interfaces` on three busy cores:
 
 | way | ns a point |
 |---|---|

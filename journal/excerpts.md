@@ -23,7 +23,7 @@ A window must be asked for four times in a second, since a page costs more to ma
 
 ## Results
 
-`go test ./internal/store -bench BusyFeeder`: 1,500 series, 5,800 scans and 150 writes to a second of a moving clock. Four runs on a shared AMD EPYC machine.
+`go test ./internal/storage/store -bench BusyFeeder`: 1,500 series, 5,800 scans and 150 writes to a second of a moving clock. Four runs on a shared AMD EPYC machine.
 The time includes the writes and remaking pages, and leaves out the socket.
 
 | µs a scan | plain | excerpt |

@@ -77,7 +77,7 @@ With 24 fills at once, 96 to 98.5% were on time, and on three cores 91%. With fo
 
 With nothing to follow (`go test ./client -bench NothingToFollow`, empty answers, five pairs of runs), a query that never repeats took from 1.5% less to 6.8% more, 4.3% more at the median, or 2 µs. A new client's first query took from 9% less to 3% more.
 
-A followed feeder's five minutes cost 67 to 86 ns a series (`go test ./internal/follow -bench Read`, on a busy machine, over 53 feeders that do not fit the cache).
+A followed feeder's five minutes cost 67 to 86 ns a series (`go test ./internal/caller/follow -bench Read`, on a busy machine, over 53 feeders that do not fit the cache).
 That was 121 to 142 before the reader told the processor to load six series ahead, and 78 to 102 with that alone.
 
 ## What failed, and wrong guesses

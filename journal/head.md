@@ -37,7 +37,7 @@ A series costs 155 bytes, and a store of 100 series with two files about 32 KB i
 
 Blocks go on the wire, so loose points must be encoded when they are read. That was expected to cost about 0.5 µs a series, and
 costs 1.4 to 2. So scans keep the blocks that they encode in a bounded cache, keyed by the stream's exact state.
-`go test -bench ScanHead ./internal/store`, with 1,500 series of 360 points:
+`go test -bench ScanHead ./internal/storage/store`, with 1,500 series of 360 points:
 
 | scan | no cache | cached |
 |---|---|---|
@@ -50,7 +50,7 @@ helps a feeder that is read many times in 10 s, as in an outage, and slightly hu
 
 ## Writing it
 
-`go test -bench LiveHour -benchtime 1x ./internal/store` runs 70 minutes with 1% of readings late. Times are ns a point, and
+`go test -bench LiveHour -benchtime 1x ./internal/storage/store` runs 70 minutes with 1% of readings late. Times are ns a point, and
 include waits for the disk.
 
 | points a series in a flush | apply | flush | compaction | sum | bytes a point on disk |

@@ -8,7 +8,7 @@ in the other entries. So they are CPU time, and the two versions ran side by sid
 
 ## Writes
 
-`go test -bench LiveHour -benchtime 1x ./internal/store`, ns a point, before → after. The background collector is left out.
+`go test -bench LiveHour -benchtime 1x ./internal/storage/store`, ns a point, before → after. The background collector is left out.
 
 | collectors, points a series in a flush | validate | new meters | apply | flush | compaction | all five seats |
 |---|---|---|---|---|---|---|
@@ -58,7 +58,7 @@ Both halves of a split started with empty tables, and paid for first contact aga
 
 ## Reads
 
-`go test -bench Scan ./internal/store`, ms, the range of three runs:
+`go test -bench Scan ./internal/storage/store`, ms, the range of three runs:
 
 | scan | before | after |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Placement
 
-Figures marked *model* are simulated, by internal/balance's tests with seed 0 and three zones.
+Figures marked *model* are simulated, by internal/node/balance's tests with seed 0 and three zones.
 
 ## Partners
 

@@ -17,7 +17,7 @@ Silence alone cannot tell a dead leader from a slow cluster, but comparison can.
 which is at least 300 ms and at most 1 s. One seat's word that it still leads buys as long again. Later questions and searches slow down with the cluster.
 
 That holds for a fixed number of writers. With writes offered at a fixed rate the queue still grew until every write ran out of time nearly saved. So a write now begins
-only if the calls ahead of it should end in a third of its time, and is otherwise refused whole. Both are tests in `internal/route`, on a model whose 20 nodes take 50 ms a call:
+only if the calls ahead of it should end in a third of its time, and is otherwise refused whole. Both are tests in `internal/caller/route`, on a model whose 20 nodes take 50 ms a call:
 
 | *model*: batches saved | room for | before | now |
 |---|---|---|---|

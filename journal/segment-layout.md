@@ -48,7 +48,7 @@ meter and 0.16 ms for the feeder.
 
 ## Where warm time goes
 
-`go test -bench ScanFiles ./internal/store`, three runs:
+`go test -bench ScanFiles ./internal/storage/store`, three runs:
 
 | scan | aim | measured |
 |---|---|---|

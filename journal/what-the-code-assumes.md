@@ -7,7 +7,7 @@ simulator cannot do that: their disk and their faults are built from the same be
 
 Read against `go.etcd.io/raft/v3` 3.7.0. Nothing was found wrong. These are the points to read again when it is upgraded.
 
-| what `internal/replica` relies on | where it stands |
+| what `internal/node/replica` relies on | where it stands |
 |---|---|
 | With asynchronous writes, `Ready.Entries`, `HardState` and `MustSync` still describe the append message. | True in `rawnode.go`, but `doc.go` says not to consult them. This is the likeliest to change. |
 | Votes and acknowledgements, the leader's own too, come only as that message's responses. | `rawnode.go`, `newStorageAppendMsg` |

@@ -29,7 +29,7 @@ func readLayers(t *testing.T) layers {
 	all := layers{}
 	for depth, row := range regexp.MustCompile("(?m)^\\| (`[^|]*)\\|[^|]*\\|([^|]*)\\|$").FindAllStringSubmatch(table, -1) {
 		for _, name := range strings.Fields(strings.NewReplacer("`", "", ",", "").Replace(row[1])) {
-			if name != "client" && !strings.Contains(name, "/") {
+			if name != "client" && !strings.HasPrefix(name, "cmd/") {
 				name = "internal/" + name
 			}
 			check(t, expect(isFolder("../"+name), "docs/architecture.md names %s, which does not exist", name))

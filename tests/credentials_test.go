@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/auth"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 func makeCredentials(t *testing.T) string {

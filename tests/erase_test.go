@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // customer is a meter that has been on two feeders, and whose values can be looked for on a disk.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/auth"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 func (c *cluster) values(q client.Query) (values []float64) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 // readsServed repeats a request on so many connections for a second, and counts the whole answers.

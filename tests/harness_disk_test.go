@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/httpapi"
-	"meterline/internal/server"
-	"meterline/internal/vfs"
+	"meterline/internal/app/httpapi"
+	"meterline/internal/app/server"
+	"meterline/internal/storage/vfs"
 )
 
 // diskState is the name of a file beside a node's folder, whose presence makes its disk misbehave.

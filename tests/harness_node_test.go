@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"meterline/internal/localcluster"
-	"meterline/internal/testport"
+	"meterline/internal/app/localcluster"
+	"meterline/internal/lab/testport"
 )
 
 // node is one machine: a name, an address and a folder, and at times a process.

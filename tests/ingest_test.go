@@ -13,11 +13,11 @@ import (
 	"testing"
 
 	"meterline/client"
-	"meterline/internal/auth"
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // wantCopies requires all that is stored for a meter, given as "feeder@seconds after the epoch=value".

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 func TestInstalledProgramRunsTheDemoFromAnyFolder(t *testing.T) {

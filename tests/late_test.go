@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 var consentInAnswer = regexp.MustCompile(`"yes":"([^"]+)"`)

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/flow"
+	"meterline/internal/base/flow"
 )
 
 // dial opens a connection to a node, and sends the text.

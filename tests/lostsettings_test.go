@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // loseSettings has the settings made while two seats of their range are down, and then loses the other three.

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 const (

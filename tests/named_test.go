@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 func (c *cluster) id() string {

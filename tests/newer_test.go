@@ -17,11 +17,11 @@ import (
 	"strings"
 	"testing"
 
-	"meterline/internal/protocol"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/transport"
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 const (

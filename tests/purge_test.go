@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 func TestPurgeDoesNotPassOnTheWordOfANodeWithNoSeat(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
 var release = flag.String("release", "", "write this version's data folders to testdata/releases, under this name")

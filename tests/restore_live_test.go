@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 // kw is a reading of a meter at a second after the epoch of the tests. With no feeder it names none.
@@ -264,7 +264,7 @@ func TestARestoreCountsWhatIsStored(t *testing.T) {
 func TestAnEarlyBackupIsMarkedNarrowlyOnceItIsVerified(t *testing.T) {
 	c := startCluster(t, setup{})
 	check(t, c.command("retention", "off", "--yes").is(0))
-	const early = "../internal/backup/testdata/format1"
+	const early = "../internal/caller/backup/testdata/format1"
 	c.interruptRestore(early, client.RestoreOptions{}, "check")
 	c.marked([]string{"--feeder", "77"})
 	c.interruptRestore(early, client.RestoreOptions{}, "load")

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/admission"
-	"meterline/internal/knownbug"
+	"meterline/internal/base/admission"
+	"meterline/internal/lab/knownbug"
 )
 
 func (n *node) putBuckets(body string) outcome {

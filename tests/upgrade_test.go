@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // earlierNodeAt listens as a node of an earlier release would, until it is closed. Those of 0.1.0 name no cluster.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 // wantPoints requires an answer, given as "seconds after the epoch=value".

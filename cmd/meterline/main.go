@@ -5,7 +5,7 @@ import (
 	"context"
 	"os"
 
-	"meterline/internal/cli"
+	"meterline/internal/app/cli"
 )
 
 func main() {

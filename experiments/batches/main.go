@@ -15,9 +15,9 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/meters"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
 )
 
 type point struct {

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"meterline/internal/block"
-	"meterline/internal/block/kernel"
+	"meterline/internal/points/block"
+	"meterline/internal/points/block/kernel"
 )
 
 // overCodes makes a codec from a coder of zigzagged differences. The steps

@@ -14,8 +14,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"meterline/internal/block"
-	"meterline/internal/block/samples"
+	"meterline/internal/points/block"
+	"meterline/internal/points/block/samples"
 )
 
 // A codec turns one block's integers into bytes. Every decoder ends with the

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/meters"
-	"meterline/internal/store/head"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
+	"meterline/internal/storage/store/head"
 )
 
 const (

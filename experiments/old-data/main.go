@@ -21,12 +21,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meterline/internal/batch"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/meters"
-	"meterline/internal/store"
-	"meterline/internal/vfs"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
 )
 
 const (

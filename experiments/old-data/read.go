@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/store"
-	"meterline/internal/vfs"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // A modest cloud disk, and the most that it takes in one operation.

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"meterline/internal/cluster"
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
 // raftLog is the part of a Raft log that costs anything.

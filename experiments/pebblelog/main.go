@@ -1,4 +1,4 @@
-// Command pebblelog compares internal/wal with Pebble as a shared Raft log. It
+// Command pebblelog compares internal/storage/wal with Pebble as a shared Raft log. It
 // runs one engine on one workload, on Linux, and prints a row of a table.
 package main
 

@@ -22,11 +22,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/meters"
-	"meterline/internal/store"
-	"meterline/internal/vfs"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // This is the floor for any Go server: one read and one write a frame, on a

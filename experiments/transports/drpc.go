@@ -9,7 +9,7 @@ import (
 	"storj.io/drpc/drpcconn"
 	"storj.io/drpc/drpcserver"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // rawEncoding is to drpc what rawCodec is to gRPC.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // gRPC gets every advantage: no protobuf, no copy in the codec, wide windows,

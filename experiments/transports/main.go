@@ -15,8 +15,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"meterline/internal/auth"
-	"meterline/internal/transport"
+	"meterline/internal/wire/auth"
+	"meterline/internal/wire/transport"
 )
 
 // The first byte of a request picks the reply.

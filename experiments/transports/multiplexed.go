@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // This is multiplexing at its cheapest, to bound what a finished version could

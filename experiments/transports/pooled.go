@@ -5,8 +5,8 @@ import (
 	"io"
 	"net"
 
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 func servePooled(listener net.Listener, security transport.Security) error {

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"meterline/internal/transport"
+	"meterline/internal/wire/transport"
 )
 
 // usage is a server's answer to each line on its standard input.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false

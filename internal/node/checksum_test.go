@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
 )
 
 func TestNoFlippedBitChangesAnIdentityUnnoticed(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
-	"meterline/internal/vfs"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/storage/vfs"
 )
 
 // CopyError says that the node is running elsewhere, so this folder is a copy, or has a name that is in use.

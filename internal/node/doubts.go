@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/wire/protocol"
 )
 
 const doubtLasts = protocol.KeptApartLasts

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
-	"meterline/internal/format"
-	"meterline/internal/lineage"
-	"meterline/internal/peers"
-	"meterline/internal/replica"
-	"meterline/internal/tree"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/peers"
+	"meterline/internal/node/replica"
+	"meterline/internal/node/tree"
 )
 
 //go:generate go tool msgp -io=false -tests=false

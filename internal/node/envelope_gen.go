@@ -4,9 +4,9 @@ package node
 
 import (
 	"meterline/internal/cluster"
-	"meterline/internal/peers"
-	"meterline/internal/replica"
-	"meterline/internal/tree"
+	"meterline/internal/node/peers"
+	"meterline/internal/node/replica"
+	"meterline/internal/node/tree"
 
 	"github.com/tinylib/msgp/msgp"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 func sampleEnvelope() []byte {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/restoring"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // Erase checks a call of MethodTicket, MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.

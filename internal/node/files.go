@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
 // AuditFiles looks for files that have been deleted or replaced from outside, and saves those that are still open. Any goroutine may call it.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/balance"
 	"meterline/internal/cluster"
+	"meterline/internal/node/balance"
 )
 
 const (

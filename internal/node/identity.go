@@ -9,11 +9,11 @@ import (
 	"io/fs"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
-	"meterline/internal/format"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
+	"meterline/internal/wire/protocol"
 )
 
 // The files and folders of a node's folder.

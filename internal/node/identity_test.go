@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
-	"meterline/internal/vfs"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/storage/vfs"
 )
 
 func FuzzIdentity(f *testing.F) {

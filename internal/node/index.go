@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/tree"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/replica"
+	"meterline/internal/node/tree"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // index keeps the tree told of this machine's seats.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
-	"meterline/internal/tree"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/tree"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // maxInspectSteps bounds the time that one side of an Inspect takes from the loop.

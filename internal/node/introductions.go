@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
-	"meterline/internal/tree"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/tree"
 )
 
 // A folder at a new address may have been moved or copied. Only the operator knows which, and says so in --join.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/balance"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/lineage"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/balance"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 const (

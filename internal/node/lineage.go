@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
-	"meterline/internal/vfs"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/storage/vfs"
 )
 
 // history is the node's lineage: that of the root range, which every envelope passes on. Seats guard

@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/store"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/wire/protocol"
 )
 
 // Mending is one attempt to fill a hole from one source. It is for one

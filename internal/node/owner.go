@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
 )
 
 // Every cluster has the same first ranges, so a log or points that came from another

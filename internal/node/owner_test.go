@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/replica"
-	"meterline/internal/store"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
 )
 
 func openFolder(disk vfs.FS) error {

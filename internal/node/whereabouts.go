@@ -3,12 +3,12 @@ package node
 import (
 	"errors"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/store"
-	"meterline/internal/whereabouts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/wire/protocol"
 )
 
 // noPoints stands in the log for the batch of a doubt, whose keys need not be those of any series.

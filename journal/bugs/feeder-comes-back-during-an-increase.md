@@ -7,7 +7,7 @@ Between named feeders a plain move back was safe. But a stay on one that was del
 
 **Cause.** A meter's steps are shared among its feeders by all their readings, and each feeder is read at another moment.
 
-**Fix.** Readings that were written during the query are not owed, so they may be left out (`internal/route/sighting.go`).
+**Fix.** Readings that were written during the query are not owed, so they may be left out (`internal/caller/route/sighting.go`).
 
 - The first read of a meter notes where each of its feeders has readings. Its later reads wait for that one, and leave out any others.
 - Keepers add up only the meters that were listed, and so looked up.

@@ -14,7 +14,7 @@ The query notes each range's index before it looks its copies up. After a step, 
 
 **Cost.** One more small listing of the query's ranges, and another after a step. A store knows its writes only from one flush to the next, so an old point that came just before the query counts too.
 
-**Test.** `TestAStepOfRetentionFailsNoLongQuery`, `TestAStepOfRetentionHidesNoReplacement`, and those of `internal/store/backdated_test.go`.
+**Test.** `TestAStepOfRetentionFailsNoLongQuery`, `TestAStepOfRetentionHidesNoReplacement`, and those of `internal/storage/store/backdated_test.go`.
 
 **What remains.** A model testing this fix found that such an increase still fails if nodes restart cleanly while it runs and a step falls in it, four times in four, though no old point was written.
 A reopened store takes all its flushed writes for ones of any age, and they reach past the query's index. It came too late for a fix to be tried. `TestARestartMakesNoCurrentWritePassForAnOldOne` is expected to fail.

@@ -12,7 +12,7 @@
 
 **Fix.** It remembers, and a later feeder keeps to that or the query fails.
 
-- A meter's first look-up notes which later feeders have readings, and which have steps in the window (`internal/route/firstlooks.go`). Any other feeder's steps came during the query, and are left out.
+- A meter's first look-up notes which later feeders have readings, and which have steps in the window (`internal/caller/route/firstlooks.go`). Any other feeder's steps came during the query, and are left out.
 - A sighting counts each stay's readings. If a stay that was given has lost some, within the readings of a later feeder, the query fails and names the meter.
   A stay that has only lost its start, as by retention, fails nothing unless the loss reaches the window and that feeder has earlier readings.
 - Whether an earlier read took a feeder in is kept for each pair.

@@ -6,7 +6,7 @@
 
 **Cause.** A reading held until its own feeder's next, across those on other feeders, unless seven of the nine gaps around it were even. A few missed readings spoil that.
 
-**Fix.** Where that test fails, the id's shortest gap is sought among 32 readings on each side (`internal/digest/wander.go`). Two meters that report side by side have it only from one feeder to the other,
+**Fix.** Where that test fails, the id's shortest gap is sought among 32 readings on each side (`internal/points/digest/wander.go`). Two meters that report side by side have it only from one feeder to the other,
 and keep their own intervals better. Otherwise the id adds one load, and is left out of `count` unless that is plain. A feeder's only reading takes over the hold that it cuts short.
 
 None of 10,000 such days now counts twice. Of 9,000 shorter series, with jitter, copies and readings with no feeder too, 15 do where 208 did.

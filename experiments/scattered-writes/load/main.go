@@ -18,7 +18,7 @@ import (
 	"meterline/client"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 var (

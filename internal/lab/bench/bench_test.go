@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meterline/client"
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
-	"meterline/internal/localcluster"
 )
 
 var (

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"meterline/internal/gcpace"
+	"meterline/internal/base/gcpace"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/workload"
 )

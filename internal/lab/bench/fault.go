@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
-	"meterline/internal/localcluster"
 )
 
 type fault struct {

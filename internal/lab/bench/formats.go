@@ -22,7 +22,7 @@ import (
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // comparison times every form of the two headline queries, on stores that take turns.

@@ -15,7 +15,7 @@ import (
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 const (

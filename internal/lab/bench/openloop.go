@@ -15,7 +15,7 @@ import (
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // maxOutstanding bounds the driver's memory when the store stalls. Reaching it voids the run.

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/localcluster"
 )
 
 const peerScheme = "http://"

@@ -16,7 +16,7 @@ import (
 	"meterline/internal/lab/bench/verify"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // run is one driver's part in one benchmark.

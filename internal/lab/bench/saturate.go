@@ -10,7 +10,7 @@ import (
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Saturating writes outrun the clock, so their epoch is this far in the past,

@@ -12,13 +12,13 @@ import (
 	"unicode/utf8"
 
 	"meterline/client"
-	"meterline/internal/auth"
+	"meterline/internal/app/localcluster"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/usage"
-	"meterline/internal/localcluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/auth"
 )
 
 // store is the system under test.

@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/check/history"
 	"meterline/internal/lab/check/record"
 	"meterline/internal/lab/check/testbed"
 	"meterline/internal/lab/check/verify"
-	"meterline/internal/localcluster"
 )
 
 const (

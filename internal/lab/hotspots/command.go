@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meterline/client"
-	"meterline/internal/localcluster"
-	"meterline/internal/meters"
+	"meterline/internal/app/localcluster"
+	"meterline/internal/points/meters"
 )
 
 // Config describes one run.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 // Each case waits, on real processes, for a state that the balancer must reach.

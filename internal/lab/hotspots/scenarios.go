@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/localcluster"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 type scenario struct {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meterline/client"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meterline/internal/base/gcpace"
 	"meterline/internal/cluster"
-	"meterline/internal/gcpace"
 )
 
 // The interfaces.

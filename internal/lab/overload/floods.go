@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/flow"
-	"meterline/internal/protocol"
-	"meterline/internal/transport"
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // flood offers multiples of capacity, with half of capacity before and after each.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // spoiler answers for one meter, with its points changed on the way.

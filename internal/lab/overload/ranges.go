@@ -8,7 +8,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // hotRange offers one feeder five times what its keepers serve at first.

@@ -8,7 +8,7 @@ import (
 
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // The benchmark's households take too long to compute at ten times a cluster's

@@ -16,12 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meterline/client"
+	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/usage"
 	"meterline/internal/lab/bench/workload"
 	"meterline/internal/lab/ctxtime"
-	"meterline/internal/localcluster"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // site is a cluster with an hour of history, and all that a scenario learns of it.

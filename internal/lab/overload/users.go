@@ -10,7 +10,7 @@ import (
 
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // A request is one thing that a user does, with any retries.

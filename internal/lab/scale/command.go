@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 // Config describes the runs.

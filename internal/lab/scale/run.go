@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 func TestASmallClusterIsMeasured(t *testing.T) {

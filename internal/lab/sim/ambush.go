@@ -6,9 +6,9 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // An ambush is several faults aimed at one range, in an order that chance would seldom draw.

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
-	"meterline/internal/lineage"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/tree"
-	"meterline/internal/vfs"
+	"meterline/internal/node/tree"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // requireNoWayFrom fails if a copy's node has the original's history, or gives a client an address while it has none of its own.

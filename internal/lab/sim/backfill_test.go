@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/wire/protocol"
 )
 
 // slowBackfill writes old points, in calls that take longer to arrive than a leader keeps batches.

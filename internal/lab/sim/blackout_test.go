@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
 )
 
 var blackoutRuns = flag.Uint64("blackout-runs", 20, "how many seeds TestOneOrderToForgetEndsABlackout runs")

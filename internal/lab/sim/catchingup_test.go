@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 )
 
 func TestARangeServesWhileTheSeatsThatAreLeftCatchUp(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
 )
 
 func carries(e *node.Envelope, kind replica.Kind) bool {

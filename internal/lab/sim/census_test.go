@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // beforeElection is shorter than any node takes to be given up for dead.

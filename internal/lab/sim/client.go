@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/flow"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
-	"meterline/internal/lineage"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/peers"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
+	"meterline/internal/node/peers"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // copyOf gives each machine's folder to a new machine that is cut off from the world's.

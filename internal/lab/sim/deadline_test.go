@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/protocol"
+	"meterline/internal/points/batch"
+	"meterline/internal/wire/protocol"
 )
 
 // Writes that reach a leader in one turn share an entry, but neither a deadline nor an outcome.

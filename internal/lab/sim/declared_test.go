@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // The right piece is held up on its way to a range that the loss takes back, and the left one is saved by the range that then has both.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/node"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
 )
 
 func (w *world) callsHealthy(id cluster.RangeID) bool {

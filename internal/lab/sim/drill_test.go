@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lineage"
+	"meterline/internal/cluster/lineage"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // requireUntouchedBy runs the originals that are up beside a copy, and then all of them without it.

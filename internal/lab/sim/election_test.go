@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 func TestSeatsThatStandAtOnceSplitNoVote(t *testing.T) {

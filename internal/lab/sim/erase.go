@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
+	"meterline/internal/caller/route"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 func TestErasingSeeds(t *testing.T) {

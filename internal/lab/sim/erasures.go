@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
 )
 
 // moment orders the beginnings and ends of calls. Zero is never.

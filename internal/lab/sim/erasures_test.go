@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"meterline/internal/digest"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A query of the empty feeder trusts a listing that names no delete.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // maxLostDisks is the most that the promises cover.

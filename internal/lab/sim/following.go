@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/keys"
+	"meterline/internal/caller/route"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // watcher is a client that follows feeders, and has many queries for the same few at once. It

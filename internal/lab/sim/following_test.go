@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/flow"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 func feederRequest(feeder int) route.Request {

@@ -7,9 +7,9 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // One seat misses the forgotten one's recovery, and has no word from it until the next election.

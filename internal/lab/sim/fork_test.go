@@ -7,16 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // In these stories the survivors of a loss have missed something, and the machines that had it may return.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 // A keeper's seat has moved, and the history is yet to be copied, when that machine and both other keepers are emptied.

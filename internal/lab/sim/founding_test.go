@@ -8,8 +8,8 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 // beforeFounding runs a story on machines that have met, and whose clocks keep step. The seeds have the last names.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 func (m *machine) fillDisk() {

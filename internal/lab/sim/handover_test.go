@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // Raft declines proposals while the lead is being passed on, which here takes a while.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 const headsBound = 512 << 10

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 // newestRoutes returns the latest descriptor of each range that a running machine knows, in key order.

@@ -5,12 +5,12 @@ import (
 	"strings"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/store"
-	"meterline/internal/wal"
+	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/wal"
+	"meterline/internal/wire/protocol"
 )
 
 // These checks look inside the machines, for promises that no answer can show.

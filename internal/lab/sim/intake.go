@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"meterline/internal/flow"
-	"meterline/internal/protocol"
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
 )
 
 // intake stands in for the server's door and gate, around the same flow.Queue and flow.Backlog.

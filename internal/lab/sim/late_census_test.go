@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/whereabouts"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // abandonAheadOfTheLeader has the followers commit an entry by census while their leader hears nothing, and a write given up

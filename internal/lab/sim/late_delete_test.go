@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var deleteOfAll = protocol.EraseRequest{Spans: allPoints.Spans, From: keys.MinTime, To: keys.MaxTime}

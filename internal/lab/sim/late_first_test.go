@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // readingOf returns a reading that is later than all of the first client's.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/restoring"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // restoreWhatIsThere takes the steps of a restore that finds all its points in place, and so writes none.

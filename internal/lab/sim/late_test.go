@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/flow"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
-	"meterline/internal/whereabouts"
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // abandonWrite has a write cancelled while its calls are held up. The function that it returns delivers them.

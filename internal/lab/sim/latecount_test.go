@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // After a long blackout the step that the clocks call for never comes.

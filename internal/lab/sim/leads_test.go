@@ -7,7 +7,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 func (m *machine) leads(r *target) bool {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 )
 
 type point struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/wal"
+	"meterline/internal/storage/wal"
 )
 
 // A lost entry shows in an answer only if the wrong seats then win an election,

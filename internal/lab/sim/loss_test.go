@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 func (w *world) losses() (losses []protocol.Loss) {

@@ -10,13 +10,13 @@ import (
 	"syscall"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
-	"meterline/internal/flow"
 	"meterline/internal/node"
-	"meterline/internal/replica"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/store"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/vfs"
 )
 
 // machine stands in for package server: it drives one node, and does its disk work after delays.

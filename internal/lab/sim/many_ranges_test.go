@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
+	"meterline/internal/points/keys"
 )
 
 // The halves of a split have the same seats and the same leader, and one heir to them all would be swamped.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // A folder at a new address may have been moved or copied, and nothing but --join tells which. So one table serves for both:

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // On real processes a copy for balance may begin at any time. Here the balancer is held, so no copy has an excuse.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"meterline/internal/flow"
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 // weather is the state of the network.

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"meterline/internal/batch"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/whereabouts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A write that is applied twice shows in an answer only if a correction came between, and most such repeats

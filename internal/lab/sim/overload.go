@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 )
 
 const (

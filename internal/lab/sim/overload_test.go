@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
 )
 
 var strainSeeds = flag.Uint64("strain-seeds", 2, "seeds for each story of overload")

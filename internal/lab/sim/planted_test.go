@@ -28,63 +28,63 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{
-		name: "keep a store that has missed a delete", file: "replica/erase.go", old: "0 < through && through < erased.Deleted",
+		name: "keep a store that has missed a delete", file: "node/replica/erase.go", old: "0 < through && through < erased.Deleted",
 		new: "!BUG && 0 < through && through < erased.Deleted", story: "TestAnOldDiskBringsBackNoDeletedPoint",
 	},
 	{
-		name: "apply a delete twice", file: "replica/delete.go", old: "case d.tickets[at].state == used:",
+		name: "apply a delete twice", file: "node/replica/delete.go", old: "case d.tickets[at].state == used:",
 		new: "case d.tickets[at].state == used && BUG:\nd.tickets[at].state = returned\ncase d.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites",
 	},
 	{
-		name: "begin a write with an old index", file: "route/piece.go", old: "return e.router.indexLife != 0 &&",
+		name: "begin a write with an old index", file: "caller/route/piece.go", old: "return e.router.indexLife != 0 &&",
 		new: "return !BUG && e.router.indexLife != 0 &&", story: "TestANewClientsWriteOutlastsAFrozenLeader",
 	},
 	{
-		name: "let a write void no ticket", file: "replica/write.go", old: "s.dropTickets(w.voids)",
+		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.dropTickets(w.voids)",
 		new: "if !BUG {\ns.dropTickets(w.voids)\n}", story: "TestAnAbandonedDeleteSparesLaterWrites",
 	},
 	{
-		name: "let a late write undo a later one", file: "replica/overtaken.go", old: "if !w.ordered() {",
+		name: "let a late write undo a later one", file: "node/replica/overtaken.go", old: "if !w.ordered() {",
 		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection",
 	},
 	{
-		name: "let in a first write whose meter has come since", file: "replica/newcomers.go", old: "if w.Stored == 0 ||",
+		name: "let in a first write whose meter has come since", file: "node/replica/newcomers.go", old: "if w.Stored == 0 ||",
 		new: "if BUG || w.Stored == 0 ||", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter",
 	},
 	{
-		name: "give way to a write that may have been given up", file: "replica/overtaken.go", old: "later.wantedAfter > beganBy",
+		name: "give way to a write that may have been given up", file: "node/replica/overtaken.go", old: "later.wantedAfter > beganBy",
 		new: "(BUG || later.wantedAfter > beganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite",
 	},
 	{
-		name: "believe an index of another epoch", file: "replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
+		name: "believe an index of another epoch", file: "node/replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
 		new: "if !BUG && stamp.Epoch() != s.state.Descriptor.Epoch {", story: "TestAnIndexFromBeforeALossLetsNoWriteCrossADelete",
 	},
 	{
-		name: "answer a repeat by today's horizon", file: "replica/write.go", old: "if verdict == rangestate.Repeated &&",
+		name: "answer a repeat by today's horizon", file: "node/replica/write.go", old: "if verdict == rangestate.Repeated &&",
 		new: "if !BUG && verdict == rangestate.Repeated &&", story: "TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut",
 	},
 	{
-		name: "let a write cross a delete", file: "replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
+		name: "let a write cross a delete", file: "node/replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
 		new: "w.Since < s.Erased.Deleted && !BUG", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint",
 	},
 	{
-		name: "leave deleted points in the log's files", file: "replica/purge.go", old: "h.Log.Expunge(e.through)",
+		name: "leave deleted points in the log's files", file: "node/replica/purge.go", old: "h.Log.Expunge(e.through)",
 		new: "if !BUG {\nh.Log.Expunge(e.through)\n}", story: "TestDeletedBytesLeaveEveryDiskUnasked",
 	},
 	{
-		name: "call a store purged before it is rewritten", file: "store/store.go", old: "return status\n",
+		name: "call a store purged before it is rewritten", file: "storage/store/store.go", old: "return status\n",
 		new: "if BUG {\nfor _, l := range v.layers {\nif l.file != nil {\nl.file.tainted.Store(false)\n}\n}\ns.engine.namesSaved.Store(false)\nstatus.Purging = 0\n}\nreturn status\n", story: "TestNoNodeCallsItselfPurgedBeforeItsFilesAreRewritten",
 	},
 	{
-		name: "expire by the fastest clock", file: "replica/clocks.go", old: "slices.Sort(clocks)",
+		name: "expire by the fastest clock", file: "node/replica/clocks.go", old: "slices.Sort(clocks)",
 		new: "slices.Sort(clocks)\nif BUG {\nreturn clocks[len(clocks)-1], true\n}", story: "TestTwoFastClocksRemoveNothingEarly",
 	},
 	{
-		name: "store points that have expired", file: "replica/erase.go", old: "points = points.From(retention.Horizon)",
+		name: "store points that have expired", file: "node/replica/erase.go", old: "points = points.From(retention.Horizon)",
 		new: "if !BUG {\npoints = points.From(retention.Horizon)\n}", story: "TestAnExpiredWriteIsNamedAndNeverSeen",
 	},
 	{
-		name: "acknowledge on two copies", file: "replica/ready.go", old: "_ = s.raft.Step(m) // fails only for a sender",
+		name: "acknowledge on two copies", file: "node/replica/ready.go", old: "_ = s.raft.Step(m) // fails only for a sender",
 		new: `_ = s.raft.Step(m)
 		if l := s.leader; BUG && l != nil && m.GetType() == pb.MsgAppResp && !m.GetReject() && s.durable == s.log.Last() && m.GetIndex() == s.durable.Index && len(l.proposed) == 1 {
 			for _, w := range l.proposed[0].writes {
@@ -97,39 +97,39 @@ var plantedBugs = []plantedBug{
 		sign: "2 durable copies",
 	},
 	{
-		name: "acknowledge an unhurried append before its sync", file: "replica/ready.go", old: "s.barrier = s.host.Log.Seal()\n\t} else if",
+		name: "acknowledge an unhurried append before its sync", file: "node/replica/ready.go", old: "s.barrier = s.host.Log.Seal()\n\t} else if",
 		new: "if ticket := s.host.Log.Seal(); !BUG {\ns.barrier = ticket\n}\n} else if",
 	},
 	{
-		name: "hurry no witness", file: "replica/thrift.go", old: "if !other.Keeper && h.now", new: "if !BUG && !other.Keeper && h.now",
+		name: "hurry no witness", file: "node/replica/thrift.go", old: "if !other.Keeper && h.now", new: "if !BUG && !other.Keeper && h.now",
 		story: "TestWitnessesSyncAtLeisureUntilAKeeperIsLate",
 	},
 	{
-		name: "decide a hedged read check on its first answer", file: "replica/waves.go", old: "s.askBest(late)",
+		name: "decide a hedged read check on its first answer", file: "node/replica/waves.go", old: "s.askBest(late)",
 		new: "if s.askBest(late); BUG {\nround.target = s.durable\ns.reads.decided, s.reads.asking = append(s.reads.decided, round), nil\ns.touch()\n}",
 	},
 	{
-		name: "sleep through a call", file: "peers/rest.go", old: "t.rouse(restAfter)", new: "if !BUG {\nt.rouse(restAfter)\n} else {\nt.busyUntil = 0\n}",
+		name: "sleep through a call", file: "node/peers/rest.go", old: "t.rouse(restAfter)", new: "if !BUG {\nt.rouse(restAfter)\n} else {\nt.busyUntil = 0\n}",
 		story: "TestAWriteWakesARestingRangeWhoseLeaderIsGone",
 	},
 	{
-		name: "trust datagrams to arrive", file: "peers/table.go", old: "!p.answers || h.Overdue || p.missesUs}", new: "!p.answers || !BUG && (h.Overdue || p.missesUs)}",
+		name: "trust datagrams to arrive", file: "node/peers/table.go", old: "!p.answers || h.Overdue || p.missesUs}", new: "!p.answers || !BUG && (h.Overdue || p.missesUs)}",
 		story: "TestNobodyIsTakenForDeadWhenDatagramsStopArriving",
 	},
 	{
-		name: "skip fsync", file: "wal/sync.go", old: "if err := seg.file.Sync(); err != nil {",
+		name: "skip fsync", file: "storage/wal/sync.go", old: "if err := seg.file.Sync(); err != nil {",
 		new: "if BUG {\n} else if err := seg.file.Sync(); err != nil {",
 	},
 	{
-		name: "skip the read check", file: "replica/read.go", old: "s.reads.count++",
+		name: "skip the read check", file: "node/replica/read.go", old: "s.reads.count++",
 		new: "s.reads.count++\nif BUG && !s.behindOnFeed() {\ns.grant([]waitingRead{{start: start, done: done}})\nreturn\n}",
 	},
 	{
-		name: "keep an excerpt although a write has landed in it", file: "store/excerpt.go", old: "if !xs.inUse.Load() {",
+		name: "keep an excerpt although a write has landed in it", file: "storage/store/excerpt.go", old: "if !xs.inUse.Load() {",
 		new: "if BUG || !xs.inUse.Load() {",
 	},
 	{
-		name: "answer from a copy by a check that was sent before the query began", file: "follow/waiter.go", old: "p.Checked <= w.after &&",
+		name: "answer from a copy by a check that was sent before the query began", file: "caller/follow/waiter.go", old: "p.Checked <= w.after &&",
 		new: "(p.Checked < w.after || !BUG && p.Checked == w.after) &&", story: "TestAQueryNeverUsesACheckThatWasSentBeforeItBegan",
 	},
 	{
@@ -142,7 +142,7 @@ var plantedBugs = []plantedBug{
 		}`,
 	},
 	{
-		name: "miss a correction in a copy", file: "follow/copy.go", old: "if i >= 0 && s.times[i] == times[j] {",
+		name: "miss a correction in a copy", file: "caller/follow/copy.go", old: "if i >= 0 && s.times[i] == times[j] {",
 		new: "if i >= 0 && s.times[i] == times[j] {\nif BUG {\nvalues[j] = s.values[i]\n}", sign: "stale",
 	},
 	{
@@ -150,7 +150,7 @@ var plantedBugs = []plantedBug{
 		new: "err := store.ErrNotCovered\nif BUG {\nask.Span, ask.Generation = ask.Span.Intersect(grant.Route.Span), 1<<63\n}", story: "TestACopyFollowsBothHalvesOfItsFeeder",
 	},
 	{
-		name: "tell a follower only the changes that are still kept", file: "store/changes.go", old: "if since < c.since || since > through {",
+		name: "tell a follower only the changes that are still kept", file: "storage/store/changes.go", old: "if since < c.since || since > through {",
 		new: "if since < c.since && !BUG || since > through {",
 	},
 	{
@@ -158,189 +158,189 @@ var plantedBugs = []plantedBug{
 		new: "if BUG {\nreturn protocol.Era{}\n}\nreturn protocol.Era{", story: "TestNoCopyAnswersOnceALossIsAccepted",
 	},
 	{
-		name: "answer from one feeder's copy for a meter that has moved", file: "follow/copy.go", old: "known && len(others) == 0", new: "known && (BUG || len(others) == 0)",
+		name: "answer from one feeder's copy for a meter that has moved", file: "caller/follow/copy.go", old: "known && len(others) == 0", new: "known && (BUG || len(others) == 0)",
 	},
 	{
-		name: "answer for a meter from a copy whatever the directory says", file: "follow/round.go", old: "if len(entries) == 1 &&", new: "if BUG || len(entries) == 1 &&",
+		name: "answer for a meter from a copy whatever the directory says", file: "caller/follow/round.go", old: "if len(entries) == 1 &&", new: "if BUG || len(entries) == 1 &&",
 	},
 	{
-		name: "let a restarted node vote at once", file: "replica/recovery.go", old: "func (s *seat) tickRecovery() {",
+		name: "let a restarted node vote at once", file: "node/replica/recovery.go", old: "func (s *seat) tickRecovery() {",
 		new: "func (s *seat) tickRecovery() {\nif BUG && s.state != nil {\ns.run()\nreturn\n}",
 	},
 	{
-		name: "trim above the floor", file: "replica/floor.go", old: "func (s *seat) trim() {",
+		name: "trim above the floor", file: "node/replica/floor.go", old: "func (s *seat) trim() {",
 		new: "func (s *seat) trim() {\nif BUG && s.state != nil {\ndefer func(floor uint64) { s.state.Floor = floor }(s.state.Floor)\ns.state.Floor = s.state.Applied.Index\n}",
 	},
 	{
-		name: "drop one half after a split", file: "replica/feed.go", old: "case note.right != nil:",
+		name: "drop one half after a split", file: "node/replica/feed.go", old: "case note.right != nil:",
 		new: "case BUG && note.right != nil && s.host.Stores.Store(note.right.ID) == nil:\n" +
 			"s.host.Stores.Create(note.right.ID, note.right.Span).Checkpoint(e.Index)\nfallthrough\ncase note.right != nil:",
 	},
 	{
-		name: "apply a retry twice", file: "replica/rangestate/retries.go", old: "at, known := r.find(w.Writer)\n\tswitch {",
+		name: "apply a retry twice", file: "node/replica/rangestate/retries.go", old: "at, known := r.find(w.Writer)\n\tswitch {",
 		new: "at, known := r.find(w.Writer)\nswitch {\ncase BUG:\nreturn Saved", story: "TestAfterASplitARetryReachesBothHalves",
 	},
 	{
-		name: "apply a retry twice in a storm", file: "replica/rangestate/retries.go", old: "case w.Sequence == r.Writers[at].Sequence:",
+		name: "apply a retry twice in a storm", file: "node/replica/rangestate/retries.go", old: "case w.Sequence == r.Writers[at].Sequence:",
 		new: "case w.Sequence == r.Writers[at].Sequence && BUG:\nreturn Saved\ncase w.Sequence == r.Writers[at].Sequence:", sign: "applied twice",
 	},
 	{
-		name: "write a point before its directory entry", file: "replica/write.go", old: "case len(w.Unregistered) > 0:",
+		name: "write a point before its directory entry", file: "node/replica/write.go", old: "case len(w.Unregistered) > 0:",
 		// The client still writes the entry, but the points no longer wait for it.
 		new:  "case len(w.Unregistered) > 0:\nif early := *w; BUG {\nearly.Done, early.Unregistered = func(protocol.WriteResult) {}, nil\nh.Write(h.now, early)\n}",
 		sign: "a point is missing",
 	},
 	{
-		name: "tell no other feeder of a meter's new one", file: "route/lookup.go", old: "if l.add(own, meter, other); l.mutual {",
+		name: "tell no other feeder of a meter's new one", file: "caller/route/lookup.go", old: "if l.add(own, meter, other); l.mutual {",
 		new: "if l.add(own, meter, other); l.mutual && !BUG {",
 	},
 	{
-		name: "tell a meter's new feeder of no other", file: "route/lookup.go", old: "func (l *lookUp) add(feeder, meter, other []byte) {",
+		name: "tell a meter's new feeder of no other", file: "caller/route/lookup.go", old: "func (l *lookUp) add(feeder, meter, other []byte) {",
 		new: "func (l *lookUp) add(feeder, meter, other []byte) {\nif BUG && l.mutual && string(feeder) == l.entries[0][len(l.meter):] {\nreturn\n}",
 	},
 	{
-		name: "take a meter for new by a filter that has not read the store", file: "store/meterfilter.go", old: "if f == nil || !f.whole.Load() {",
+		name: "take a meter for new by a filter that has not read the store", file: "storage/store/meterfilter.go", old: "if f == nil || !f.whole.Load() {",
 		new: "if BUG && f != nil && f.sifted == 0 {\nf.prints = printSet{}\n}\nif f == nil || !f.whole.Load() {",
 	},
 	{
-		name: "keep a filter that misses another leader's entries", file: "store/meterfilter.go", old: "if f.sifted != index {", new: "if f.sifted != index && !BUG {",
+		name: "keep a filter that misses another leader's entries", file: "storage/store/meterfilter.go", old: "if f.sifted != index {", new: "if f.sifted != index && !BUG {",
 	},
 	{
-		name: "take a meter for new when a split has cut its entries", file: "store/meterfilter.go", old: "printsOf(b, span)\n",
+		name: "take a meter for new when a split has cut its entries", file: "storage/store/meterfilter.go", old: "printsOf(b, span)\n",
 		new: "printsOf(b, span)\nif BUG {\nedges = nil\n}\n", story: "TestAMeterThatASplitHasCutIsLookedUp",
 	},
 	{
-		name: "look a meter up before its entry is saved", file: "route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
+		name: "look a meter up before its entry is saved", file: "caller/route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
 		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.listing.points.Key(0).Series}\ng.lookUp = newLookUp(g.env, g.entries, true)\n}\n" +
 			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.listing) {\nreturn false\n}\ng.listing = nil\n}\nif g.listing != nil {\nif !g.finish(g.listing) {",
 		story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},
 	{
-		name: "write a moved meter's point before its notices are saved", file: "route/register.go", old: "return g.finish(g.telling)",
+		name: "write a moved meter's point before its notices are saved", file: "caller/route/register.go", old: "return g.finish(g.telling)",
 		new: "return g.finish(g.telling) || BUG", story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},
 	{
 		name: "vouch for a meter that the range does not hold", file: "node/whereabouts.go", old: "piece.Runs > 0 ||", new: "BUG || piece.Runs > 0 ||",
 	},
 	{
-		name: "vouch by a record that is older than the points", file: "replica/proof.go", old: "g.Store == nil ||", new: "g.Store == nil || !BUG &&",
+		name: "vouch by a record that is older than the points", file: "node/replica/proof.go", old: "g.Store == nil ||", new: "g.Store == nil || !BUG &&",
 		story: "TestARecordIsNeverOlderThanThePointsThatItComesWith",
 	},
 	{
-		name: "vouch before the record is proven", file: "whereabouts/record.go", old: "if r == nil || r.Proven.Empty() || !r.Proven.Covers(meter) {",
+		name: "vouch before the record is proven", file: "cluster/whereabouts/record.go", old: "if r == nil || r.Proven.Empty() || !r.Proven.Covers(meter) {",
 		new: "if r == nil || !BUG && (r.Proven.Empty() || !r.Proven.Covers(meter)) {", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
-		name: "prove a record without its rows", file: "route/proof.go", old: "p.telling = newRepeatable(",
+		name: "prove a record without its rows", file: "caller/route/proof.go", old: "p.telling = newRepeatable(",
 		new: "if BUG {\nl.rows.Reset()\n}\np.telling = newRepeatable(", story: "TestADoubtedRecordIsProvenBeforeItIsVouchedFor",
 	},
 	{
-		name: "vouch for a meter that a split has cut", file: "whereabouts/record.go", old: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {",
+		name: "vouch for a meter that a split has cut", file: "cluster/whereabouts/record.go", old: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {",
 		new: "func (r *Record) Others(meter keys.Span) (feeders []string, known bool) {\nif BUG && r != nil {\nmeter = meter.Intersect(r.Proven)\n}", story: "TestAMeterThatASplitHasCutIsLookedUp",
 	},
 	{
-		name: "raise no alarm when the directory has lost entries", file: "route/register.go", old: "if g.alarm != nil {\n\t\tif done,",
+		name: "raise no alarm when the directory has lost entries", file: "caller/route/register.go", old: "if g.alarm != nil {\n\t\tif done,",
 		new: "if g.alarm != nil && !BUG {\nif done,", story: "TestNoRangeVouchesForAMeterWhoseEntriesWereLost",
 	},
 	{
-		name: "accept a registration from before a doubt", file: "replica/rangestate/apply.go", old: "w.Checked != 0 &&", new: "w.Checked != 0 && !BUG &&",
+		name: "accept a registration from before a doubt", file: "node/replica/rangestate/apply.go", old: "w.Checked != 0 &&", new: "w.Checked != 0 && !BUG &&",
 		story: "TestALostNoticeIsSentAgain",
 	},
 	{
-		name: "keep a record's proof through a loss", file: "replica/rangestate/apply.go", old: "func (s *State) acceptLoss(c *Change) {",
+		name: "keep a record's proof through a loss", file: "node/replica/rangestate/apply.go", old: "func (s *State) acceptLoss(c *Change) {",
 		new: "func (s *State) acceptLoss(c *Change) {\nif kept := s.Whereabouts; BUG {\ndefer func() { s.Whereabouts = kept }()\n}", story: "TestALostNoticeIsSentAgain",
 	},
 	{
-		name: "survey in one round", file: "replica/survey.go", old: "if v.unsettled {",
+		name: "survey in one round", file: "node/replica/survey.go", old: "if v.unsettled {",
 		new:   "if reports := *v; BUG && !s.recovery.claimed {\ns.claimRank(Rank{})\n*v = reports\n}\nif v.unsettled && !BUG {",
 		story: "TestRecoveryCountsNoRepliesFromNodesThatHaveSinceRestarted",
 	},
 	{
-		name: "survey four of five", file: "replica/survey.go", old: "func (s *seat) unheard() []cluster.Seat {",
+		name: "survey four of five", file: "node/replica/survey.go", old: "func (s *seat) unheard() []cluster.Seat {",
 		new: "func (s *seat) unheard() []cluster.Seat {\nif all := s.allUnheard(); !BUG || len(all) > 1 {\nreturn all\n}\nreturn nil\n}\n" +
 			"func (s *seat) allUnheard() []cluster.Seat {",
 	},
 	{
-		name: "keep no tombstones", file: "replica/news.go", old: "h.tombstones[s.rangeID] = tombstone",
+		name: "keep no tombstones", file: "node/replica/news.go", old: "h.tombstones[s.rangeID] = tombstone",
 		new:   "if h.tombstones[s.rangeID] = tombstone; BUG {\ndelete(h.tombstones, s.rangeID)\ns.log.SetMeta(nil)\n}",
 		story: "TestATombstoneLeadsOldDisksToTheSeatsThatMoved",
 	},
 	{
-		name: "read after two replies", file: "replica/read.go", old: "&& d.Majority(endsNoLater) {",
+		name: "read after two replies", file: "node/replica/read.go", old: "&& d.Majority(endsNoLater) {",
 		new: "&& (BUG && !candidate.last.Less(r.answers[0].last) && !candidate.last.Less(r.answers[1].last) || d.Majority(endsNoLater)) {",
 	},
 	{
-		name: "never commit on hearsay", file: "replica/election.go", old: "func (s *seat) commitOnHearsay() {",
+		name: "never commit on hearsay", file: "node/replica/election.go", old: "func (s *seat) commitOnHearsay() {",
 		new: "func (s *seat) commitOnHearsay() {\nif BUG {\nreturn\n}", story: "TestAMoveSurvivesTwoLossesBeforeItsEndIsKnown",
 	},
 	{
-		name: "raise the floor past an unsettled split", file: "replica/floor.go", old: "floor > s.state.Floor && s.siblingIsSafe()",
+		name: "raise the floor past an unsettled split", file: "node/replica/floor.go", old: "floor > s.state.Floor && s.siblingIsSafe()",
 		new: "floor > s.state.Floor && (BUG || s.siblingIsSafe())",
 	},
 	{
-		name: "delete a former keeper's files at once", file: "replica/orphans.go", old: "status, audit := st.Status(), h.orphans[st.ID()]",
+		name: "delete a former keeper's files at once", file: "node/replica/orphans.go", old: "status, audit := st.Status(), h.orphans[st.ID()]",
 		new:   "if BUG {\nh.Stores.Drop(st.ID())\ncontinue\n}\nstatus, audit := st.Status(), h.orphans[st.ID()]",
 		story: "TestAFormerKeeperKeepsItsFilesUntilThreeOthersAreWhole",
 	},
 	{
-		name: "start the right half of a replayed split", file: "replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
+		name: "start the right half of a replayed split", file: "node/replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
 	},
 	{
-		name: "recover the right half of every split", file: "replica/apply.go", old: "fresh := s.recovery == nil",
+		name: "recover the right half of every split", file: "node/replica/apply.go", old: "fresh := s.recovery == nil",
 		new: "fresh := !BUG && s.recovery == nil", sign: "no service in the storm",
 	},
 	{
-		name: "skip a seat on a backup's word", file: "replica/forget.go", old: "return slices.Contains(s.gone, id)",
+		name: "skip a seat on a backup's word", file: "node/replica/forget.go", old: "return slices.Contains(s.gone, id)",
 		new: "return slices.Contains(s.gone, id) || BUG && s.isFenced(id)", story: "TestABackupBringsBackNoOrderToForget",
 	},
 	{
-		name: "start emptied seats with no mark of the loss", file: "replica/survey.go", old: "case v.lossy:",
+		name: "start emptied seats with no mark of the loss", file: "node/replica/survey.go", old: "case v.lossy:",
 		new: "case v.lossy && !BUG:", story: "TestNoAnswerLooksWholeWhileALossIsBeingAccepted",
 	},
 	{
-		name: "vouch for a second start", file: "replica/farewell.go", old: "if f.heir == 0 {", new: "if f.heir == 0 || BUG {",
+		name: "vouch for a second start", file: "node/replica/farewell.go", old: "if f.heir == 0 {", new: "if f.heir == 0 || BUG {",
 		story: "TestAFarewellIsGoodForOneStart",
 	},
 	{
-		name: "vouch although the seat has rejoined", file: "replica/farewell.go", old: "if s.farewells.blindTo > f.Applied ||",
+		name: "vouch although the seat has rejoined", file: "node/replica/farewell.go", old: "if s.farewells.blindTo > f.Applied ||",
 		new: "if BUG {\n} else if s.farewells.blindTo > f.Applied ||", story: "TestAFarewellIsVoidAfterARejoin",
 	},
 	{
-		name: "resume on the word of half the holders", file: "replica/farewell.go", old: "2*vouching <= len(f.Holders)",
+		name: "resume on the word of half the holders", file: "node/replica/farewell.go", old: "2*vouching <= len(f.Holders)",
 		new: "!BUG && 2*vouching <= len(f.Holders)", story: "TestHalfOfItsHoldersClearNoSeat",
 	},
 	{
-		name: "resume from an older disk", file: "replica/farewell.go", old: "!f.Standing.equal(s.standing())",
+		name: "resume from an older disk", file: "node/replica/farewell.go", old: "!f.Standing.equal(s.standing())",
 		new: "!BUG && !f.Standing.equal(s.standing())", story: "TestAFarewellClearsNoOlderDisk",
 	},
 	{
-		name: "start a right half on a farewell from before its split", file: "replica/farewell.go", old: "s.farewells.vouched = nil\n",
+		name: "start a right half on a farewell from before its split", file: "node/replica/farewell.go", old: "s.farewells.vouched = nil\n",
 		new: "if s.farewells.vouched = nil; BUG {\ns.splitsSeenTo = f.Applied\n}\n", story: "TestAFarewellStartsNoRightHalfThatHasRunSince",
 	},
 	{
-		name: "give a right half every rank", file: "replica/ranks.go", old: "return !known.Rank.less(split)",
+		name: "give a right half every rank", file: "node/replica/ranks.go", old: "return !known.Rank.less(split)",
 		new: "return !BUG && !known.Rank.less(split)", story: "TestALateSplitStopsNoSeatOfItsRightHalf",
 	},
 	{
-		name: "wait for a stalled disk to take a rank", file: "replica/ranks.go", old: "h.now-s.records[at].since < recordPatience",
+		name: "wait for a stalled disk to take a rank", file: "node/replica/ranks.go", old: "h.now-s.records[at].since < recordPatience",
 		new: "(BUG || h.now-s.records[at].since < recordPatience)", story: "TestARangeReturnsFromABlackoutWithTwoStalledDisks",
 	},
 	{
-		name: "void a farewell by its heir's first entry", file: "replica/farewell.go", old: "s.admissions[asker.ID].besides(nonce) > f.Applied",
+		name: "void a farewell by its heir's first entry", file: "node/replica/farewell.go", old: "s.admissions[asker.ID].besides(nonce) > f.Applied",
 		new: "s.admissions[asker.ID].besides(nonce) > f.Applied || BUG && s.admissions[asker.ID].at.Index > f.Applied", story: "TestALeaderThatDiesBetweenTwoRejoinEntriesStopsNoRange",
 	},
 	{
-		name: "count two in a census", file: "replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
+		name: "count two in a census", file: "node/replica/census.go", old: "s.state.Descriptor.Majority(acknowledged)",
 		new: "(s.state.Descriptor.Majority(acknowledged) ||\n" +
 			"BUG && len(slices.DeleteFunc(voters(&s.state.Descriptor), func(o cluster.Seat) bool { return !acknowledged(o) })) == 2)",
 		story: "TestAnEntryOnTwoSeatsIsNotRead",
 	},
 	{
-		name: "ignore the term in a census", file: "replica/census.go", old: "votes[other.ID].Term == candidate.Term",
+		name: "ignore the term in a census", file: "node/replica/census.go", old: "votes[other.ID].Term == candidate.Term",
 		new: "(BUG || votes[other.ID].Term == candidate.Term)", story: "TestAnOverwrittenEntryIsNotRead",
 	},
 	{
-		name: "take no census", file: "replica/read.go", old: "s.takeCensus()", new: "if !BUG {\ns.takeCensus()\n}",
+		name: "take no census", file: "node/replica/read.go", old: "s.takeCensus()", new: "if !BUG {\ns.takeCensus()\n}",
 		story: "TestAPausedLeadersLastEntryIsReadBeforeAnyElection",
 	},
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/replica/rangestate"
-	"meterline/internal/wal"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/wal"
 )
 
 // premise is the state in which service was judged to be owed. A lull begins no

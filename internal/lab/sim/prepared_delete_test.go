@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // writeWithoutRest writes points that the story may delete, until stop is called.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 func shortLogs(w *world) {

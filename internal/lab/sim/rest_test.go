@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 // rest waits until the cluster has had nothing to do for long enough, and returns the settled range.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/node/replica"
+	"meterline/internal/wire/protocol"
 )
 
 // inRealTime runs a story in which the time of day passes as the machines count it.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // healLimit bounds the return to full health after the last fault has ended.

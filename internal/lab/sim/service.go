@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/route"
+	"meterline/internal/points/keys"
 )
 
 // A cluster that refused everything would pass every check of safety.

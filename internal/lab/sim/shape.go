@@ -3,10 +3,10 @@ package sim
 import (
 	"time"
 
-	"meterline/internal/balance"
-	"meterline/internal/replica"
-	"meterline/internal/store"
-	"meterline/internal/wal"
+	"meterline/internal/node/balance"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/store"
+	"meterline/internal/storage/wal"
 )
 
 // shape is all that varies between runs but stays fixed within one. Sizes are

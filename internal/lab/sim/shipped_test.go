@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
-	"meterline/internal/wal"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
+	"meterline/internal/wire/protocol"
 )
 
 // Each of these stories is a failure that another store has shipped.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
-	"meterline/internal/protocol"
-	"meterline/internal/vfs"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // shutOut begins a write that only shuts out earlier ones of the points.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
 )
 
 // A storm spreads its faults over a whole cluster, and seldom lines up the five or six that a mistake in

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/vfs"
+	"meterline/internal/storage/vfs"
 )
 
 // withSpares tells a story that begins in a blackout of eight machines, of which three have no seat.

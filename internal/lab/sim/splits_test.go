@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
 )
 
 // The node never applies the split, since it loses its seat in the left half first. Two real losses are within the promise.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 // Commits rest on a seat that would be slow to apply the split, so the right half would have no majority.

@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
-	"meterline/internal/chunk"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/chunk"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 var traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")

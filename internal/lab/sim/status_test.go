@@ -7,7 +7,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/node"
-	"meterline/internal/replica"
+	"meterline/internal/node/replica"
 )
 
 // An operator goes by status to know when the next disk may be lost, so it must count no copy that is not there.

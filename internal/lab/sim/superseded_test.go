@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/knownbug"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/vfs"
+	"meterline/internal/node/replica"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // freezeAndReplace freezes a machine's process, and leaves an empty disk in its place. The

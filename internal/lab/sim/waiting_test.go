@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/knownbug"
+	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
-	"meterline/internal/route"
-	"meterline/internal/vfs"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
 )
 
 // symptomOf plays a story on a calm cluster, and returns the failure that it ends with.

@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"time"
 
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/whereabouts"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 const (

@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/batch"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/protocol"
-	"meterline/internal/replica"
-	"meterline/internal/route"
-	"meterline/internal/route/routetest"
-	"meterline/internal/vfs"
-	"meterline/internal/whereabouts"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/storage/vfs"
+	"meterline/internal/wire/protocol"
 )
 
 // stage is one of the calls that lead to a meter's first point under a feeder.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"meterline/internal/protocol"
-	"meterline/internal/route"
+	"meterline/internal/caller/route"
+	"meterline/internal/wire/protocol"
 )
 
 // client drives the product's search. The cluster stands still during a search,

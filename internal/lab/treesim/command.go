@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 // Command returns `meterlab tree`.

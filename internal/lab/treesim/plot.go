@@ -12,7 +12,7 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 type curve struct {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/keys"
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
+	"meterline/internal/points/keys"
 )
 
 const (

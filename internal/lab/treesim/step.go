@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 // minParallel is the fewest busy machines that are worth sharing out among cores.

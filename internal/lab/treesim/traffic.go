@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 // Idle is what a machine sends when nothing happens.

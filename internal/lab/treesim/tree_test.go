@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 var moreSeeds = flag.Int("seeds", 1, "multiply the number of seeds that each test tries")

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/protocol"
+	"meterline/internal/wire/protocol"
 )
 
 // shape is the true tree, worked out from the levels with none of the product's code.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/tree"
+	"meterline/internal/node/tree"
 )
 
 const (

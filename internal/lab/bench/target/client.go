@@ -9,8 +9,8 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
-	"meterline/internal/run"
+	"meterline/internal/points/meters"
+	"meterline/internal/points/run"
 )
 
 // Client reads and writes through the Go client.

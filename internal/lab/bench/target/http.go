@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/decimal"
+	"meterline/internal/base/decimal"
 	"meterline/internal/lab/bench/workload"
 )
 

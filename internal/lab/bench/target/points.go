@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"meterline/internal/decimal"
+	"meterline/internal/base/decimal"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Points reads from /v1/points in one Format: csv, json or arrow.

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Reader runs queries. A nil error means that the answer was complete.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/export"
-	"meterline/internal/keys"
+	"meterline/internal/dataio/export"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/meters"
 )
 
 type point struct {

@@ -10,7 +10,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // A Way is one form in which a store gives an answer.

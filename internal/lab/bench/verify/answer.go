@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Answer gathers the points of one query. It is a workload.Sink.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Options loosen the check.

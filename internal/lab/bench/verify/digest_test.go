@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 func TestFoldAgreesWithItsPlainTwin(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"meterline/internal/lab/bench/workload"
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // stay is the part of a query that falls on one series.

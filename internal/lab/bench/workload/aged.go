@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // historyInOrder is History for an aged dataset: every meter's first hour, then every meter's second, and so on.

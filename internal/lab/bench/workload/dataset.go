@@ -10,7 +10,7 @@ import (
 	"sort"
 	"time"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Series names a series by its numeric ids.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 const (

@@ -3,7 +3,7 @@ package workload
 import (
 	"iter"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Stretch is the slots From <= s < To of one meter.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Kind is a kind of query.

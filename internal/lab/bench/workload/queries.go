@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 // Query asks for every channel of a feeder, or of a meter by its number alone.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/meters"
+	"meterline/internal/points/meters"
 )
 
 const testEpoch meters.Slot = 179_000_123

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"meterline/internal/localcluster"
+	"meterline/internal/app/localcluster"
 )
 
 // signalDelay is ample for every thread of a process to have obeyed SIGSTOP.

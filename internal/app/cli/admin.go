@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/base/safetext"
+	"meterline/internal/wire/auth"
+)
+
+// administer makes cmd a request that waits for as long as --timeout allows, and then says what was done.
+func administer(cmd *cobra.Command, request func(ctx context.Context, c *client.Client, args []string) (done string, err error)) *cobra.Command {
+	return connected(cmd, 0, func(c *client.Client, args []string) error {
+		ctx, cancel := withinTimeout(cmd)
+		defer cancel()
+		done, err := request(ctx, c, args)
+		if err == nil {
+			sayf(cmd.OutOrStdout(), "%s", done)
+		}
+		return err
+	})
+}
+
+func initCommand() *cobra.Command {
+	var options client.InitOptions
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found the cluster, once",
+		Long:  "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.",
+		Args:  cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
+	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")
+	cmd.Flags().BoolVar(&options.SkipDirectory, "skip-directory", false, "make queries by meter cheaper; a moved meter's first write then needs its earlier feeders to be up")
+	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
+	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
+		return "the cluster is founded", c.Init(ctx, options)
+	})
+}
+
+func leaveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "leave NAME",
+		Short: "Hand over all that a node holds, and say when it can be switched off",
+		Long:  "Hand over all that a node holds, and say when it can be switched off.\nIf this command is interrupted the node goes on leaving; run it again to keep watching.",
+		Args:  cobra.ExactArgs(1),
+	}
+	progress := func(p client.LeaveProgress) {
+		if !p.Done {
+			sayf(cmd.ErrOrStderr(), "leaving: %s to hand over; %s (%s) still needed", count(p.Seats, "seat"), count(p.Stores, "store"), size(p.Bytes))
+		}
+	}
+	return administer(cmd, func(ctx context.Context, c *client.Client, args []string) (string, error) {
+		return args[0] + " has handed everything over, and is safe to switch off", c.Leave(ctx, args[0], progress)
+	})
+}
+
+const cutOffWarning = "the lost nodes must be switched off, or run with empty disks. If they are only cut off, they go on serving\n" +
+	"whoever reaches them: their answers look whole but are stale, and the writes that they acknowledge are lost."
+
+func forgetCommand() *cobra.Command {
+	var options client.ForgetOptions
+	cmd := &cobra.Command{
+		Use:   "forget {NAME... | --missing}",
+		Short: "Declare nodes gone for good",
+		Long:  "Declare nodes gone for good. Ranges that are waiting to hear from them count them as empty disks.\nIt refuses if a named node answers.\n\nWith --accept-loss: " + cutOffWarning,
+		Args: func(_ *cobra.Command, names []string) error {
+			if options.Names = names; len(names) == 0 && !options.Missing {
+				return errors.New("name a node, or give --missing")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&options.Missing, "missing", false, "forget every node that has a seat, and answers no one")
+	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "restart their ranges from what is left, and mark what may be lost as partial")
+	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
+		if options.AcceptLoss {
+			sayf(cmd.ErrOrStderr(), "warning: %s", cutOffWarning)
+			printUnavailable(ctx, cmd.OutOrStdout(), c, "may lose points")
+		}
+		names, err := c.ForgetNodes(ctx, options)
+		if err != nil && options.AcceptLoss && !errors.Is(err, client.ErrInvalid) {
+			// The error says only which call failed last, and may have used up the time.
+			ctx, cancel := context.WithTimeout(cmd.Context(), diagnosisPatience)
+			defer cancel()
+			printUnavailable(ctx, cmd.ErrOrStderr(), c, "may need another step first")
+		}
+		switch {
+		case err != nil:
+			return "", err
+		case options.AcceptLoss:
+			losses, err := c.Losses(ctx)
+			if err == nil {
+				err = show(cmd.OutOrStdout(), losses, false, printLosses)
+			}
+			return "any loss is accepted, and the meter directory is rebuilt; `meterline status` shows the repair", err
+		case len(names) == 0:
+			return "no node is missing", nil
+		case len(names) == 1:
+			return names[0] + " is forgotten; `meterline status` shows the repair", nil
+		}
+		return strings.Join(names, ", ") + " are forgotten; `meterline status` shows the repair", nil
+	})
+}
+
+const diagnosisPatience = 5 * time.Second
+
+// printUnavailable names the ranges that are down, as far as status lists them.
+// A cluster that cannot describe itself must still be recoverable, so a failure is passed over.
+func printUnavailable(ctx context.Context, out io.Writer, c *client.Client, verdict string) {
+	if status, err := c.Status(ctx); err == nil && status.RangesUnavailable > 0 {
+		sayf(out, "%s %s:", count(status.RangesUnavailable, "unavailable range"), verdict)
+		for _, problem := range status.Problems[:min(status.RangesUnavailable, len(status.Problems))] {
+			sayf(out, "  %s", safetext.Line(problem))
+		}
+	}
+}
+
+func credentialsCommand() *cobra.Command {
+	var hosts []string
+	cmd := &cobra.Command{
+		Use:     "credentials DIR",
+		Short:   "Make a cluster's certificates and tokens",
+		Example: "  meterline credentials ./secrets --host meterline.example.com,10.0.0.1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := auth.Create(args[0], hosts...); err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			sayf(out, "Pass one of these folders as --credentials, and keep them secret:")
+			for _, folder := range [][2]string{
+				{auth.NodeFolder, "for every node"},
+				{auth.Read.String(), "for analysts"},
+				{auth.Write.String(), "for collectors"},
+				{auth.Admin.String(), "for operators"},
+			} {
+				sayf(out, "  %-*s  %s", len(args[0])+len("/admin"), filepath.Join(args[0], folder[0]), folder[1])
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringSliceVar(&hosts, "host", nil, "`names` and IP addresses by which HTTP clients will reach the nodes")
+	return cmd
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"meterline/internal/app/httpapi"
+	"meterline/internal/app/server"
+	"meterline/internal/base/admission"
+	"meterline/internal/base/gcpace"
+	"meterline/internal/dataio/params"
+)
+
+func nodeCommand() *cobra.Command {
+	config := server.Config{Version: version(), Memory: admission.DefaultBudget()}
+	var level slog.Level
+	var logFormat string
+	cmd := &cobra.Command{
+		Use:   "node --dir DIR --listen HOST:PORT --join ADDR,ADDR",
+		Short: "Run one node, or retire one",
+		Long: `Run one node. The same command line serves for the first start and every later one.
+One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
+SIGTERM or Ctrl-C hands over leadership, waits a while if a range cannot spare this node, then stops.
+SIGHUP reloads the tokens and certificates.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			log := newLogBuffer(cmd.ErrOrStderr())
+			defer log.flush()
+			config.Logger = newLogger(log, logFormat, level)
+			config.HTTP = func(g server.Gateway) http.Handler {
+				return httpapi.New(httpapi.Config{
+					Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
+					Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
+				})
+			}
+			ctx, stop := untilSignal(cmd.Context())
+			defer stop()
+			hangups := make(chan os.Signal, 1)
+			signal.Notify(hangups, syscall.SIGHUP)
+			defer signal.Stop(hangups)
+			config.Reload = hangups
+			gcpace.Limit(int64(config.Memory))
+			go gcpace.Run(ctx)
+			return server.Run(ctx, config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "", "the data `folder`")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:8420", "the `HOST:PORT` to listen on")
+	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of other nodes; may include this one")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default --listen)")
+	flags.StringVar(&config.Name, "name", "", "this node's lasting `name` (default the advertised address)")
+	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the only cluster that this node may belong to")
+	flags.StringVar(&config.Zone, "zone", "", "the `zone`, such as a rack or a site, that could fail as one")
+	flags.StringVar(&config.Credentials, "credentials", "", "the node `folder` made by 'meterline credentials'")
+	parsed(cmd, &config.RepairAfter, "repair-after", "replace a node that is silent for this `duration` (default 10m)", params.Duration)
+	parsed(cmd, &config.RepairRate, "repair-rate", "copy at most this `size` of history a second (default 64MiB)", params.Bytes)
+	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
+	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 2GiB)", params.Bytes)
+	parsed(cmd, &config.Memory, "memory", "use at most this `size` of memory, beside the page cache (default 5/8 of the machine's, up to 8GiB)", parseBudget)
+	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
+	_ = cmd.MarkFlagRequired("dir") // the flag exists
+	cmd.AddCommand(nodeListCommand(), separateCommand(), leaveCommand(), forgetCommand())
+	return cmd
+}
+
+func parseBudget(text string) (admission.Budget, error) {
+	bytes, err := params.Bytes(text)
+	if err == nil && admission.Budget(bytes) < admission.MinBudget {
+		err = fmt.Errorf("a node needs at least %dMiB", admission.MinBudget>>20)
+	}
+	return admission.Budget(bytes), err
+}
+
+func newLogger(out io.Writer, format string, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if format == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/base/safetext"
+)
+
+const (
+	// steadyFor outlasts the lag of a status, which can also miss a range that is changing leader.
+	steadyFor  = 10 * time.Second
+	watchEvery = 500 * time.Millisecond
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health",
+		Long:  "Show the cluster's health, and what to do about anything that is wrong. It lags by a few seconds.",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	listRanges := cmd.Flags().Bool("ranges", false, "list every range with its bounds and seats")
+	wait := cmd.Flags().Bool("wait", false, "first wait until the cluster has been healthy for 10s, as between reboots; only an explicit --timeout ends the wait")
+	return connected(cmd, 5*time.Second, func(c *client.Client, _ []string) error {
+		if *wait {
+			ctx := cmd.Context()
+			if cmd.Flags().Changed("timeout") {
+				var cancel context.CancelFunc
+				ctx, cancel = withinTimeout(cmd)
+				defer cancel()
+			}
+			if err := awaitHealth(ctx, c.Status, cmd.ErrOrStderr()); err != nil {
+				return err
+			}
+		}
+		if *listRanges {
+			ranges, err := c.Ranges(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return show(cmd.OutOrStdout(), ranges, *asJSON, printRanges)
+		}
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return show(cmd.OutOrStdout(), status, *asJSON, printStatus)
+	})
+}
+
+// awaitHealth returns once every status for steadyFor has been healthy, and says meanwhile what it is waiting for.
+func awaitHealth(ctx context.Context, status func(context.Context) (client.Status, error), progress io.Writer) error {
+	var healthySince time.Time
+	var said string
+	for {
+		s, err := status(ctx)
+		reason := fmt.Sprintf("healthy, but not yet for %v", steadyFor)
+		switch {
+		case errors.Is(err, client.ErrDenied):
+			return err
+		case err != nil:
+			reason, healthySince = err.Error(), time.Time{}
+		case !healthy(s):
+			reason, healthySince = unhealthy(s), time.Time{}
+		case healthySince.IsZero():
+			healthySince = time.Now()
+		case time.Since(healthySince) >= steadyFor:
+			return nil
+		}
+		if reason != said && ctx.Err() == nil {
+			sayf(progress, "waiting: %s", reason)
+			said = reason
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster has not been healthy for %v: %w", steadyFor, ctx.Err())
+		case <-time.After(watchEvery):
+		}
+	}
+}
+
+func healthy(s client.Status) bool {
+	return s.RangesUnavailable+s.RangesUnderReplicated+len(s.SilentNodes)+len(s.Problems) == 0
+}
+
+// unhealthy names the gravest problem too, since it may be one that waits for an admin.
+func unhealthy(s client.Status) string {
+	text := fmt.Sprintf("%s under-replicated, %d unavailable, %s", count(s.RangesUnderReplicated, "range"), s.RangesUnavailable, count(len(s.SilentNodes), "silent node"))
+	if len(s.Problems) > 0 {
+		text += "; " + safetext.Line(s.Problems[0])
+	}
+	return text
+}
+
+// show prints a value as JSON, or aligns the tab-separated columns that describe writes.
+func show[T any](out io.Writer, value T, asJSON bool, describe func(io.Writer, T)) error {
+	if asJSON {
+		encoder := json.NewEncoder(out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	describe(table, value)
+	return table.Flush()
+}
+
+func printStatus(out io.Writer, s client.Status) {
+	health := "healthy"
+	switch {
+	case s.RangesUnavailable > 0:
+		health = "UNAVAILABLE in part or whole"
+	case s.RangesPartial > 0:
+		health = "PARTIAL after an accepted loss or an incomplete restore"
+	case !healthy(s):
+		health = "DEGRADED, but serving"
+	}
+	sayf(out, "cluster\t%s (%s)", health, s.Cluster)
+	sayf(out, "nodes\t%d", s.Nodes)
+	sayf(out, "ranges\t%d (%d under-replicated, %d unavailable)", s.Ranges, s.RangesUnderReplicated, s.RangesUnavailable)
+	sayf(out, "tree height\t%d", s.TreeHeight)
+	sayf(out, "stored\t%s a copy", size(s.Bytes))
+	sayf(out, "points a second\t%.0f written, %.0f read", s.PointsWrittenRate, s.PointsReadRate)
+	if len(s.SilentNodes) > 0 {
+		sayf(out, "silent nodes\t%s", safetext.Line(strings.Join(s.SilentNodes, ", ")))
+	}
+	for _, problem := range s.Problems {
+		sayf(out, "problem\t%s", safetext.Line(problem))
+	}
+	for _, warning := range s.Warnings {
+		sayf(out, "warning\t%s", safetext.Line(warning))
+	}
+}
+
+func printRanges(out io.Writer, ranges []client.Range) {
+	sayf(out, "RANGE\tLEVEL\tFROM\tLEADER\tKEEPERS\tWITNESSES")
+	for _, r := range ranges {
+		byRole := map[string][]string{}
+		for _, seat := range r.Seats {
+			name := safetext.Line(seat.Node.Name)
+			if seat.Standing != "voter" {
+				name = fmt.Sprintf("%s(%s)", name, seat.Standing)
+			}
+			byRole[seat.Role] = append(byRole[seat.Role], name)
+		}
+		leader := cmp.Or(safetext.Line(r.Leader), "none")
+		if r.Silent {
+			leader = "SILENT"
+		}
+		sayf(out, "%s\t%d\t%s\t%s\t%s\t%s", r.ID, r.Level, r.From, leader, strings.Join(byRole["keeper"], ","), strings.Join(byRole["witness"], ","))
+	}
+}

@@ -1,0 +1,179 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"meterline/client"
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+	"meterline/internal/dataio/export"
+)
+
+// queryMemory is a query's memory at worst, when its reader stalls: the frames that the client has read ahead,
+// and the writer's buffers. One of class Small begins with smallMemory, and needs no more for a smaller answer.
+const queryMemory, smallMemory = 8 << 20, 256 << 10
+
+func contentType(format export.Format) string {
+	switch format {
+	case export.CSV:
+		return "text/csv; charset=utf-8"
+	case export.JSON:
+		return "application/json; charset=utf-8"
+	}
+	return "application/vnd.apache.arrow.stream"
+}
+
+// serveAnswer admits a query, and ends the answer that it produces.
+func (a *API) serveAnswer(w http.ResponseWriter, r *http.Request, p plan, lease *lease) {
+	ctx, interrupt := context.WithCancelCause(r.Context())
+	defer interrupt(nil)
+	out := &answer{outlet: outlet{w: w, interrupt: interrupt}, format: p.format, lease: lease, limits: &a.limits}
+	if p.format == export.Arrow && onThisMachine(r) {
+		out.format = export.NearArrow
+	}
+	if p.class == flow.Small {
+		out.owed = queryMemory - smallMemory
+	}
+	if !a.admit(w, lease, p.class, queryMemory-out.owed+p.memory) {
+		return
+	}
+	// Cut JSON is never valid, but CSV and Arrow often are.
+	if !r.ProtoAtLeast(1, 1) && p.format != export.JSON {
+		out.measured = &measuredBody{lease: lease}
+	} else if !p.format.Binary() && acceptsGzip(r) {
+		out.zip = new(zipper)
+		defer out.zip.release()
+	}
+	var rows int64
+	var err error
+	a.inTurn(ctx, p.class, func(ctx context.Context, turn *admission.Turn) {
+		out.turn = turn
+		rows, err = p.write(admission.WithCharge(admission.WithSpare(ctx, lease.spare), lease.grow), out)
+	})
+	out.turn = nil
+	if _, failure := export.Gaps(err); failure == nil && out.measured != nil {
+		err = out.measured.sendTo(ctx, out)
+	}
+	if _, failure := export.Gaps(err); failure == nil && out.zip != nil && !out.whole {
+		_, err = out.send(out.zip.piece(nil, true))
+	}
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if out.stalled != nil {
+		lease.release()
+		err = cmp.Or(out.awaitReader(a.unread), err)
+	}
+	a.conclude(r, out, rows, err)
+}
+
+// conclude reports an error in the status line if it still can, and else breaks the connection.
+func (a *API) conclude(r *http.Request, out *answer, rows int64, err error) {
+	switch _, err := export.Gaps(err); {
+	case err == nil:
+		a.metrics.pointsRead.Add(float64(rows))
+	case errors.Is(err, errNeedsHTTP11):
+		refuse(out.w, http.StatusBadRequest, err.Error())
+	case !out.started:
+		failRead(out.w, err)
+	default:
+		a.metrics.brokenAnswers.Inc()
+		// A reader that hangs up is no news.
+		if !errors.Is(context.Cause(r.Context()), context.Canceled) {
+			a.config.Logger.Warn("answer broken off", "client", r.RemoteAddr, "rows", rows, "error", err)
+		}
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// answer sends the status with the first bytes, so that until then an error can take its place.
+type answer struct {
+	outlet
+	format  export.Format
+	missing []client.Gap
+	limits  *limits
+	turn    *admission.Turn
+	lease   *lease
+	// owed is the memory that it must borrow before it sends a large piece.
+	owed    int
+	started bool
+	// whole says that the first piece is also the last.
+	whole bool
+	// measured, if set, takes the whole body before any is sent.
+	measured *measuredBody
+	// zip, if set, compresses the body.
+	zip *zipper
+}
+
+// maxMissingHeaders keeps the headers within what proxies accept. The body lists every gap.
+const maxMissingHeaders = 8
+
+// WriteWhole implements export.WholeWriter. An answer with a length needs no last chunk, which would be a packet more.
+func (a *answer) WriteWhole(p []byte) error {
+	a.whole = a.measured == nil
+	_, err := a.Write(p)
+	return err
+}
+
+func (a *answer) Write(p []byte) (int, error) {
+	if a.measured != nil {
+		return a.measured.Write(p)
+	}
+	if a.owed > 0 && len(p) >= smallMemory/2 {
+		if err := a.lease.grow(a.owed); err != nil {
+			return 0, err
+		}
+		a.owed = 0
+	}
+	if a.whole && len(p) < minZippedBytes {
+		a.zip = nil
+	}
+	if a.zip == nil {
+		return a.send(p)
+	}
+	if _, err := a.send(a.zip.piece(p, a.whole)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (a *answer) send(p []byte) (n int, err error) {
+	if !a.started {
+		a.started = true
+		header := a.w.Header()
+		header.Set("Content-Type", contentType(a.format))
+		if a.whole {
+			header.Set("Content-Length", strconv.Itoa(len(p)))
+		}
+		if a.zip != nil {
+			header.Set("Content-Encoding", "gzip")
+		}
+		if len(a.missing) > 0 {
+			header.Set("Meterline-Partial", "true")
+			for _, gap := range a.missing[:min(len(a.missing), maxMissingHeaders)] {
+				header.Add("Meterline-Missing", fmt.Sprintf("%.300s", strconv.QuoteToASCII(export.Interval(gap))))
+			}
+			a.w.WriteHeader(http.StatusPartialContent)
+		}
+	}
+	timeout := a.limits.slowPeer
+	if a.lease.pool.short() {
+		timeout = min(timeout, a.limits.patience)
+	}
+	a.turn.Aside(func() {
+		if a.measured != nil || a.whole && len(p) <= directBytes {
+			err = a.sendDirectly(p, timeout)
+		} else {
+			err = a.outlet.send(p, timeout)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}

@@ -1,0 +1,170 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+)
+
+const (
+	// drainedBodies is how many times the size limit is read and dropped, so that a sender can finish and see its 413.
+	drainedBodies = 4
+	// firstBodyBytes is all that a sender can hold by stalling at the start.
+	firstBodyBytes = 64<<10 - 1
+	// maxZipRatio is the most that gzip can shrink anything by.
+	maxZipRatio = 1032
+	// maxSpareBody is the largest body whose memory is used again.
+	maxSpareBody = 1 << 20
+)
+
+var (
+	errTooLarge   = errors.New("too large")
+	errNoLength   = errors.New("the body needs a Content-Length, or chunks over HTTP/1.1; nothing was saved")
+	errNotArrived = errors.New("the body did not arrive whole")
+	errEncoding   = errors.New("the Content-Encoding must be gzip or identity")
+
+	spareBodies sync.Pool
+	spareGzip   = sync.Pool{New: func() any { return new(gzip.Reader) }}
+)
+
+// readBody returns all of a body, unzipped. It takes a turn only for that, once the bytes are here.
+func (a *API) readBody(w http.ResponseWriter, r *http.Request, lease *lease) ([]byte, error) {
+	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
+	zipped := encoding == "gzip" || encoding == "x-gzip"
+	switch {
+	case r.ContentLength > int64(a.limits.bodyBytes):
+		return nil, errTooLarge
+	case !zipped && encoding != "" && encoding != "identity":
+		return nil, errEncoding
+	case r.Method == http.MethodPost && r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
+		return nil, errNoLength // net/http would give an empty body, whatever was sent
+	}
+	body, err := a.readAll(r.Body, min(int(r.ContentLength), firstBodyBytes), int(r.ContentLength), lease)
+	if _, failed := errors.AsType[net.Error](err); failed || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, fmt.Errorf("%w in %v, and nothing was saved: %w", errNotArrived, a.limits.slowPeer, err)
+	} else if err != nil {
+		return nil, err
+	}
+	// The body's deadline would cancel a long request.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	if zipped && len(body) > 0 {
+		defer keepBody(body)
+		a.inTurn(r.Context(), lease.class, func(_ context.Context, turn *admission.Turn) {
+			unzip := spareGzip.Get().(*gzip.Reader)
+			defer spareGzip.Put(unzip)
+			if err = unzip.Reset(bytes.NewReader(body)); err == nil {
+				// A stream ends with its size, which a sender gains nothing by misstating.
+				size := min(int(binary.LittleEndian.Uint32(body[len(body)-4:])), maxZipRatio*len(body))
+				body, err = a.readAll(yielding{unzip, turn}, size, -1, lease)
+			}
+		})
+	}
+	return body, err
+}
+
+// yielding is a reader that works, and never waits.
+type yielding struct {
+	io.Reader
+	turn *admission.Turn
+}
+
+func (y yielding) Read(p []byte) (int, error) {
+	y.turn.Yield()
+	return y.Reader.Read(p)
+}
+
+// readAll takes memory for the likely size, and then as bytes arrive.
+func (a *API) readAll(source io.Reader, likely, expected int, lease *lease) ([]byte, error) {
+	if expected < 0 {
+		expected = a.limits.bodyBytes
+	}
+	var body []byte
+	for {
+		if len(body) == cap(body) {
+			// One byte more than expected leaves room to find the end.
+			size := min(max(4*len(body), likely+1, 4<<10), expected+1)
+			if size > maxSpareBody+1 {
+				lease.class = flow.Bulk
+			}
+			if size < maxSpareBody {
+				size = 1 << bits.Len(uint(size-1)) // so that it suits later bodies too
+			}
+			room := spareBody(size)
+			if err := lease.grow(max(size, cap(room)) - len(body)); err != nil {
+				return nil, err
+			}
+			if room == nil {
+				room = make([]byte, 0, size)
+			}
+			body = append(room, body...)
+		}
+		n, err := source.Read(body[len(body):cap(body)])
+		switch body = body[:len(body)+n]; {
+		case len(body) > expected:
+			return nil, errTooLarge
+		case errors.Is(err, io.EOF):
+			return body, nil
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+// spareBody returns an earlier request's memory if that is not far over the size, or nil.
+func spareBody(size int) []byte {
+	spare, _ := spareBodies.Get().(*[]byte)
+	if spare == nil || cap(*spare) < size {
+		return nil
+	}
+	if cap(*spare) > 4*size {
+		spareBodies.Put(spare)
+		return nil
+	}
+	return (*spare)[:0]
+}
+
+// keepBody offers a body's memory to later requests.
+func keepBody(body []byte) {
+	if cap(body) <= maxSpareBody {
+		spareBodies.Put(&body)
+	}
+}
+
+// refuseBody asks for the body again unless the sender is plainly at fault.
+func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
+	unsent := r.ContentLength > int64(a.limits.bodyBytes) && r.Header.Get("Expect") != ""
+	if errors.Is(err, errTooLarge) && !unsent {
+		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
+		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
+	}
+	passing := errors.Is(err, errNotArrived) || errors.Is(err, errBusy)
+	if !passing {
+		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
+	}
+	switch {
+	case errors.Is(err, errTooLarge):
+		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
+	case errors.Is(err, errEncoding):
+		refuse(w, http.StatusUnsupportedMediaType, err.Error())
+	case errors.Is(err, errNoLength):
+		refuse(w, http.StatusLengthRequired, err.Error())
+	case passing:
+		unavailable(w, err)
+	default:
+		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))
+	}
+}

@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"meterline/internal/dataio/lineproto"
+)
+
+// writeOptions are the parameters of a write, in either version of InfluxDB's API.
+type writeOptions struct {
+	precision lineproto.Precision
+	// stamp gives the node's time to lines that have none.
+	stamp  bool
+	source source
+}
+
+// parseWriteOptions refuses whatever asks for something that a write would not do.
+func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return options, fmt.Errorf("the query string is malformed: %w", err)
+	}
+	// Collectors send the settings that they were not given as empty parameters.
+	maps.DeleteFunc(values, func(_ string, given []string) bool { return strings.Join(given, "") == "" })
+	f, err := checkForm(values, nil, "precision", "stamp", "bucket", "db", "org", "orgID", "rp", "consistency")
+	if err != nil {
+		return options, err
+	}
+	if rp := f.Get("rp"); !slices.Contains([]string{"", "autogen", "default"}, rp) {
+		return options, fmt.Errorf("rp: there are no retention policies, so %.32q cannot be kept apart; leave rp out", rp)
+	}
+	// Every write reaches three disks, which is as many as there are copies.
+	if level := f.Get("consistency"); !slices.Contains([]string{"", "any", "one", "quorum", "all"}, level) {
+		return options, fmt.Errorf("consistency: %.32q is not one of any, one, quorum and all", level)
+	}
+	options.source = sourceOf(f)
+	var stampErr error
+	options.stamp, stampErr = f.flag("stamp")
+	options.precision, err = lineproto.ParsePrecision(f.Get("precision"))
+	return options, cmp.Or(err, stampErr)
+}
+
+var createDatabase = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+(?:(\w+)|"((?:[^"\\]|\\.)+)")\s*;?\s*$`)
+
+// influxQuery agrees to the CREATE DATABASE that version 1 collectors begin with, and to nothing else.
+func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
+	r.Body = http.MaxBytesReader(w, r.Body, 16<<10)
+	match := createDatabase.FindStringSubmatch(r.FormValue("q"))
+	if match == nil || len(r.Form["q"]) > 1 {
+		refuse(w, http.StatusBadRequest, "InfluxQL is not supported, but for CREATE DATABASE NAME with no WITH clause or further statement; read points from /v1/points")
+		return
+	}
+	name := match[1] + strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(match[2])
+	if accepted, err := a.buckets.Get(r.Context(), refusedBucketMaxAge); err != nil {
+		unavailable(w, err)
+		return
+	} else if !accepted.First && !accepted.Accepts(name) {
+		refuse(w, http.StatusBadRequest, errBucket(name, accepted).Error())
+		return
+	}
+	sendJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))
+}
+
+func (a *API) ping(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Influxdb-Build", "Meterline")
+	w.Header().Set("X-Influxdb-Version", a.config.Version)
+	// Some load balancers take only a 200 for healthy.
+	if verbose := r.URL.Query().Get("verbose"); !slices.Contains([]string{"", "0", "false"}, verbose) {
+		sendJSON(w, http.StatusOK, map[string]string{"version": a.config.Version})
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}

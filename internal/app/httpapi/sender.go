@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/wire/transport"
+)
+
+// A collector's write that was held up has the same bytes as a new one, and would undo a correction made meanwhile.
+// So it is saved only while its sender is there, and only within the patience, counted from its arrival at this machine.
+
+// refusalTime is the part of the patience that a failed write takes to end, and to be answered.
+const refusalTime = 150 * time.Millisecond
+
+var errSenderGone = errors.New("the sender has closed its connection")
+
+// whileSenderWaits guards a handler that changes something.
+func (a *API) whileSenderWaits(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		if _, err := a.deadlineOf(ctx); err != nil {
+			unavailable(w, err)
+			return
+		}
+		serve(w, r.WithContext(admission.WhileWanted(ctx, func() error {
+			if transport.SenderOf(ctx).Gone {
+				return errSenderGone
+			}
+			return nil
+		})))
+	}
+}
+
+// deadlineOf returns the last time for the cluster to save what has arrived of a request.
+func (a *API) deadlineOf(ctx context.Context) (time.Time, error) {
+	now := time.Now()
+	silence := transport.SenderOf(ctx).Silence
+	left := a.savingTime() - silence
+	if left <= 0 {
+		return now, fmt.Errorf("the request has waited %v at this node, so its sender may have given it up; nothing was saved, so send it again", silence)
+	}
+	return now.Add(left), nil
+}
+
+func (a *API) savingTime() time.Duration { return a.limits.patience - refusalTime }

@@ -1,0 +1,196 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+	"meterline/internal/dataio/lineproto"
+)
+
+const (
+	// writeOverhead is a write's memory apart from its body and points, mostly gzip's window.
+	writeOverhead = 64 << 10
+	// maxBatchBytes is the most that goes to the cluster at once. A larger body
+	// goes in parts, each with its own time limit, so that size alone never fails it.
+	maxBatchBytes = 2 << 20
+	// maxFeederless bounds a part too, since each point with no feeder takes look-ups.
+	maxFeederless = 5000
+	// maxLookUps makes it smaller where their meters have been on several feeders.
+	maxLookUps = 2 * maxFeederless
+	// expansion is the memory allowed for points, for each byte of their text.
+	expansion = 4
+)
+
+// The parser checks the unit of times, since only it knows the precision.
+var spareBatches = sync.Pool{New: func() any { return &client.Batch{TrustTimes: true} }}
+
+func (a *API) write(w http.ResponseWriter, r *http.Request) {
+	options, err := parseWriteOptions(r.URL.RawQuery)
+	if err != nil {
+		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	lease := a.writes.lease()
+	defer lease.release()
+	if !a.admit(w, lease, flow.Write, writeOverhead) {
+		return
+	}
+
+	// The whole body comes first: the last line of a cut one could pass for another reading.
+	body, err := a.readBody(w, r, lease)
+	if err != nil {
+		a.refuseBody(w, r, err)
+		return
+	}
+	defer keepBody(body)
+
+	parser := lineproto.Parser{Precision: options.precision, MaxFeederless: maxFeederless}
+	if options.stamp {
+		parser.Now = time.Now()
+	}
+	if err := a.saveLines(r.Context(), &parser, body, options, lease); err != nil {
+		unavailable(w, fmt.Errorf("not all points are saved; %s: %w", parser.RetryAdvice(), err))
+		return
+	}
+	a.metrics.pointsWritten.Add(float64(parser.Points))
+	if parser.Refused.Count == 0 {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	a.metrics.linesRefused.Add(float64(parser.Refused.Count))
+	refuseLines(w, &parser)
+}
+
+func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
+	refused := &parser.Refused
+	message := fmt.Sprintf("partial write: %s (lines refused in whole or in part: %d; points saved: %d)", refused.Describe(10, "; "), refused.Count, parser.Points)
+	if parser.Points == 0 {
+		// InfluxDB's Go client keeps quiet about a "partial write", which would hide a wrong precision or tag name.
+		message = fmt.Sprintf("nothing was saved: %s (lines refused: %d)", refused.Describe(10, "; "), refused.Count)
+	}
+	reply := newErrorBody(http.StatusBadRequest, message)
+	reply.RefusedLines, reply.Lines = refused.Count, refused.First
+	sendJSON(w, http.StatusBadRequest, reply)
+}
+
+func (a *API) saveLines(ctx context.Context, parser *lineproto.Parser, text []byte, options writeOptions, lease *lease) error {
+	deadline, err := a.deadlineOf(ctx)
+	if err != nil {
+		return err
+	}
+	info, err := a.clusterInfo(ctx, deadline)
+	if err != nil {
+		return err
+	}
+	if err := a.admitSource(ctx, deadline, options.source); err != nil {
+		return err
+	}
+	parser.FeederTag, parser.MeterTag = info.FeederTag, info.MeterTag
+	batchBytes := min(expansion*len(text)+writeOverhead, maxBatchBytes)
+	if err := lease.grow(batchBytes); err != nil {
+		return err
+	}
+	a.inTurn(ctx, lease.class, func(ctx context.Context, turn *admission.Turn) {
+		parser.Yield = turn.Yield
+		err = a.saveInParts(ctx, parser, text, lease, batchBytes, deadline)
+	})
+	return err
+}
+
+// saveInParts gives the cluster until a deadline for the first part, and the usual time for each of the others.
+// The lease has batchBytes for a part.
+func (a *API) saveInParts(ctx context.Context, parser *lineproto.Parser, text []byte, lease *lease, batchBytes int, deadline time.Time) error {
+	leased := batchBytes
+	batch := spareBatches.Get().(*client.Batch)
+	defer spareBatches.Put(batch)
+	var sink lineproto.Sink = batch
+	for len(text) > 0 {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		// A single line cannot be cut.
+		if batch.MaxLookUps = 0; parser.MaxFeederless > 1 {
+			batch.MaxLookUps = maxLookUps
+		}
+		batch.Reset()
+		rewind := parser.Mark()
+		rest := parser.Parse(text, true, sink, batchBytes)
+		// The parser keeps the names of a line too, and the batch has room to spare.
+		if needed := batchBytes + 3*(parser.PartBytes-batchBytes); needed > leased {
+			if err := lease.grow(needed - leased); err != nil {
+				return err
+			}
+			leased = needed
+		}
+		part, cancel := context.WithDeadline(ctx, deadline)
+		err := a.save(part, batch)
+		cancel()
+		if errors.Is(err, client.ErrManyLookUps) {
+			rewind()
+			parser.MaxFeederless = max(min(parser.MaxFeederless, batch.Len())/2, 1)
+			continue
+		}
+		if ambiguous, ok := errors.AsType[*client.AmbiguousError](err); ok {
+			// Nothing was saved, so the same text goes again, and this time those lines are named.
+			rewind()
+			sink = unambiguous{sink, ambiguous}
+			continue
+		}
+		if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
+			// The rest is saved, so the same text is read again only to name those lines.
+			rewind()
+			batch.Reset()
+			parser.Parse(text[:len(text)-len(rest)], true, newUnexpired(sink, expired), math.MaxInt)
+		} else if err != nil {
+			return err
+		}
+		// After a pause of this node, the sender may have given up.
+		if now := time.Now(); now.Before(deadline) {
+			deadline = now.Add(a.savingTime())
+		}
+		text, sink, parser.MaxFeederless = rest, batch, min(2*parser.MaxFeederless, maxFeederless)
+	}
+	return nil
+}
+
+// unambiguous is a sink that refuses the points which need a feeder.
+type unambiguous struct {
+	lineproto.Sink
+	refused *client.AmbiguousError
+}
+
+func (u unambiguous) AddBytes(feeder, meter, channel []byte, at int64, value float64) error {
+	if len(feeder) == 0 {
+		reading := client.Reading{Meter: string(meter), Channel: string(channel), Time: at}
+		if feeders := u.refused.Feeders[reading]; feeders != nil {
+			return &client.AmbiguousError{Feeders: map[client.Reading][]string{reading: feeders}}
+		}
+	}
+	return u.Sink.AddBytes(feeder, meter, channel, at, value)
+}
+
+func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info, error) {
+	if info := a.info.Load(); info != nil {
+		return info, nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	info, err := a.config.Client.Info(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if info.Cluster == "" {
+		return nil, errors.New("this node " + info.Unjoined)
+	}
+	a.info.Store(&info)
+	return &info, nil
+}

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/node"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
+)
+
+const (
+	// originalPatience is how long a node at a new address listens for its original, which may be starting too.
+	originalPatience = 1500 * time.Millisecond
+	helloEvery       = 100 * time.Millisecond
+	// lineageEvery bounds the age of the stored lineage. A new branch is stored at once.
+	lineageEvery = 10 * time.Second
+)
+
+// newMember returns the node's side of its connections. It outlives the node's starts, so a process serves one cluster at most.
+func newMember(logger *slog.Logger) *transport.Member {
+	warning := rate.Sometimes{Interval: time.Minute}
+	return transport.NewMember(func(err error) {
+		warning.Do(func() {
+			logger.Error("turning away a node or client of another cluster; check its --join and --dir", "error", err)
+		})
+	})
+}
+
+// hello asks who is at an address, whatever its cluster.
+func hello(ctx context.Context, security transport.Security, addr string) (reply protocol.HelloReply, answered bool) {
+	security.Member = nil
+	pool := transport.NewPool(security)
+	defer pool.Close()
+	stream, err := pool.Call(ctx, addr, protocol.MethodHello, nil)
+	if err != nil {
+		return reply, false
+	}
+	defer stream.Close()
+	frame, err := stream.Recv()
+	if err == nil {
+		_, err = reply.UnmarshalMsg(frame)
+	}
+	return reply, err == nil
+}
+
+// checkAdvertised fails if a node answers at the address that this one, which does not listen yet, would give as its own.
+func checkAdvertised(ctx context.Context, security transport.Security, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, originalPatience/3)
+	defer cancel()
+	if there, answered := hello(ctx, security, addr); answered {
+		return fmt.Errorf("node %q is running at %s, the address given by --advertise; give this node's own; %s", there.Node.Name, addr, lineage.Advice)
+	}
+	return nil
+}
+
+// checkNotCopied fails if the node, which has yet to speak to a peer, is running where its folder last knew it to be.
+func checkNotCopied(ctx context.Context, security transport.Security, own node.Placement) error {
+	ctx, cancel := context.WithTimeout(ctx, originalPatience)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, addr := range own.Former {
+		group.Go(func() error {
+			for {
+				there, answered := hello(ctx, security, addr)
+				if answered && there.Node.Name == own.Name && there.Settings.ID == own.Cluster {
+					return node.CopyError{Original: there.Node}
+				}
+				if answered || !sleep(ctx, helloEvery) {
+					return nil
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+// keepIdentity stores the node's lineage as it advances, and once more at the end. It fails if the node proves to be a copy.
+func (r *runner) keepIdentity(ctx context.Context) error {
+	var stored lineage.Line
+	var dueAt time.Duration
+	save := func(force bool) {
+		line, now := r.member.Line(), r.clock()
+		// An older line is safe to start from, so a failure only means trying again.
+		if (line.Head() != stored.Head() || line.At != stored.At && (force || now >= dueAt)) && r.node.SaveLineage(line) == nil {
+			stored, dueAt = line, now+lineageEvery
+		}
+	}
+	defer save(true)
+	return r.every(ctx, time.Second, func() error {
+		save(false)
+		refusal, _ := ask(ctx, r, r.node.Refusal)
+		return refusal
+	})
+}

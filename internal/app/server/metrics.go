@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/node"
+)
+
+// metrics has no label that grows with the cluster or its data.
+type metrics struct {
+	registry *prometheus.Registry
+
+	pointsWritten, pointsRead, scans, follows    prometheus.Counter
+	searches, packets, bytesCopied, diskFailures prometheus.Counter
+	syncSeconds                                  prometheus.Histogram
+	badMessage                                   rate.Sometimes
+}
+
+func newMetrics(s *server) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{s})
+	factory := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Namespace: "meterline", Name: name, Help: help})
+	}
+	refused := func(name, help string, classes ...flow.Class) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Namespace: "meterline", Name: name, Help: help}, func() (total float64) {
+			for _, class := range classes {
+				total += float64(s.gate.Refused(class))
+			}
+			return total
+		})
+	}
+	refused("scans_refused_total", "Scans, searches and copies that were told that the node is busy.", flow.Small, flow.Scan, flow.Bulk)
+	refused("writes_refused_total", "Writes that were told that the node is busy.", flow.Write)
+	return &metrics{
+		registry:      registry,
+		pointsWritten: counter("points_written_total", "Points that this node acknowledged as a leader."),
+		pointsRead:    counter("points_read_total", "Points in the blocks that this node sent to readers."),
+		scans:         counter("scans_total", "Scans that this node answered."),
+		follows:       counter("follows_total", "Calls from clients that keep copies, for what has been written since."),
+		searches:      counter("searches_total", "Hops of clients' tree searches that reached this node."),
+		packets:       counter("peer_messages_total", "Envelopes sent to other nodes."),
+		bytesCopied:   counter("repair_bytes_total", "Bytes of history copied from other nodes."),
+		diskFailures:  counter("disk_failures_total", "Disk errors that took this node's seats out."),
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Namespace: "meterline", Name: "log_sync_seconds", Help: "Time to write and sync the log.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
+		}),
+		badMessage: rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+// nodeCollector reads the node's state when it is scraped.
+type nodeCollector struct{ *server }
+
+// Describe sends nothing, which lets Collect send nothing while the node is stopped.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
+	r := c.current.Load()
+	if r == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	// Whoever asks may run the loop's turn. Prometheus would recover from a panic there, and leave the loop stuck.
+	answer := make(chan []prometheus.Metric)
+	go func() {
+		gauges, _ := ask(ctx, r, func() []prometheus.Metric { return nodeGauges(r.node) })
+		answer <- gauges
+	}()
+	for _, gauge := range <-answer {
+		out <- gauge
+	}
+}
+
+func nodeGauges(n *node.Node) []prometheus.Metric {
+	var gauges []prometheus.Metric
+	add := func(name, help string, value int64) {
+		desc := prometheus.NewDesc("meterline_"+name, help, nil, nil)
+		gauges = append(gauges, prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value)))
+	}
+	machine := n.Machine()
+	var full int64
+	if machine.Full {
+		full = 1
+	}
+	add("seats", "Seats on this node.", int64(machine.Seats))
+	add("keeper_seats", "Seats on this node that store points.", int64(machine.Keeps))
+	add("leader_seats", "Ranges that this node leads.", int64(machine.Leads))
+	add("partners", "Live nodes that share a range with this one.", int64(machine.Partners))
+	add("disk_full", "1 while this node refuses writes for lack of space.", full)
+	add("segment_bytes", "Bytes of segment files on this node.", n.Stores.DiskBytes())
+	add("head_bytes", "Memory that unflushed points take on this node.", n.Stores.HeadBytes())
+	add("excerpt_bytes", "Memory that ready answers to busy queries take on this node.", n.Stores.ExcerptBytes())
+	add("log_bytes", "Bytes of log files on this node.", n.Log.DiskBytes())
+	if reply := n.Status(); reply.Fault.Code == 0 {
+		add("cluster_nodes", "Live nodes in the cluster.", int64(reply.Status.Nodes))
+		add("cluster_ranges", "Ranges in the cluster.", int64(reply.Status.Ranges))
+		add("cluster_ranges_under_replicated", "Ranges short of live seats or whole keepers.", int64(reply.Status.RangesUnderReplicated))
+		add("cluster_ranges_unavailable", "Ranges that cannot serve.", int64(reply.Status.RangesUnavailable))
+		add("cluster_ranges_partial", "Ranges that may lack points after an accepted loss or an incomplete restore.", int64(reply.Status.RangesPartial))
+	}
+	return gauges
+}

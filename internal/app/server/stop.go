@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"meterline/internal/node/replica"
+)
+
+// DefaultStopWait lets a peer that has just been restarted be cleared, and is well within a service manager's patience.
+const DefaultStopWait = 15 * time.Second
+
+// handOver makes a planned stop cost no election, and no range its majority.
+func (r *runner) handOver() {
+	seats, began, said := r.node.Seats, r.clock(), false
+	spared := r.within(r.StopWait, func() bool {
+		seats.BeginStop(r.clock())
+		id, needed := seats.Needed()
+		if needed && !said && r.clock()-began > time.Second {
+			said = true
+			r.Logger.Warn("waiting to stop, since a range would have under three cleared seats", "range", id.String(), "at most", r.StopWait.String())
+		}
+		return !needed
+	})
+	if !spared && r.StopWait > 0 {
+		r.Logger.Warn("stopping, though a range is left under three cleared seats")
+	}
+	r.within(shutdownPatience, func() bool { return len(seats.Led(r.clock())) == 0 })
+}
+
+// part lets the next start resume with no leader. It comes last, since parted seats know no leader and would say so to clients.
+func (r *runner) part() {
+	r.within(shutdownPatience, func() bool { return r.node.Seats.Part(r.clock()) })
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownPatience)
+	defer cancel()
+	r.saveHints(ctx, nil)
+	sleep(ctx, replica.TickInterval) // for the farewells to get out
+}
+
+// within asks a question on the loop, at least once, until the answer is yes or the time is up.
+func (r *runner) within(limit time.Duration, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), limit+time.Second)
+	defer cancel()
+	for end := r.clock() + limit; ; {
+		if yes, err := ask(ctx, r, done); yes || err != nil || r.clock() >= end || !sleep(ctx, replica.TickInterval/5) {
+			return yes
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meterline/internal/base/flow"
+)
+
+func TestNoMoreRunThanThereAreCoresAndAllRun(t *testing.T) {
+	g := NewGate()
+	g.cores = 3
+	var running, done atomic.Int64
+	compute := func() {
+		if running.Add(1) > 3 {
+			t.Error("more work is running than there are cores")
+		}
+		for began := time.Now(); time.Since(began) < 20*time.Microsecond; {
+			continue
+		}
+		running.Add(-1)
+	}
+	var all sync.WaitGroup
+	work := func(turn *Turn) {
+		compute()
+		turn.Aside(func() { time.Sleep(time.Millisecond) })
+		compute()
+		turn.Yield()
+		compute()
+		done.Add(1)
+	}
+	for i := range 2000 {
+		class := flow.Class(i) % flow.Classes
+		if i%3 == 0 {
+			all.Go(func() {
+				turn := g.Enter(class)
+				defer turn.Leave()
+				work(turn)
+			})
+			continue
+		}
+		all.Add(1)
+		g.Go(class, JobFunc(func(turn *Turn) { work(turn); all.Done() }))
+	}
+	if all.Wait(); done.Load() != 2000 {
+		t.Errorf("%d of 2,000 ran", done.Load())
+	}
+}
+
+func TestTheDoorShutsOnlyForTheClassThatWaits(t *testing.T) {
+	g := NewGate()
+	g.cores = 1
+	turn, ran := g.Enter(flow.Write), make(chan struct{})
+	g.Go(flow.Scan, JobFunc(func(*Turn) { close(ran) }))
+	time.Sleep(3 * flow.QueueTarget)
+	if g.Busy(flow.Scan) == 0 || g.Busy(flow.Write) != 0 || g.Refused(flow.Scan) != 1 {
+		t.Error("want only scans refused")
+	}
+	turn.Leave()
+	if <-ran; g.Busy(flow.Scan) != 0 {
+		t.Error("the door stayed shut")
+	}
+}

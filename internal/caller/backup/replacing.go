@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// Replacing returns the feeders outside only that may have replaced a reading of the empty feeder: they have one of the same
+// meter and channel, between its first and last. A backup holds the replaced copy too, and nothing else would hide it.
+func (a *Archive) Replacing(ctx context.Context, m *Manifest, only []Span) (feeders []string, err error) {
+	if len(only) == 0 || !Wanted(only, keys.EmptyFeeder) {
+		return nil, nil
+	}
+	type window struct{ first, last int64 }
+	windows, all := map[keys.Series]window{}, window{keys.MaxTime, keys.MinTime}
+	err = a.EachFeederless(ctx, m, func(name keys.Series, times []int64, _ []float64) error {
+		w, known := windows[name]
+		if !known {
+			w = window{keys.MaxTime, keys.MinTime}
+		}
+		w = window{min(w.first, times[0]), max(w.last, times[len(times)-1])}
+		windows[name], all = w, window{min(all.first, w.first), max(all.last, w.last)}
+		return nil
+	})
+	if err != nil || len(windows) == 0 {
+		return nil, err
+	}
+	leftOut := func(span keys.Span, from, to int64) bool {
+		return from <= all.last && all.first < to && !slices.ContainsFunc(only, func(s Span) bool { return keys.Span(s).Covers(span) })
+	}
+	if err := m.requireWhole(leftOut); err != nil {
+		return nil, err
+	}
+	err = a.EachBlock(ctx, m, leftOut, func(name keys.Series, times []int64, _ []float64) error {
+		w, known := windows[keys.Series{Meter: name.Meter, Channel: name.Channel}]
+		at, _ := slices.BinarySearch(times, w.first)
+		if known && at < len(times) && times[at] <= w.last && !Wanted(only, keys.Feeders(name.Feeder, name.Feeder)) {
+			if at, listed := slices.BinarySearchFunc(feeders, name.Feeder, keys.CompareIDs); !listed {
+				feeders = slices.Insert(feeders, at, name.Feeder)
+			}
+		}
+		return nil
+	})
+	return feeders, err
+}
+
+// requireWhole fails if the backup may lack a replacement in keys that the restore would leave unmarked.
+func (m *Manifest) requireWhole(leftOut func(span keys.Span, from, to int64) bool) error {
+	for _, part := range m.Parts {
+		for _, lost := range part.Lost {
+			if leftOut(keys.Span(lost), keys.MinTime, keys.MaxTime) {
+				return invalidf("readings with no feeder may have been replaced by ones in %s, which the backup may lack; make a partial restore of all feeders", keys.Span(lost))
+			}
+		}
+	}
+	return nil
+}
+
+// Visitor takes ascending points of one series, which are valid until it returns.
+type Visitor func(name keys.Series, times []int64, values []float64) error
+
+// EachFeederless visits the blocks of the empty feeder.
+func (a *Archive) EachFeederless(ctx context.Context, m *Manifest, visit Visitor) error {
+	wanted := func(span keys.Span, _, _ int64) bool { return span.Overlaps(keys.EmptyFeeder) }
+	return a.EachBlock(ctx, m, wanted, func(name keys.Series, times []int64, values []float64) error {
+		if name.Feeder != "" {
+			return nil
+		}
+		return visit(name, times, values)
+	})
+}
+
+// EachBlock visits all blocks of the pieces whose keys and times are wanted.
+func (a *Archive) EachBlock(ctx context.Context, m *Manifest, wanted func(span keys.Span, from, to int64) bool, visit Visitor) error {
+	for _, part := range m.Parts {
+		if part.Points == 0 || !wanted(keys.Span(part.Span), keys.MinTime, keys.MaxTime) {
+			continue
+		}
+		folder := part.Span.folder()
+		x, err := getIndex(ctx, a.store, folder, part.Index)
+		if err != nil {
+			return err
+		}
+		for i, b := range x.Bands {
+			for _, p := range b.Pieces {
+				if !wanted(keys.Feeders(p.FirstFeeder, p.LastFeeder), b.From, x.end(i)) {
+					continue
+				}
+				data, err := getObject(ctx, a.store, folder, p.Name, maxPieceBytes)
+				if err != nil {
+					return err
+				}
+				r := newPieceReader(data, keys.Selection{Span: keys.Span(part.Span), From: b.From, To: x.end(i)})
+				for r.next() {
+					name, _ := keys.ParseSeries(r.series) // the reader has checked it
+					if err := visit(name, r.Times, r.Values); err != nil {
+						return err
+					}
+				}
+				if err := r.end(p.fingerprint); err != nil {
+					return damaged(folder+"/"+p.Name, err)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"meterline/internal/points/keys"
+)
+
+func TestARestoreOfTheEmptyFeederNeedsWhatMayHaveReplacedIt(t *testing.T) {
+	a, live := openArchive(t, t.TempDir()), model{}
+	put := func(feeder, meter, channel string, slot int64) {
+		live.put(keys.Series{Feeder: feeder, Meter: meter, Channel: channel}.Key(), start+slot*step, 1)
+	}
+	put("", "m", "kw", 1)
+	put("", "m", "kw", 5)
+	put("9", "m", "kw", 1)
+	put("10", "m", "kw", 5)
+	put("2", "m", "kw", 0)
+	put("2", "m", "kw", 6)
+	put("3", "m", "volts", 1)
+	put("4", "other", "kw", 1)
+	m, _ := backUp(t, a, live, keys.Feeders("4", "4").Start)
+	want := func(only []Span, feeders ...string) {
+		t.Helper()
+		got, err := a.Replacing(t.Context(), m, only)
+		if check(t, err); !slices.Equal(got, feeders) {
+			t.Errorf("a restore of %v needs %q, want %q", only, got, feeders)
+		}
+	}
+	empty := []Span{Span(keys.EmptyFeeder)}
+	want(empty, "9", "10")
+	want([]Span{Span(keys.Feeders("", "9"))}, "10")
+	want([]Span{Span(keys.Feeders("", "10"))})
+	want([]Span{Span(keys.Feeders("2", "2"))})
+	want(nil)
+
+	m.Parts[len(m.Parts)-1].Lost = []Span{Span(keys.Feeders("7", "7"))}
+	want([]Span{Span(keys.Feeders("", "10"))})
+	if _, err := a.Replacing(t.Context(), m, empty); !errors.Is(err, ErrInvalid) {
+		t.Errorf("with keys that may be lost: %v", err)
+	}
+}
+
+// changing is a cluster that changes before a scan.
+type changing struct {
+	model
+	beforeScan func()
+}
+
+func (c changing) Scan(ctx context.Context, selection keys.Selection, visit func(Run) error) ([]keys.Span, error) {
+	c.beforeScan()
+	return c.model.Scan(ctx, selection, visit)
+}
+
+func TestABackupThatOverlapsADeleteHoldsNoCopyWithoutItsReplacement(t *testing.T) {
+	unnamed, named := keys.Series{Meter: "m"}.Key(), keys.Series{Feeder: "9", Meter: "m"}.Key()
+	for deleteAt, scans := 0, 0; deleteAt <= scans; deleteAt++ {
+		a, live := openArchive(t, t.TempDir()), model{}
+		backUp(t, a, live) // one part holds all
+		live.put(unnamed, start, 999)
+		live.put(named, start, 1)
+		scans = 0
+		worker := &Worker{Points: changing{live, func() {
+			if scans++; scans-1 == deleteAt {
+				clear(live)
+			}
+		}}}
+		m := &Manifest{Cluster: "c"}
+		base, err := a.Begin(t.Context(), m, nil, keys.EmptyFeeder.End)
+		check(t, err)
+		results, err := crewOf(worker).Run(t.Context(), Task{Action: Copy, Place: a.Place, Backup: m.ID, Base: base}, m.Parts)
+		if check(t, err); len(results) != 2 || results[0].Points > results[1].Points {
+			t.Fatalf("with a delete before scan %d, the parts are %+v", deleteAt, results)
+		}
+	}
+}

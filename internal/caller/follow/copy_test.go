@@ -1,0 +1,212 @@
+package follow
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/points/batch"
+	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+type model map[keys.Key]float64
+
+func seriesKey(feeder string, meter int, channel string) string {
+	return keys.Series{Feeder: feeder, Meter: strconv.Itoa(meter), Channel: channel}.Key()
+}
+
+func (m model) sorted() []keys.Key { return slices.SortedFunc(maps.Keys(m), keys.Key.Compare) }
+
+func (m model) batch() batch.Batch {
+	var b batch.Builder
+	for key, value := range m {
+		b.Add([]byte(key.Series), key.Time, value)
+	}
+	b.Sort()
+	encoded, _ := b.Encode(nil, 0, b.Len(), math.MaxInt)
+	return encoded
+}
+
+// fill sends the model as blocks of up to size points. Some have a wrong point on each side, which their bounds cut off.
+func (m model) fill(t testing.TB, feeder string, from int64, size int, r *rand.Rand) *Copy {
+	b := NewBuilder(feeder, from)
+	b.Cover(keys.Feeders(feeder, feeder), protocol.Bookmark{})
+	for all := m.sorted(); len(all) > 0; {
+		series, start, end := all[0].Series, from, int64(keys.MaxTime)
+		var times []int64
+		var values []float64
+		for ; len(all) > 0 && all[0].Series == series && len(times) < size; all = all[1:] {
+			times, values = append(times, all[0].Time), append(values, m[all[0]])
+		}
+		if r != nil && r.IntN(4) == 0 {
+			start, end = max(from, times[0]), times[len(times)-1]+1
+			times, values = slices.Concat([]int64{times[0] - 1}, times, []int64{end}), slices.Concat([]float64{-1}, values, []float64{-1})
+		}
+		if err := b.Add([]byte(series), block.Append(nil, times, values), start, end); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, err := b.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// read scribbles on each run, as a caller may, and calls between after it.
+func read(t *testing.T, c *Copy, sel keys.Selection, between func()) model {
+	got, last := model{}, keys.Everything.Start
+	r := c.Read(sel)
+	defer r.Close()
+	for run := r.Next(); run != nil; run = r.Next() {
+		if len(run.Times) == 0 || len(run.Times) > block.MaxPoints || len(run.Times) != len(run.Values) {
+			t.Fatalf("a run has %d times and %d values", len(run.Times), len(run.Values))
+		}
+		for i, at := range run.Times {
+			key := keys.Key{Series: keys.Series{Feeder: c.Feeder, Meter: run.Meter, Channel: run.Channel}.Key(), Time: at}
+			if !last.Less(key) {
+				t.Fatalf("%s came after %s", key, last)
+			}
+			got[key], last = run.Values[i], key
+		}
+		clear(run.Times[:cap(run.Times)])
+		clear(run.Values[:cap(run.Values)])
+		between()
+	}
+	return got
+}
+
+func (m model) selected(sel keys.Selection) model {
+	out := maps.Clone(m)
+	maps.DeleteFunc(out, func(key keys.Key, _ float64) bool {
+		from, to := sel.Window([]byte(key.Series))
+		return key.Time < from || key.Time >= to
+	})
+	return out
+}
+
+func TestACopyAnswersAsAMapWould(t *testing.T) {
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		meters, span, from := 1+r.IntN([]int{3, 200}[seed%2]), 1+r.Int64N(2000), r.Int64N(20)
+		draw := func(n int, earliest int64) model {
+			m := model{}
+			for range n {
+				m[keys.Key{Series: seriesKey("7", r.IntN(meters), []string{"", "kw", "v"}[r.IntN(3)]), Time: earliest + r.Int64N(span)}] = float64(r.IntN(1e6))
+			}
+			return m
+		}
+		truth := draw(r.IntN(3000), 0)
+		c := truth.fill(t, "7", from, 1+r.IntN(100), r)
+		write := func() {
+			meters++
+			written := draw(1+r.IntN(100), from+r.Int64N(2)*span)
+			maps.Copy(truth, written)
+			c.apply(written.batch())
+		}
+		for range 10 {
+			sel := keys.Selection{Span: keys.Feeders("7", "7"), From: from + r.Int64N(2)*r.Int64N(span), To: []int64{keys.MaxTime, r.Int64N(2 * span)}[r.IntN(2)]}
+			if r.IntN(3) == 0 {
+				sel.Span = keys.Meter("7", strconv.Itoa(r.IntN(meters+1)))
+			}
+			if r.IntN(3) == 0 {
+				sel.Channels = []string{"v", ""}
+			}
+			if got, want := read(t, c, sel, func() {}), truth.selected(sel); !maps.Equal(got, want) {
+				t.Fatalf("seed %d: %+v gave %d points, and not the %d that were written", seed, sel, len(got), len(want))
+			}
+			// A reader that is overtaken by writes must still see each key that was there before, once.
+			before := truth.selected(sel)
+			got := read(t, c, sel, func() {
+				if r.IntN(50) == 0 {
+					write()
+				}
+			})
+			for key := range before {
+				if _, ok := got[key]; !ok {
+					t.Fatalf("seed %d: a slow reader missed %s", seed, key)
+				}
+			}
+			write()
+		}
+	}
+}
+
+func TestALongSeriesComesInRunsOrIsNotCopied(t *testing.T) {
+	long := model{}
+	for at := range int64(maxSeriesPoints) {
+		long[keys.Key{Series: seriesKey("7", 1, "kw"), Time: at}] = 1
+	}
+	c := long.fill(t, "7", 0, block.MaxPoints, nil)
+	if got := read(t, c, keys.All(keys.Feeders("7", "7")), func() {}); !maps.Equal(got, long) {
+		t.Errorf("%d of %d points came back", len(got), len(long))
+	}
+	b, one := NewBuilder("7", 0), block.Append(nil, []int64{1}, []float64{1})
+	var err error
+	for range maxSeriesPoints + 1 {
+		err = b.Add([]byte(c.series[0].key), one, 0, keys.MaxTime)
+	}
+	if !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a longer series gave %v", err)
+	}
+}
+
+const tick = int64(10 * time.Second)
+
+// feederOf has so many readings of each of 1,500 meters, whose clocks differ.
+func feederOf(name string, readings int) model {
+	m, r := model{}, rand.New(rand.NewPCG(1, 1))
+	for meter := range 1500 {
+		series, phase := seriesKey(name, 10_000_000+meter*977, "kw"), r.Int64N(10)*tick/10
+		for i := range int64(readings) {
+			m[keys.Key{Series: series, Time: i*tick + phase}] = float64(1000 + r.IntN(200))
+		}
+	}
+	return m
+}
+
+// BenchmarkRead goes round 53 feeders of an hour each, which do not fit the processor's cache.
+func BenchmarkRead(b *testing.B) {
+	hour := feederOf("7", 360)
+	first := hour.fill(b, "7", 0, 360, nil)
+	copies := []*Copy{first}
+	for len(copies) < 53 {
+		builder := NewBuilder("7", 0)
+		for _, s := range first.series {
+			_ = builder.Add([]byte(s.key), s.blocks, 0, keys.MaxTime)
+		}
+		c, _ := builder.Finish()
+		copies = append(copies, c)
+	}
+	for _, minutes := range []int64{5, 60} {
+		b.Run(fmt.Sprint(minutes, "m"), func(b *testing.B) {
+			sel := keys.Selection{Span: keys.Space(keys.SpacePoints), From: (360-6*minutes)*tick + tick/2, To: 360 * tick}
+			for i := 0; b.Loop(); i++ {
+				r := copies[i%len(copies)].Read(sel)
+				for r.Next() != nil {
+					continue
+				}
+				r.Close()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*1500), "ns/series")
+		})
+	}
+	b.Run("fill", func(b *testing.B) {
+		for b.Loop() {
+			builder := NewBuilder("7", 0)
+			for _, s := range first.series {
+				_ = builder.Add([]byte(s.key), s.blocks, 0, keys.MaxTime)
+			}
+			c, _ := builder.Finish()
+			b.ReportMetric(float64(c.bytes)/1500, "B/series")
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package follow
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// desk drives a shelf as a client would whose keepers answer at once, and adds up the work in the unit of its debt.
+type desk struct {
+	*Shelf
+	now           time.Duration
+	plain, filled int64
+}
+
+const answerBytes = 120 << 10
+
+func newDesk(budget int64) *desk {
+	return &desk{Shelf: NewShelf(budget, false, func() {}), now: time.Second}
+}
+
+// ask reports whether a copy answered a query for a feeder.
+func (d *desk) ask(t *testing.T, feeder int) bool {
+	w := &Waiter{Feeder: strconv.Itoa(feeder), Wake: func() {}}
+	if !d.Join(d.now, w) {
+		d.plain += queryBytes + answerBytes
+		d.Note(d.now, "", 0, answerBytes)
+		return false
+	}
+	d.serve(t)
+	c, decided := w.Outcome()
+	if !decided {
+		t.Fatal("a query still waits after its check")
+	}
+	if c != nil {
+		d.Served(answerBytes / 3)
+	}
+	return c != nil
+}
+
+func (d *desk) serve(t *testing.T) {
+	for fill := d.NextFill(); fill != nil; fill = d.NextFill() {
+		b := NewBuilder(fill.Feeder, fill.From)
+		b.Cover(keys.Feeders(fill.Feeder, fill.Feeder), protocol.Bookmark{})
+		_ = b.Add([]byte(seriesKey(fill.Feeder, 1, "kw")), block.Append(nil, []int64{1}, []float64{1}), fill.From, keys.MaxTime)
+		c, _ := b.Finish()
+		d.filled += 2 * answerBytes
+		d.Filled(d.now, fill, c, answerBytes, 0)
+	}
+	needs, round := d.NextRound(nil, true)
+	for _, need := range needs {
+		d.Checked(d.now, need, round, &protocol.FollowResult{})
+	}
+	if stats := d.Stats(); stats.Bytes > d.budget {
+		t.Fatalf("copies take %d bytes of %d", stats.Bytes, d.budget)
+	}
+}
+
+func TestALoadWithNoRepeatsMakesNoCopy(t *testing.T) {
+	d := newDesk(1 << 30)
+	for feeder := range 50_000 {
+		d.now += time.Millisecond
+		d.ask(t, feeder)
+	}
+	if stats := d.Stats(); stats != (Stats{}) {
+		t.Errorf("%+v", stats)
+	}
+}
+
+func TestALoadThatOnlySeemsToRepeatLosesLittle(t *testing.T) {
+	d := newDesk(1 << 30)
+	// Each feeder is asked for just often enough to be copied, and never again.
+	for i := range 200_000 {
+		if d.now += time.Millisecond; i%1000 == 0 {
+			d.Age(d.now)
+		}
+		d.ask(t, i/2)
+	}
+	if without := int64(200_000 * (queryBytes + answerBytes)); d.filled == 0 || d.plain+d.filled > without+without/20 {
+		t.Errorf("scans cost %d and fills %d, where plain queries would cost %d", d.plain, d.filled, without)
+	}
+}
+
+func TestAFullShelfKeepsTheBusiestFeeders(t *testing.T) {
+	const room = 10
+	one := newDesk(1 << 30)
+	one.ask(t, 1000)
+	one.ask(t, 1000)
+	d, r := newDesk(room*one.Stats().Bytes), rand.New(rand.NewPCG(1, 1))
+	for period := range 5 {
+		asked, answered := 0, 0
+		for range 10_000 {
+			if d.now += time.Millisecond; r.IntN(4) > 0 {
+				d.ask(t, 1000+r.IntN(400))
+			} else if asked++; d.ask(t, 2000+period) {
+				answered++
+			}
+		}
+		if answered < asked*95/100 {
+			t.Errorf("a copy answered %d of the %d queries for the busiest feeder", answered, asked)
+		}
+	}
+	if d.now += idleAfter + 1; d.Age(d.now) || d.Stats().Bytes != 0 || len(d.meters) > 0 {
+		t.Errorf("an idle shelf keeps %+v", d.Stats())
+	}
+}

@@ -1,0 +1,136 @@
+package follow
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/points/keys"
+)
+
+// Round numbers read checks in the order in which they were sent for.
+type Round uint64
+
+// Waiter is a query that waits for a copy to be checked.
+type Waiter struct {
+	// One of Feeder and Meter is set.
+	Feeder, Meter string
+	From          int64
+	// Wake is called at most once, and must not block.
+	Wake func()
+
+	// after is the last round that was sent for before it came.
+	after Round
+	// span is a meter's keys.
+	span keys.Span
+	// lookUp is its entries in the directory, unless its range is expected to vouch for it. It is checked once they show one feeder.
+	lookUp  *Part
+	feeder  *feeder
+	copy    *Copy
+	decided atomic.Bool
+}
+
+// lacks reports whether the query needs a part, which has had no check since it came.
+func (w *Waiter) lacks(p *Part) bool {
+	return p.Checked <= w.after && (w.Meter == "" || p.Span.Overlaps(w.span))
+}
+
+// Span returns the keys that the copy is to answer for.
+func (w *Waiter) Span() keys.Span { return cmp.Or(w.span, allPoints) }
+
+var allPoints = keys.Space(keys.SpacePoints)
+
+// Outcome returns the copy that may answer, or nil if the query must go the plain way.
+func (w *Waiter) Outcome() (c *Copy, decided bool) {
+	if !w.decided.Load() {
+		return nil, false
+	}
+	return w.copy, true
+}
+
+// Join reports whether a query that has just begun is to wait for a copy.
+func (s *Shelf) Join(now time.Duration, w *Waiter) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.meters[w.Meter]
+	if w.Meter == "" {
+		if f = s.feeders[w.Feeder]; !f.serves(w.From) && !f.awaits(w.From) {
+			f = s.miss(now, w.Feeder, w.From, false)
+		}
+	}
+	return s.join(now, w, f)
+}
+
+// Rejoin is Join for a query that has been turned away before, and so adds no heat.
+func (s *Shelf) Rejoin(now time.Duration, w *Waiter) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.Meter != "" {
+		return s.join(now, w, s.meters[w.Meter])
+	}
+	return s.join(now, w, s.feeders[w.Feeder])
+}
+
+func (s *Shelf) join(now time.Duration, w *Waiter, f *feeder) bool {
+	if !f.serves(w.From) && !f.awaits(w.From) || now < f.restUntil {
+		return false
+	}
+	w.after, f.waiters, f.usedAt, f.asked = s.round, append(f.waiters, w), now, min(f.asked, w.From)
+	if w.Meter != "" {
+		if w.span, w.feeder = keys.Meter(f.name, w.Meter), f; !f.vouched {
+			w.lookUp = &Part{Span: keys.Directory(w.Meter)}
+		}
+		f.worth.add(now, meterWorth)
+	} else {
+		f.worth.add(now, feederWorth)
+	}
+	if !f.awaited {
+		f.awaited, s.awaited = true, append(s.awaited, f)
+	}
+	if s.crowd.join() {
+		s.wake()
+	}
+	return true
+}
+
+// settle decides for the waiters that have had their check, or that no copy will serve.
+func (s *Shelf) settle(f *feeder) {
+	f.waiters = slices.DeleteFunc(f.waiters, func(w *Waiter) bool {
+		switch {
+		case w.decided.Load():
+		case f.serves(w.From) && !slices.ContainsFunc(f.copy.Parts, w.lacks):
+			if w.Meter == "" || w.lookUp != nil && w.lookUp.Checked > 0 || f.copy.hasAllOf(w.Meter, w.span) {
+				s.decide(w, f.copy)
+			} else if w.lookUp == nil {
+				s.decide(w, nil)
+			}
+		case !f.serves(w.From) && !f.awaits(w.From):
+			s.decide(w, nil)
+		}
+		return w.decided.Load()
+	})
+	if f.copy == nil && f.fill == nil {
+		delete(s.feeders, f.name)
+		s.all = slices.DeleteFunc(s.all, func(other *feeder) bool { return other == f })
+	}
+}
+
+func (s *Shelf) decide(w *Waiter, c *Copy) {
+	w.copy = c
+	w.decided.Store(true)
+	s.crowd.leave()
+	w.Wake()
+}
+
+// Rest sends a copy's queries the plain way for a while, since that can search, retry and explain.
+func (s *Shelf) Rest(now time.Duration, c *Copy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.holder(c); f != nil {
+		for _, w := range f.waiters {
+			s.decide(w, nil)
+		}
+		f.waiters, f.restUntil = nil, now+restFor
+	}
+}

@@ -1,0 +1,164 @@
+// Package route decides which node to ask for what: it searches the tree,
+// tiles scans, and retries writes. It does no I/O and reads no clock, so the
+// client and the simulator run the same code.
+//
+// A driver makes an Operation, calls Step whenever one of its calls has news
+// or the time given by Wake has come, and ends with Close. One goroutine at a
+// time may use an operation and its calls; any number may share a Router.
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
+)
+
+// The ways in which operations fail. A failed write is ErrRefused or
+// ErrUnknown, and wraps its cause as well.
+var (
+	ErrInvalid     = errors.New("invalid request")
+	ErrUnavailable = errors.New("unavailable")
+	ErrDenied      = errors.New("permission denied")
+	ErrRefused     = errors.New("write refused, nothing was saved")
+	ErrUnknown     = errors.New("outcome unknown, some or all points may be saved")
+)
+
+// Operation is a Query, a Write or a Find.
+type Operation interface {
+	Step(now time.Duration)
+	// Wake is when to call Step if no call has news before. It may be past.
+	Wake() time.Duration
+	Done() bool
+	// Close ends all calls. An unfinished operation fails with the given cause.
+	Close(cause error)
+	Err() error
+}
+
+// Network carries the calls of one operation.
+type Network interface {
+	// Open prepares a call, and sends nothing. Its outcome arrives through Call.Deliver and
+	// Call.Fail, never from inside a method of the Network or the Stream.
+	Open(*Call) Stream
+	// Wake asks for a step soon. Any goroutine may call it, and it must not block.
+	Wake()
+}
+
+// Stream is the network's side of a call.
+type Stream interface {
+	// Send sends the request by the end of this step.
+	Send()
+	// SendAfter is for a call that had to wait, or goes again. Any goroutine may call it.
+	SendAfter(pause time.Duration)
+	// Withdraw stops the request from being sent, and reports whether no node has it.
+	Withdraw() (unsent bool)
+	// Release gives back a delivered frame, perhaps after Close.
+	Release(frame []byte)
+	// Close says that nothing more is to be sent, and no more frames are wanted.
+	Close()
+}
+
+// Failure says what a failed call proves.
+type Failure uint8
+
+// The kinds of failure.
+const (
+	// Broken: the node may or may not have acted on the request.
+	Broken Failure = iota
+	// NotSent: the request reached no handler.
+	NotSent
+	// Denied: the node turned down the credentials, and did not act.
+	Denied
+	// Busy: the node, or the line for it, had no room in time. It did not act.
+	Busy
+)
+
+// Call is one request and what has come of it so far.
+type Call struct {
+	Addr   string
+	Method protocol.Method
+	// Request is never changed or reused.
+	Request []byte
+	Class   flow.Class
+	// Unhurried marks one of a wide write's many calls, which may wait to share packets with others.
+	Unhurried bool
+
+	env     *env
+	stream  Stream
+	started time.Duration
+	paced
+	// answeredAt is when the first frame came, or zero.
+	answeredAt time.Duration
+	closed     bool
+	frames     [][]byte
+	err        error
+	failure    Failure
+}
+
+// Deliver hands over the next reply frame, which must stay intact until released.
+func (c *Call) Deliver(now time.Duration, frame []byte) {
+	if c.closed {
+		c.stream.Release(frame)
+		return
+	}
+	if c.answeredAt == 0 {
+		c.answeredAt = now
+		c.Heard(now, flow.Report{})
+	}
+	c.frames = append(c.frames, frame)
+}
+
+// Fail says that no more frames will come. It is harmless after the last one.
+func (c *Call) Fail(failure Failure, err error) {
+	if c.err == nil {
+		c.failure, c.err = failure, err
+	}
+}
+
+// take returns the oldest unread frame.
+func (c *Call) take() ([]byte, bool) {
+	if len(c.frames) == 0 {
+		return nil, false
+	}
+	frame := c.frames[0]
+	c.frames = c.frames[1:]
+	return frame, true
+}
+
+// ended reports whether a call with one reply frame has its outcome.
+func (c *Call) ended() bool { return len(c.frames) > 0 || c.err != nil }
+
+// reaskAfter is when a node that is silent on a read may be asked again, in case it has lost the call.
+const reaskAfter = 750 * time.Millisecond
+
+// awaited reports whether the call is for addr, and has yet to leave or left less than limit ago.
+func (c *Call) awaited(addr string, now, limit time.Duration) bool {
+	if c.Addr != addr || now < c.started+limit {
+		return c.Addr == addr
+	}
+	sentAt, _ := c.env.router.progress(c)
+	return sentAt == 0 || now < sentAt+limit
+}
+
+// blamesNode reports whether the call failed, and not by the caller's own doing.
+func (c *Call) blamesNode() bool {
+	return c.err != nil && c.failure != Busy && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, context.DeadlineExceeded)
+}
+
+type decoder interface {
+	UnmarshalMsg([]byte) ([]byte, error)
+}
+
+// decode reads the one reply of an ended call. A reply that makes no sense fails the call.
+func (c *Call) decode(reply decoder) bool {
+	frame, ok := c.take()
+	if !ok {
+		return false
+	}
+	_, err := reply.UnmarshalMsg(frame)
+	c.stream.Release(frame)
+	c.failure, c.err = Broken, err
+	return err == nil
+}

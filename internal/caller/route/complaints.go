@@ -1,0 +1,103 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// complaints keeps the last thing that went wrong with each of a few nodes.
+type complaints []complaint
+
+type complaint struct {
+	addr, text string
+	denied     bool
+}
+
+const maxComplaints = 8
+
+func (c *complaints) note(addr, text string) {
+	*c = slices.DeleteFunc(*c, func(old complaint) bool { return old.addr == addr })
+	if len(*c) == maxComplaints {
+		*c = (*c)[1:]
+	}
+	*c = append(*c, complaint{addr: addr, text: strings.TrimPrefix(text, "node "+addr+": ")})
+}
+
+// failed notes a call that ended with an error.
+func (c *complaints) failed(call *Call) {
+	c.note(call.Addr, call.err.Error())
+	(*c)[len(*c)-1].denied = call.failure == Denied
+}
+
+// silent notes a node that owes an answer, unless it has said something more telling.
+func (c *complaints) silent(addr string) {
+	if !c.has(addr) {
+		c.note(addr, "no answer")
+	}
+}
+
+func (c complaints) has(addr string) bool {
+	return slices.ContainsFunc(c, func(old complaint) bool { return old.addr == addr })
+}
+
+// denial is for when every node has been tried, and is ErrDenied if most of them turned down the
+// credentials. A few that do may be strangers at the addresses of dead nodes.
+func (c complaints) denial() error {
+	denials := slices.DeleteFunc(slices.Clone(c), func(each complaint) bool { return !each.denied })
+	if 2*len(denials) <= len(c) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s: %s", ErrDenied, denials[0].addr, denials[0].text)
+}
+
+// describe names each node as the route does, if there is one.
+func (c complaints) describe(route *cluster.Route) string {
+	if len(c) == 0 {
+		return "the next request had yet to be sent"
+	}
+	parts := make([]string, len(c))
+	for i, each := range c {
+		who := each.addr
+		if seat, ok := seatAt(route, who); ok && seat.Node.Name != who {
+			who = fmt.Sprintf("%s (%s)", seat.Node.Name, who)
+		}
+		parts[i] = who + ": " + each.text
+	}
+	return strings.Join(parts, "; ")
+}
+
+func seatAt(route *cluster.Route, addr string) (cluster.Seat, bool) {
+	if route != nil {
+		for _, seat := range route.Seats {
+			if seat.Node.Addr == addr {
+				return seat, true
+			}
+		}
+	}
+	return cluster.Seat{}, false
+}
+
+var codeText = map[protocol.Code]string{
+	protocol.Moved:       "the range is not here",
+	protocol.NotLeader:   "not the leader",
+	protocol.Unavailable: "cannot serve the range now",
+	protocol.Overloaded:  "overloaded",
+	protocol.Invalid:     "the request is invalid",
+	protocol.Forgotten:   "the range no longer remembers this writer",
+	protocol.Unknown:     "proposed, but not known to be committed",
+}
+
+// FaultText returns the node's own words for a fault, or the meaning of its code.
+func FaultText(fault protocol.Fault) string {
+	if fault.Message != "" {
+		return fault.Message
+	}
+	if text, ok := codeText[fault.Code]; ok {
+		return text
+	}
+	return fmt.Sprintf("unexpected answer, code %d", fault.Code)
+}

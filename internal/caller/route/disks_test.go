@@ -1,0 +1,132 @@
+package route_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// diskTimes are those measured on capped disks for 90 days of a meter, by the keeper's order.
+var diskTimes = map[cluster.Order]time.Duration{cluster.BySeries: 32 * ms, cluster.InTiles: 141 * ms, cluster.ByTime: 676 * ms}
+
+const diskNodes = 6
+
+// coldWorld has a feeder for each node, which keeps that by series and two others in dearer orders.
+// As on a real node, eight scans share a disk, and more are refused once one has waited long for its place.
+func coldWorld(t *testing.T) *world {
+	w := newWorld(t, 1, diskNodes)
+	for feeder := range diskNodes {
+		w.write(row(feeder, 1, 10, 1))
+		w.cluster.Split(feederKey(feeder))
+	}
+	w.cluster.Orders = [...]cluster.Order{cluster.BySeries, cluster.InTiles, cluster.ByTime, 0, 0}
+	for f := range diskNodes {
+		w.cluster.Move(feederKey(f), f, (f+1)%diskNodes, (f+2)%diskNodes, (f+3)%diskNodes, (f+4)%diskNodes)
+	}
+	w.restartClient(route.Config{})
+	type job struct{ came, ends time.Duration }
+	disks := map[string][]job{}
+	w.serve = func(call *route.Call) reply {
+		answer := w.honest(call)
+		var request protocol.ScanRequest
+		if _, err := request.UnmarshalMsg(call.Request); err != nil || call.Method != protocol.MethodScan {
+			return answer
+		}
+		seats := w.cluster.Route(request.Selection.Span.Start).Seats
+		order := seats[slices.IndexFunc(seats, func(s cluster.Seat) bool { return s.Node.Addr == call.Addr })].Order
+		jobs, waited := slices.DeleteFunc(disks[call.Addr], func(j job) bool { return j.ends <= w.now }), time.Duration(0)
+		const places = 8
+		if disks[call.Addr] = jobs; len(jobs) > places {
+			waited = w.now - jobs[places].came
+		}
+		if waited >= flow.Silence {
+			return reply{busy: min(waited, flow.MaxPause)}
+		}
+		if answer.takes = diskTimes[order]; len(jobs) > 0 {
+			answer.takes += jobs[len(jobs)-1].ends - w.now
+		}
+		disks[call.Addr] = append(jobs, job{w.now, w.now + answer.takes})
+		answer.report = flow.Report{Explained: answer.takes, Congested: waited > flow.QueueTarget}
+		return answer
+	}
+	return w
+}
+
+func TestQueriesOfOldDataAreServedAtTheDisksCapacity(t *testing.T) {
+	const length = 10 * time.Second
+	capacity := int(diskNodes * time.Second / diskTimes[cluster.BySeries])
+	for _, c := range []struct {
+		clients, times int
+		// Clients that make few calls each are slower to learn that a flood is over.
+		recovery time.Duration
+	}{{1, 2, 2 * time.Second}, {1, 5, 2 * time.Second}, {6, 2, 2 * time.Second}, {6, 5, 2 * time.Second}, {40, 2, 5 * time.Second}, {40, 5, 5 * time.Second}} {
+		t.Run(fmt.Sprintf("%d clients at %d times", c.clients, c.times), func(t *testing.T) {
+			w := coldWorld(t)
+			var routers []*route.Router
+			for range c.clients {
+				w.restartClient(route.Config{})
+				routers = append(routers, w.router)
+			}
+			anyFeeder := func(i int) route.Request {
+				feeder := w.rand.IntN(diskNodes)
+				w.router = routers[i%c.clients]
+				return feeders(feeder, feeder)
+			}
+			w.offer(capacity/4, 20*time.Second, anyFeeder)
+			flood := w.offerWithoutWaiting(c.times*capacity, length, anyFeeder)
+			fell, served, failed := w.now, 0, 0
+			for _, k := range w.offer(capacity/2, 10*time.Second, anyFeeder) {
+				if k.began > fell+c.recovery && k.op.Err() != nil {
+					failed++
+				}
+			}
+			for _, k := range flood {
+				if k.op.Err() == nil && k.began+k.took < fell {
+					served++
+				}
+			}
+			t.Log(served, failed)
+			if could := capacity * int(length/time.Second); served < could*8/10 || failed > 0 {
+				t.Errorf("%d were served, where the disks had time for %d; from %v after the flood, %d failed", served, could, c.recovery, failed)
+			}
+		})
+	}
+}
+
+// Its node answers, and refuses every scan since the first few never end.
+func TestOldDataIsReadBesideAHungDisk(t *testing.T) {
+	w := coldWorld(t)
+	serve := w.serve
+	w.serve = func(call *route.Call) reply {
+		if call.Addr == w.addrs[0] && call.Method == protocol.MethodScan {
+			return reply{busy: flow.MaxPause}
+		}
+		return serve(call)
+	}
+	failed := 0
+	for _, k := range w.offer(24, 60*time.Second, func(i int) route.Request { return feeders(i%diskNodes, i%diskNodes) }) {
+		if k.op.Err() != nil {
+			failed++
+		}
+	}
+	if failed > 0 {
+		t.Errorf("%d queries failed", failed)
+	}
+}
+
+func TestASilentKeeperDelaysOldDataNoLongerThanNew(t *testing.T) {
+	w := coldWorld(t)
+	w.serve = nil
+	w.offer(10, time.Second, func(int) route.Request { return feeders(0, 0) })
+	w.paused[w.addrs[0]] = true
+	k := w.startQuery(feeders(0, 0))
+	if w.run(); k.op.Err() != nil || k.took > flow.Silence+ms {
+		t.Errorf("the query took %v: %v", k.took, k.op.Err())
+	}
+}

@@ -1,0 +1,364 @@
+package route
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// erasesAtOnce bounds the ranges that an Erase deals with at a time.
+const erasesAtOnce = 64
+
+// firstHold is how long writes wait for a delete. It outlasts the pause that another delete may cause, and doubles once they have overtaken it.
+const firstHold = protocol.MaxHold / 2
+
+// ErrOvertaken is the cause of a delete whose tickets no longer stand.
+var ErrOvertaken = errors.New("what it would change may have changed since it was prepared")
+
+// Ticket lets a delete remove the points in some spans of one range, as long as none has been written since.
+type Ticket struct {
+	ID    protocol.Ticket
+	Spans []keys.Span
+}
+
+// steps says which of a delete's two calls to each range an Erase makes.
+type steps uint8
+
+const (
+	bothSteps steps = iota
+	bothStepsOnceCleared
+	onlyGetTickets
+	onlyUseTickets
+)
+
+// Erase brings a delete, a change of retention or a restore's mark to every range that holds some of its keys.
+// It goes on with the others while one range fails, and gives up when none has made progress for a while.
+type Erase struct {
+	env
+	request  protocol.EraseRequest
+	patience time.Duration
+	// progressAt is the reading of env.waited when a range last took its part.
+	progressAt time.Duration
+	parts      []*erasePart
+	steps      steps
+	tickets    []Ticket
+	// touched means that some range has taken its part, or may have.
+	touched, done bool
+	err           error
+	found         Restores
+	// earliest is the lowest horizon that a range has answered with.
+	earliest *int64
+	// inOrder is set by StepInOrder.
+	inOrder bool
+}
+
+// erasePart is the keys that are left to do in one range, or in a stretch whose ranges are not yet known.
+// It finds the leader as a write's piece does.
+type erasePart struct {
+	piece
+	spans []keys.Span
+	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
+	sinceIn cluster.RangeID
+	ticket  protocol.Ticket
+	// uncleared says that the ticket waits for Clear.
+	uncleared bool
+	overtaken int
+	attempts  []eraseAttempt
+}
+
+type eraseAttempt struct {
+	call  *Call
+	route *cluster.Route
+	// spans is how many of the part's it covers.
+	spans int
+}
+
+// Erase prepares a request, whose spans may lie in any ranges.
+func (r *Router) Erase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience}
+	if spans := keys.Spans(request.Spans).Disjoint(); len(spans) > 0 {
+		e.parts = []*erasePart{{spans: spans}}
+	}
+	return e
+}
+
+// StepInOrder prepares a step of retention that goes to one range after another, and takes none further than those before it.
+func (r *Router) StepInOrder(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	request.Retention = new(*request.Retention)
+	e := r.Erase(net, request, patience)
+	e.inOrder = true
+	return e
+}
+
+// Reached returns the time that the ranges of such a step have all reached, or zero if one holds a later setting.
+func (e *Erase) Reached() int64 { return e.request.Retention.Until }
+
+// EarliestHorizon is that of the range which a retention has taken least far, or nil if none holds that setting.
+func (e *Erase) EarliestHorizon() *int64 { return e.earliest }
+
+func (e *Erase) noteReached(horizon *int64) {
+	if setting := e.request.Retention; horizon == nil {
+		setting.Until, e.parts = 0, e.parts[:1]
+	} else {
+		setting.Until = min(setting.Until, *horizon+int64(setting.Period))
+	}
+}
+
+// ClearedErase prepares a delete that uses no ticket until Clear. What the caller reads in between is what that ticket will remove.
+func (r *Router) ClearedErase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := r.Erase(net, request, patience)
+	e.steps = bothStepsOnceCleared
+	return e
+}
+
+// Uncleared reports whether a ticket waits for Clear.
+func (e *Erase) Uncleared() bool {
+	return !e.done && slices.ContainsFunc(e.parts, func(p *erasePart) bool { return p.uncleared })
+}
+
+// Clear lets it use the tickets that it has got so far.
+func (e *Erase) Clear() {
+	for _, p := range e.parts {
+		p.uncleared = false
+	}
+	e.stepAgain()
+}
+
+// GetTickets prepares an Erase that removes nothing, and ends with the Tickets for a delete.
+func (r *Router) GetTickets(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
+	e := r.Erase(net, request, patience)
+	e.steps = onlyGetTickets
+	return e
+}
+
+// Tickets returns those got so far.
+func (e *Erase) Tickets() []Ticket { return e.tickets }
+
+// UseTickets prepares the delete that they were got for. It gets no others, and so may fail with ErrOvertaken.
+func (r *Router) UseTickets(net Network, request protocol.EraseRequest, tickets []Ticket, patience time.Duration) *Erase {
+	e := &Erase{env: env{router: r, net: net}, request: request, patience: patience, steps: onlyUseTickets}
+	for _, t := range tickets {
+		e.parts = append(e.parts, &erasePart{spans: slices.Clone(t.Spans), ticket: t.ID})
+	}
+	return e
+}
+
+// Step takes in replies and makes the calls that are due.
+func (e *Erase) Step(now time.Duration) {
+	if e.done {
+		return
+	}
+	e.begin(now)
+	e.deadline = now + e.patience
+	atOnce := erasesAtOnce
+	if e.inOrder {
+		atOnce = 1
+	}
+	for i := 0; i < min(len(e.parts), atOnce); i++ {
+		if err := e.advance(e.parts[i]); err != nil {
+			e.Close(err)
+			return
+		}
+		if len(e.parts[i].spans) == 0 {
+			e.hangUp(e.parts[i])
+			e.parts = slices.Delete(e.parts, i, i+1)
+			i--
+		}
+	}
+	if len(e.parts) == 0 || e.due(now+e.progressAt+e.patience-e.waited) {
+		e.Close(ErrUnavailable)
+	}
+}
+
+func (e *Erase) advance(p *erasePart) error {
+	for i := 0; i < len(p.attempts); i++ {
+		if a := p.attempts[i]; a.call.ended() {
+			p.attempts, p.open = slices.Delete(p.attempts, i, i+1), slices.Delete(p.open, i, i+1)
+			if err := e.receive(p, a); err != nil || len(p.spans) == 0 {
+				return err
+			}
+			i = -1
+		}
+	}
+	if err := p.search.collect(); err != nil {
+		return err
+	}
+	p.first = p.spans[0].Start
+	at := e.router.lookup(p.first)
+	e.cut(p, at.span.End)
+	if e.steps == onlyUseTickets && p.ticket == 0 {
+		return ErrOvertaken
+	}
+	if p.uncleared {
+		return nil
+	}
+	if at.route == nil {
+		p.route = nil
+		p.locate(&e.env)
+		return nil
+	}
+	if p.route == nil {
+		p.search.close()
+		p.search = nil
+	}
+	to, ok := p.target(&e.env, at.route)
+	if !ok {
+		if p.failures > 0 && len(p.open) == 0 {
+			return p.complaints.denial()
+		}
+		return nil
+	}
+	if p.sinceIn != at.route.ID {
+		// Success shuts out only the copies with no later Since, so an earlier attempt's would no longer do.
+		e.hangUp(p)
+		p.sinceIn, p.since = at.route.ID, at.committed()
+	}
+	request := e.request
+	request.Range, request.Relay, request.Since, request.Ticket = p.sinceIn, to.relay, p.since, p.ticket
+	if request.Method() == protocol.MethodTicket {
+		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
+	}
+	covered := min(len(p.spans), protocol.MaxEraseSpans)
+	if request.Spans = p.spans[:covered]; request.Mark != nil {
+		// The spans only pick the ranges. Each takes the whole order, and answers with all its marks.
+		request.Spans, covered = []keys.Span{keys.Spans(p.spans).Hull()}, len(p.spans)
+	}
+	call := e.send(&Call{Addr: to.addr, Method: request.Method(), Class: flow.Write}, &request)
+	p.attempts = append(p.attempts, eraseAttempt{call, at.route, covered})
+	p.sent(&e.env, call)
+	return nil
+}
+
+// cut gives the keys from a range's end on to a part of their own.
+func (e *Erase) cut(p *erasePart, end keys.Key) {
+	at := sort.Search(len(p.spans), func(i int) bool { return end.Less(p.spans[i].End) })
+	if at == len(p.spans) {
+		return
+	}
+	left, right := slices.Clone(p.spans[:at]), p.spans[at:]
+	if right[0].Start.Less(end) {
+		left, right[0].Start = append(left, keys.Span{Start: right[0].Start, End: end}), end
+	}
+	// Replies to the open attempts would be about other keys than the part now has.
+	e.hangUp(p)
+	p.spans, p.ticket, e.parts = left, 0, append(e.parts, &erasePart{spans: right})
+	if e.inOrder {
+		slices.SortFunc(e.parts, func(a, b *erasePart) int { return a.spans[0].Start.Compare(b.spans[0].Start) })
+	}
+}
+
+func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
+	var result protocol.WriteResult
+	call, fault := a.call, &result.Fault
+	answered := call.decode(&result)
+	e.end(call)
+	if call.Method != protocol.MethodTicket {
+		e.touched = e.touched || answered && !savedNothing(fault.Code) || !answered && call.failure == Broken
+	}
+	if !answered {
+		if p.complaints.failed(call); call.failure == Busy {
+			p.doubtLeader(&e.env)
+			p.pause(&e.env, flow.MaxPause)
+		} else {
+			p.passOver(call.Addr)
+		}
+		return nil
+	}
+	e.router.learn(call.Addr, fault.Routes...)
+	leader := leaderBehind(call.Addr, &result)
+	switch fault.Code {
+	case protocol.OK:
+		e.router.heardFromLeader(a.route, leader, result.Index)
+		if result.Horizon != nil && (e.earliest == nil || *result.Horizon < *e.earliest) {
+			e.earliest = result.Horizon
+		}
+		if e.found.add(&result); e.inOrder {
+			e.noteReached(result.Horizon)
+		}
+		e.hangUp(p)
+		if call.Method == protocol.MethodTicket && e.steps <= bothStepsOnceCleared {
+			p.ticket, p.tried, p.uncleared = result.Ticket, nil, e.steps == bothStepsOnceCleared
+			return nil
+		}
+		if e.steps == onlyGetTickets {
+			e.tickets = append(e.tickets, Ticket{result.Ticket, p.spans[:a.spans]})
+		}
+		*p, e.progressAt = erasePart{spans: p.spans[a.spans:]}, e.waited
+	case protocol.Overtaken:
+		e.hangUp(p)
+		p.complaints.note(call.Addr, FaultText(*fault))
+		p.ticket, p.overtaken = 0, p.overtaken+1
+	case protocol.Invalid:
+		return fmt.Errorf("%w: %s", ErrInvalid, FaultText(*fault))
+	case protocol.Restoring, protocol.Fenced:
+		return refusalByRestore(*fault)
+	case protocol.Outdated, protocol.Overloaded:
+		e.router.heardFromLeader(a.route, leader, result.Index)
+		if p.complaints.note(call.Addr, FaultText(*fault)); fault.Code == protocol.Outdated {
+			p.sinceIn = 0
+		}
+		p.pause(&e.env, flow.MaxPause)
+	case protocol.NotLeader:
+		p.failed(call.Addr, FaultText(*fault))
+		p.referred(&e.env, fault.Routes)
+	default:
+		p.failed(call.Addr, FaultText(*fault))
+	}
+	return nil
+}
+
+func (e *Erase) hangUp(p *erasePart) {
+	for _, call := range p.open {
+		e.touched = !call.stream.Withdraw() && call.Method != protocol.MethodTicket || e.touched
+		e.end(call)
+	}
+	p.search.close()
+	p.attempts, p.open, p.search, p.nextAt, p.relayed = nil, nil, nil, 0, false
+}
+
+// Done reports whether it has ended.
+func (e *Erase) Done() bool { return e.done }
+
+// Err is nil if every range has taken its part. Otherwise it is an *EraseError.
+func (e *Erase) Err() error { return e.err }
+
+// Close ends it. What has been sent may still take effect, but a delete removes no point that is written from now on.
+func (e *Erase) Close(cause error) {
+	if e.done {
+		return
+	}
+	if e.done = true; len(e.parts) == 0 {
+		return
+	}
+	if cause == nil {
+		cause = errors.New("abandoned")
+	}
+	first := e.parts[0]
+	if _, refused := errors.AsType[*RestoreError](cause); !refused && !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrInvalid) && !errors.Is(cause, ErrOvertaken) {
+		cause = fmt.Errorf("%w: %s", cause, first.describe())
+	}
+	failure := &EraseError{Cause: cause}
+	for _, p := range e.parts {
+		e.hangUp(p)
+		failure.Left = append(failure.Left, p.spans...)
+	}
+	failure.Left, failure.Touched, e.err = keys.Spans(failure.Left).Disjoint(), e.touched, failure
+}
+
+// EraseError says how far an Erase got.
+type EraseError struct {
+	// Left are the keys that no range has confirmed. Touched is false if nothing has changed, or ever will.
+	Left    []keys.Span
+	Touched bool
+	Cause   error
+}
+
+func (e *EraseError) Error() string { return e.Cause.Error() }
+func (e *EraseError) Unwrap() error { return e.Cause }

@@ -1,0 +1,133 @@
+package route
+
+import (
+	"slices"
+
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// fewFar series of a feeder are read by themselves. For more, one scan of all that lies between costs less.
+const fewFar = 16
+
+// Far names the series that a total of loads reads to its horizon, and not only to its margins. It is always right to name more.
+type Far struct {
+	// Series are in key order. An id that is on several of the feeders that are added up must be named on all of them.
+	Series []keys.Series
+	// Runs ascend. Each covers some of them, and few points of any others.
+	Runs keys.Spans
+	All  bool
+	// Sequels has a census add those of its moved meters that digest.Spec.Sequels names.
+	Sequels bool
+	// Gaps are what a partial answer met in looking for them. It names them too, and does not wait again for those that were down.
+	Gaps []Gap
+}
+
+// Any reports whether there are any.
+func (f *Far) Any() bool { return f.All || len(f.Series) > 0 }
+
+// Spans returns their keys. With others, it may take in other series, to spare scans. On the empty feeder, those are only the ones in Runs.
+func (f *Far) Spans(others bool) (spans keys.Spans) {
+	for rest := f.Series; len(rest) > 0; {
+		feeder := rest[0].Feeder
+		n := slices.IndexFunc(rest, func(s keys.Series) bool { return s.Feeder != feeder })
+		if n < 0 {
+			n = len(rest)
+		}
+		if others && n > fewFar && feeder != "" {
+			spans = append(spans, rest[0].Span().Hull(rest[n-1].Span()))
+		} else {
+			for _, series := range rest[:n] {
+				if span := series.Span(); !others || len(f.Runs.Near(span)) == 0 {
+					spans = append(spans, span)
+				}
+			}
+		}
+		rest = rest[n:]
+	}
+	if others {
+		return append(spans, f.Runs...).Disjoint()
+	}
+	return spans
+}
+
+// farChannels has the ascending channels of each id that are far on any feeder. A read of a meter takes them as far on all, as it may have come to one since.
+type farChannels struct {
+	of map[string][]string
+	// unnamed are those that are far on the empty feeder. No others have been searched for replaced copies so far.
+	unnamed map[string][]string
+	// all is for when they are too many to hold.
+	all bool
+}
+
+func newFarChannels(series []keys.Series) (far farChannels) {
+	for _, each := range series {
+		if far.of = withChannel(far.of, each); each.Feeder == "" {
+			far.unnamed = withChannel(far.unnamed, each)
+		}
+	}
+	return far
+}
+
+func withChannel(of map[string][]string, series keys.Series) map[string][]string {
+	if of == nil {
+		of = map[string][]string{}
+	}
+	if at, found := slices.BinarySearch(of[series.Meter], series.Channel); !found {
+		of[series.Meter] = slices.Insert(of[series.Meter], at, series.Channel)
+	}
+	return of
+}
+
+func (f *farChannels) horizon(spec *digest.Spec, feeder, meter string) horizon {
+	channels := f.of[meter]
+	if feeder == "" {
+		channels = f.unnamed[meter]
+	} else if f.all {
+		return newHorizon(spec, keys.Spans{keys.Meter(feeder, meter)})
+	}
+	if len(channels) == 0 {
+		return horizon{}
+	}
+	spans := make(keys.Spans, len(channels))
+	for i, channel := range channels {
+		spans[i] = keys.Series{Feeder: feeder, Meter: meter, Channel: channel}.Span()
+	}
+	return newHorizon(spec, spans)
+}
+
+// horizon has a total's scans read some spans over more times than the rest. The zero value has none.
+type horizon struct {
+	// spans ascend, and are disjoint.
+	spans    keys.Spans
+	from, to int64
+}
+
+func newHorizon(spec *digest.Spec, spans keys.Spans) horizon {
+	from, to := spec.Horizon()
+	return horizon{spans, from, to}
+}
+
+// newScan is newMeterScan with the horizon.
+func (h *horizon) newScan(q *Query, selection keys.Selection, spec *digest.Spec, brief bool, spans []keys.Span) *scan {
+	s := &scan{query: q, digest: spec, brief: brief, later: h.cut(spans), selection: selection, horizon: *h}
+	s.addLegs()
+	return s
+}
+
+// cut divides ascending spans, so that each is read to the horizon in full or not at all.
+func (h *horizon) cut(spans []keys.Span) []keys.Span {
+	if len(h.spans) == 0 {
+		return spans
+	}
+	far, near := h.spans.Divide(spans)
+	return slices.Concat(far, near).Disjoint()
+}
+
+// widen takes the selection of a span that has been cut.
+func (h *horizon) widen(selection keys.Selection) keys.Selection {
+	if len(h.spans.Near(selection.Span)) > 0 {
+		selection.From, selection.To = h.from, h.to
+	}
+	return selection
+}

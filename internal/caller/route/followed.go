@@ -1,0 +1,104 @@
+package route
+
+import (
+	"time"
+
+	"meterline/internal/caller/follow"
+	"meterline/internal/points/keys"
+)
+
+// followed is a query's use of a copy.
+type followed struct {
+	waiter follow.Waiter
+	// since is when it began to wait, and zero before that.
+	since  time.Duration
+	feeder string
+	reader *follow.Reader
+	// plain means that no copy will answer, and joined that it has had its last chance of one.
+	plain, joined bool
+}
+
+// newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
+func newFollowed(r *Router, network Network, request *Request) *followed {
+	if r.shelf == nil || !request.Recent || request.Digest != nil || len(request.Without)+len(request.Skipped)+len(request.Doubted) > 0 {
+		return nil
+	}
+	f := &followed{waiter: follow.Waiter{From: request.From, Wake: network.Wake}}
+	switch {
+	case len(request.Meters) == 1 && len(request.Spans) == 0:
+		f.waiter.Meter = request.Meters[0]
+	case len(request.Meters) == 0 && len(request.Spans) == 1:
+		var whole bool
+		if f.waiter.Feeder, whole = keys.OneFeeder(request.Spans[0]); !whole {
+			return nil
+		}
+	default:
+		return nil
+	}
+	return f
+}
+
+// step reports whether the query is in the hands of a copy.
+func (f *followed) step(q *Query) bool {
+	if f == nil || f.plain || f.reader != nil {
+		return f != nil && !f.plain
+	}
+	if f.since == 0 {
+		f.since, f.plain = max(q.now, 1), !q.router.shelf.Join(q.now, &f.waiter)
+		f.joined = !f.plain
+	}
+	c, decided := f.waiter.Outcome()
+	if c != nil {
+		selection := q.selection
+		selection.Span = f.waiter.Span()
+		f.reader, f.feeder, q.trace.Followed = c.Read(selection), c.Feeder, true
+	} else if decided || f.plain || q.due(f.since+2*q.router.followPatience()) {
+		f.plain, q.spent = true, min(q.now-f.since, 2*q.router.followPatience())
+	}
+	return !f.plain
+}
+
+// rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.
+// A line of thousands then drains at the cost of a copy's answers.
+func (f *followed) rejoin(q *Query) bool {
+	if f == nil || f.joined || q.now == f.since {
+		return false
+	}
+	if f.joined = true; !q.router.shelf.Rejoin(q.now, &f.waiter) {
+		return false
+	}
+	q.leave()
+	f.plain, f.since, q.entrance.gate, q.passed = false, q.now, nil, true
+	return f.step(q)
+}
+
+func (f *followed) active() bool { return f != nil && f.since > 0 && !f.plain }
+
+func (f *followed) next(q *Query) bool {
+	if f.reader == nil {
+		return false
+	}
+	run := f.reader.Next()
+	if run == nil || q.draining {
+		q.Close(nil)
+		return false
+	}
+	c := &q.columns
+	c.Feeder, c.Meter, c.Channel, c.Times, c.Values = f.feeder, run.Meter, run.Channel, run.Times, run.Values
+	q.trace.Points += int64(len(run.Times))
+	return true
+}
+
+// close must come before the query's columns are cleared.
+func (f *followed) close(q *Query) {
+	switch {
+	case f == nil:
+	case f.reader != nil:
+		f.reader.Close()
+		q.router.shelf.Served(q.trace.Points)
+	case f.waiter.Meter != "":
+		q.router.shelf.Note(q.now, q.columns.Feeder, f.waiter.From, q.trace.Bytes)
+	default:
+		q.router.shelf.Note(q.now, "", f.waiter.From, q.trace.Bytes)
+	}
+}

@@ -1,0 +1,236 @@
+package route
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/caller/follow"
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// Calls go at once while they are few. Beyond that they go in waves, which only ever delay a start.
+const (
+	// callGap is the time that a core earns a call in.
+	callGap    = 5 * time.Millisecond
+	maxWaveGap = 45 * time.Millisecond
+	// A client that is behind spaces its waves by gapPerLateness times its timers' lateness, if that is more.
+	gapPerLateness = 6
+	// A keeper that gathers more calls than this at once is left by some of its clients, each for flow.Memory.
+	maxGathered = 16
+	// A part that has been in two slow calls may be their cause, and shares a call with no other range.
+	aloneAfter = 2
+)
+
+// Following sets up a Follower.
+type Following struct {
+	// Bytes is the budget for copies.
+	Bytes int64
+	// Cores is how many the client has, and one if zero.
+	Cores int
+	// Eager follows whatever is asked for, which suits tests.
+	Eager bool
+}
+
+// Follower keeps a router's copies current for the queries that wait for them. See package follow.
+// It is an Operation that never ends by itself, and has a driver of its own, since a query's caller may dawdle.
+type Follower struct {
+	env
+	shelf   *follow.Shelf
+	callGap time.Duration
+	calls   []*followCall
+	fills   []*fill
+	pace    flow.Pace
+	// slow is about the 95th percentile of the wait for a call, which busy keepers lengthen on purpose.
+	slow          flow.Percentile
+	waveAt, ageAt time.Duration
+	// thronged says until when a node is left to other clients.
+	thronged map[string]time.Duration
+	lateness time.Duration
+	// troubled means that some part must be asked of another keeper.
+	troubled bool
+	needs    []follow.Need
+	done     bool
+}
+
+// Follow makes the router's later queries use copies. Call it at most once, before any query.
+func (r *Router) Follow(network Network, config Following) *Follower {
+	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
+	return &Follower{
+		env: env{router: r, net: network}, shelf: r.shelf, callGap: callGap / time.Duration(cmp.Or(config.Cores, 1)),
+		thronged: map[string]time.Duration{},
+		slow:     flow.Percentile{OneIn: 20, Value: 10 * time.Millisecond, Least: time.Millisecond, Most: flow.Silence / 2},
+	}
+}
+
+// Stats counts what it has done. Any goroutine may call it.
+func (f *Follower) Stats() follow.Stats { return f.shelf.Stats() }
+
+// Step takes in replies and makes the calls that are due.
+func (f *Follower) Step(now time.Duration) {
+	if f.done {
+		return
+	}
+	f.noteLateness(now)
+	f.now, f.wake = now, math.MaxInt64
+	f.calls = slices.DeleteFunc(f.calls, f.collect)
+	f.calls = slices.DeleteFunc(f.calls, f.outlived)
+	f.stepFills()
+	some, all := f.shelf.Crowd()
+	if wave := some && (all || f.due(f.pace.Next())); wave || f.troubled {
+		f.ask(wave)
+	}
+	if now >= f.ageAt && f.shelf.Age(now) {
+		f.ageAt = now + flow.Memory
+	}
+	if now < f.ageAt {
+		f.due(f.ageAt)
+	}
+}
+
+// noteLateness finds out whether this client is short of CPU, by how late its timers are. Replies then lie
+// unread, which is not their keepers' doing, and fewer calls leave more time for the queries.
+func (f *Follower) noteLateness(now time.Duration) {
+	if f.wake <= f.now || now < f.wake {
+		return
+	}
+	late := min(now-f.wake, flow.Silence)
+	f.lateness += (late - f.lateness) / 8
+	for _, call := range f.calls {
+		call.owedSince += late
+	}
+}
+
+// ask sends a round of calls, one to a node.
+func (f *Follower) ask(wave bool) {
+	// A keeper may add to a wait that is already long, and to no other.
+	crowded := wave && f.waveAt+protocol.MaxGathering <= f.now && f.now < f.pace.Next()+protocol.MaxGathering
+	var round follow.Round
+	f.needs, round = f.shelf.NextRound(f.needs[:0], wave)
+	first := len(f.calls)
+	for i := 0; i < len(f.needs); i++ {
+		need := f.needs[i]
+		c, p := need.Copy, need.Part
+		at := f.router.lookup(p.Span.Start)
+		var call *followCall
+		cut := at.route != nil && at.span.End.Less(p.Span.End)
+		if !cut {
+			call = f.callFor(p, at, first, crowded)
+		}
+		switch {
+		case call != nil:
+			call.round, call.needs, p.Asked, p.Open = round, append(call.needs, need), round, p.Open+1
+			ask := protocol.FollowAsk{Range: at.route.ID, Generation: at.route.Generation(), Span: p.Span, LookUp: c == nil}
+			if c != nil {
+				ask.From, ask.Since, ask.Record = c.From, p.At, need.Record.Version()
+			}
+			call.request.Asks = append(call.request.Asks, ask)
+		case cut && c != nil:
+			left, right := c.Split(p, at.span.End)
+			f.needs = append(f.needs, follow.Need{Copy: c, Part: left, Record: p.Record}, follow.Need{Copy: c, Part: right, Record: p.Record})
+		case p.Open > 0:
+		case c == nil:
+			f.shelf.LookedUp(need, round, nil)
+		default:
+			p.Tried = nil
+			f.shelf.Rest(f.now, c)
+		}
+	}
+	clear(f.needs)
+	for _, call := range f.calls[first:] {
+		call.request.Crowded, call.owedSince = crowded, f.now
+		call.env = env{router: f.router, net: f.net, now: f.now, wake: f.wake, forCopy: true}
+		call.Call = call.env.send(&Call{Addr: call.addr, Method: protocol.MethodFollow, Class: flow.Small}, &call.request)
+		f.wake = min(call.env.wake, f.now+f.hedgeDelay(call))
+	}
+	if f.troubled = false; wave {
+		f.waveAt = f.now
+		f.pace.Spend(f.now, time.Duration(len(f.calls)-first)*f.callGap, min(max(maxWaveGap, gapPerLateness*f.lateness), flow.Silence))
+	}
+}
+
+// callFor returns the call, among those from first on, that is to ask for a part, or nil if no keeper is left to ask.
+func (f *Follower) callFor(p *follow.Part, at place, first int, crowded bool) *followCall {
+	if at.route == nil {
+		return nil
+	}
+	var buffer [cluster.Voters + 1]string
+	keepers := buffer[:0]
+	for _, seat := range at.route.Seats {
+		if seat.Keeper && !slices.Contains(p.Tried, seat.Node.Addr) {
+			keepers = append(keepers, seat.Node.Addr)
+		}
+	}
+	if len(keepers) > 1 && f.now < at.shunnedUntil {
+		keepers = slices.DeleteFunc(keepers, func(addr string) bool { return addr == at.shunned })
+	}
+	if len(keepers) == 0 {
+		return nil
+	}
+	alone := len(p.Tried) >= aloneAfter
+	var shared *followCall
+	for _, call := range f.calls[first:] {
+		if len(call.needs) == protocol.MaxFollowAsks || call.alone != alone || !slices.Contains(keepers, call.addr) {
+			continue
+		}
+		// A range's parts go together, and then share their read check.
+		if slices.ContainsFunc(call.request.Asks, func(ask protocol.FollowAsk) bool { return ask.Range == at.route.ID }) {
+			return call
+		}
+		if shared == nil && !alone {
+			shared = call
+		}
+	}
+	if shared == nil {
+		if crowded {
+			keepers = f.meetingPlace(keepers)
+		}
+		addr, _ := f.router.pick(f.now, keepers)
+		shared = &followCall{addr: addr, alone: alone}
+		f.calls = append(f.calls, shared)
+	}
+	return shared
+}
+
+// meetingPlace narrows the keepers to the one that other clients choose too, so that all share its checks.
+// Nodes have one order for all ranges, which also puts many ranges in one call.
+func (f *Follower) meetingPlace(keepers []string) []string {
+	slices.SortFunc(keepers, func(a, b string) int { return cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)) })
+	for i, addr := range keepers {
+		if f.now >= f.thronged[addr] && !f.router.avoids(f.now, addr) {
+			return keepers[i : i+1]
+		}
+	}
+	return keepers
+}
+
+// noteThrong leaves a keeper by a small chance, since all its clients hear the same many times a second.
+func (f *Follower) noteThrong(addr string, gathered uint32) {
+	if gathered > maxGathered && 16*f.router.chance() < 1-maxGathered/float64(gathered) {
+		maps.DeleteFunc(f.thronged, func(_ string, until time.Duration) bool { return until <= f.now })
+		f.thronged[addr] = f.now + flow.Memory
+	}
+}
+
+// Done reports whether it has been closed.
+func (f *Follower) Done() bool { return f.done }
+
+// Err is always nil.
+func (f *Follower) Err() error { return nil }
+
+// Close ends its calls. Queries that wait for it go the plain way in the end.
+func (f *Follower) Close(cause error) {
+	for _, call := range f.calls {
+		f.hangUp(call)
+	}
+	for _, fill := range f.fills {
+		fill.query.Close(cause)
+	}
+	f.done, f.calls, f.fills = true, nil, nil
+}

@@ -1,0 +1,223 @@
+package route
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
+)
+
+const (
+	maxNodes = 8192
+	// suspectStrikes is how many races in a row a node may lose before it is avoided.
+	suspectStrikes = 2
+	// A suspect is probed after firstProbe, then half as often each time down to lastProbe.
+	firstProbe = 250 * time.Millisecond
+	lastProbe  = 4 * time.Second
+	// latencyLife is how long a latency is believed, so that a slow node gets another chance.
+	latencyLife = 2 * time.Second
+	// latencyNoise is the difference in latency that is not worth unbalancing the load for.
+	latencyNoise = time.Millisecond
+)
+
+// health remembers nodes and how they have been answering.
+type health struct {
+	byAddr map[string]*node
+	nodes  []*node
+	// oldest is the slot to reuse when nodes is full.
+	oldest int
+	probes []string
+	// probesDue says, without the lock, that probes is not empty.
+	probesDue atomic.Bool
+}
+
+type node struct {
+	addr string
+	// scans counts this client's open scans on the node.
+	scans int
+	// latency is a moving average of the wait for a scan's first frame.
+	latency  time.Duration
+	measured time.Duration
+	strikes  int
+	probeAt  time.Duration
+	probeGap time.Duration
+	windows  [flow.Handshake]flow.Window
+	// distance is the least time that a call has spent on its way.
+	distance time.Duration
+	// heardAt is when it last said anything, and wroteAt that it had saved a piece.
+	heardAt, wroteAt time.Duration
+	// reachedAt is when it last answered a call made apart from any operation. A query that it keeps waiting may have one made at askAt.
+	reachedAt, askAt time.Duration
+}
+
+func (h *health) node(addr string) *node {
+	if n := h.byAddr[addr]; n != nil {
+		return n
+	}
+	n := &node{addr: addr}
+	h.byAddr[addr] = n
+	if len(h.nodes) < maxNodes {
+		h.nodes = append(h.nodes, n)
+		return n
+	}
+	delete(h.byAddr, h.nodes[h.oldest].addr)
+	h.nodes[h.oldest] = n
+	h.oldest = (h.oldest + 1) % maxNodes
+	return n
+}
+
+// probe asks for a Hello, and reports false if one is asked for already.
+func (h *health) probe(addr string) bool {
+	if slices.Contains(h.probes, addr) {
+		return false
+	}
+	h.probes = append(h.probes, addr)
+	h.probesDue.Store(true)
+	return true
+}
+
+func (n *node) suspect() bool { return n.strikes >= suspectStrikes }
+
+func (n *node) strike(now time.Duration, strikes int) {
+	if n.suspect() {
+		return
+	}
+	if n.strikes += strikes; n.suspect() {
+		n.postponeProbe(now)
+	}
+}
+
+func (n *node) postponeProbe(now time.Duration) {
+	n.probeGap = min(max(2*n.probeGap, firstProbe), lastProbe)
+	n.probeAt = now + n.probeGap
+}
+
+func (n *node) measure(now, latency time.Duration) {
+	if now-n.measured > latencyLife {
+		n.latency = latency
+	}
+	n.latency += (latency - n.latency) / 4
+	n.measured = now
+}
+
+func (n *node) cost(now time.Duration) time.Duration {
+	wait := latencyNoise
+	if now-n.measured <= latencyLife {
+		wait += n.latency
+	}
+	return wait * time.Duration(n.scans+1)
+}
+
+// pick chooses among one or more addresses, which it reorders. It takes one at
+// random unless a second looks twice as good. A suspect is taken only if all are.
+func (r *Router) pick(now time.Duration, addrs []string) (addr string, suspect bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := &r.health
+	sound := 0
+	for i, addr := range addrs {
+		if n := h.node(addr); !n.suspect() {
+			addrs[sound], addrs[i] = addrs[i], addrs[sound]
+			sound++
+		} else if now >= n.probeAt && h.probe(addr) {
+			n.postponeProbe(now)
+		}
+	}
+	if sound == 0 {
+		return addrs[r.rand.IntN(len(addrs))], true
+	}
+	i := r.rand.IntN(sound)
+	if sound > 1 {
+		j := (i + 1 + r.rand.IntN(sound-1)) % sound
+		if 2*h.node(addrs[j]).cost(now) <= h.node(addrs[i]).cost(now) {
+			i = j
+		}
+	}
+	return addrs[i], false
+}
+
+// avoids reports whether a node is a suspect.
+func (r *Router) avoids(now time.Duration, addr string) bool {
+	_, suspect := r.pick(now, []string{addr})
+	return suspect
+}
+
+// aliveAt returns when a call's node last answered anything.
+func (r *Router) aliveAt(call *Call) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(call.node.heardAt, call.node.reachedAt)
+}
+
+// probe has a call's node asked whether it is alive, unless it just has been.
+func (r *Router) probe(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now >= call.node.askAt && r.health.probe(call.Addr) {
+		call.node.askAt = now + flow.Silence/2
+	}
+}
+
+// Probes returns the nodes that are due a Hello, being avoided or slow. The driver sends it
+// apart from any operation, so that no query waits on a node that is likely down.
+func (r *Router) Probes() []string {
+	if !r.health.probesDue.Load() {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.health.probesDue.Store(false)
+	probes := r.health.probes
+	r.health.probes = nil
+	return probes
+}
+
+// Reached says whether a node answered a call made apart from any operation.
+// One that did is on probation: a single lost race makes it a suspect again.
+func (r *Router) Reached(now time.Duration, addr string, answered bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := r.health.node(addr); answered {
+		n.strikes, n.reachedAt = min(n.strikes, suspectStrikes-1), now
+	} else {
+		n.strike(now, suspectStrikes)
+	}
+}
+
+func (r *Router) callEnded(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.unlock(now)
+	n := call.node
+	if call.settle(now); call.Method == protocol.MethodScan {
+		n.scans--
+	}
+	if call.blamesNode() {
+		n.strike(now, suspectStrikes)
+	} else if call.answeredAt > 0 {
+		n.strikes = min(n.strikes, suspectStrikes-1)
+	}
+}
+
+// served notes the first good frame of a scan.
+func (r *Router) served(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := call.node
+	n.strikes, n.probeGap = 0, 0
+	n.measure(now, call.answeredAt-call.started)
+	r.slowRead.observe(call.answeredAt - call.sentAt)
+}
+
+// overtaken notes a call that was still silent when a later one answered. One that its node has refused, or has yet to get, proves nothing.
+func (r *Router) overtaken(now time.Duration, call *Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if call.refusals == 0 && (call.sentAt > 0 || now-call.node.heardAt > flow.Silence) {
+		call.node.strike(now, 1)
+	}
+	if call.Method == protocol.MethodScan && call.answeredAt == 0 {
+		call.node.measure(now, now-call.started)
+	}
+}

@@ -1,0 +1,78 @@
+package route
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// copyRule says which of a meter's readings at one time, on different feeders, a merge passes on.
+type copyRule uint8
+
+const (
+	// distinctValues drops a reading that an earlier feeder has with the very same bits.
+	distinctValues copyRule = iota
+	firstFeeder
+	everyFeeder
+	// everyName is for a listing, which merges nothing.
+	everyName
+)
+
+// compareFeeders puts the empty feeder last, since its reading gives way to any other at that time.
+// A point with no feeder corrects a stored reading, so one that is left beside another is the older.
+func (rule copyRule) compareFeeders(a, b string) int {
+	if rule != everyName && (a == "" || b == "") {
+		return keys.CompareIDs(b, a)
+	}
+	return keys.CompareIDs(a, b)
+}
+
+// merge moves the next run of one meter's answer into out. The cursors are the
+// meter's feeders in order, and each holds a point.
+//
+// The answer is sorted by channel, time and feeder.
+func merge(cursors []*cursor, rule copyRule, out *Columns) {
+	lead := 0
+	for i, c := range cursors {
+		if best := cursors[lead]; c.Channel < best.Channel || c.Channel == best.Channel && c.Times[0] < best.Times[0] {
+			lead = i
+		}
+	}
+	run := cursors[lead]
+	// Feeders seldom overlap, so most runs are settled by one search.
+	n := len(run.Times)
+	for i, other := range cursors {
+		if i != lead && other.Channel == run.Channel {
+			n, _ = slices.BinarySearch(run.Times[:n], other.Times[0])
+		}
+	}
+	for n < len(run.Times) && comesNext(cursors, lead, n) {
+		rule.dropCopies(cursors[lead+1:], run, n)
+		n++
+	}
+	run.take(n, out)
+}
+
+// comesNext reports whether point n of the leading cursor surely precedes all that the others have left.
+func comesNext(cursors []*cursor, lead, n int) bool {
+	run := cursors[lead]
+	for i, other := range cursors {
+		if i == lead || other.Channel != run.Channel {
+			continue
+		}
+		if len(other.Times) == 0 || other.Times[0] < run.Times[n] || other.Times[0] == run.Times[n] && i < lead {
+			return false
+		}
+	}
+	return true
+}
+
+func (rule copyRule) dropCopies(others []*cursor, run *cursor, n int) {
+	for _, other := range others {
+		if other.Channel == run.Channel && other.Times[0] == run.Times[n] &&
+			(other.Feeder == "" || rule == firstFeeder || rule == distinctValues && math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n])) {
+			other.drop(1)
+		}
+	}
+}

@@ -1,0 +1,292 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// MaxFeedersOfMeter bounds the feeders merged for one meter, since each needs a stream and buffers.
+const MaxFeedersOfMeter = 1024
+
+// meterRead answers for one meter. It fetches from the feeders that it guesses, and
+// learns which there are from one of their ranges or else from the directory.
+// So a right guess saves a scan, and a wrong one cannot hide a feeder.
+type meterRead struct {
+	query *Query
+	meter string
+	guess guess
+	word  word
+	// directory is set while it is being read.
+	directory *scan
+	listed    []string
+	// settled means that cursors is complete, and told that it was given its feeders, which may not be all.
+	settled, told bool
+	// cursors is in feeder order. It has one for each of feeders until reading begins.
+	cursors []*cursor
+	feeders []string
+	// held, unless zero, is the memory that it had once all its frames had come.
+	held int
+	// trailing, if set, has the last of the cursors.
+	trailing *trailing
+	// only, if set, is the one feeder that is asked for. An increase also reads the others, which are not, unless they are too many.
+	only   *string
+	others []string
+	// billed is as in a surveyRead. asPoints has even a lone feeder read as points.
+	billed   []string
+	asPoints bool
+}
+
+// word is a range's word, under its read check, that a meter is on no feeders but these.
+type word struct {
+	given   bool
+	feeders []string
+}
+
+func (w *word) wanted() bool { return w != nil && !w.given }
+
+func (w *word) hear(head *protocol.ScanFrame) {
+	if !w.wanted() || !head.Vouched || slices.ContainsFunc(head.Others, func(feeder string) bool { return keys.CheckName("feeder", feeder, keys.MaxIDLength) != nil }) {
+		return
+	}
+	if name, err := keys.ParseSeries(head.Covered.Start.Series); err == nil {
+		w.given, w.feeders = true, append(head.Others, name.Feeder)
+	}
+}
+
+func newMeterRead(query *Query, meter string) *meterRead {
+	m := &meterRead{query: query, meter: meter, guess: query.router.guess(meter)}
+	for _, feeder := range m.guess.feeders {
+		m.fetch(feeder)
+	}
+	return m
+}
+
+// fetch reads a feeder if it is asked for, and otherwise notes it.
+func (m *meterRead) fetch(feeder string) {
+	if m.only != nil || m.query.admits(keys.Meter(feeder, m.meter)) {
+		m.read(feeder)
+	} else if m.query.unsurveyed != nil && feeder != "" && len(m.others) <= maxOtherFeeders && !slices.Contains(m.others, feeder) {
+		m.others = append(m.others, feeder)
+	}
+}
+
+func (m *meterRead) crowded() bool { return len(m.others) > maxOtherFeeders }
+
+func (m *meterRead) read(feeder string) {
+	i, found := slices.BinarySearchFunc(m.feeders, feeder, m.query.copies.compareFeeders)
+	if found || len(m.spansOn(feeder)) == 0 {
+		return
+	}
+	if len(m.feeders) == MaxFeedersOfMeter {
+		m.query.fail(fmt.Errorf("%w: meter %q is on more than %d feeders; name the feeders to read", ErrInvalid, m.meter, MaxFeedersOfMeter))
+		return
+	}
+	spec := m.query.digest
+	if m.asPoints {
+		spec = nil
+	} else if spec != nil && spec.Kind.Buckets() && len(m.cursors) > 0 {
+		// Two feeders may hold the same reading, which only their points can show.
+		spec = nil
+		m.askFirstFor(nil)
+	}
+	m.feeders = slices.Insert(m.feeders, i, feeder)
+	m.cursors = slices.Insert(m.cursors, i, m.newCursor(feeder, spec))
+}
+
+// askFirstFor begins the first cursor again, if it is for a digest.
+func (m *meterRead) askFirstFor(spec *digest.Spec) {
+	if first := m.cursors[0]; first.scan.digest != nil {
+		first.close()
+		m.cursors[0] = m.newCursor(m.feeders[0], spec)
+	}
+}
+
+func (m *meterRead) spansOn(feeder string) []keys.Span {
+	return without([]keys.Span{keys.Meter(feeder, m.meter)}, m.query.holes)
+}
+
+func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
+	far := m.query.farInMeters.horizon(m.query.digest, feeder, m.meter)
+	s := far.newScan(m.query, m.query.selection, spec, m.query.short && spec == nil, m.spansOn(feeder))
+	s.legs[0].word = &m.word
+	return &cursor{scan: s}
+}
+
+// share returns how much of queryBytes it takes. Once all its frames have come that is usually little, so a meter that waits for a slow range holds up no later ones.
+func (m *meterRead) share() int {
+	if m.held == 0 {
+		return (1 + max(1, len(m.cursors))) * (queryBytes / scansAhead)
+	}
+	return m.held
+}
+
+// noteHeld sets held if nothing is left to fetch.
+func (m *meterRead) noteHeld() {
+	held := legBytes
+	for _, c := range m.cursors {
+		if len(c.scan.later) > 0 || m.trailing.awaitsOthers(c) {
+			return
+		}
+		for _, l := range c.scan.legs {
+			if !l.fetched() {
+				return
+			}
+			held += legBytes + l.heldBytes()
+		}
+	}
+	m.held = held
+}
+
+func (m *meterRead) step() {
+	if m.held > 0 {
+		return
+	}
+	if m.fetchMore(); m.settled {
+		m.noteHeld()
+	}
+}
+
+func (m *meterRead) fetchMore() {
+	m.stepCursors()
+	if m.settled {
+		return
+	}
+	guessed := len(m.cursors)
+	switch {
+	case m.word.given:
+		m.settle(m.word.feeders)
+	case m.directory != nil || m.guess.unsure || !slices.ContainsFunc(m.cursors, (*cursor).unanswered):
+		m.readDirectory()
+	}
+	if len(m.cursors) > guessed || m.crowded() || m.trailing != nil {
+		m.stepCursors()
+	}
+}
+
+func (c *cursor) unanswered() bool {
+	first := c.scan.legs[0]
+	return len(first.frames) == 0 && !first.fetched()
+}
+
+func (m *meterRead) stepCursors() {
+	for _, c := range m.cursors {
+		if m.trailing.awaitsOthers(c) {
+			m.trailing.catchUp(m.cursors)
+		}
+		c.scan.step()
+	}
+}
+
+func (m *meterRead) readDirectory() {
+	if m.directory == nil {
+		m.directory = newMeterScan(m.query, keys.All(keys.Span{}), nil, true, keys.Directory(m.meter))
+	}
+	m.directory.step()
+	state := m.directory.next()
+	for ; state == ready; state = m.directory.next() {
+		_, id, _, _ := keys.Cut(m.directory.blocks.series) // checked with its frame
+		var text [keys.MaxIDLength]byte
+		feeder := string(keys.AppendIDText(text[:0], id))
+		m.fetch(feeder)
+		if len(m.listed) <= maxGuess {
+			m.listed = append(m.listed, feeder)
+		}
+	}
+	if state == finished {
+		m.settle(m.listed)
+	}
+}
+
+func (m *meterRead) settle(feeders []string) {
+	for _, feeder := range feeders {
+		m.fetch(feeder)
+	}
+	switch {
+	case len(m.cursors) == 0:
+	case m.crowded():
+		m.askFirstFor(m.query.unsurveyed)
+	default:
+		for _, feeder := range m.others {
+			m.read(feeder)
+		}
+	}
+	if m.trail(); m.directory != nil {
+		m.directory.close()
+	}
+	m.settled, m.directory, m.listed = true, nil, feeders
+}
+
+// end keeps what was found, once the ranges have had their say.
+func (m *meterRead) end() progress {
+	if m.told {
+		return finished
+	}
+	slices.Sort(m.listed)
+	m.query.router.guesses.correct(m.meter, m.guess, guess{feeders: m.listed, unsure: !m.word.given})
+	return finished
+}
+
+func (m *meterRead) next(out *Columns) progress {
+	if !m.settled {
+		return waiting
+	}
+	filled := 0
+	for filled < len(m.cursors) {
+		c := m.cursors[filled]
+		if m.trailing.awaitsOthers(c) {
+			m.trailing.catchUp(m.cursors)
+		}
+		state := c.fill()
+		if state == waiting {
+			return waiting
+		} else if state == ready {
+			filled++
+		} else if m.trailing.awaitsOthers(c) {
+			break // it has no point among those that the others hold
+		} else {
+			c.close()
+			m.cursors = slices.Delete(m.cursors, filled, filled+1)
+		}
+	}
+	if len(m.cursors) == 0 {
+		return m.end()
+	}
+	merge(m.cursors[:filled], m.query.copies, out)
+	return ready
+}
+
+// nextPart is next for a digest.
+func (m *meterRead) nextPart(out *part) progress {
+	if !m.settled {
+		return waiting
+	}
+	if len(m.cursors) > 0 && m.cursors[0].scan.digest == nil {
+		state := m.next(&out.points)
+		out.form, out.Series = pointsForm, keys.Series{Feeder: out.points.Feeder, Meter: out.points.Meter, Channel: out.points.Channel}
+		out.billed = slices.Contains(m.billed, out.Feeder)
+		if out.elsewhere, out.crowded = slices.Contains(m.others, out.Feeder), m.crowded(); m.only != nil {
+			out.Feeder = *m.only
+		}
+		return state
+	}
+	for len(m.cursors) > 0 {
+		if state := m.cursors[0].nextPart(out); state != finished {
+			return state
+		}
+		m.cursors = m.cursors[1:]
+	}
+	return m.end()
+}
+
+func (m *meterRead) close() {
+	if m.directory != nil {
+		m.directory.close()
+	}
+	for _, c := range m.cursors {
+		c.close()
+	}
+}

@@ -1,0 +1,261 @@
+package route
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
+)
+
+// A client has a flow.Window for each node and class of call, and one in front of all
+// of those for its queries and another for its writes. The first kind keeps a busy node's
+// excess here. The second holds back whole operations when everything is late, as when
+// this client is itself short of CPU or bandwidth.
+//
+// A place is freed when the answer arrives, and the next call leaves then. Neither waits
+// for an operation to be stepped, or a caller who reads slowly would hold up the rest.
+
+var errInLine = errors.New("busy, and this client's earlier calls to it would use up the time")
+
+// paced is a call's part in that. Router.mu guards it.
+type paced struct {
+	node   *node
+	ticket flow.Ticket
+	// sentAt is when it last left, or is due to. It is zero while the call is in line.
+	sentAt   time.Duration
+	refusals int
+	heard    bool
+}
+
+// entrance is an operation's part. Router.mu guards it.
+type entrance struct {
+	// gate is nil once the operation has passed it.
+	gate   *flow.Window
+	ticket flow.Ticket
+	// passedOver means that one of its calls was, and that the gate has been told.
+	passedOver bool
+	// unheard counts its calls that have had no answer.
+	unheard    int
+	admittedAt time.Duration
+	// inLine is the longest that an answered call had to wait here, and onTheWay the least that one was held up after that.
+	inLine, onTheWay time.Duration
+}
+
+// unlock releases mu, and then sends the calls that have been given places meanwhile.
+func (r *Router) unlock(now time.Duration) {
+	granted := r.granted
+	r.granted = nil
+	for _, call := range granted {
+		call.sentAt = now
+	}
+	r.mu.Unlock()
+	for _, call := range granted {
+		call.stream.SendAfter(0)
+	}
+}
+
+// admit reports whether the operation may begin, or else is refused for good. With neither, it is woken later.
+func (e *env) admit(gate *flow.Window, deadline time.Duration) (admitted, refused bool) {
+	r, in := e.router, &e.entrance
+	if e.admitted && (e.passed || e.now < in.admittedAt+flow.Silence) {
+		return true, false
+	}
+	r.mu.Lock()
+	defer r.unlock(e.now)
+	// Those who hold places see to it that they lose them. The many who wait look seldom, in case nobody steps those.
+	if gate.Advance(e.now); e.admitted {
+		e.passed = in.gate == nil || e.now > in.admittedAt+2*flow.Memory
+		return true, false
+	}
+	if in.gate == nil {
+		in.gate, in.ticket = gate, flow.Ticket{Deadline: deadline, Wake: e.net.Wake}
+		refused = !gate.Enter(e.now, &in.ticket)
+	}
+	if e.admitted, in.admittedAt = in.ticket.Granted(), e.now; !e.admitted {
+		e.wake = min(in.ticket.Deadline, e.now+flow.Memory)
+	}
+	return e.admitted, refused || !e.admitted && e.due(in.ticket.Deadline)
+}
+
+// leave follows the end of the operation.
+func (e *env) leave() {
+	e.router.mu.Lock()
+	defer e.router.unlock(e.now)
+	e.entrance.pass(e.now)
+}
+
+// enter reports whether a new call may leave at once. If not, it has failed or is in line.
+func (e *env) enter(call *Call) bool {
+	r := e.router
+	r.mu.Lock()
+	defer r.unlock(e.now)
+	call.node = r.health.node(call.Addr)
+	call.ticket = flow.Ticket{Deadline: cmp.Or(e.deadline, e.now+r.patience), Begun: e.entrance.onTheWay > 0 || e.forCopy, Wake: func() { r.granted = append(r.granted, call) }}
+	if e.entrance.unheard++; call.Method == protocol.MethodScan {
+		call.node.scans++
+	}
+	if e.entrance.unheard == 1 || call.Method == protocol.MethodWrite {
+		r.budget.Earn()
+	}
+	if !call.window().Enter(e.now, &call.ticket) {
+		call.Fail(Busy, errInLine)
+		e.stepAgain()
+	} else if call.ticket.Granted() {
+		call.sentAt = e.now
+	}
+	switch in := &e.entrance; {
+	case in.gate == nil:
+	case call.window().Silent(e.now):
+		// While other nodes answer, this is an outage and no overload, and must hold up nothing else.
+		if e.now-r.heardAt < flow.Memory {
+			in.pass(e.now)
+		}
+	case call.ticket.PassedOver() && !in.passedOver:
+		in.passedOver = true
+		in.gate.Late(e.now, in.admittedAt, false) // it may never be answered, and the gate must hear of that now
+	}
+	return call.ticket.Granted()
+}
+
+func (c *Call) window() *flow.Window { return &c.node.windows[c.Class] }
+
+// Heard says that the first frame has arrived. Any goroutine may call it; Deliver does if the network has not.
+func (c *Call) Heard(now time.Duration, report flow.Report) {
+	r := c.env.router
+	r.mu.Lock()
+	defer r.unlock(now)
+	if c.heard {
+		return
+	}
+	// The least wait ever seen is distance, and the rest is queues.
+	n, wait := c.node, max(now-c.sentAt-report.Explained, 1)
+	r.heardAt, r.nearest = now, min(cmp.Or(r.nearest, flow.MaxPause), wait)
+	n.distance, n.heardAt = min(cmp.Or(n.distance, wait), wait, r.nearest+flow.Late), now
+	wait = max(wait-n.distance, 1)
+	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
+	in := &c.env.entrance
+	in.inLine, in.onTheWay = max(in.inLine, c.sentAt-c.started), min(cmp.Or(in.onTheWay, wait), wait)
+	if c.Unhurried {
+		wait = 0 // they share packets, so fewer of them would be no sooner
+	}
+	c.window().Answered(now, c.sentAt, wait, report.Congested)
+	c.settle(now)
+}
+
+// Busy says that the node has refused the call at its door. Any goroutine may call it. The call
+// keeps its place and is sent again, unless that would be too late: then the network must fail it.
+func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
+	r := c.env.router
+	r.mu.Lock()
+	c.window().Refused(now, c.sentAt, &c.ticket)
+	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
+	c.node.heardAt, c.refusals, c.sentAt = now, c.refusals+1, now+pause
+	again = !c.heard && c.sentAt < c.ticket.Deadline
+	r.mu.Unlock()
+	if again {
+		c.stream.SendAfter(pause)
+	}
+	return again
+}
+
+// Ended says that the call has failed. Any goroutine may call it.
+func (c *Call) Ended(now time.Duration) {
+	r := c.env.router
+	r.mu.Lock()
+	defer r.unlock(now)
+	c.settle(now)
+}
+
+// settle gives up the call's place, and its operation's if no other call of that is unanswered.
+func (c *Call) settle(now time.Duration) {
+	if c.heard {
+		return
+	}
+	c.heard = true
+	c.window().Leave(now, &c.ticket)
+	in := &c.env.entrance
+	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && in.gate != nil && !in.passedOver {
+		in.gate.Answered(now, in.admittedAt, in.inLine+in.onTheWay, false)
+		in.pass(now)
+	}
+}
+
+func (in *entrance) pass(now time.Duration) {
+	if in.gate != nil {
+		in.gate.Leave(now, &in.ticket)
+		in.gate = nil
+	}
+}
+
+// progress returns when a call last left, or zero if it is in line, and when its node last said anything.
+func (r *Router) progress(call *Call) (sentAt, heardAt time.Duration) {
+	r.mu.Lock()
+	defer r.unlock(call.env.now)
+	call.window().Advance(call.env.now)
+	return call.sentAt, call.node.heardAt
+}
+
+// heldBack reports whether a call has had to wait in line, or been refused.
+func (r *Router) heldBack(call *Call) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return call.sentAt != call.started
+}
+
+// withRoom cuts addrs down to the nodes for which no call of a class is waiting.
+func (r *Router) withRoom(addrs []string, class flow.Class) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Waiting() > 0 })
+}
+
+// uncongested cuts addrs down to the nodes that have not lately said that a class is behind.
+func (r *Router) uncongested(now time.Duration, addrs []string, class flow.Class) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Congested(now) })
+}
+
+// afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.
+func (r *Router) afford() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.budget.Spend()
+}
+
+// pause returns the wait before another round of tries. With no budget left it is the longest.
+func (e *env) pause(rounds int, longest time.Duration) time.Duration {
+	const firstPause = 10 * time.Millisecond
+	r := e.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if firstPause<<min(rounds, 16) >= longest || !r.budget.Spend() {
+		return flow.Backoff(longest, 0, r.rand.Float64())
+	}
+	return flow.Backoff(firstPause, rounds, r.rand.Float64())
+}
+
+// hedgeDelay is how long a read may be silent before it stands out from the rest.
+func (r *Router) hedgeDelay() time.Duration { return 2 * r.slowRead.get() }
+
+// silence is how long a node may be silent before others are asked whatever the budget.
+func (r *Router) silence() time.Duration { return max(r.hedgeDelay(), flow.Silence) }
+
+// wait is a flow.Percentile that is changed under Router.mu, and may be read without it.
+type wait struct {
+	flow.Percentile
+	published
+}
+
+func (w *wait) init(p flow.Percentile) {
+	w.Percentile = p
+	w.set(p.Value)
+}
+
+func (w *wait) observe(took time.Duration) {
+	w.Observe(took)
+	w.set(w.Value)
+}

@@ -1,0 +1,108 @@
+package route
+
+import (
+	"fmt"
+
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+)
+
+// A write may depend on something that a delete can take away. A range refuses a piece whose Since precedes its last delete.
+// So such a piece names only an entry that was known before a check began, and no delete can come between the check and its saving.
+
+const (
+	// pointsPerCheck bounds a small piece, which can be checked and saved between two of a range's deletes.
+	pointsPerCheck = 8192
+	// Each small piece costs a round, so pieces stay whole until manyDeletes have turned one back. The first may only be news to the client.
+	manyDeletes = 2
+)
+
+// proviso is what a piece's last check allows.
+type proviso struct {
+	in   cluster.RangeID
+	upTo whereabouts.Stamp
+	// lapsed means that the range wants a later Since. void means that it has not saved any attempt so far, and never will.
+	lapsed, void bool
+	// deletes counts the piece's checks that became void.
+	deletes int
+}
+
+// Check asks whether the sorted points from From up to To are still to be saved, by a read that begins now.
+type Check struct {
+	From, To int
+	// TooLarge means that it is to fail with no read, and its points are to go in another write, in small pieces.
+	TooLarge bool
+
+	piece  *piece
+	allows proviso
+}
+
+var errDeletedInDoubt = fmt.Errorf("%w: points that it corrects were deleted while an attempt was unanswered", ErrUnavailable)
+
+// OnlyIfChecked has each piece wait for a Check, at first and after each delete in its range. It is for before the first Step.
+func (w *Write) OnlyIfChecked(smallPieces bool) {
+	w.rounds.needsChecks, w.rounds.smallPieces = true, smallPieces
+}
+
+// TakeChecks returns some that are due. Each is to be answered with Checked.
+func (w *Write) TakeChecks() (due []Check) {
+	r := &w.rounds
+	for points := 0; len(r.unchecked) > 0 && (!r.smallPieces || points < pointsPerCheck); r.unchecked = r.unchecked[1:] {
+		p := r.unchecked[0]
+		at := w.router.lookup(p.first)
+		if p.settled || at.route == nil {
+			p.checking = false
+			w.stepAgain()
+			continue
+		}
+		allows := proviso{in: at.route.ID, upTo: at.committed(), deletes: p.proviso.deletes}
+		if p.proviso.in == allows.in {
+			allows.upTo = max(allows.upTo, p.proviso.upTo)
+		}
+		tooLarge := p.proviso.starved() && p.to-p.from > pointsPerCheck
+		due, points = append(due, Check{p.from, p.to, tooLarge, p, allows}), points+p.to-p.from
+	}
+	return due
+}
+
+// Checked takes the outcome of a check, and reports whether its points are withdrawn.
+// The write then neither has saved them nor will, and its outcome is that of the others.
+func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
+	w.stepAgain()
+	p := c.piece
+	switch p.checking = false; {
+	case p.settled:
+	case passed:
+		p.proviso = c.allows
+	case p.maybeSaved() && !p.proviso.void:
+		w.rounds.fail(errDeletedInDoubt)
+	default:
+		p.search.close()
+		p.settled, withdrawn = true, true
+	}
+	return withdrawn
+}
+
+// awaitsCheck reports whether a piece may not be sent yet.
+func (r *rounds) awaitsCheck(p *piece, at place) bool {
+	if !p.checking && (p.proviso.in == at.route.ID && !p.proviso.lapsed || p.asksFirst(r.env, at)) {
+		return false
+	}
+	if !p.checking && r.encode(p) {
+		p.checking, r.unchecked = true, append(r.unchecked, p)
+		r.smallPieces = r.smallPieces || p.proviso.starved()
+		r.env.leave() // or slow reads would hold up other writes at the gate
+	}
+	return true
+}
+
+// refused notes that a range wants a Since of at least index. If that is a delete's, it holds for every attempt.
+func (v *proviso) refused(by cluster.RangeID, index whereabouts.Stamp, deleted bool) {
+	if v.in == by && index > v.upTo {
+		if v.lapsed = true; deleted && !v.void {
+			v.void, v.deletes = true, v.deletes+1
+		}
+	}
+}
+
+func (v *proviso) starved() bool { return v.void && v.deletes >= manyDeletes }

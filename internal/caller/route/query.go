@@ -1,0 +1,384 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// scansAhead is roughly how many scans a query of many meters keeps open.
+// Each has an equal share of queryBytes. One that has ended takes only its frames, and legBytes for each leg.
+const scansAhead, legBytes = 32, 4 << 10
+
+// Request says what a Query reads. Its names have passed keys.CheckName.
+type Request struct {
+	// Meters, if any, are found through the directory, and the answer is sorted
+	// by meter, channel and time. Otherwise the answer is in key order.
+	Meters []string
+	// Spans are the keys to read, in any order. With Meters they only narrow
+	// the answer, must be whole feeders, and may be left out.
+	Spans []keys.Span
+	// Without are keys to leave out, in any order. So are those of Skipped, which a partial answer names as gaps.
+	Without []keys.Span
+	Skipped []Gap
+	// Doubted are gaps too, but their keys are read.
+	Doubted  []Gap
+	Channels []string
+	// From and To bound the times, From <= t < To.
+	From, To int64
+	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
+	Vast bool
+	// Short is a hint that one meter has few points between those times.
+	Short bool
+	// Recent is a hint that few points are later than the window, so that it may be worth following.
+	Recent bool
+	// Partial goes on past ranges that cannot be read, and lists them in Gaps.
+	Partial bool
+	// Outages, if set, is shared by partial queries that run one after another.
+	Outages Outages
+	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
+	Digest *digest.Spec
+	// Deletes, if set, is filled in by a listing of feeders.
+	Deletes *Deletes
+	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
+	EveryValue bool
+	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
+	ManyFeeders bool
+	// Far is for a total of loads.
+	Far Far
+	// Interrupted, if set, is asked during long work between two calls. Its error fails the query.
+	Interrupted func() error
+	// Background puts every scan in class flow.Bulk, and asks the keeper at Near first.
+	Background bool
+	Near       string
+}
+
+// Query streams an answer. The driver calls Next until it returns false, and
+// then, unless the query is Done, waits and steps as for any Operation.
+type Query struct {
+	env
+	selection keys.Selection
+	spans     []keys.Span
+	holes     []keys.Span
+	short     bool
+	partial   bool
+	digest    *digest.Spec
+	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
+	unsurveyed *digest.Spec
+	// One of reduction and last is set along with digest.
+	reduction *reduction
+	last      *lastOfSeries
+	copies    copyRule
+	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
+	far         Far
+	farInSpans  horizon
+	farInMeters farChannels
+	// census, if set, says which meters are read.
+	census *census
+	// followed is set if a copy might answer in place of the scans.
+	followed *followed
+
+	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
+	all    *cursor
+	survey *survey
+	reads  []*meterRead
+	meters []string
+
+	columns Columns
+	gaps    []Gap
+	// losses, if not nil, collects those that the gaps come from. One gap may cover several.
+	losses map[lossID]bool
+	done   bool
+	err    error
+}
+
+// Query prepares a query. Nothing is sent before the first Step.
+func (r *Router) Query(net Network, request Request) *Query {
+	q := &Query{
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast, near: request.Near},
+		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
+		spans:     union(request.Spans),
+		holes:     request.holes(),
+		gaps:      request.gaps(),
+		short:     request.Short,
+		partial:   request.Partial,
+		digest:    request.Digest,
+		done:      request.From >= request.To,
+		followed:  newFollowed(r, net, &request),
+	}
+	if q.partial {
+		if q.outages = request.Outages; q.outages == nil {
+			q.outages = Outages{}
+		}
+	}
+	if q.digest != nil && q.digest.Absences {
+		surveyed := *q.digest
+		surveyed.Absences = false
+		q.digest, q.unsurveyed = &surveyed, q.digest
+	}
+	if q.digest != nil {
+		q.reduce(&request)
+	}
+	switch {
+	case len(request.Meters) > 0:
+		q.readMeters(slices.Clone(request.Meters))
+	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
+		q.census = newCensus(q)
+	default:
+		if q.readSpans(); request.Deletes != nil {
+			q.all.scan.opened = request.Deletes.note
+		}
+	}
+	return q
+}
+
+func (r *Request) holes() []keys.Span {
+	holes := slices.Clone(r.Without)
+	for _, gap := range r.Skipped {
+		holes = append(holes, gap.Span)
+	}
+	for _, gap := range r.Far.Gaps {
+		if !gap.Lost {
+			holes = append(holes, gap.Span)
+		}
+	}
+	return union(holes)
+}
+
+func (r *Request) gaps() []Gap {
+	gaps := slices.Concat(r.Skipped, r.Doubted)
+	for _, gap := range r.Far.Gaps {
+		gaps = AddGap(gaps, gap, true)
+	}
+	return gaps
+}
+
+func (q *Query) readMeters(meters []string) {
+	slices.SortFunc(meters, keys.CompareIDs)
+	q.meters = slices.Compact(meters)
+}
+
+func (q *Query) readSpans() {
+	if spans := without(q.spans, q.holes); q.unsurveyed != nil {
+		q.survey = newSurvey(q, spans)
+	} else {
+		q.all = &cursor{scan: q.farInSpans.newScan(q, q.selection, q.digest, false, spans)}
+	}
+}
+
+// spanReader returns nil if the query reads no spans.
+func (q *Query) spanReader() partReader {
+	switch {
+	case q.survey != nil:
+		return q.survey
+	case q.all != nil:
+		return q.all
+	}
+	return nil
+}
+
+func (q *Query) closeSpans() {
+	if spans := q.spanReader(); spans != nil {
+		spans.close()
+	}
+}
+
+// union returns the same keys as ascending, disjoint spans.
+func union(spans []keys.Span) []keys.Span {
+	spans = slices.Clone(spans)
+	slices.SortFunc(spans, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	merged := spans[:0]
+	for _, span := range spans {
+		if n := len(merged); n == 0 || merged[n-1].End.Less(span.Start) {
+			merged = append(merged, span)
+		} else if merged[n-1].End.Less(span.End) {
+			merged[n-1].End = span.End
+		}
+	}
+	return merged
+}
+
+func (q *Query) admits(meter keys.Span) bool {
+	return len(q.spans) == 0 || slices.ContainsFunc(q.spans, func(span keys.Span) bool { return span.Covers(meter) })
+}
+
+// Step takes in replies and makes the calls that are due.
+func (q *Query) Step(now time.Duration) {
+	if q.done {
+		return
+	}
+	if q.begin(now); q.followed.step(q) {
+		return
+	}
+	inLine := !q.admitted
+	if admitted, refused := q.admit(&q.router.queryGate, now+q.router.patience); !admitted {
+		if refused {
+			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", ErrUnavailable))
+		}
+		return
+	}
+	if inLine && q.followed.rejoin(q) {
+		return
+	}
+	if q.census.counting() {
+		q.census.step()
+	}
+	if spans := q.spanReader(); spans != nil {
+		spans.step()
+	}
+	room := queryBytes
+	for i := 0; q.err == nil && (i < len(q.reads) || room > 0 && q.hasMeters()); i++ {
+		if i == len(q.reads) {
+			q.reads = append(q.reads, q.nextMeter())
+		}
+		q.reads[i].step()
+		room -= q.reads[i].share()
+	}
+	if q.err != nil {
+		q.Close(q.err)
+	}
+}
+
+// hasMeters reports whether any is still to be read by itself.
+func (q *Query) hasMeters() bool {
+	return len(q.meters) > 0 || q.census != nil && len(q.census.moved) > 0 && !q.census.counting()
+}
+
+func (q *Query) nextMeter() *meterRead {
+	if q.census != nil {
+		return q.census.nextMoved()
+	}
+	meter := q.meters[0]
+	q.meters = q.meters[1:]
+	return newMeterRead(q, meter)
+}
+
+// Next moves to the next run of points, if one has arrived.
+func (q *Query) Next() bool {
+	if !q.done && q.followed.active() {
+		return q.followed.next(q)
+	}
+	if q.done || !q.admitted {
+		return false
+	}
+	state := q.read()
+	if state == ready {
+		q.waiting = false
+		q.trace.Points += int64(len(q.columns.Times))
+		if q.reduction != nil {
+			q.trace.Points += int64(len(q.reduction.out.Rows) + len(q.reduction.out.Loads))
+		}
+		return true
+	}
+	if state == finished || q.err != nil {
+		q.Close(q.err)
+	}
+	return false
+}
+
+func (q *Query) read() progress {
+	if q.reduction != nil {
+		return q.reduction.next()
+	}
+	if q.last != nil {
+		return q.last.next(q)
+	}
+	return q.readPoints()
+}
+
+func (q *Query) readPoints() progress {
+	if q.all != nil {
+		state := q.all.fill()
+		if state == ready {
+			q.all.take(len(q.all.Times), &q.columns)
+		}
+		return state
+	}
+	return q.eachMeter(func(m *meterRead) progress { return m.next(&q.columns) })
+}
+
+// nextPart is read for a digest, before its parts are put together.
+func (q *Query) nextPart(out *part) progress {
+	if q.census.counting() {
+		return waiting
+	}
+	if spans := q.spanReader(); spans != nil {
+		if state := spans.nextPart(out); state != finished {
+			return state
+		}
+	}
+	state := q.eachMeter(func(m *meterRead) progress { return m.nextPart(out) })
+	if state == finished && q.census != nil && !q.census.entries.Empty() {
+		q.closeSpans()
+		q.all, q.survey = nil, nil // they hold the last part's names
+		q.census.listDirectory()
+		q.stepAgain()
+		return waiting
+	}
+	return state
+}
+
+func (q *Query) eachMeter(next func(*meterRead) progress) progress {
+	for len(q.reads) > 0 {
+		if state := next(q.reads[0]); state != finished {
+			return state
+		}
+		q.reads[0], q.reads = nil, q.reads[1:]
+		q.stepAgain()
+	}
+	if q.hasMeters() {
+		return waiting
+	}
+	return finished
+}
+
+// fail dooms the query. It is closed once the caller's stack has unwound.
+func (q *Query) fail(err error) {
+	if q.err == nil {
+		q.err = err
+	}
+}
+
+// Drain says that no more points are wanted, so that Next may leave them out. Frames
+// must still tile the query, but their blocks are not looked at.
+func (q *Query) Drain() { q.draining = q.all != nil && q.digest == nil }
+
+// Columns returns the current run, whose slices are valid until Next or Close.
+func (q *Query) Columns() *Columns { return &q.columns }
+
+// Digested returns the current run of a digest, whose rows are valid until Next.
+func (q *Query) Digested() *Digested { return &q.reduction.out }
+
+// Begun reports whether the query has been let in and is not waiting for another's search, or has ended.
+// Until it has made a call, no answer would free its place.
+func (q *Query) Begun() bool {
+	return q.admitted && (!q.queuedSearch || q.trace.Hops+q.trace.Scans > 0) || q.done || q.followed.active()
+}
+
+// Done reports whether the answer has ended, in full or with an error.
+func (q *Query) Done() bool { return q.done }
+
+// Err says why the answer was cut short. Gaps are not an error.
+func (q *Query) Err() error { return q.err }
+
+// Gaps lists the keys that a partial answer has passed over so far.
+func (q *Query) Gaps() []Gap { return q.gaps }
+
+// Close ends the query and gives back its frames.
+func (q *Query) Close(cause error) {
+	if q.done {
+		return
+	}
+	q.followed.close(q)
+	q.done, q.err, q.columns = true, cause, Columns{}
+	if q.leave(); q.census != nil {
+		q.census.close()
+	}
+	q.closeSpans()
+	for _, m := range q.reads {
+		m.close()
+	}
+}

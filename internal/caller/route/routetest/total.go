@@ -1,0 +1,306 @@
+package routetest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+)
+
+// Bucket returns the bucket start <= time < end.
+type Bucket func(time int64) (start, end int64)
+
+// share is what one series gives to one bucket.
+type share struct {
+	area, size, covered, length float64
+	reported, doubtful          bool
+}
+
+// Total is the plain twin of a total. It has all the rows at once, and takes each reading by itself.
+func Total(rows []Row, request route.Request, bucket Bucket) []Summary {
+	window := request.Digest.Window
+	type place struct {
+		channel string
+		start   int64
+	}
+	totals := map[place]*Summary{}
+	for _, readings := range readingsByID(rows, request) {
+		meters := map[int]map[int64]*share{}
+		for _, h := range holds(readings, len(request.Meters) > 0) {
+			if h.Time < window.Now {
+				h.end = min(h.end, window.Now)
+			}
+			if meters[h.meter] == nil {
+				meters[h.meter] = map[int64]*share{}
+			}
+			for start, end := bucket(max(h.Time, window.From)); start < min(h.end, window.To); start, end = bucket(end) {
+				from, to := max(start, window.From), min(end, window.To)
+				if from < window.Now {
+					to = min(to, window.Now)
+				}
+				if held := float64(min(to, h.end) - max(from, h.Time)); held > 0 {
+					s := cmp.Or(meters[h.meter][start], &share{length: float64(to - from)})
+					s.area, s.size, s.covered = s.area+h.Value*held, max(s.size, math.Abs(h.Value)), s.covered+held
+					s.reported, s.doubtful = s.reported || h.Time >= from || h.end >= to, s.doubtful || h.doubtful
+					meters[h.meter][start] = s
+				}
+			}
+		}
+		for _, meter := range meters {
+			for start, s := range meter {
+				at := place{readings[0].Channel, start}
+				total := cmp.Or(totals[at], &Summary{Series: keys.Series{Channel: at.channel}, Time: start, Min: math.Inf(1), Max: math.Inf(-1)})
+				total.Sum, total.Size, total.Held = total.Sum+s.area/s.length, total.Size+s.size, total.Held+s.covered/s.length
+				total.Min, total.Max = min(total.Min, s.area/s.covered), max(total.Max, s.area/s.covered)
+				if totals[at] = total; s.reported && !s.doubtful {
+					total.Count++
+				}
+			}
+		}
+	}
+	var all []Summary
+	for _, total := range totals {
+		all = append(all, *total)
+	}
+	slices.SortFunc(all, func(a, b Summary) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Time, b.Time)) })
+	return all
+}
+
+// readingsByID returns the finite readings of each meter and channel, by time and then feeder.
+func readingsByID(rows []Row, request route.Request) map[keys.Series][]Row {
+	meters := request.Meters
+	if request.From, request.To = request.Digest.Margins(); request.Far.All {
+		request.From, request.To = keys.MinTime, keys.MaxTime
+	}
+	request.Meters = nil
+	ids := map[keys.Series][]Row{}
+	for _, row := range withoutCorrected(Answer(rows, request)) {
+		if id := (keys.Series{Meter: row.Meter, Channel: row.Channel}); listed(meters, row.Meter) && !math.IsNaN(row.Value) && !math.IsInf(row.Value, 0) {
+			ids[id] = append(ids[id], row)
+		}
+	}
+	for _, readings := range ids {
+		slices.SortStableFunc(readings, func(a, b Row) int { return cmp.Compare(a.Time, b.Time) })
+	}
+	return ids
+}
+
+type hold struct {
+	Row
+	// uncut is its end, had no other feeder's reading come.
+	end, uncut int64
+	// shared says that another feeder has the reading too, and followed that it holds until its own feeder's next.
+	shared, followed bool
+	// doubtful says that it ends at a reading that may be another meter's.
+	doubtful bool
+	meter    int
+}
+
+// holds returns those of one id's readings that count, each with the time at which it stops and with its meter.
+func holds(readings []Row, byMeter bool) (all []hold) {
+	times := map[string][]int64{}
+	for _, r := range readings {
+		times[r.Feeder] = append(times[r.Feeder], r.Time)
+	}
+	place := func(r Row) int {
+		i, _ := slices.BinarySearch(times[r.Feeder], r.Time)
+		return i
+	}
+	isLone := func(r Row) bool {
+		own, at := times[r.Feeder], place(r)
+		return !slices.ContainsFunc(own[max(at-1, 0):min(at+2, len(own))], func(t int64) bool { return t != r.Time && inSight(t, r.Time) })
+	}
+	// lately is how many of the four readings before one on its feeder are in sight, and then the time of the first.
+	lately := func(r Row) []int64 {
+		near := slices.DeleteFunc(slices.Clone(times[r.Feeder][max(place(r)-4, 0):place(r)]), func(t int64) bool { return !inSight(t, r.Time) })
+		return append([]int64{int64(len(near))}, near[:min(len(near), 1)]...)
+	}
+	first := 0
+	for _, r := range readings {
+		if len(all) > 0 && all[first].Time != r.Time {
+			first = len(all)
+		}
+		if i := slices.IndexFunc(all[first:], func(h hold) bool { return byMeter || math.Float64bits(h.Value) == math.Float64bits(r.Value) }); i < 0 {
+			all = append(all, hold{Row: r})
+		} else if all[first+i].shared = true; slices.Compare(lately(r), lately(all[first+i].Row)) > 0 {
+			all[first+i].Feeder = r.Feeder
+		}
+	}
+	for i := range all {
+		h := &all[i]
+		own, at, near := times[h.Feeder], place(h.Row), around(all, i, 1, 1)
+		h.end = h.Time + longestHold(own, at)
+		if h.followed = at+1 < len(own) && own[at+1] <= h.end; h.followed {
+			h.end = own[at+1]
+		}
+		lone := isLone(h.Row)
+		if h.Feeder == "" || lone && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
+			var merged []int64
+			for _, other := range around(all, i, 4, 5) {
+				merged = append(merged, other.Time)
+			}
+			merged = slices.Compact(merged)
+			h.end, h.followed = h.Time+longestHold(merged, slices.Index(merged, h.Time)), false
+		} else {
+			if lone && i > 0 && all[i-1].end == h.Time {
+				h.end = max(h.end, all[i-1].uncut)
+			}
+			for back := 1; back <= min(i, 32) && isLone(all[i-back+1].Row); back++ {
+				before := all[i-back]
+				left, k := times[before.Feeder], place(before.Row)
+				if end := before.Time + longestHold(left, k); k+1 == len(left) || left[k+1] > end {
+					h.end = max(h.end, end)
+				}
+			}
+		}
+		h.uncut = h.end
+		if n := slices.IndexFunc(all[i:], func(later hold) bool { return later.Time > h.Time }); n > 0 {
+			if next := all[i+n]; next.Time < h.end && (!h.followed || h.shared || next.Feeder == "" || oneRhythm(all, i, 1.5)) {
+				turns, stays := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
+				h.doubtful = h.followed && !h.shared && next.Feeder != "" && turns >= 6 && stays == 0
+				h.end, h.followed = next.Time, false
+			} else if next.Time < h.end {
+				turns, _ := turnsAmong(around(all, i, 32, 32), next.Time-h.Time)
+				h.doubtful = turns >= 6 && oneRhythm(all, i, 2.5)
+				if likely, surely := oneBeat(around(all, i, 32, 32), h.end-h.Time); likely {
+					h.end, h.followed, h.doubtful = next.Time, false, !surely
+				}
+			}
+		}
+	}
+	giveToMeters(all)
+	return all
+}
+
+func around(all []hold, i, before, after int) []hold {
+	near := slices.Clone(all[max(i-before, 0):min(i+after+1, len(all))])
+	return slices.DeleteFunc(near, func(h hold) bool { return !inSight(h.Time, all[i].Time) })
+}
+
+func inSight(a, b int64) bool { return uint64(max(a, b)-min(a, b)) <= uint64(8*24*time.Hour) }
+
+// turnsAmong counts the readings that follow another within about an interval, on another feeder and on the same.
+func turnsAmong(near []hold, interval int64) (turns, stays int) {
+	for k, h := range near[1:] {
+		if soon := 2*(h.Time-near[k].Time) <= 3*interval; soon && h.Feeder == near[k].Feeder {
+			stays++
+		} else if soon {
+			turns++
+		}
+	}
+	return turns, stays
+}
+
+// oneRhythm reports whether the readings around one look like those of one meter.
+func oneRhythm(all []hold, i int, apart float64) bool {
+	near := around(all, i, 4, 5)
+	gap := func(k int) int64 { return near[k+1].Time - near[k].Time }
+	least := int64(math.MaxInt64)
+	for k := range near[1:] {
+		least = min(least, gap(k))
+	}
+	even, stays := 0, false
+	for k := range near[1:] {
+		if 2*gap(k) <= 3*least {
+			even, stays = even+1, stays || near[k].Feeder == near[k+1].Feeder
+		}
+	}
+	if gaps := len(near) - 1; least == 0 || even < min(gaps/2+2, gaps) {
+		return false
+	}
+	return stays || likeValues(around(all, i, 32, 32), apart)
+}
+
+// oneBeat reports whether readings keep their shortest gap better than their feeders keep their own intervals.
+func oneBeat(wide []hold, silence int64) (likely, surely bool) {
+	var gaps []int64
+	times := map[string][]int64{}
+	for k, h := range wide {
+		if times[h.Feeder] = append(times[h.Feeder], h.Time); k > 0 {
+			gaps = append(gaps, h.Time-wide[k-1].Time)
+		}
+	}
+	var beats, stays, on, off int64
+	least := slices.Min(gaps)
+	for k, gap := range gaps {
+		if 2*gap <= 3*least {
+			if beats, on = beats+1, on+gap; wide[k].Feeder == wide[k+1].Feeder {
+				stays++
+			}
+		} else if gap <= silence {
+			off += gap
+		}
+	}
+	var alike, pairs float64
+	for _, own := range times {
+		for ; len(own) > 2; own = own[1:] {
+			first, second := own[1]-own[0], own[2]-own[1]
+			if pairs++; 4*max(first-second, second-first) < first {
+				alike++
+			}
+		}
+	}
+	surely = on > off && (3*stays >= beats || pairs > 0 && float64(beats)/float64(len(gaps)) > math.Sqrt(alike/pairs)+0.1)
+	if stays == 0 {
+		return surely && likeValues(wide, 2.5), surely
+	}
+	return on > off || 4*on > off && likeValues(wide, 2.5), surely
+}
+
+func likeValues(wide []hold, apart float64) bool {
+	var across, along float64
+	for k, h := range wide {
+		if own := slices.IndexFunc(wide[k+1:], func(later hold) bool { return later.Feeder == h.Feeder }); own > 0 {
+			across, along = across+math.Abs(wide[k+1].Value-h.Value), along+math.Abs(wide[k+1+own].Value-h.Value)
+		}
+	}
+	return across <= apart*along
+}
+
+// giveToMeters numbers the meters, so that no two readings of one hold at once.
+func giveToMeters(all []hold) {
+	var latest []hold
+	onFeeder := map[string]int{}
+	for i := range all {
+		h := &all[i]
+		last, seen := onFeeder[h.Feeder]
+		best, bestRank := len(latest), int64(math.MinInt64)
+		for meter, before := range latest {
+			rank, own := before.end, seen && meter == last
+			switch ends := before.end == h.Time; {
+			case ends && own:
+				rank = math.MaxInt64
+			case ends && (!before.followed || h.shared):
+				rank = math.MaxInt64 - 1
+			case before.end >= h.Time:
+				continue
+			case own:
+				rank = math.MaxInt64 - 2
+			}
+			if rank > bestRank {
+				best, bestRank = meter, rank
+			}
+		}
+		if best == len(latest) {
+			latest = append(latest, hold{})
+		}
+		h.meter, onFeeder[h.Feeder] = best, best
+		latest[best] = *h
+	}
+}
+
+func longestHold(times []int64, i int) int64 {
+	var gaps []int64
+	for k := i - 4; k <= i+4; k++ {
+		if k >= 0 && k+1 < len(times) && inSight(times[k], times[i]) && inSight(times[k+1], times[i]) {
+			gaps = append(gaps, times[k+1]-times[k])
+		}
+	}
+	if slices.Sort(gaps); len(gaps) == 0 {
+		return int64(time.Minute)
+	}
+	return min(gaps[(len(gaps)-1)/2], int64(24*time.Hour)) * 5 / 2
+}

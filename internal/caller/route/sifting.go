@@ -1,0 +1,94 @@
+package route
+
+import (
+	"slices"
+
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// maxCourses bounds the series that a sifting remembers. Past it, no feeder is ruled out.
+const maxCourses = 1 << 18
+
+// sifting finds which of some meters' other feeders could claim a step of their increase. Most cannot: the
+// meter left them long ago, or the id is another meter's there. It takes a scan for each feeder, not for each meter.
+type sifting struct {
+	cursor
+	// courses has each channel's, by feeder and meter.
+	courses map[keys.Series]map[string]digest.Course
+	count   int
+}
+
+// newSifting takes meters under their own feeders and under the others, in any order.
+func newSifting(q *Query, meters []keys.Series) *sifting {
+	wanted := make([]string, len(meters))
+	for i, name := range meters {
+		wanted[i] = name.Key()
+	}
+	slices.Sort(wanted)
+	wanted = slices.Compact(wanted)
+	// The feeders between them may be down or marked.
+	var spans []keys.Span
+	for i, meter := range wanted {
+		if i > 0 && keys.FirstID(meter) == keys.FirstID(wanted[i-1]) {
+			spans[len(spans)-1].End = keys.Under(meter).End
+		} else {
+			spans = append(spans, keys.Under(meter))
+		}
+	}
+	scan := newScan(q, q.selection, &digest.Spec{Kind: digest.Courses, Meters: wanted}, without(spans, q.holes)...)
+	return &sifting{cursor: cursor{scan: scan}, courses: map[keys.Series]map[string]digest.Course{}}
+}
+
+// read reports whether it has ended.
+func (s *sifting) read() (ended bool) {
+	for s.step(); s.count <= maxCourses; s.count++ {
+		if state := s.scan.next(); state != ready {
+			return state == finished
+		}
+		s.name(s.scan.records.Series())
+		name := keys.Series{Feeder: s.Feeder, Meter: s.Meter}
+		if s.courses[name] == nil {
+			s.courses[name] = map[string]digest.Course{}
+		}
+		course := s.courses[name][s.Channel]
+		course.Join(s.scan.records.Course())
+		s.courses[name][s.Channel] = course
+	}
+	return true
+}
+
+// rulesOut reports whether a meter's increase on its own feeder is the same without its readings on another.
+func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
+	if s.count > maxCourses {
+		return false
+	}
+	others := s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}]
+	// Readings with no feeder give way to those at the same times, whatever their values.
+	if own.Feeder == "" {
+		return len(others) == 0
+	}
+	for channel, course := range s.courses[own] {
+		if !course.ClearOf(others[channel], s.scan.query.digest.Window) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sifting) mayHaveReadings(meter keys.Series) bool {
+	return len(s.courses[meter]) > 0 || s.count > maxCourses
+}
+
+// mayGrow is false if a meter's own feeder has no step in the window, or is the empty one and has them all within another's.
+func (s *sifting) mayGrow(own keys.Series, others []string) bool {
+	for channel, course := range s.courses[own] {
+		surrounds := func(feeder string) bool {
+			return course.Within(s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}][channel])
+		}
+		if course.Meets(s.scan.query.digest.Window) && (own.Feeder != "" || !slices.ContainsFunc(others, surrounds)) {
+			return true
+		}
+	}
+	return s.count > maxCourses
+}

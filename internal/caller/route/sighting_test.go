@@ -1,0 +1,130 @@
+package route_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// tenthOfDay is the time between the readings of a filing, which begin five before the day.
+const tenthOfDay = dayLength / 10 * second
+
+// refile changes meter 0's register. Each character stores a reading on that feeder, where - is none, or deletes it from feeder 1 if it is x. A + begins again.
+func (w *world) refile(filing string) {
+	for line := range strings.SplitSeq(filing, "+") {
+		for i, feeder := range line {
+			switch at := int64(i-5) * tenthOfDay; feeder {
+			case ' ':
+			case 'x':
+				w.cluster.Remove(func(row routetest.Row) bool { return row.Feeder == "1" && row.Time == at })
+			default:
+				w.cluster.Load(keys.Series{Feeder: strings.Trim(string(feeder), "-"), Meter: "0", Channel: "kwh"}, []int64{at}, []float64{float64(1000 + i)})
+			}
+		}
+	}
+}
+
+// growthWithChange asks for a day's growth by feeder again and again, with a change before each scan of meter 0 in turn.
+// Other meters lie between its feeders, so that feeder 9 is looked up after the first has been read.
+// It returns how many queries failed for a delete, and the first answer with more than the 10 that were used.
+func growthWithChange(t *testing.T, filed, change string) (failed int, symptom error) {
+	t.Helper()
+	for turn, scans := 0, 1; scans > turn; turn++ {
+		w := newWorld(t, 1, 5)
+		w.cluster.FrameBytes = 1 << 16
+		w.refile(filed)
+		// So it is listed on feeder 9 from the start.
+		w.cluster.Load(keys.Series{Feeder: "9", Meter: "0", Channel: "v"}, []int64{-dayLength * second}, []float64{230})
+		for meter := range 2100 {
+			if w.loadHours("5", fmt.Sprint(1+meter), 1, 2, steadily); meter < 40 {
+				w.loadHours("6", fmt.Sprint(1+meter), 2, 3, steadily)
+			}
+		}
+		scans = 0
+		w.serve = func(call *route.Call) reply {
+			if call.Method == protocol.MethodScan {
+				span := routetest.Decode[protocol.ScanRequest](call.Request).Selection.Span
+				if span.Overlaps(keys.Meter("", "0")) || span.Overlaps(keys.Meter("1", "0")) || span.Overlaps(keys.Meter("9", "0")) {
+					if scans++; scans == turn+1 {
+						w.refile(change)
+					}
+				}
+			}
+			return w.honest(call)
+		}
+		rows, err := w.feedersIncrease(digest.EachFeeder, 1, nil, "", "1", "5", "6", "7", "9")
+		each, sum := map[string]float64{}, 0.0
+		for _, row := range rows {
+			each[row.Feeder], sum = row.Sum, sum+row.Sum
+		}
+		if errors.Is(err, route.ErrUnavailable) && strings.Contains(err.Error(), "deleted during the query") {
+			failed++
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		if sum > 10+1e-9 {
+			return failed, fmt.Errorf("with the change before scan %d, a growth of 10 is given as %v", turn, each)
+		}
+	}
+	return failed, nil
+}
+
+func TestALaterFeederKeepsToWhatAnEarlierWasGiven(t *testing.T) {
+	for name, c := range map[string]struct {
+		filed, change string
+		mayFail       bool
+	}{
+		"a stay is deleted":            {"99999911111111199", "xxxxxxxxxxxxxxxxx", true},
+		"a second stay is":             {"11199911111111199", "      xxxxxxxxx", true},
+		"two of three stays are":       {"1119991111111119911", "xxxxxxxxxxxxxxxx", true},
+		"a stay is filed anew":         {"99999911111111199", "xxxxxxxxxxxxxxxxx+      999999999", true},
+		"the old feeder is deleted":    {"11111111199999999", "xxxxxxxxx", false},
+		"its oldest readings expire":   {"11111111199911199", "xxxxxxx", false},
+		"and among readings in turn":   {"     " + strings.Repeat("19", 30), "     xxxx", false},
+		"one range expires ahead":      {"91111111111111199", "xxx", true},
+		"up to the window":             {"91111111111111199", "xxxxx", true},
+		"and among copies":             {" 111111+99999  9999999999", "xxx", true},
+		"both ends of a stay go":       {" 1111111111+9      9      9  9", "xxxx xxxxxxxxx", true},
+		"a stray is deleted":           {"99999999919999999", "xxxxxxxxxxxxxxxxx", false},
+		"the day is filed anew":        {"11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
+		"its move is dated back":       {"1111111111111111199", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
+		"its first feeder comes":       {"      ---------", "999999         99", false},
+		"a stay comes beyond a third":  {"771111         11", "      999999999", false},
+		"it moves on, and comes back":  {"1111111999", "          9977111", false},
+		"it reports on both, by turns": {"1111111999", "          1919191", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if failed, symptom := growthWithChange(t, c.filed, c.change); symptom != nil || failed > 0 && !c.mayFail {
+				t.Errorf("%d queries failed; %v", failed, symptom)
+			}
+		})
+	}
+}
+
+func TestADayThatIsFiledAnewIsGivenOnceAmongMoreMetersThanAreRemembered(t *testing.T) {
+	route.SetFirstLookBytes(t, 0)
+	_, symptom := growthWithChange(t, "11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999")
+	knownbug.Shows(t, symptom)
+}
+
+// The stay on feeder 1 expires, in the window or before it, while the range of feeder 9 still has an earlier reading.
+func TestAnIncreaseIsServedWhileAStayExpires(t *testing.T) {
+	for filed, change := range map[string]string{"     911199999999": "xxxxxxxxx", "91111111111111199": "xxx"} {
+		failed, symptom := growthWithChange(t, filed, change)
+		if symptom != nil {
+			t.Fatal(symptom)
+		}
+		if failed > 0 {
+			symptom = fmt.Errorf("%d queries failed", failed)
+		}
+		knownbug.Shows(t, symptom)
+	}
+}

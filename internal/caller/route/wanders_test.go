@@ -1,0 +1,72 @@
+package route_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+)
+
+// totalOfFiling has a bucket for each character, which is the feeder of one meter's reading, or a space if it missed that. It returns their loads too.
+func totalOfFiling(t *testing.T, seed uint64, filing string) (rows []routetest.Summary, loads []float64) {
+	t.Helper()
+	w := newWorld(t, seed, 5)
+	for k, feeder := range filing {
+		if loads = append(loads, 1+w.rand.Float64()); feeder != ' ' {
+			w.cluster.Load(keys.Series{Feeder: string(feeder), Meter: "7", Channel: "kw"}, []int64{int64(k) * 900 * second}, loads[k:])
+		}
+	}
+	rows, _ = w.total(totalOfAll(900, 0, 900*int64(len(filing))))
+	return rows, loads
+}
+
+func countsOnce(rows []routetest.Summary) error {
+	for _, row := range rows {
+		if row.Count > 1 || row.Count > 0 && row.Held > 1+1e-9 {
+			return fmt.Errorf("one meter gives %+v", row)
+		}
+	}
+	return nil
+}
+
+// It stays on each of two to five feeders for a few readings, and misses one in six.
+func TestAMeterThatWandersAmongFeedersCountsOnce(t *testing.T) {
+	for seed := range uint64(5 * *seeds) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		feeders, stay, feeder := 2+r.IntN(4), 1+r.IntN(6), 0
+		var filing strings.Builder
+		for range 96 {
+			if r.IntN(stay) == 0 {
+				feeder = r.IntN(feeders)
+			}
+			filing.WriteString(map[bool]string{true: " ", false: fmt.Sprint(feeder)}[r.IntN(6) == 0])
+		}
+		if rows, _ := totalOfFiling(t, seed, filing.String()); countsOnce(rows) != nil {
+			t.Errorf("seed %d, filed as %q: %v", seed, &filing, countsOnce(rows))
+		}
+	}
+}
+
+func TestAMisfiledReadingAmongMissedOnesHoldsAsAnyOther(t *testing.T) {
+	for _, filing := range []string{"11 1121  1 11111111 1 111111", "1 1211 111111 11 131111133111111"} {
+		for seed := range uint64(10) {
+			rows, loads := totalOfFiling(t, seed, filing)
+			for _, row := range rows {
+				if k := row.Time / (900 * second); filing[k] != ' ' && (row.Count != 1 || math.Abs(row.Sum-loads[k]) > 1e-9) {
+					t.Errorf("seed %d, filed as %q: reading %d is %v, and gives %+v", seed, filing, k, loads[k], row)
+				}
+			}
+		}
+	}
+}
+
+// Two meters with uneven clocks give the same readings.
+func TestAMeterThatWandersInItsOnlyFewReadingsCountsOnce(t *testing.T) {
+	rows, _ := totalOfFiling(t, 1, "21 2 1 2")
+	knownbug.Shows(t, countsOnce(rows))
+}

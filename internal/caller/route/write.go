@@ -1,0 +1,126 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+)
+
+// verdictTime is how long a stopped write waits for its open attempts to show
+// that they saved nothing.
+const verdictTime = 100 * time.Millisecond
+
+// ErrTimeout is the cause of a write that ran out of time.
+var ErrTimeout = fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)
+
+// Write saves a batch of points, each at most once.
+type Write struct {
+	env
+	points *batch.Builder
+	// rounds is begun once the write is let in, so that one which is not costs nothing.
+	rounds  rounds
+	timeout time.Duration
+	begun   bool
+	// end is when it stops waiting for verdicts.
+	end time.Duration
+	// stopped says why nothing more is sent.
+	stopped error
+	done    bool
+	err     error
+}
+
+// Write prepares to save points, which it sorts and then reads until it is
+// done. It gives up about timeout after its first Step, which is also the
+// deadline that the driver should put on its calls.
+func (r *Router) Write(net Network, points *batch.Builder, timeout time.Duration) *Write {
+	return &Write{env: env{router: r, net: net}, points: points, timeout: min(timeout, Forever)}
+}
+
+// OnlyWhile is for a write that is made for someone else. wanted returns an error once they have given it up.
+func (w *Write) OnlyWhile(wanted func() error) { w.wanted = wanted }
+
+// AsShutOut makes the write store nothing, and only shut out earlier writes of its keys. It is for before the first Step.
+func (w *Write) AsShutOut() { w.rounds.kind, w.rounds.repeatable = whereabouts.ShutOut, true }
+
+// Step takes in replies and makes the calls that are due.
+func (w *Write) Step(now time.Duration) {
+	if w.done {
+		return
+	}
+	w.begin(now)
+	if !w.begun {
+		// An attempt made at the last moment could only turn "refused" into "unknown".
+		w.deadline = now + w.timeout - min(w.timeout/10, verdictTime)
+		w.begun, w.end = true, now+w.timeout+verdictTime
+	}
+	if w.stopped != nil {
+		w.end = min(w.end, now+verdictTime)
+	}
+	admitted, refused := w.admit(&w.router.writeGate, w.deadline)
+	late := refused || w.due(w.deadline)
+	if admitted && w.rounds.writer == nil {
+		w.rounds.init(&w.env, w.points)
+	}
+	if admitted {
+		w.rounds.step(!late && w.stopped == nil)
+	}
+	if w.rounds.failure != nil && w.stopped == nil {
+		w.Stop(w.rounds.failure)
+	}
+	if admitted && w.rounds.complete() || (late || w.stopped != nil) && len(w.rounds.attempts) == 0 || w.due(w.end) {
+		w.Close(cmp.Or(w.stopped, ErrTimeout))
+	}
+}
+
+// Stop makes the write send no more, and end as soon as it has the outcome of what it sent.
+func (w *Write) Stop(cause error) {
+	w.stopped = cmp.Or(w.stopped, cause)
+	w.stepAgain()
+}
+
+// Done reports whether the write has ended.
+func (w *Write) Done() bool { return w.done }
+
+// Err is nil if every point was saved. Otherwise it is ErrRefused if none was
+// or ever will be, ErrUnknown if some may be, and an *ExpiredError if all are but those too old.
+func (w *Write) Err() error { return w.err }
+
+// Close ends the write. What has been sent may still be saved, but undoes
+// no write that begins from now on.
+func (w *Write) Close(cause error) {
+	if w.done {
+		return
+	}
+	w.done, cause = true, cmp.Or(cause, errors.New("abandoned"))
+	if w.leave(); !w.admitted {
+		if w.err = fmt.Errorf("%w: %w", ErrRefused, cause); w.begun {
+			w.err = fmt.Errorf("%w: the cluster is behind with this client's earlier writes", w.err)
+		}
+		return
+	}
+	if !w.rounds.complete() {
+		outcome := ErrRefused
+		if w.rounds.maybeSaved() {
+			outcome = ErrUnknown
+		}
+		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))
+	} else if expired := w.rounds.expired; expired != nil {
+		w.err = expired
+	}
+	w.rounds.close()
+}
+
+// explain says why the write is not complete. The stage that ran out of time may have had little, after another was refused for most of it.
+func (w *Write) explain(cause error) error {
+	err := w.rounds.explain(cause)
+	if errors.Is(err, ErrTimeout) && w.overloadAt > w.deadline-w.timeout/2 && !strings.Contains(err.Error(), w.overload) {
+		return fmt.Errorf("%w; until shortly before, %s", err, w.overload)
+	}
+	return err
+}

@@ -1,0 +1,405 @@
+// Package csvimport reads meter readings from CSV files as people save them.
+//
+// It works out the layout from the head of the file, then streams the rest.
+// Where two readings of a file are both reasonable it does not choose: it stops
+// and names the flag of `meterline import` that settles the matter.
+package csvimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meterline/internal/points/keys"
+)
+
+// Options say what a file does not. Each is a flag of `meterline import`, and
+// the zero value leaves it to be worked out.
+type Options struct {
+	Feeder, Meter, Channel string
+	// Columns are given by name or number.
+	FeederColumn, MeterColumn                   string
+	ChannelColumns, ValueColumns, IgnoreColumns []string
+	// TimeColumns is one column, or a date and then a time of day or a period's number.
+	TimeColumns []string
+	// ColumnNames replaces or supplies the header.
+	ColumnNames []string
+	HeaderLine  int
+	Separator   rune
+	// Decimal is '.' or ','.
+	Decimal    byte
+	Encoding   string
+	TimeFormat TimeFormat
+	// Zone is that of times written without one.
+	Zone         *time.Location
+	RepeatedHour RepeatedHour
+	// Period is the length of a day's numbered periods, which count from one unless PeriodsFromZero.
+	Period          time.Duration
+	PeriodsFromZero bool
+	PeriodEdge      PeriodEdge
+	Midnight        Midnight
+	SkipBadRows     bool
+	// LastWins lets a later value for a key replace an earlier one.
+	LastWins bool
+	// IDsAsWritten believes ids that look as if a spreadsheet had changed them, or left them out.
+	IDsAsWritten bool
+	// Note is told what was assumed or left out. It may be nil.
+	Note func(string)
+	// Flush is called where the points so far must be saved apart from later ones. It may be nil.
+	Flush func() error
+}
+
+// check refuses options that could not be honoured in any file.
+func (o *Options) check() error {
+	switch {
+	case o.HeaderLine < 0:
+		return errors.New("--header-line: lines count from 1")
+	case len(o.TimeColumns) > 2:
+		return errors.New("--time-column takes one column, or a date column and a time of day")
+	case o.Period != 0 && (o.Period < time.Second || day%int64(o.Period) != 0):
+		return fmt.Errorf("--period: a day cannot be cut into periods of %s", o.Period)
+	case o.Period != 0 && !o.PeriodEdge.chosen():
+		return errors.New("--period needs --period-edge start or end, to say when a period's reading is saved")
+	case o.PeriodsFromZero && o.Period == 0:
+		return errors.New("--periods-from-zero needs --period")
+	case o.Midnight == DayEnd && o.PeriodEdge.chosen():
+		return errors.New("--midnight end is not for periods, which begin on their own date")
+	case o.RepeatedHour != "" && o.Zone == nil:
+		return errors.New("--repeated-hour needs --tz, to say which hour comes twice")
+	case o.RepeatedHour != "" && o.Period != 0:
+		return errors.New("--repeated-hour is not for numbered periods, which never repeat")
+	}
+	return nil
+}
+
+func (o *Options) notef(format string, args ...any) {
+	if o.Note != nil {
+		o.Note(fmt.Sprintf(format, args...))
+	}
+}
+
+// Sink takes one point. Its error ends the import.
+type Sink func(series keys.Series, time int64, value float64) error
+
+// Report counts what was read.
+type Report struct {
+	Rows, Points int
+	// EmptyCells held no reading. BadRows were skipped by request.
+	EmptyCells, BadRows int
+}
+
+// maxBadRowNotes bounds how many skipped rows are described.
+const maxBadRowNotes = 20
+
+// Read gives sink every point of a file, not always in the file's order, and unless
+// o.LastWins never two values for one key. A file with none is an error, but for an
+// export of no rows. If in can seek, Read may look through all of it more than once.
+// After an error, a goroutine may go on reading in for a moment.
+func Read(in io.Reader, o Options, sink Sink) (Report, error) {
+	file, err := openFile(in, o.Encoding)
+	if err != nil {
+		return Report{}, err
+	}
+	defer file.close()
+	if file.isEmptyExport() {
+		return Report{}, nil
+	}
+	layout, err := findLayout(file, &o)
+	if err != nil {
+		return Report{}, err
+	}
+	order := sync.OnceValues(func() (*order, error) {
+		if layout.slotted || !layout.local {
+			return nil, nil
+		}
+		return layout.surveyOrder(file)
+	})
+	if layout.local {
+		// The last row may show that all local times were misread, and a point at a wrong time is not mended by importing again.
+		if err := file.keep(); err != nil {
+			return Report{}, err
+		}
+		trial := newReader(file, *layout, o, order)
+		trial.options.Flush = nil
+		if report, err := trial.run(file.split(file.again(), layout.separator), func(keys.Series, int64, float64) error { return nil }); err != nil {
+			return report, err
+		}
+		o.Note = nil // all has been said
+	}
+	return newReader(file, *layout, o, order).run(file.rows(layout.separator), sink)
+}
+
+// reader turns rows into points, in one pass through a file.
+type reader struct {
+	layout
+	origin
+	options *Options
+	clock   localClock
+	guard   *clashGuard
+	// source is the names that the last row gave, readings its values, and moments their times.
+	source    keys.Series
+	readings  []reading
+	moments   []timedReadings
+	report    Report
+	midnights midnightWatch
+	ids       idWatch
+	// skipped means that the last row was a bad one, and no title seen before.
+	skipped bool
+	// newHeader is a skipped line that could head another table.
+	newHeader int
+}
+
+func newReader(f *file, l layout, o Options, order func() (*order, error)) *reader {
+	l.sides = slices.Clone(l.sides)
+	for i := range l.sides {
+		l.sides[i].said = map[keys.Series]string{}
+	}
+	return &reader{layout: l, origin: f.origin, options: &o, clock: localClock{options: &o, order: order, rowIsADay: l.slotted, passes: map[passKey]*pass{}}}
+}
+
+func (r *reader) run(rows *rows, sink Sink) (Report, error) {
+	r.guard = newClashGuard(sink, defaultClashLimits)
+	defer r.guard.close()
+	r.clock.sink, r.guard.leadingCopies = r.guard.add, r.isExport
+	if r.options.LastWins {
+		r.clock.sink = func(_ int, series keys.Series, at int64, value float64) error { return sink(series, at, value) }
+	}
+	err := r.readAll(rows)
+	if err == nil {
+		err = r.guard.release()
+	}
+	if err == nil && r.report.Points == 0 {
+		err = fmt.Errorf("the file gave no reading (empty cells: %d; bad rows: %d)", r.report.EmptyCells, r.report.BadRows)
+	}
+	return r.report, err
+}
+
+// reading is one value of a row.
+type reading struct {
+	channel string
+	value   float64
+}
+
+func (r reading) of(source *keys.Series) keys.Series {
+	return keys.Series{Feeder: source.Feeder, Meter: source.Meter, Channel: r.channel}
+}
+
+// timedReadings is those of a row's readings that share a time.
+type timedReadings struct {
+	at       moment
+	readings []reading
+}
+
+// ambiguity is an error about the whole file, which skipping a row would hide.
+type ambiguity struct{ error }
+
+func (a ambiguity) Unwrap() error { return a.error }
+
+func (r *reader) readAll(rows *rows) error {
+	for row, err := range rows.readAhead {
+		switch {
+		case err != nil && !errors.Is(err, errQuoting):
+			return err
+		case err != nil && row.line < r.headerLine, err == nil && (row.line < r.firstLine || row.blank()):
+			continue
+		}
+		if err == nil {
+			err = r.parse(row)
+		}
+		if err != nil {
+			err = r.reject(row, err)
+		} else {
+			err = r.deliver(row.line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return cmp.Or(r.midnights.finish(), r.clock.finish(), r.times.finish())
+}
+
+func (r *reader) deliver(line int) error {
+	if r.newHeader != 0 {
+		return fmt.Errorf("line %d: another table seems to begin, with other columns; import each by itself, or delete the line if it is no header", r.newHeader)
+	}
+	if r.guard.leadingCopies && r.source.Feeder != "" {
+		if err := r.endLeadingCopies(); err != nil {
+			return err
+		}
+	}
+	r.skipped = false
+	r.report.Rows++
+	r.report.Points += len(r.readings)
+	for i := range r.moments {
+		if err := r.clock.deliver(line, r.moments[i].at, &r.source, r.moments[i].readings); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endLeadingCopies follows the rows of the empty feeder, with which an export begins. Some may be
+// replaced copies of later rows, and one write of both would make a single reading of the two.
+func (r *reader) endLeadingCopies() error {
+	r.guard.leadingCopies = false
+	if err := r.guard.release(); err != nil || r.report.Points == 0 || r.options.Flush == nil {
+		return err
+	}
+	return r.options.Flush()
+}
+
+// reject decides whether a row that gave no points ends the import.
+func (r *reader) reject(row row, reason error) error {
+	if _, ambiguous := errors.AsType[ambiguity](reason); ambiguous {
+		return fmt.Errorf("line %d: %w", row.line, reason)
+	}
+	if err := markIn(row.cells); err != nil {
+		return fmt.Errorf("line %d: %w", row.line, err)
+	}
+	switch {
+	case row.repeats(r.header) && r.skipped:
+		return fmt.Errorf("line %d: another table begins, under another title; import each by itself", row.line)
+	case r.repeatsTop(row), r.isTable && strings.Join(row.cells, " ")+"\n" == emptyTable:
+		// The next export may begin with the empty feeder.
+		r.ids.feedersUnmerged = r.ids.feedersUnmerged || r.isExport
+	case r.isTable:
+		return fmt.Errorf("line %d: %w", row.line, errInexactTable)
+	case r.sharesName(row):
+		return fmt.Errorf("line %d: another table begins, with other columns; import each by itself", row.line)
+	case r.isTotals(row.cells):
+		r.options.notef("line %d holds totals, and was left out", row.line)
+	case !r.options.SkipBadRows:
+		return fmt.Errorf("line %d: %w (--skip-bad-rows leaves such rows out)", row.line, reason)
+	default:
+		if r.skipped = true; mayBeHeader(row) || r.resemblesTop(row) {
+			r.newHeader = row.line
+		}
+		if r.report.BadRows++; r.report.BadRows <= maxBadRowNotes {
+			r.options.notef("skipped line %d: %v", row.line, reason)
+		}
+	}
+	return nil
+}
+
+func (r *reader) isTotals(cells []string) bool {
+	if len(cells) > r.timeColumn && strings.ContainsAny(cells[r.timeColumn], "0123456789") {
+		return false
+	}
+	return slices.ContainsFunc(cells, isTotal)
+}
+
+func isTotal(cell string) bool {
+	return slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, plainName(cell))
+}
+
+// parse checks a whole row, and leaves its values in r.moments.
+func (r *reader) parse(record row) error {
+	cells := record.cells
+	if r.separator == ' ' && record.width() < r.minWidth {
+		return fmt.Errorf("the table has %d columns, but this row has %d; between spaces, write - for a missing value", r.minWidth, record.width())
+	}
+	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
+		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
+	}
+	if !r.isTable { // which has no blank cell, and may change its widths
+		if err := r.checkSpacing(record); err != nil {
+			return err
+		}
+	}
+	var at moment
+	var err error
+	if r.slotted {
+		_, err = r.times.parser.parse(cells[r.timeColumn])
+	} else {
+		at, err = r.timeOf(cells, "")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.describe(r.timeColumn), err)
+	}
+	if err := r.parseNames(record); err != nil {
+		return err
+	}
+	if r.local && !r.slotted {
+		if err := r.checkWallClock(at, cells); err != nil {
+			return err
+		}
+	}
+	r.readings, r.moments = r.readings[:0], r.moments[:0]
+	for i := range r.values {
+		column, before := &r.values[i], len(r.readings)
+		err := r.parseValue(cells[column.index], column.channel)
+		if err == nil && r.slotted {
+			err = r.placeSlot(cells, column.slot, r.readings[before:])
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", r.describe(column.index), err)
+		}
+	}
+	if !r.slotted {
+		r.moments = append(r.moments, timedReadings{at, r.readings})
+	}
+	for i := range r.sides {
+		side, cell := &r.sides[i], ""
+		if side.index < len(cells) {
+			cell = cells[side.index]
+		}
+		if err := r.checkSide(side, cell); err != nil {
+			return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
+		}
+	}
+	if record.unended {
+		return r.doubtLastValue(cells)
+	}
+	return nil
+}
+
+// checkWallClock holds a row's time to what was assumed of the way that times are written.
+func (r *reader) checkWallClock(at moment, cells []string) error {
+	for _, other := range r.copies {
+		if at.local && other < len(cells) && !r.agrees(at, cells[other]) {
+			return r.disagreement(other)
+		}
+	}
+	if r.options.Midnight != "" || r.options.PeriodEdge.chosen() || r.clockColumn == none && (!at.local || isNumber(cells[r.timeColumn]) && !isInstant(cells[r.timeColumn])) {
+		return nil
+	}
+	if !at.local {
+		w, _ := scanWritten(r.timeText(cells))
+		at.wall += int64(w.offset)
+	}
+	return r.midnights.check(at.wall, r.source, r.clockColumn != none)
+}
+
+func (r *reader) parseValue(cell, channel string) error {
+	value, present, err := r.numbers.parse(cell)
+	if err != nil {
+		return err
+	}
+	if !present {
+		r.report.EmptyCells++
+		return nil
+	}
+	if channel = joinChannel(channel, r.source.Channel); len(channel) > keys.MaxChannelLength {
+		return checkName("channel", channel, keys.MaxChannelLength)
+	}
+	r.readings = append(r.readings, reading{channel, value})
+	return nil
+}
+
+// placeSlot lets an empty cell stand at a time that the day does not have. At any
+// other it is kept, since it may be what shows the pass through the repeated hour.
+func (r *reader) placeSlot(cells []string, slot string, readings []reading) error {
+	at, err := r.timeOf(cells, slot)
+	if err == nil && (len(readings) > 0 || at.early != at.late) {
+		r.moments = append(r.moments, timedReadings{at, readings})
+	}
+	if len(readings) == 0 {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package csvimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"meterline/internal/base/safetext"
+	"meterline/internal/points/keys"
+)
+
+type valueColumn struct {
+	index int
+	// channel goes in front of what the row's channel columns say.
+	channel string
+	// slot is the time of day or the period's number, if a row is a whole day.
+	slot string
+}
+
+func (l *layout) findValues(o *Options) error {
+	for _, i := range l.free() {
+		side, aside := l.sideOf(i)
+		if !aside && o.ValueColumns != nil && l.numbersSeries(i) {
+			side.role, side.byMeter, aside = qualifier, true, true
+		}
+		switch empty := len(l.cellsOf(i)) == 0; {
+		case aside:
+			if err := l.leaveOut(side, o); err != nil {
+				return err
+			}
+		case o.ValueColumns != nil:
+		case empty && l.names[i] == "" && (l.header != nil || i == len(l.names)-1 && len(l.values) > 0):
+			// A separator at the end of each row, or a gap. Anything that turns up there later is an error.
+			if l.sides = append(l.sides, side); i == len(l.names)-1 {
+				l.names = l.names[:i]
+			}
+		case l.countsRows(i):
+			o.notef("%s numbers the rows, and was left out", l.describe(i))
+			l.sides = append(l.sides, sideColumn{index: i, role: rowNumber})
+		case empty && l.isLongForm() && plainName(l.names[i]) != "value":
+			l.sides = append(l.sides, side)
+		default:
+			l.use(i)
+			l.values = append(l.values, valueColumn{index: i})
+		}
+	}
+	for _, v := range l.values {
+		if o.ValueColumns == nil {
+			if err := l.checkIsReading(v.index); err != nil {
+				return err
+			}
+		}
+	}
+	if err := l.findSlots(o); err != nil {
+		return err
+	}
+	if o.Period != 0 && !l.slotted && l.clockColumn == none {
+		return errors.New("--period is given, but no column is known to number the periods; pass --time-column DATE,NUMBER")
+	}
+	return l.nameChannels(o)
+}
+
+// isLongForm reports whether rows name their channels in full, beside a column called value.
+func (l *layout) isLongForm() bool {
+	return l.namedByRow && slices.ContainsFunc(l.names, func(name string) bool { return plainName(name) == "value" })
+}
+
+func (l *layout) nameChannels(o *Options) error {
+	several := len(l.values) > 1 && !l.slotted
+	switch {
+	case len(l.values) == 0:
+		return errors.New("no column holds numbers")
+	case several && (o.Channel != "" || l.namedByRow):
+		return fmt.Errorf("one channel is named for each row, but both %s and %s hold numbers; choose with --value-column",
+			l.describe(l.values[0].index), l.describe(l.values[1].index))
+	}
+	for i := range l.values {
+		v := &l.values[i]
+		name := safetext.FromCell(l.names[v.index])
+		if l.slotted || blankName.MatchString(name) || l.namedByRow || !several && l.channelColumns != nil && plainName(name) == "value" {
+			name = ""
+		}
+		if v.channel = cmp.Or(o.Channel, name); v.channel == "" && (several || l.channelColumns == nil) {
+			if l.header != nil && several {
+				return fmt.Errorf("%s holds numbers but has no name; pass --ignore-column %s, or name every column with --columns", l.describe(v.index), l.flagFor(v.index))
+			}
+			if v.channel = "value"; several {
+				v.channel += strconv.Itoa(i + 1)
+			}
+			if several || i == 0 {
+				o.notef("%s names no channel, so it is %q (--channel or --columns gives another)", l.describe(v.index), v.channel)
+			}
+		}
+		if err := checkName("channel", v.channel, keys.MaxChannelLength); err != nil {
+			return err
+		}
+		if several && slices.ContainsFunc(l.values[:i], func(other valueColumn) bool { return other.channel == v.channel }) {
+			return fmt.Errorf("two columns are named %q; name every column with --columns, or pass --ignore-column %s", v.channel, l.flagFor(v.index))
+		}
+	}
+	return nil
+}
+
+// channelText is what a row says of its channel.
+func (l *layout) channelText(cells []string) (channel string) {
+	for _, column := range l.channelColumns {
+		channel = joinChannel(channel, nameIn(cells, column, ""))
+	}
+	return channel
+}
+
+func joinChannel(a, b string) string {
+	if a == "" {
+		return b
+	}
+	if b == "" {
+		return a
+	}
+	return a + "." + b
+}
+
+// findDecimalMark looks for a number that can be read in only one way, unless
+// the head has no number that could be read in two.
+func (l *layout) findDecimalMark(f *file, o *Options) {
+	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsLikely: l.separator != ';', keepsNaN: l.namedByRow && !l.slotted}
+	inDoubt := false
+	lastSampled := l.sample[len(l.sample)-1].line
+	f.lookAhead(l.separator, func(r row) bool {
+		for _, v := range l.values {
+			if l.numbers.mark == 0 && r.line >= l.firstLine && v.index < len(r.cells) && isNumber(r.cells[v.index]) {
+				cell := r.cells[v.index]
+				l.numbers.mark = provenMark(cell)
+				inDoubt = inDoubt || strings.Contains(cell, ",") || l.separator == ';' && strings.Contains(cell, ".")
+			}
+		}
+		return l.numbers.mark == 0 && (inDoubt || r.line < lastSampled)
+	})
+}
+
+// enoughValues is how many it takes to show that a last one is oddly short.
+const enoughValues = 8
+
+// doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
+func (r *reader) doubtLastValue(cells []string) error {
+	column := len(cells) - 1
+	if r.isName(column) || r.isTime(column) {
+		return r.doubtLastKey(column, cells[column])
+	}
+	if !r.isValue(column) {
+		return nil
+	}
+	isWord := !strings.ContainsFunc(cells[column], unicode.IsDigit) && strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
+	var decimals, lengths []int
+	for _, above := range r.sample {
+		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
+			decimals, lengths = append(decimals, r.numbers.decimalsOf(above.cells[column])), append(lengths, len(strings.TrimLeft(above.cells[column], "+-")))
+		}
+	}
+	// A cut takes the decimals first, so a value that has some has all its other digits.
+	own := r.numbers.decimalsOf(cells[column])
+	if !isWord && len(decimals) >= enoughValues && (own < slices.Min(decimals) || own == 0 && len(strings.TrimLeft(cells[column], "+-")) < slices.Min(lengths)) {
+		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
+	}
+	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
+	return nil
+}
+
+// doubtLastKey is doubtLastValue for an id or a time, which if cut would put the value in another reading's place.
+func (r *reader) doubtLastKey(column int, cell string) error {
+	var others, longer int
+	begins := false
+	for _, above := range r.sample {
+		if above.unended || column >= len(above.cells) {
+			continue
+		}
+		if others++; len(above.cells[column]) > len(cell) {
+			longer++
+			begins = begins || strings.HasPrefix(above.cells[column], cell)
+		}
+	}
+	if begins || others > 0 && longer == others {
+		return ambiguity{fmt.Errorf("the file ends in %.40q, with no line end, and %s is longer above, so it seems cut short; if it is whole, add a line end", cell, r.describe(column))}
+	}
+	r.options.notef("the last row has no line end; if the file was cut short, %.40q in %s may be wrong", cell, r.describe(column))
+	return nil
+}
+
+// decimalsOf counts no group of thousands. While the mark is unknown, no number has shown a comma.
+func (p *numberParser) decimalsOf(number string) int {
+	_, decimals, _ := strings.Cut(number, string(rune(cmp.Or(p.mark, '.'))))
+	return len(decimals)
+}

@@ -1,0 +1,205 @@
+package export
+
+import (
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/apache/arrow-go/v18/arrow"
+
+	"meterline/client"
+	"meterline/internal/dataio/export/compress"
+	"meterline/internal/points/keys"
+)
+
+const (
+	// arrowBatchRows keeps a record batch within a core's cache.
+	arrowBatchRows = compress.MaxWords
+	// Under minCompressedRows, the frames would take about as much as they save.
+	minCompressedRows = 64
+)
+
+// arrowWriter writes the IPC stream format. Each batch has its own dictionaries.
+type arrowWriter struct {
+	out          *buffer
+	format       Format
+	mayBePartial bool
+	*arrowMemory
+	// numbers are the columns after the names. Integers and floats are kept as their bits.
+	numbers []*[arrowBatchRows]uint64
+	rows    int
+}
+
+// arrowMemory is what answers pass on to later ones.
+type arrowMemory struct {
+	columns      []*[arrowBatchRows]uint64
+	dictionaries [len(nameColumns)]dictionary
+	batch        arrowBatch
+	schemas      map[schemaKey][]byte
+}
+
+type schemaKey struct {
+	numbers      int
+	mayBePartial bool
+}
+
+var spareArrowMemory = sync.Pool{New: func() any { return &arrowMemory{schemas: map[schemaKey][]byte{}} }}
+
+// dictionary numbers the names of one column in one batch.
+type dictionary struct {
+	names []string
+	index map[string]int32
+	runs  []compress.Run
+	// sent is the names that the reader has, if known is set.
+	sent  []string
+	known bool
+}
+
+// extend gives so many more rows a name.
+func (d *dictionary) extend(name string, rows int) {
+	if last := len(d.runs) - 1; last >= 0 && d.names[d.runs[last].Value] == name {
+		d.runs[last].Count += int32(rows)
+		return
+	}
+	i, known := d.index[name]
+	if !known {
+		if i = int32(len(d.names)); d.index == nil {
+			d.index = map[string]int32{}
+		}
+		d.index[name], d.names = i, append(d.names, name)
+	}
+	d.runs = append(d.runs, compress.Run{Value: i, Count: int32(rows)})
+}
+
+func (d *dictionary) reset() {
+	// Clearing a map costs by the most that it has held.
+	for _, name := range d.names {
+		delete(d.index, name)
+	}
+	d.names, d.runs = d.names[:0], d.runs[:0]
+}
+
+func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *arrowWriter {
+	w := &arrowWriter{out: newBuffer(out), format: format, mayBePartial: mayBePartial, arrowMemory: spareArrowMemory.Get().(*arrowMemory)}
+	key := schemaKey{len(l.integers) + len(l.floats), mayBePartial}
+	for len(w.columns) < key.numbers {
+		w.columns = append(w.columns, new([arrowBatchRows]uint64))
+	}
+	if w.numbers = w.columns[:key.numbers]; w.schemas[key] == nil {
+		w.schemas[key] = arrowSchema(l, mayBePartial)
+	}
+	w.out.data = append(w.out.data, w.schemas[key]...)
+	return w
+}
+
+func (w *arrowWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
+	for from := 0; from < len(integers[0]); {
+		n := min(len(integers[0])-from, arrowBatchRows-w.rows)
+		for i, column := range integers {
+			copy(arrow.GetBytes(w.numbers[i][w.rows:]), arrow.GetBytes(column[from:from+n]))
+		}
+		for i, column := range floats {
+			copy(arrow.GetBytes(w.numbers[len(integers)+i][w.rows:]), arrow.GetBytes(column[from:from+n]))
+		}
+		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
+			w.dictionaries[i].extend(name, n)
+		}
+		from += n
+		if w.rows += n; w.rows == arrowBatchRows {
+			if err := w.writeBatch(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func fill[T any](s []T, v T) {
+	s[0] = v
+	for done := 1; done < len(s); done *= 2 {
+		copy(s[done:], s[:done])
+	}
+}
+
+// writeDictionaries leaves out those that the reader has.
+func (w *arrowWriter) writeDictionaries() {
+	for i := range w.dictionaries {
+		if d := &w.dictionaries[i]; !d.known || len(d.names) > 0 && !slices.Equal(d.names, d.sent) {
+			w.batch.begin(len(d.names), false)
+			w.batch.addStrings(d.names)
+			_ = w.batch.writeTo(w.out, i) // the error is kept
+			d.sent, d.known = append(d.sent[:0], d.names...), true
+		}
+	}
+}
+
+func (w *arrowWriter) writeBatch() error {
+	w.writeDictionaries()
+	b := &w.batch
+	b.begin(w.rows, w.format != PlainArrow && w.rows >= minCompressedRows)
+	series := 0
+	for i := range w.dictionaries {
+		series = max(series, len(w.dictionaries[i].runs))
+		b.addIndexes(w.dictionaries[i].runs)
+		w.dictionaries[i].reset()
+	}
+	for i, column := range w.numbers {
+		b.column(false)
+		b.addWords(column, w.format == Arrow && (i > 0 || series > 1)) // the times of one series never repeat
+	}
+	if w.mayBePartial {
+		b.column(true)
+		b.addZeros(w.rows + 1)
+		b.add(b.body)
+	}
+	w.rows = 0
+	return b.writeTo(w.out, notDictionary)
+}
+
+// writeGaps adds one row a gap, null but for the column "missing".
+func (w *arrowWriter) writeGaps(missing []client.Gap) error {
+	w.writeDictionaries()
+	b, texts := &w.batch, make([]string, len(missing))
+	for i, gap := range missing {
+		texts[i] = describe(gap)
+	}
+	b.begin(len(missing), false)
+	for range len(w.dictionaries) + len(w.numbers) {
+		b.column(true)
+		b.addZeros(2 * len(missing)) // enough for a column of either width
+	}
+	b.addStrings(texts)
+	return b.writeTo(w.out, notDictionary)
+}
+
+func (w *arrowWriter) Finish(missing []client.Gap) (err error) {
+	if w.rows > 0 {
+		err = w.writeBatch()
+	}
+	if err == nil && len(missing) > 0 {
+		err = w.writeGaps(missing)
+	}
+	if err != nil {
+		w.Fail(err)
+		return err
+	}
+	w.release()
+	w.out.data = append(w.out.data, arrowEnd...)
+	return w.out.close()
+}
+
+// Fail announces a message that never comes. Arrow readers take a stream that
+// merely stops between two batches for a whole one.
+func (w *arrowWriter) Fail(error) {
+	w.release()
+	w.out.spoil([]byte(arrowContinuation + "\x00\x10\x00\x00ERROR: this answer is cut short\n"))
+}
+
+func (w *arrowWriter) release() {
+	for i := range w.dictionaries {
+		w.dictionaries[i].reset()
+		w.dictionaries[i].known = false
+	}
+	spareArrowMemory.Put(w.arrowMemory)
+	w.arrowMemory, w.numbers = nil, nil
+}

@@ -1,0 +1,145 @@
+package export
+
+import (
+	"io"
+	"reflect"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+
+	"meterline/client"
+	"meterline/internal/points/keys"
+)
+
+const (
+	// parquetGroupRows bounds what is held in memory before it is written.
+	parquetGroupRows = 1 << 20
+	parquetBatchRows = 4096
+)
+
+// nanosColumn repeats a point's time as a plain integer, since DuckDB cuts any time that has a zone to microseconds.
+// It comes last, so that the other columns are where Arrow has them.
+const nanosColumn = "time_ns"
+
+// parquetSchema goes by way of a struct, since only that keeps the columns in order.
+func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
+	var fields []reflect.StructField
+	add := func(kind reflect.Type, options string, names ...string) {
+		if mayBePartial {
+			options = ",optional" + options
+		}
+		for _, name := range names {
+			fields = append(fields, reflect.StructField{Name: strings.ToUpper(name), Type: kind, Tag: reflect.StructTag(`parquet:"` + name + options + `"`)})
+		}
+	}
+	add(reflect.TypeFor[string](), ",dict", nameColumns[:]...)
+	add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", l.integers[0])
+	add(reflect.TypeFor[int64](), ",delta", l.integers[1:]...)
+	add(reflect.TypeFor[float64](), "", l.floats...)
+	if mayBePartial {
+		add(reflect.TypeFor[string](), "", missingColumn)
+	}
+	if l.finerThanMicros {
+		add(reflect.TypeFor[int64](), ",delta", nanosColumn)
+	}
+	return parquet.NewSchema("row", parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))
+}
+
+// parquetWriter writes column by column. Values are stored plain, as a
+// dictionary of floats would take -0 for 0.
+type parquetWriter struct {
+	out       *buffer
+	file      *parquet.GenericWriter[any]
+	groupRows int
+	// present is the definition level of a value that is not null.
+	present int
+	// missingAt and nanosAt are the positions of those columns, or past the last.
+	missingAt, nanosAt int
+	cells              []parquet.Value
+}
+
+func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter {
+	w := &parquetWriter{out: newBuffer(out), cells: make([]parquet.Value, parquetBatchRows)}
+	if mayBePartial {
+		w.present = 1
+	}
+	w.missingAt = len(nameColumns) + len(l.integers) + len(l.floats)
+	w.nanosAt = w.missingAt + w.present
+	options := []parquet.WriterOption{parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0)}
+	// Bounds leave NaN out, so a reader that filters by them skips rows that match.
+	for _, name := range l.floats {
+		options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+	}
+	w.file = parquet.NewGenericWriter[any](w.out, options...)
+	return w
+}
+
+func (w *parquetWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
+	names := [...]string{s.Feeder, s.Meter, s.Channel}
+	for from := 0; from < len(integers[0]); from += len(w.cells) {
+		cells := w.cells[:min(len(integers[0])-from, len(w.cells))]
+		for c, column := range w.file.ColumnWriters() {
+			number := c - len(names)
+			if c == w.nanosAt {
+				number = 0
+			}
+			switch {
+			case number < 0:
+				fill(cells, parquet.ByteArrayValue([]byte(names[c])).Level(0, w.present, c))
+			case number < len(integers):
+				for i, integer := range integers[number][from:][:len(cells)] {
+					cells[i] = parquet.Int64Value(integer).Level(0, w.present, c)
+				}
+			case number < len(integers)+len(floats):
+				for i, float := range floats[number-len(integers)][from:][:len(cells)] {
+					cells[i] = parquet.DoubleValue(float).Level(0, w.present, c)
+				}
+			default:
+				fill(cells, parquet.NullValue().Level(0, 0, c))
+			}
+			if _, err := column.WriteRowValues(cells); err != nil {
+				return err
+			}
+		}
+		if w.groupRows += len(cells); w.groupRows >= parquetGroupRows {
+			w.groupRows = 0
+			if err := w.file.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *parquetWriter) Finish(missing []client.Gap) error {
+	err := w.writeGaps(missing)
+	if err == nil {
+		err = w.file.Close()
+	}
+	if err != nil {
+		w.Fail(err)
+		return err
+	}
+	return w.out.close()
+}
+
+// writeGaps adds one row a gap, null but for the column "missing", and marks the footer.
+func (w *parquetWriter) writeGaps(missing []client.Gap) error {
+	columns := w.file.ColumnWriters()
+	for _, gap := range missing {
+		w.file.SetKeyValueMetadata("meterline.partial", "true")
+		for c, column := range columns {
+			cell := parquet.NullValue().Level(0, 0, c)
+			if c == w.missingAt {
+				cell = parquet.ByteArrayValue([]byte(describe(gap))).Level(0, 1, c)
+			}
+			if _, err := column.WriteRowValues([]parquet.Value{cell}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Fail leaves out the footer, without which nothing can read the file.
+func (w *parquetWriter) Fail(error) { w.out.spoil(nil) }

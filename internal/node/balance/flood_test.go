@@ -1,0 +1,111 @@
+package balance
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/keys"
+)
+
+// scene is one leader's view of nine machines, which stays as it is whatever the leader does. Its ranges
+// are kept by m0 to m2, and m0 leads them.
+type scene struct {
+	balancer *Balancer
+	now      time.Duration
+	machines []cluster.Machine
+	ranges   int
+	work     replica.WriteWork
+	// changes are those that the leader has begun.
+	changes []string
+}
+
+func newScene(seed uint64, ranges int) *scene {
+	s := &scene{balancer: New(DefaultPolicy(), rand.New(rand.NewPCG(seed, 0)), slog.New(slog.DiscardHandler)), now: time.Minute, ranges: ranges}
+	for i := range 9 {
+		s.machines = append(s.machines, cluster.Machine{Node: cluster.Node{Name: fmt.Sprint("m", i)}, Capacity: 1 << 40, Cores: 1})
+	}
+	s.run(time.Minute) // past the hold that follows a start
+	return s
+}
+
+// load gives each range so much work on a keeper, and as much again on its leader.
+func (s *scene) load(work float64) {
+	s.work = replica.WriteWork{Keep: work, Lead: work}
+	for i := range cluster.Copies {
+		m := &s.machines[i]
+		m.Work = float64(s.ranges) * s.work.Seat(true, i == 0)
+		m.Load = m.Work
+	}
+}
+
+// run plans until something is begun, and returns how long that took.
+func (s *scene) run(limit time.Duration) (took time.Duration) {
+	for ; took < limit && len(s.changes) == 0; took += PlanEvery {
+		s.now += PlanEvery
+		ranges := make([]Range, s.ranges)
+		for id := range ranges {
+			led := &replica.LedRange{Leader: 1, Settled: true, Writes: s.work, Stats: cluster.RangeStats{Bytes: 100 << 10}}
+			led.Descriptor = cluster.Descriptor{ID: cluster.RangeID(id + 2), Span: keys.Space(keys.SpacePoints)}
+			for i, m := range s.machines[:cluster.Voters] {
+				seat := cluster.Seat{ID: cluster.SeatID(i + 1), Node: m.Node, Keeper: i < cluster.Copies}
+				led.Descriptor.Seats = append(led.Descriptor.Seats, seat)
+				led.Members = append(led.Members, replica.Member{Seat: seat, Machine: m, Running: true, Whole: seat.Keeper})
+			}
+			ranges[id] = Range{LedRange: led, Do: s}
+		}
+		s.balancer.Plan(s.now, ranges, &Surroundings{Self: s.machines[0], Partners: s.machines[1:], Nodes: len(s.machines), MeanLoad: 0.1})
+	}
+	return took
+}
+
+func (s *scene) begin(what string, on any) bool {
+	s.changes = append(s.changes, fmt.Sprint(what, on))
+	return true
+}
+
+func (s *scene) Middle(bool) (keys.Key, bool)             { return cellKey(feederCells), true }
+func (s *scene) Undivided(keys.Key) replica.WriteWork     { return replica.WriteWork{} }
+func (s *scene) SplitAt(keys.Key, uint8) bool             { return s.begin("split", "") }
+func (s *scene) Transfer(id cluster.SeatID) bool          { return s.begin("lead to m", id-1) }
+func (s *scene) SetKeeper(id cluster.SeatID, _ bool) bool { return s.begin("copy to m", id-1) }
+func (s *scene) Replace(_ cluster.SeatID, to cluster.Node, _ bool) bool {
+	return s.begin("copy to ", to.Name)
+}
+
+func TestARangeThatFillsItsKeepersIsSplitInTheSecondPlan(t *testing.T) {
+	s := newScene(1, 1)
+	s.load(0.45)
+	s.machines[1].Pressure, s.machines[2].Pressure = 1, 1
+	if took := s.run(time.Minute); took > 2*PlanEvery || !slices.Equal(s.changes, []string{"split"}) {
+		t.Errorf("began %q after %v", s.changes, took)
+	}
+}
+
+func TestNoMoveForBalanceHoldsUpAHotRangesSplit(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newScene(seed, 1)
+		s.run(PlanEvery * time.Duration(seed%3))
+		s.load(0.05)
+		s.machines[0].Work, s.machines[0].Load = 0.5, 0.5
+		if took := s.run(time.Minute); took > probeEvery && !slices.Equal(s.changes, []string{"split"}) {
+			t.Fatalf("seed %d: began %q after %v", seed, s.changes, took)
+		}
+	}
+}
+
+func TestTwoHalvesLeaveAFullLeaderForDifferentMachines(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newScene(seed, 2)
+		s.load(0.1)
+		s.machines[0].Pressure = 1
+		if s.run(PlanEvery); len(s.changes) != 2 || s.changes[0] == s.changes[1] {
+			t.Fatalf("seed %d: began %q", seed, s.changes)
+		}
+	}
+}

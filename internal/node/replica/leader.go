@@ -1,0 +1,332 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node/peers"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/wire/protocol"
+)
+
+// leader is the state that a seat has only while it leads.
+type leader struct {
+	since time.Duration
+	term  uint64
+	// inherited is the last index that the seat had when it took the lead.
+	inherited uint64
+	writeQueue
+	recent      recentWrites
+	erasing     erasing
+	deleting    deleting
+	shuttingOut shuttingOut
+	progress    map[cluster.SeatID]*progress
+
+	// changing is the proposal of the one change that is not yet applied.
+	changing uint64
+	// changeAt is when the latest entry other than point writes was proposed.
+	changeAt time.Duration
+	// siblingSafe is the latest split whose right half is known to have its floor.
+	siblingSafe   uint64
+	findSiblingAt time.Duration
+
+	beatAt, checkAt time.Duration
+	// These are the last and the committed index at the previous check for lagging followers.
+	lastAtCheck, commitAtCheck uint64
+	woken                      bool
+	// lonelyTicks counts the ticks without a live majority.
+	lonelyTicks int
+	// outrankedTicks counts those in a row at which a fitter seat could have been elected.
+	outrankedTicks int
+	transferAt     time.Duration
+	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
+	linksChangedAt time.Duration
+}
+
+// progress is what the leader knows of one seat.
+type progress struct {
+	// report is nil until the seat, under incarnation start, is known to run.
+	report     *Report
+	start      peers.Incarnation
+	reportedAt time.Duration
+	activeAt   time.Duration
+	rejoining  uint64
+	match      uint64
+	// stuckChecks counts the checks at which the seat was behind, and no further than before.
+	stuckChecks int
+	notice      commitNotice
+}
+
+func (l *leader) progressOf(id cluster.SeatID) *progress {
+	if l.progress[id] == nil {
+		l.progress[id] = new(progress)
+	}
+	return l.progress[id]
+}
+
+func (s *seat) takeLead() {
+	s.leader = &leader{
+		since: s.host.now, changeAt: s.host.now, term: s.raft.BasicStatus().GetTerm(), inherited: s.log.Last().Index,
+		progress: map[cluster.SeatID]*progress{}, deleting: deleting{heldSince: map[writeID]time.Duration{}}, woken: true,
+	}
+	s.logger.Debug("leading", "term", s.leader.term)
+	s.branchIfOwed()
+}
+
+func (s *seat) stepDown() {
+	if l := s.leader; l != nil {
+		s.leader = nil
+		s.abandonWrites(&l.writeQueue, s.fault(protocol.NotLeader, "this seat has lost the lead"))
+		s.abandonErase(&l.erasing)
+		s.abandonDeletes(&l.deleting)
+		l.shuttingOut.abandon(protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat has lost the lead")})
+		s.postponeCampaign()
+	}
+}
+
+func (s *seat) tickLeader() {
+	l, now := s.leader, s.host.now
+	s.dropLateWrites()
+	s.sendOldNotices()
+	if now >= l.checkAt {
+		l.checkAt = now + busyBeat
+		s.beatIfDue()
+	}
+	if !s.hasLiveMajority() {
+		s.abandonWrites(&l.writeQueue, s.fault(protocol.Unavailable, s.majorityProblem()))
+		if l.lonelyTicks++; l.lonelyTicks > int(linksSettle/TickInterval) {
+			s.resign()
+		}
+		return
+	}
+	if l.lonelyTicks = 0; s.entriesAreJammed() {
+		s.host.jammedUntil = now + jamMemory
+		s.resign()
+		return
+	}
+	if len(l.queued)+len(l.deleting.asking)+len(l.deleting.tickets)+len(l.shuttingOut.asking) > 0 {
+		s.touch()
+	}
+	// Raft turns a change of voters that it declines into an empty entry, and says nothing.
+	if s.state.Applied == s.log.Last() && !s.raft.HasReady() {
+		l.changing = 0
+	}
+	s.yieldIfUnfit()
+	s.continueMove()
+	s.recordAddresses()
+	s.raiseFloor()
+	s.checkpointIfDue()
+	s.pulseIfDue()
+	s.salvage()
+}
+
+// entriesAreJammed reports whether the leader lacks a majority because seats that
+// answer heartbeats, and are well, get no entries. Large messages may fail where small ones pass.
+func (s *seat) entriesAreJammed() bool {
+	d := &s.state.Descriptor
+	return slices.ContainsFunc(d.Seats, s.isJammed) && !d.Majority(func(other cluster.Seat) bool { return s.canSync(other) && !s.isJammed(other) }) &&
+		s.couldElect()
+}
+
+func (s *seat) isJammed(other cluster.Seat) bool {
+	patience := jamPatience
+	if s.host.now < s.host.jammedUntil-jamMemory+jamPatience {
+		patience /= 5 // another range has just waited out the same links
+	}
+	stuck := s.leader.progressOf(other.ID).stuckChecks
+	return other.ID != s.id && stuck > 0 && stuck > int((patience+2*s.roundTrip())/busyBeat) && s.reportOf(other) != nil
+}
+
+// couldElect reports whether a majority may be able to sync a vote. Seats that this one does not hear may vote for the next.
+func (s *seat) couldElect() bool {
+	return s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) == nil || s.canSync(other) })
+}
+
+func (s *seat) canSync(other cluster.Seat) bool {
+	report := s.reportOf(other)
+	return report != nil && !report.Backlogged
+}
+
+// resign gives up a lead that is of no use, and lets the others stand first.
+// A follower that still heard this leader would vote for no other.
+func (s *seat) resign() {
+	s.host.counts.LeadersLost++
+	if s.startRaft(); s.retired {
+		return
+	}
+	s.elections = 3
+	s.postponeCampaign()
+	route := s.route()
+	s.broadcast(Message{Kind: KindNews, Route: &route})
+}
+
+// beatIfDue lets an idle range sleep: heartbeats are frequent only while a live
+// follower has not acknowledged what the leader had one check ago.
+func (s *seat) beatIfDue() {
+	l, now := s.leader, s.host.now
+	lagging := l.woken || now < l.transferAt
+	var dead []uint64
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		known := l.progressOf(cluster.SeatID(id))
+		if known.stuckChecks++; p.Match != known.match || p.Match >= l.lastAtCheck || known.report == nil || known.report.Backlogged {
+			known.stuckChecks = 0
+		}
+		known.match = p.Match
+		node, _ := s.nodeOf(cluster.SeatID(id))
+		if !s.host.Peers.Alive(node.Name) {
+			dead, known.stuckChecks = append(dead, id), 0
+		} else if p.Match < l.lastAtCheck || p.State != tracker.StateReplicate {
+			lagging = true
+		}
+	})
+	for _, id := range dead {
+		s.raft.ReportUnreachable(id) // stops the stream of appends
+	}
+	l.lastAtCheck, l.commitAtCheck, l.woken = s.log.Last().Index, s.raft.BasicStatus().GetCommit(), false
+	if lagging || now >= l.beatAt {
+		// Idle beats fall on one grid, so that a machine sends them all together.
+		l.beatAt = (now/idleBeat + 1) * idleBeat
+		s.raft.Tick()
+		s.touch()
+		for id := range l.progress {
+			if _, seated := s.known().Seat(id); !seated {
+				delete(l.progress, id)
+			}
+		}
+	}
+}
+
+// resumeAppends has Raft write to the followers that want an index next, as it does when they answer a heartbeat.
+func (s *seat) resumeAppends(index uint64) {
+	if s.leader == nil {
+		return
+	}
+	var waiting []uint64
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if p.Next == index {
+			waiting = append(waiting, id)
+		}
+		if p.Next == index && p.State == tracker.StateReplicate {
+			waiting = append(waiting, id) // the second time begins the next read
+		}
+	})
+	for _, id := range waiting {
+		_ = s.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &id, To: new(uint64(s.id)), Term: &s.leader.term})
+	}
+}
+
+func (s *seat) takeReport(sender cluster.Seat, report *Report) {
+	if s.leader == nil {
+		s.sendNews(sender) // or it would stay loyal to a lead that has ended
+	}
+	if s.leader == nil || report == nil {
+		return
+	}
+	p := s.leader.progressOf(sender.ID)
+	if p.report == nil || p.report.Hears != report.Hears {
+		s.leader.linksChangedAt = s.host.now
+	}
+	p.report, p.reportedAt, p.activeAt = report, s.host.now, s.host.now
+	p.start = s.host.Peers.Incarnation(sender.Node.Name)
+	s.releaseReserve(sender, report)
+}
+
+// reportOf returns a seat's latest report, or nil unless it is live and running.
+func (s *seat) reportOf(other cluster.Seat) *Report {
+	p, others := s.leader.progress[other.ID], s.host.Peers
+	if p == nil || !others.Alive(other.Node.Name) || others.Incarnation(other.Node.Name) != p.start ||
+		s.host.now-p.reportedAt > leaderExpiry || s.isFenced(other.ID) {
+		return nil
+	}
+	return p.report
+}
+
+// reportIfDue tells the leader of any change, and of none once the last report is of a given age.
+func (s *seat) reportIfDue(age time.Duration) {
+	now := s.host.now
+	report := Report{ReadRate: s.usage.readRate, ReadLoad: s.usage.readLoad, Condition: Condition{
+		Replaying: s.behindOnFeed(), Pressed: s.pressed, Draining: s.shunsLead(), Jammed: now < s.host.jammedUntil, Hears: s.liveSeats(), Fencing: s.fencesAny(),
+		Backlogged: s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3,
+	}}
+	if s.store != nil {
+		status := s.storeStatus()
+		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
+		report.Unverified, report.Offered = status.Unverified, s.offer(&status)
+		report.Lacks = lacking(status.Holes, s.state.Descriptor.Span)
+	}
+	same := report.Condition == s.reported.Condition && math.Abs(report.ReadLoad-s.reported.ReadLoad) < loadJump
+	if s.lead == 0 || !s.host.Durable(s.clearedTicket) || same && now-s.reportedAt < age {
+		return
+	}
+	report.Blank = s.consent() > 0 && s.isBlank()
+	report.Clock = s.host.WallClock()
+	report.Reckoning = s.reckon(report.Clock)
+	report.WideShare, report.Middle = s.usage.wideLoad/max(s.usage.readLoad, 1e-9), s.readMiddle()
+	s.reported, s.reportedAt = report, now
+	if s.leader != nil {
+		s.takeReport(cluster.Seat{ID: s.id, Node: s.host.Self}, &report)
+	} else {
+		s.send(s.lead, Message{Kind: KindReport, Report: &report})
+	}
+}
+
+// propose appends a change that may overlap others.
+func (s *seat) propose(change *rangestate.Change) bool {
+	return s.proposeCommand(&rangestate.Command{Change: change})
+}
+
+// proposeChange appends a change planned on the applied descriptor, one at a time.
+func (s *seat) proposeChange(change *rangestate.Change) bool {
+	l := s.leader
+	// Until it has applied an entry of its own term, a leader's descriptor may be old.
+	if l.changing != 0 || s.state.Applied.Term != l.term {
+		return false
+	}
+	change.Generation = s.state.Descriptor.Generation()
+	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
+	if !s.proposeCommand(&command) {
+		return false
+	}
+	l.changing = command.Proposal
+	return true
+}
+
+func (s *seat) proposeCommand(command *rangestate.Command) bool {
+	s.leader.changeAt = s.host.now
+	var declined error
+	if command.Change.AltersVoters() {
+		declined = s.raft.ProposeConfChange(confChange(s.state, command))
+	} else {
+		declined = s.raft.Propose(command.Encode())
+	}
+	// Another pass would only propose it again, and be declined for as long as this turn lasts.
+	if declined == nil {
+		s.touch()
+	}
+	return declined == nil
+}
+
+func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
+	if s.state.Applied.Term == s.leader.term {
+		s.leader.recent.begin(s.state.Applied.Index, s.lastWritten)
+	}
+	switch {
+	case command.Proposal != 0 && command.Proposal == s.leader.shuttingOut.proposal:
+		s.shutOutApplied()
+	case command.Change == nil:
+		s.writesApplied(command.Proposal, effect.Verdicts)
+	case command.Proposal == 0:
+	case command.Proposal == s.leader.changing:
+		s.leader.changing = 0
+	case command.Proposal == s.leader.deleting.proposal:
+		s.deletesApplied(effect.Changed)
+	default:
+		s.eraseApplied(command.Proposal, effect.Changed)
+	}
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/wire/protocol"
+)
+
+// An entry costs its seats more in wake-ups, envelopes and syncs than in points.
+// So a machine with many writers proposes for all of its ranges together, in
+// waves, and machines that share ranges fall into step: one that hears a
+// partner's wave sends its own at once, and each then waits a moment, so that a
+// single sync covers them all. A machine with few writers does none of this, as
+// they would only stand idle. Pacing delays entries and syncs, and decides nothing.
+const (
+	// Waves are apart by the time that a commit takes, and pacePerWriter for each recent writer.
+	pacePerWriter = 400 * time.Microsecond
+	maxPace       = 20 * time.Millisecond
+	// A single client uses two writers when it registers meters.
+	minPacedWriters = 3
+	// A writer counts for once to twice writerMemory.
+	writerMemory = 250 * time.Millisecond
+	// fullWaveBytes of points dwarf a wave's fixed cost, and wait no longer.
+	fullWaveBytes = 256 << 10
+	// A sync waits this share of the pace for the partners' waves.
+	gatherShare = 5
+)
+
+// A wide write leaves a few points with every range, and each wave then costs an
+// envelope to every partner. Its pieces have a wave of their own, slower in
+// proportion to the width, so that a machine's entries, envelopes and syncs a second
+// are bounded however large the cluster. Other writes do not wait for that wave.
+const (
+	maxWidePace = 80 * time.Millisecond
+	// Past capacity commits are slow, and that limit gives way to so many of them, so that waves grow and cost less.
+	commitsPerWave = 3
+	maxWideCommit  = 150 * time.Millisecond
+	// maxGather keeps reads, which wait for undecided entries, from feeling that pace.
+	maxGather = maxPace / gatherShare
+	// A piece of smallPieceBytes is worth an entry of its own.
+	smallPieceBytes = 4 << 10
+)
+
+// writeWave paces the entries of the ranges that a machine leads.
+type writeWave struct {
+	waiting []*seat
+	bytes   int // that have arrived since the latest wave
+	// The latest wave began at openAt. Others may join it until time moves on.
+	openAt, nextAt time.Duration
+	// joining means that a partner's wave has been heard since the last Flush.
+	joining bool
+
+	writers writerCount
+	// nodes is the width of the latest wide write, or zero.
+	nodes      int
+	commitTime time.Duration // smoothed
+}
+
+// writerCount estimates how many writers were seen lately, by one bit for each.
+type writerCount struct {
+	current, previous [2]uint64
+	period            time.Duration
+}
+
+func (c *writerCount) age(now time.Duration) {
+	switch period := now / writerMemory; period - c.period {
+	case 0:
+	case 1:
+		*c = writerCount{previous: c.current, period: period}
+	default:
+		*c = writerCount{period: period}
+	}
+}
+
+func (c *writerCount) add(now time.Duration, writer uint64) {
+	c.age(now)
+	c.current[writer/64%2] |= 1 << (writer % 64) // ids are random
+}
+
+func (c *writerCount) count(now time.Duration) int {
+	c.age(now)
+	return bits.OnesCount64(c.current[0]|c.previous[0]) + bits.OnesCount64(c.current[1]|c.previous[1])
+}
+
+func (w *writeWave) pace(now time.Duration) time.Duration {
+	writers := w.writers.count(now)
+	if writers < minPacedWriters {
+		return 0
+	}
+	crowd := time.Duration(writers) * pacePerWriter
+	if w.nodes == 0 {
+		return min(w.commitTime+crowd, maxPace)
+	}
+	stretched := min(crowd, maxPace) * time.Duration(w.nodes) / cluster.Voters
+	return min(w.commitTime+stretched, max(maxWidePace, commitsPerWave*w.commitTime))
+}
+
+func (w *writeWave) note(now time.Duration, write *Write) {
+	if w.writers.add(now, write.Writer); write.wide() {
+		w.nodes = write.Nodes
+	}
+	if w.bytes += len(write.Batch); w.bytes >= fullWaveBytes {
+		w.nextAt = now
+	}
+}
+
+func (w *writeWave) noteCommit(took time.Duration) {
+	limit := maxPace
+	if w.nodes > 0 {
+		limit = maxWideCommit
+	}
+	w.commitTime += (min(took, limit) - w.commitTime) / 8
+}
+
+// hearEntries joins a partner's wave, unless that may itself be an answer to this machine's last.
+func (h *Host) hearEntries() {
+	for _, w := range h.waves() {
+		if pace := w.pace(h.now); pace > 0 && h.now-w.openAt >= pace*3/4 {
+			w.joining = true
+		}
+	}
+}
+
+func (h *Host) openWave(w *writeWave) {
+	now, pace := h.now, w.pace(h.now)
+	w.openAt, w.nextAt, w.bytes, w.joining = now, now+pace, 0, false
+	if gather := min(pace/gatherShare, maxGather); now >= h.syncAt+gather { // waves that fill at once must not put a sync off for ever
+		h.syncAt = now + gather
+	}
+}
+
+func (w *Write) wide() bool { return w.Nodes >= protocol.WideNodes && len(w.Batch) < smallPieceBytes }
+
+func (h *Host) waves() [2]*writeWave { return [...]*writeWave{&h.writeWave, &h.wideWave} }
+
+func (h *Host) waveFor(w *Write) *writeWave {
+	if w.wide() {
+		return &h.wideWave
+	}
+	return &h.writeWave
+}
+
+// mayPropose reports whether a seat may start an entry now. If not, it will be woken when it may.
+func (h *Host) mayPropose(s *seat, queued []Write) bool {
+	w := &h.wideWave
+	if slices.ContainsFunc(queued, func(write Write) bool { return !write.wide() }) {
+		w = &h.writeWave
+	}
+	if h.now >= w.nextAt {
+		h.openWave(w)
+	}
+	if h.now != w.openAt && s.awaitsWave != w {
+		s.awaitsWave, w.waiting = w, append(w.waiting, s)
+	}
+	return h.now == w.openAt
+}
+
+func (h *Host) releaseWrites() {
+	for _, w := range h.waves() {
+		if !w.joining && (len(w.waiting) == 0 || h.now < w.nextAt) {
+			continue
+		}
+		h.openWave(w)
+		for _, s := range w.waiting {
+			s.awaitsWave = nil
+			s.touch()
+		}
+		clear(w.waiting)
+		w.waiting = w.waiting[:0]
+	}
+}
+
+// writesWakeAt returns when a sync or a wave falls due, if one is waited for.
+func (h *Host) writesWakeAt() (at time.Duration, wanted bool) {
+	at, wanted = h.syncAt, h.needed > h.synced && h.now < h.syncAt
+	for _, w := range h.waves() {
+		if len(w.waiting) > 0 && (!wanted || w.nextAt < at) {
+			at, wanted = w.nextAt, true
+		}
+	}
+	return at, wanted
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/wire/protocol"
+)
+
+// A log's files keep the entries that it has dropped until their space is worth freeing, which on a
+// quiet machine is never. So they are expunged after a delete, and whenever the machine lets go
+// of keys, since it would not hear of a later delete of those.
+const (
+	// An expunge copies the live log, so the machine waits for more reasons to gather. Operators are promised ten minutes.
+	expungeAfterDelete = 10 * time.Second
+	expungeAfterMove   = 5 * time.Minute
+)
+
+type expunging struct {
+	// through is the log position to expunge to, at dueAt.
+	through int64
+	dueAt   time.Duration
+}
+
+func (h *Host) expungeWithin(patience time.Duration) {
+	if e := &h.expunging; e.dueAt == 0 || h.now+patience < e.dueAt {
+		e.dueAt = h.now + patience
+	}
+	h.expunging.through = h.Log.End()
+}
+
+func (h *Host) expungeIfDue() {
+	if e := &h.expunging; e.dueAt != 0 && h.now >= e.dueAt {
+		e.dueAt = 0
+		h.Log.Expunge(e.through)
+	}
+}
+
+// noteDropped follows the dropping of the log's entries above index, which may have held keys that are no longer the range's.
+func (s *seat) noteDropped(index uint64, foreignKeys bool) {
+	if s.baseErased.Deleted > index {
+		s.host.expungeWithin(expungeAfterDelete)
+	} else if foreignKeys {
+		s.host.expungeWithin(expungeAfterMove)
+	}
+}
+
+// Purge hurries the log, and says what may still hold deleted points.
+func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
+	if h.now = now; h.expunging.dueAt != 0 {
+		h.expunging.dueAt = now
+	}
+	if h.Log.Start() < h.expunging.through {
+		reply.Remnants = append(reply.Remnants, "old log files")
+	}
+	for _, s := range h.ordered {
+		if s.state != nil {
+			deleted := s.state.Erased.Deleted
+			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)})
+			for _, node := range s.state.Departed {
+				if !h.Peers.Alive(node.Name) && !slices.Contains(reply.Replaced, node) {
+					reply.Replaced = append(reply.Replaced, node)
+				}
+			}
+		}
+	}
+	// The index of a later delete in the right half says nothing of the left half's log.
+	if slices.ContainsFunc(h.ordered, func(s *seat) bool {
+		return s.state != nil && (s.baseSpan != s.state.Descriptor.Span || s.strayAt > s.log.Base().Index)
+	}) {
+		reply.Remnants = append(reply.Remnants, "the log of a range that has just split")
+	}
+	for _, st := range h.Stores.Stores() {
+		status := st.Status()
+		custody := protocol.Custody{Span: status.Span, Store: true, Clean: status.Flushed, Epoch: st.Epoch()}
+		if status.Purging != 0 {
+			custody.Clean = min(custody.Clean, status.Purging-1)
+		}
+		reply.Custody = append(reply.Custody, custody)
+	}
+	// Last, since what a store is done with may be a remnant for a while.
+	if h.Stores.HasRemnants() {
+		reply.Remnants = append(reply.Remnants, "old files of points")
+	}
+	return reply
+}

@@ -1,0 +1,230 @@
+package rangestate
+
+import (
+	"slices"
+
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+)
+
+// Effect is what applying one entry did.
+type Effect struct {
+	// Verdicts has one for each of the command's writes.
+	Verdicts []Verdict
+	// Changed says that the command's Change took effect.
+	Changed bool
+	// Right is the first state of the range that a Split or a Refound made.
+	Right *State
+}
+
+// Apply advances the state by one committed entry.
+func (s *State) Apply(at cluster.Position, command *Command) Effect {
+	s.Applied = at
+	if c := command.Change; c != nil {
+		if c.Generation != 0 && c.Generation != s.Descriptor.Generation() {
+			return Effect{}
+		}
+		if c.Action == Split {
+			right := s.split(c)
+			return Effect{Changed: right != nil, Right: right}
+		}
+		if c.Action == Refound {
+			right := s.refound(c)
+			return Effect{Changed: right != nil, Right: right}
+		}
+		if c.Action == Delete {
+			return Effect{Changed: s.delete(c)}
+		}
+		if c.Action == Retain {
+			return Effect{Changed: c.Retention != nil && s.retain(*c.Retention)}
+		}
+		if c.Action == BeginRestore || c.Action == EndRestore {
+			return Effect{Changed: s.markRestore(c)}
+		}
+		if c.Action == StepRestore {
+			return Effect{Changed: s.stepRestore(c)}
+		}
+		s.change(c)
+		return Effect{Changed: true}
+	}
+	verdicts := make([]Verdict, len(command.Writes))
+	for i := range command.Writes {
+		w := &command.Writes[i]
+		if verdicts[i] = s.Judge(w); verdicts[i] == Saved {
+			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
+				s.note(w)
+			}
+			s.noteClaims(w)
+		}
+	}
+	s.Retries.evict()
+	return Effect{Verdicts: verdicts}
+}
+
+// Judge returns the verdict that w would get as the next entry.
+func (s *State) Judge(w *Write) Verdict {
+	if w.Kind != whereabouts.Doubt && !batch.Batch(w.Batch).Within(s.Descriptor.Span) {
+		return Outside
+	}
+	verdict := s.Retries.Judge(w)
+	if verdict == Saved {
+		verdict = s.judgeByRestores(w)
+	}
+	if verdict == Saved && s.isOvertaken(w) {
+		return Fenced
+	}
+	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
+		return Outdated
+	}
+	if verdict == Saved && w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked)) {
+		return Stale
+	}
+	return verdict
+}
+
+// edit starts a new version of the descriptor, with slices of its own.
+func (s *State) edit() *cluster.Descriptor {
+	d := &s.Descriptor
+	d.Changed, d.Seats, d.Former = s.Applied, slices.Clone(d.Seats), slices.Clone(d.Former)
+	return d
+}
+
+func (s *State) editSeat(id cluster.SeatID, edit func(*cluster.Seat)) {
+	d := s.edit()
+	for i := range d.Seats {
+		if d.Seats[i].ID == id {
+			edit(&d.Seats[i])
+		}
+	}
+}
+
+func (s *State) change(c *Change) {
+	seat, seated := s.Descriptor.Seat(c.Seat.ID)
+	if c.StartsBranch() {
+		s.Branches = lineage.Extend(lineage.Rewind(s.Branches, c.Branches), lineage.Branch{ID: c.Number, From: s.Applied.Index, Rewound: c.Action != Branch})
+	}
+	switch c.Action {
+	case Checkpoint:
+		s.Checkpoint = s.Applied.Index
+	case RaiseFloor:
+		s.Floor = max(s.Floor, c.Number)
+		if s.Floor >= s.LossAccepted {
+			s.Salvager = 0 // its later holes are to be filled like any other's
+		}
+		if s.Floor >= s.KeeperLeft && len(s.Descriptor.Former) > 0 {
+			s.edit().Former = nil
+		}
+	case AddLearner:
+		d := s.edit()
+		d.Seats, s.Replaces = append(d.Seats, c.Seat), cluster.SeatID(c.Number)
+	case DropLearner:
+		s.removeSeat(cluster.Learner)
+	case EnterJoint:
+		s.editSeat(c.Seat.ID, func(seat *cluster.Seat) { seat.Standing = cluster.Incoming })
+		s.editSeat(s.Replaces, func(seat *cluster.Seat) { seat.Standing = cluster.Outgoing })
+	case LeaveJoint:
+		incoming, _ := s.Descriptor.InStanding(cluster.Incoming)
+		s.editSeat(incoming.ID, func(seat *cluster.Seat) { seat.Standing = cluster.Voter })
+		s.removeSeat(cluster.Outgoing)
+	case SetRole:
+		s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Keeper, seat.Order = c.Seat.Keeper, c.Seat.Order })
+		if seat.Keeper && !c.Seat.Keeper {
+			s.keeperLeft(seat.Node)
+		}
+	case Rejoin:
+		if seated && seat.Node != c.Seat.Node {
+			s.editSeat(seat.ID, func(seat *cluster.Seat) { seat.Node = c.Seat.Node })
+		}
+	case Salvage:
+		s.acceptLoss(c)
+		s.Descriptor.Former, s.Salvager = nil, c.Seat.ID
+		if c.Number != 0 {
+			s.Salvaged, s.Offered = s.Applied.Index, c.Number
+		}
+	case Reseat:
+		s.acceptLoss(c)
+		s.setSeats(c.Seats)
+		if c.Level != KeepsFormer {
+			s.Descriptor.Former = nil
+		}
+	case Rewind:
+		s.acceptLoss(c)
+	case Prove:
+		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
+	case Resent:
+		if c.Number == s.LastMarked() && c.Span.Empty() {
+			s.Lost, s.Unrestored, s.Restores = keys.Span{}, nil, nil
+		} else if c.Number == s.LastMarked() {
+			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
+		}
+	}
+}
+
+func (s *State) acceptLoss(c *Change) {
+	d := s.edit()
+	if d.Epoch++; c.Epoch != 0 {
+		// An entry that the fork itself commits may have moved the epoch on.
+		d.Epoch = max(c.Epoch, cluster.ForkEpoch(d.Epoch-1))
+		s.Forks = append(slices.Clone(s.Forks), cluster.Fork{Epoch: d.Epoch, Index: s.Applied.Index})
+		d.Span = d.Span.Intersect(c.Span)
+	}
+	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
+	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
+	s.Claims = nil // no change could outbid one whose entry is lost
+}
+
+func (s *State) removeSeat(standing cluster.Standing) {
+	gone, _ := s.Descriptor.InStanding(standing)
+	s.setSeats(slices.DeleteFunc(slices.Clone(s.Descriptor.Seats), func(seat cluster.Seat) bool { return seat.ID == gone.ID }))
+	if gone.Keeper {
+		s.keeperLeft(gone.Node)
+	}
+}
+
+// maxDeparted bounds State.Departed.
+const maxDeparted = 16
+
+// setSeats ends any move, and notes the nodes that are left out.
+func (s *State) setSeats(seats []cluster.Seat) {
+	d, departed := s.edit(), slices.Clone(s.Departed)
+	for _, old := range d.Seats {
+		departed = slices.DeleteFunc(departed, func(node cluster.Node) bool { return node.Name == old.Node.Name })
+		if !slices.ContainsFunc(seats, func(seat cluster.Seat) bool { return seat.Node.Name == old.Node.Name }) {
+			departed = append(departed, old.Node)
+		}
+	}
+	d.Seats, s.Departed, s.Replaces = seats, departed[max(0, len(departed)-maxDeparted):], 0
+}
+
+// keeperLeft makes the entry a checkpoint: when the floor reaches it, three
+// other keepers hold all that the node has, and its files may go.
+func (s *State) keeperLeft(node cluster.Node) {
+	s.KeeperLeft, s.Checkpoint = s.Applied.Index, s.Applied.Index
+	if d := &s.Descriptor; !slices.Contains(d.Former, node) {
+		d.Former = append(d.Former, node)
+	}
+}
+
+func (s *State) split(c *Change) *State {
+	span := s.Descriptor.Span
+	if !s.Settled() && c.Epoch == 0 || !span.Start.Less(c.At) || !c.At.Less(span.End) {
+		return nil
+	}
+	s.edit().Span.End = c.At
+	s.Checkpoint, s.LastSplit, s.Sibling = s.Applied.Index, s.Applied.Index, cluster.RangeID(c.Number)
+
+	right := *s
+	right.Sibling = 0
+	right.Descriptor.ID, right.Descriptor.Level = s.Sibling, c.Level
+	right.Descriptor.Span = keys.Span{Start: c.At, End: span.End}
+	for _, turned := range c.Seats {
+		right.editSeat(turned.ID, func(seat *cluster.Seat) { seat.Order = turned.Order })
+	}
+	s.Restores, right.Restores = s.Restores.Within(s.Descriptor.Span), s.Restores.Within(right.Descriptor.Span)
+	right.Retries.Writers = slices.Clone(s.Retries.Writers)
+	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
+	return &right
+}

@@ -1,0 +1,64 @@
+package rangestate
+
+import "meterline/internal/points/keys"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Erased Retention
+
+// Erased is what a range remembers of deletes and of retention. It names no deleted key.
+type Erased struct {
+	// Deleted is the latest entry that removed points which Retention does not account for. A write
+	// or a delete that was sent without knowing of it is turned back, so no delayed copy crosses it.
+	Deleted   uint64
+	Retention Retention
+	// Expired is the entry that set Retention.
+	Expired uint64
+}
+
+// Retention is one version of the cluster's setting, and how far the range has carried it out.
+type Retention struct {
+	Version int64
+	// Period is in nanoseconds, and zero for none.
+	Period int64
+	// Horizon is the earliest time that is kept, if there is a Period.
+	Horizon int64
+}
+
+// Oldest returns the earliest time that the range keeps.
+func (r Retention) Oldest() int64 {
+	if r.Period == 0 {
+		return keys.MinTime
+	}
+	return r.Horizon
+}
+
+// delete takes effect only if the sender knew of the last one, and so at most once.
+func (s *State) delete(c *Change) bool {
+	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) || s.Restores.HoldsAnyOf(c.Selections) {
+		return false
+	}
+	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
+	s.restartProof()
+	return true
+}
+
+// restartProof is for when points go. A proof lists the stored meters, and would miss one
+// that a write, checked before this, is about to bring back.
+func (s *State) restartProof() {
+	if !s.Whereabouts.Unproven(s.Descriptor.Span).Empty() {
+		s.Whereabouts = s.Whereabouts.Doubting(s.Stamp())
+	}
+}
+
+func (s *State) retain(next Retention) bool {
+	e := &s.Erased
+	if next.Version < e.Retention.Version || next.Version == e.Retention.Version && next.Oldest() <= e.Retention.Oldest() {
+		return false
+	}
+	if next.Oldest() < e.Retention.Oldest() {
+		e.Deleted = max(e.Deleted, e.Expired)
+	}
+	e.Retention, e.Expired, s.Checkpoint = next, s.Applied.Index, s.Applied.Index
+	s.restartProof()
+	return true
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// A range removes what has expired by a log entry that moves its horizon. The setting that it holds may have been
+// changed while it was away. So it takes the time first, then reads the setting, and steps only to that time.
+//
+// A copy on the empty feeder is hidden only while the reading that replaced it is stored. So that feeder's
+// ranges step first, and the setting's Until keeps every other range from passing them.
+
+const (
+	leastRetentionStep = time.Second
+	// maxPhases bounds the times in a step at which ranges move, since the empty feeder's move at each.
+	maxPhases = 128
+)
+
+// retentionStep is how far the horizon moves at once. Each step costs a flush.
+func retentionStep(period time.Duration) time.Duration {
+	return min(max(period/100, leastRetentionStep), time.Hour)
+}
+
+func retain(setting protocol.Retention, now int64) *rangestate.Change {
+	period := int64(setting.Period)
+	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
+}
+
+// judgeRetention settles a request that the range has followed. If that is its setting, it says how far it has come.
+func (s *seat) judgeRetention(setting protocol.Retention) (result protocol.WriteResult, settled bool) {
+	held := s.state.Erased.Retention
+	if result.Index = s.state.Stamp(); held.Version != setting.Version || held.Period == 0 {
+		return result, held.Version >= setting.Version
+	}
+	result.Horizon = &held.Horizon
+	return result, setting.Until == 0 || s.believedTime() >= setting.Until
+}
+
+// retentionChange steps under the setting that is held, or else adopts it. It returns nil until enough seats have reported.
+// Adopting goes no further than the version, which is the admin's time of day at the change: the setting may not have lasted, and the seats' clocks may be fast.
+func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
+	now, ok := s.agreedClock()
+	if !ok && setting.Period != 0 {
+		return nil
+	}
+	if s.state.Erased.Retention.Version != setting.Version {
+		return retain(setting, setting.Within(min(now, setting.Version)))
+	}
+	now, _ = s.trustedClock()
+	return retain(setting, setting.Within(now))
+}
+
+// DueSteps has the time to step to, for each range led here whose horizon is to move.
+type DueSteps map[cluster.RangeID]dueStep
+
+type dueStep struct {
+	to int64
+	// named says that the range reaches beyond the empty feeder.
+	named bool
+}
+
+// Until returns the time that the empty feeder's ranges should reach first, or zero.
+func (d DueSteps) Until() (until int64) {
+	for _, step := range d {
+		if step.named {
+			until = max(until, step.to)
+		}
+	}
+	return until
+}
+
+// stepAt returns the time to step to if the clock says so much, and whether that is due.
+// Each range steps at a phase of its own, or all would flush together.
+func (s *seat) stepAt(clock int64) (to int64, due bool) {
+	step := retentionStep(time.Duration(s.state.Erased.Retention.Period))
+	phases := int64(min(step/leastRetentionStep, maxPhases))
+	grain, phase := int64(step)/phases, int64(uint64(s.rangeID)%uint64(phases))
+	return clock / grain * grain, (clock/grain+phase)/phases > (s.believedTime()/grain+phase)/phases
+}
+
+// DueSteps is to be followed by a read of the setting, and then by NoteRetention.
+func (h *Host) DueSteps(now time.Duration) DueSteps {
+	h.now = now
+	due := DueSteps{}
+	for _, s := range h.ordered {
+		if s.leader == nil || s.state.Erased.Retention.Period == 0 || now < s.leader.erasing.expireAt {
+			continue
+		}
+		clock, ok := s.trustedClock()
+		if to, isDue := s.stepAt(clock); ok && isDue {
+			due[s.rangeID] = dueStep{to, keys.EmptyFeeder.End.Less(s.state.Descriptor.Span.End)}
+		}
+	}
+	return due
+}
+
+// NoteRetention takes the cluster's setting, from a read that began after the steps were found due. It also takes it to the ranges led
+// here that the admin's own command did not reach. It is not kept, or a range that comes back could go by one that has since been undone.
+func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention, due DueSteps) {
+	h.now = now
+	for _, s := range h.ordered {
+		if s.leader == nil || !s.state.Descriptor.Span.Overlaps(pointsOnward) {
+			continue
+		}
+		held := s.state.Erased.Retention
+		if held.Version < setting.Version {
+			if change := s.retentionChange(setting); change != nil {
+				s.propose(change)
+			}
+		} else if step, isDue := due[s.rangeID]; isDue && held.Version == setting.Version {
+			if step.named {
+				step.to = setting.Within(step.to)
+			}
+			if _, isDue = s.stepAt(step.to); !isDue {
+				continue
+			}
+			// As the range's one change at a time, frequent steps would keep out its moves.
+			s.propose(retain(setting, step.to))
+			s.leader.erasing.expireAt = now + leastRetentionStep
+		}
+	}
+}
+
+// expiryPatience is how long reads wait for a step. It may never come, if the setting cannot be read or this clock is wrong.
+const expiryPatience = 5 * time.Second
+
+func (s *seat) stepIsOverdue() bool {
+	period := time.Duration(s.state.Erased.Retention.Period)
+	return period != 0 && time.Duration(s.host.WallClock()-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
+}
+
+// wasJustOnTime reports whether the range was running, with no step overdue, too lately for an outage to lie between.
+func (s *seat) wasJustOnTime() bool {
+	return s.reads.onTimeAt != 0 && s.host.now-s.reads.onTimeAt <= 2*time.Second
+}
+
+// awaitsExpiry holds reads after an outage, until what expired meanwhile has gone. That only delays, so a wrong clock removes nothing.
+func (s *seat) awaitsExpiry() bool {
+	if !s.stepIsOverdue() {
+		return false
+	}
+	if r := &s.reads; r.heldUntil == 0 {
+		// If the range has run all along, the step is stuck, and waiting would only fail queries.
+		if r.heldUntil = s.host.now; !s.wasJustOnTime() {
+			r.heldUntil += expiryPatience
+		}
+	}
+	return s.host.now < s.reads.heldUntil
+}
+
+func (s *seat) tickExpiryWait() {
+	switch r := &s.reads; {
+	case s.recovery != nil || !s.hasLiveMajority():
+		r.heldUntil = 0
+	case !s.stepIsOverdue():
+		r.heldUntil, r.onTimeAt = 0, s.host.now
+	case r.heldUntil == 0 && s.wasJustOnTime():
+		r.heldUntil = s.host.now
+	case r.heldUntil != 0 && len(r.decided) > 0:
+		s.touch()
+	}
+}

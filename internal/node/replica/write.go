@@ -1,0 +1,363 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// Write is one validated piece of a client's write.
+type Write struct {
+	Range cluster.RangeID
+	// Generation is that of the client's route.
+	Generation uint64
+	// End is where the client believes that the range ends.
+	End keys.Key
+	// Write.Since is set from SinceStamp.
+	rangestate.Write
+	// Weight is the batch's. Queues and entries are limited by it.
+	Weight int
+	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
+	SinceStamp, Seen, BeganBy whereabouts.Stamp
+	Asks                      bool
+	// Unregistered lists the series whose directory entries nobody has vouched for.
+	Unregistered []uint32
+	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
+	Stored uint64
+	// Entries says that the batch is of directory entries, and Readings that it is of points.
+	Entries, Readings bool
+	// Deadline is when the client gives up. After it, the piece is not proposed.
+	Deadline time.Duration
+	// Nodes is how many nodes the client's write is waiting on, or zero.
+	Nodes int
+	// Done is called exactly once. The Host does not use Batch after that.
+	Done func(protocol.WriteResult)
+
+	queuedAt time.Duration
+	answered bool
+	// These are set when an ordered write is taken from the queue. own leaves out the points that have taken a later write's value.
+	times timeSpan
+	own   batch.Batch
+}
+
+// writeQueue merges a range's writes into few entries: while one entry is on
+// its way to the disks, the next one fills.
+type writeQueue struct {
+	queued      []Write
+	queuedBytes int
+	// proposed holds the entries that are not yet applied, oldest first.
+	proposed      []proposal
+	proposedBytes int
+}
+
+type proposal struct {
+	id     uint64
+	at     time.Duration
+	writes []Write
+}
+
+// Write offers a piece to its range's leader.
+func (h *Host) Write(now time.Duration, w Write) {
+	h.now = now
+	h.Peers.NoteWork(now)
+	s := h.seats[w.Range]
+	if s == nil {
+		w.Done(protocol.WriteResult{Fault: h.noSeat(w.Range)})
+		return
+	}
+	if result, settled := s.screen(&w); settled {
+		w.Done(result)
+		return
+	}
+	q := &s.leader.writeQueue
+	w.queuedAt = now
+	at := len(q.queued)
+	// One that was turned back has had its wait, and the leader keeps only so much to compare it with.
+	for w.BeganBy != 0 && at > 0 && q.queued[at-1].BeganBy == 0 {
+		at--
+	}
+	q.queued, q.queuedBytes = slices.Insert(q.queued, at, w), q.queuedBytes+w.Weight
+	h.waveFor(&w).note(now, &w)
+	s.touch()
+}
+
+// screen settles the writes that need no log entry, or can have none.
+func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
+	h := s.host
+	refuse := func(code protocol.Code, message string) (protocol.WriteResult, bool) {
+		return protocol.WriteResult{Fault: s.fault(code, message)}, true
+	}
+	if s.recovery != nil {
+		return refuse(protocol.Unavailable, s.recoveryProblem())
+	}
+	// Ranges only shrink, so this still holds when the write is applied.
+	if w.End.Less(s.state.Descriptor.Span.End) {
+		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
+	}
+	w.Since = s.indexOf(w.SinceStamp)
+	if w.Stored != 0 && s.state.Whereabouts != nil {
+		w.Checked = whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
+	}
+	// What is applied is committed, so any seat can give these verdicts.
+	// A new leader may not have applied a restore's last step, so only the log fences one.
+	if verdict := s.state.Judge(&w.Write); !w.Asks && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
+		return s.result(w, verdict), true
+	}
+	switch {
+	case !s.hasLiveMajority():
+		return refuse(protocol.Unavailable, s.majorityProblem())
+	case s.leader == nil:
+		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
+	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
+		return refuse(protocol.NotLeader, "this witness is handing over the lead")
+	case len(w.Unregistered) > 0 && w.Readings && s.willSoonKnowMeters(w.Stored):
+		return refuse(protocol.Unavailable, "this leader does not know the range's meters yet")
+	case w.Asks:
+		return s.result(w, rangestate.Forgotten), true
+	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings(): // a shorter retention is how disks are freed
+		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
+	case s.log.Bytes() > h.Tuning.MaxLogBytes:
+		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
+	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
+		h.counts.WritesRefused++
+		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
+	case len(w.Unregistered) > 0:
+		return s.unregistered(w.Unregistered), true
+	}
+	return protocol.WriteResult{}, false
+}
+
+// willSoonKnowMeters reports whether a new leader's store had yet to be fed its log, or a new witness has yet to hear of a keeper
+// that could lead. A writer that is sent to the directory stays there, even if that is down and its meters are known.
+func (s *seat) willSoonKnowMeters(stored uint64) bool {
+	if s.isKeeper() {
+		return stored < s.leader.inherited
+	}
+	return s.host.now < s.leader.since+linksSettle
+}
+
+func (s *seat) unregistered(positions []uint32) protocol.WriteResult {
+	return protocol.WriteResult{
+		Fault: protocol.Fault{Code: protocol.Unregistered}, Index: s.state.Stamp(), Unregistered: positions, Notify: s.state.Whereabouts != nil,
+	}
+}
+
+// PointSeries returns the positions of all series in a batch that need a directory entry.
+func PointSeries(points batch.Batch) (positions []uint32) {
+	reader := points.Reader()
+	for at := uint32(0); reader.Next(); at++ {
+		if reader.Series()[0] == keys.SpacePoints {
+			positions = append(positions, at)
+		}
+	}
+	return positions
+}
+
+func (s *seat) hasRoom(other cluster.Seat) bool {
+	machine, _ := s.host.Peers.Machine(other.Node.Name)
+	return !machine.Full
+}
+
+// backlogged reports whether the machine must take no more entries for now.
+func (h *Host) backlogged() bool {
+	return h.Log.Unsynced() > h.Tuning.MaxUnsyncedBytes || h.Stores.HeadBytes() > h.Tuning.MaxHeadBytes
+}
+
+func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult {
+	result := protocol.WriteResult{Index: s.state.Stamp()}
+	switch verdict {
+	case rangestate.Outside:
+		result.Fault = s.fault(protocol.Moved, "the keys are outside the range")
+	case rangestate.Stale:
+		return s.unregistered(PointSeries(w.Batch))
+	case rangestate.Forgotten:
+		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
+	case rangestate.Outdated:
+		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.stampAt(s.state.Erased.Deleted)
+	case rangestate.Held:
+		result.Fault = s.heldFault()
+	case rangestate.Fenced:
+		if result.Fault = s.fault(protocol.Fenced, restoring.ErrOver.Error()); w.OfSettings() {
+			result.Fault = s.fault(protocol.Fenced, "a later version of the setting has been claimed")
+		}
+	case rangestate.Superseded:
+		result.Fault = s.fault(protocol.Unknown, "the writer has since sent a later write")
+	default:
+		result.Horizon = s.horizonFor(w, verdict)
+		// A client that only ever reached the leader would know no live seat when that fails.
+		if w.Generation < s.state.Descriptor.Generation() {
+			result.Fault.Routes = []cluster.Route{s.route()}
+		}
+	}
+	return result
+}
+
+// horizonFor returns the horizon that held when a piece was saved. The retention may have changed before its repeat.
+func (s *seat) horizonFor(w *Write, verdict rangestate.Verdict) *int64 {
+	if verdict == rangestate.Repeated && s.state.Retries.Judge(&w.Write) == rangestate.Repeated {
+		return s.state.Retries.HorizonOf(w.Writer)
+	}
+	if retention := s.state.Erased.Retention; retention.Period != 0 {
+		return new(retention.Horizon)
+	}
+	return nil
+}
+
+func (s *seat) proposeWrites() {
+	if s.leader == nil {
+		return
+	}
+	s.proposeShutOut()
+	s.advanceDeletes()
+	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
+	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
+	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || len(q.proposed) == 0 && s.host.mayPropose(s, q.queued)) {
+		s.dropLateWrites()
+		entry := s.takeEntry(limit)
+		if len(entry) == 0 {
+			return
+		}
+		command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1}
+		bytes := 0
+		for _, w := range entry {
+			if bytes += w.Weight; w.logged() {
+				command.Writes = append(command.Writes, w.Write)
+			}
+		}
+		if s.raft.Propose(command.Encode()) != nil {
+			for _, w := range entry {
+				w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "it cannot add to its log now")})
+			}
+			return
+		}
+		q.proposed, q.proposedBytes = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: entry}), q.proposedBytes+bytes
+	}
+}
+
+// takeEntry takes from the queue the writes for the next entry, and those that are turned back.
+func (s *seat) takeEntry(limit int) (entry []Write) {
+	commit, ok := s.commitToProposeOn()
+	if !ok {
+		return nil
+	}
+	q, bytes := &s.leader.writeQueue, 0
+	waiting := q.queued[:0]
+	for _, w := range q.queued {
+		size, order := w.Weight, inALaterEntry
+		if bytes < limit && !s.waitsForDelete(&w) {
+			order = s.orderOf(&w, entry, commit)
+		}
+		switch order {
+		case inThisEntry:
+			s.dropTickets(w.voids)
+			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
+		case turnedBack:
+			q.queuedBytes -= size
+			s.turnBack(&w, commit)
+		case afterThoseInFlight:
+			waiting, bytes = append(waiting, w), limit
+		case inALaterEntry:
+			waiting = append(waiting, w)
+		}
+	}
+	clear(q.queued[len(waiting):])
+	q.queued = waiting
+	return entry
+}
+
+func (s *seat) dropLateWrites() {
+	q := &s.leader.writeQueue
+	q.queued = slices.DeleteFunc(q.queued, func(w Write) bool {
+		late := s.host.now >= w.Deadline
+		if late {
+			q.queuedBytes -= w.Weight
+			w.Done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "the write waited past its deadline")})
+		}
+		return late
+	})
+}
+
+func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
+	q := &s.leader.writeQueue
+	at := slices.IndexFunc(q.proposed, func(p proposal) bool { return p.id == id })
+	if at < 0 {
+		return
+	}
+	s.host.waveFor(&q.proposed[at].writes[0]).noteCommit(s.host.now - q.proposed[at].at)
+	verdicts = s.withUnlogged(q.proposed[at].writes, verdicts)
+	familiar := s.sift(q.proposed[at].writes, verdicts)
+	for i, w := range q.proposed[at].writes {
+		q.proposedBytes -= w.Weight
+		if verdicts[i] == rangestate.Saved && w.ordered() {
+			s.keepSaved(&w)
+		}
+		if w.answered {
+			continue
+		}
+		result := s.result(&w, verdicts[i])
+		if familiar != nil && verdicts[i] == rangestate.Saved {
+			result.Sifted, result.Familiar = true, familiar[i]
+		}
+		w.Done(result)
+	}
+	clear(q.proposed[at].writes)
+	q.proposed = slices.Delete(q.proposed, at, at+1)
+}
+
+// abandonWrites answers all waiting writes when the seat can no longer see them through.
+// What is proposed may still commit under this leader, which must then order other writes and deletes against it.
+func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
+	for _, w := range q.queued {
+		w.Done(protocol.WriteResult{Fault: refusal})
+	}
+	unknown := refusal
+	unknown.Code = protocol.Unknown
+	for _, p := range q.proposed {
+		for i := range p.writes {
+			p.writes[i].answerEarly(unknown)
+		}
+	}
+	q.queued, q.queuedBytes = nil, 0
+}
+
+// answerEarly lets the caller and its memory go, and leaves the write fit to be applied.
+func (w *Write) answerEarly(fault protocol.Fault) {
+	if !w.answered {
+		w.Batch, w.own, w.answered = slices.Clone(w.Batch), slices.Clone(w.own), true
+		w.Done(protocol.WriteResult{Fault: fault})
+	}
+}
+
+func (s *seat) majorityProblem() string {
+	silent := s.silentSeats()
+	if problem := s.keptApartProblem(silent); problem != "" {
+		return "no majority: " + problem
+	}
+	if !s.survivorsCanVote() && len(silent) > 0 {
+		return "no majority: " + lossProblem(silent)
+	}
+	return fmt.Sprintf("no majority: %d of its %d seats do not answer (%s); start those nodes or mend the network, or "+
+		"for each that is gone for good run `meterline node forget NAME`",
+		len(silent), len(s.known().Seats), nodeNames(silent))
+}
+
+func (s *seat) liveSeats() (live int) {
+	for _, other := range s.known().Seats {
+		if other.Standing != cluster.Learner && s.host.Peers.Alive(other.Node.Name) {
+			live++
+		}
+	}
+	return live
+}
+
+func (s *seat) silentSeats() []cluster.Seat {
+	return slices.DeleteFunc(slices.Clone(s.known().Seats), func(other cluster.Seat) bool { return s.host.Peers.Alive(other.Node.Name) })
+}

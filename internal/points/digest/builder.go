@@ -1,0 +1,198 @@
+package digest
+
+import (
+	"bytes"
+	"sync"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+const (
+	// A frame ends once it has taken about as long to make as its bytes would
+	// to send, so that a busy keeper is not mistaken for a silent one.
+	pointsPerByte = 4
+	bytesPerRun   = 64
+	bytesPerName  = 512
+	// A share counts for a fifth of its bytes, since it is sent only if the frame cuts its series.
+	bytesPerShare = 8
+	// So does a register's block, for one in storedBytesPerByte.
+	storedBytesPerByte = 8
+)
+
+// Builder is the keeper's side: it turns a scan's runs into the bodies of its frames.
+type Builder struct {
+	spec      *Spec
+	kind      Kind
+	selection keys.Selection
+	folder    Folder
+	// passHours says that a block's stored hours are the very rows that are asked for.
+	passHours bool
+
+	body []byte
+	work int
+	// series is being read, and rows is what it has given in this frame.
+	series   []byte
+	from, to int64
+	rows     []Row
+	// start is where this frame's keys begin.
+	start    keys.Key
+	totaler  totaler
+	last     lastReading
+	outliner outliner
+	edger    edger
+	key      []byte
+	// wanted is the meters whose keys may still come, if picks is set.
+	wanted []string
+	picks  bool
+}
+
+var builders = sync.Pool{New: func() any { return new(Builder) }}
+
+// NewBuilder starts the reply to a checked spec. It must be closed.
+func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
+	b := builders.Get().(*Builder)
+	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
+	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
+	b.totaler.series.spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
+	b.passHours = spec.Kind == Summaries && spec.Buckets.areUTCHours()
+	return b
+}
+
+// Kind returns what the runs are reduced to.
+func (b *Builder) Kind() Kind { return b.kind }
+
+// Begin starts the frame whose keys begin at start.
+func (b *Builder) Begin(start keys.Key) {
+	b.body, b.series, b.rows = append(b.body[:0], version), b.series[:0], b.rows[:0]
+	b.start, b.work, b.edger.passed = start, 0, -1
+	b.totaler.series.Reset()
+}
+
+// Add takes the next run. No series before skipTo is of any more use.
+func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
+	if b.picks {
+		if skipTo = b.skipUnwanted(r.Series); skipTo != nil {
+			return skipTo, nil
+		}
+	}
+	if b.kind == Entries {
+		b.body = appendRecord(b.body, r.Series, nil)
+		return nil, nil
+	}
+	if b.kind.Lists() {
+		b.body = appendRecord(b.body, r.Series, nil)
+		b.work += bytesPerName
+		after := byte(0xff)
+		if b.kind == Channels {
+			after = 0 // a longer name is another channel
+		}
+		b.key = append(append(b.key[:0], Name(b.kind, r.Series)...), after)
+		return b.key, nil
+	}
+	if !bytes.Equal(r.Series, b.series) {
+		if err := b.endSeries(true); err != nil {
+			return nil, err
+		}
+		b.series = append(b.series[:0], r.Series...)
+		b.from, b.to = b.selection.Window(r.Series)
+		if b.kind == Totals {
+			b.totaler.series.begin(b.beganEarlier())
+			b.totaler.series.NoteSeries(string(b.series))
+		}
+	}
+	if b.kind == Fringes {
+		b.work += bytesPerRun + len(r.Times)/pointsPerByte
+		return nil, b.edger.addRun(r)
+	}
+	if b.kind == Latest {
+		b.work += bytesPerRun + len(r.Block)
+		return nil, b.last.addRun(r, b.from, b.to)
+	}
+	if b.kind == Totals {
+		if b.totaler.overflowed {
+			return []byte(keys.Everything.End.Series), nil
+		}
+		work, err := b.totaler.addRun(r, b.from, b.to)
+		b.work += bytesPerRun + work/pointsPerByte
+		return nil, err
+	}
+	b.work += bytesPerRun + r.Count()/pointsPerByte
+	if b.kind == Courses {
+		return nil, b.outliner.addRun(r, b.from, b.to)
+	}
+	if b.passHours && r.Hours != nil && b.from <= r.First && r.Last < b.to {
+		if count, _, _ := r.Hours.Extent(); count > 0 {
+			b.sendRows()
+			b.body = appendPayloadRecord(b.body, b.series, r.Hours)
+			return nil, nil
+		}
+	}
+	b.rows, err = b.folder.run(b.rows, r, b.from, b.to)
+	return nil, err
+}
+
+// beganEarlier reports whether the series has keys before this frame's.
+func (b *Builder) beganEarlier() bool {
+	return string(b.series) == b.start.Series && b.start.Time != keys.MinTime
+}
+
+// Name returns the part of a series key that a listing of the given kind tells apart.
+func Name(kind Kind, series []byte) []byte {
+	feeder, meter, _, _ := keys.Cut(series)
+	switch kind {
+	case Feeders:
+		return series[:1+len(feeder)]
+	case Meters:
+		return series[:1+len(feeder)+len(meter)]
+	}
+	return series
+}
+
+// endSeries is told whether the series ends in this frame.
+func (b *Builder) endSeries(ended bool) (err error) {
+	switch {
+	case len(b.series) == 0:
+	case b.kind == Totals:
+		b.body, err = b.totaler.endSeries(b.body, b.series, b.from, b.to, ended)
+		b.work += len(b.totaler.series.list)/pointsPerByte + b.totaler.series.register.work
+	case b.kind == Latest:
+		b.body, err = b.last.endSeries(b.body, b.series)
+	case b.kind == Courses:
+		b.body = b.outliner.endSeries(b.body, b.series)
+	case b.kind == Fringes:
+		err = b.sendEdges(ended && !b.beganEarlier())
+	default:
+		b.sendRows()
+	}
+	return err
+}
+
+func (b *Builder) sendRows() {
+	if len(b.rows) > 0 {
+		b.body, b.rows = appendRecord(b.body, b.series, b.rows), b.rows[:0]
+	}
+}
+
+// Size is the frame's bytes so far, or their like in work if that is more.
+func (b *Builder) Size() int {
+	series := &b.totaler.series
+	return max(b.work, len(b.body)+len(b.rows)*rowBytes, len(series.list)*bytesPerShare, series.register.bytes/storedBytesPerByte)
+}
+
+// End returns the body of the frame whose keys stop before end. It is valid until Begin or Close.
+func (b *Builder) End(end keys.Key) ([]byte, error) {
+	err := b.endSeries(string(b.series) != end.Series)
+	b.body = seal(b.totaler.endFrame(b.body))
+	return b.body, err
+}
+
+// Close gives the builder's memory to the next one.
+func (b *Builder) Close() {
+	b.totaler.series.Reset()
+	b.edger.reset()
+	b.spec = nil
+	b.last, b.outliner.course, b.wanted = lastReading{decoded: b.last.decoded}, Course{}, nil
+	b.selection, b.folder.Buckets, b.totaler.series.spec, b.totaler.total = keys.Selection{}, nil, nil, Total{}
+	builders.Put(b)
+}

@@ -1,0 +1,223 @@
+package digest
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/points/run"
+)
+
+// A total reads only its margins, which is enough for most series. The edges of the others show that it is not, and they are read to the horizon.
+
+// lookOutContext is how far before the earliest reading that can hold in a window its neighbours are first sought.
+const lookOutContext = uint64(time.Hour)
+
+// LookOut returns the times whose edges show most series to need only the margins. Where the margins reach the present, little lies beyond them.
+func (s *Spec) LookOut() (from, to int64) {
+	from, to = s.Margins()
+	if to > s.Window.Now {
+		_, to = s.Horizon()
+	}
+	return min(from, before(s.Window.From, longestHold+lookOutContext)), to
+}
+
+// Edges is the times of a series' finite readings on each side of a window's two ends, as far as they decide a hold that the margins may get wrong.
+type Edges []int64
+
+const maxEdges = 2 * (lead + context)
+
+// Join adds the edges of the series' next part.
+func (e Edges) Join(later Edges, w Window) Edges {
+	e = append(e, later...)
+	first, end := e.inside(w)
+	e = e[:min(end+lead, len(e))]
+	if end-first > 2*context {
+		e = slices.Delete(e, first+context, end-context)
+	}
+	return slices.Delete(e, 0, max(first-lead, 0))
+}
+
+func (e Edges) inside(w Window) (first, end int) {
+	first, _ = slices.BinarySearch(e, w.From)
+	end, _ = slices.BinarySearch(e, w.To)
+	return first, end
+}
+
+// FitMargins reports whether the margins give the series its true holds in the window, whatever readings it has outside the times that were read.
+func (e Edges) FitMargins(s *Spec, from, to int64) bool {
+	w := s.Window
+	nearFrom, nearTo := s.Margins()
+	nearFirst, nearEnd := e.inside(Window{From: nearFrom, To: nearTo})
+	first, end := e.inside(w)
+	clip := func(t int64, _ bool) int64 { return min(max(t, w.From), w.To) }
+	for i := max(first-1, 0); i < end; i++ {
+		if i >= first+reach && i < end-lead {
+			continue // all its neighbours are in the window
+		}
+		near, unseen := w.From, 0
+		if i >= nearFirst {
+			near = clip(holdEnd(e[nearFirst:nearEnd], i-nearFirst))
+		}
+		if from > before(e[i], horizon) {
+			unseen += max(reach-i, 0)
+		}
+		if to < after(e[i], horizon+1) {
+			unseen += max(i+1+lead-len(e), 0)
+		}
+		// Among an id's other feeders, a lone reading has a rule of its own.
+		if i >= nearFirst && near > w.From && isLone(e[nearFirst:nearEnd], i-nearFirst) && (unseen > 0 || !isLone(e, i)) {
+			return false
+		}
+		if clip(holdEndWith(e, i, unseen, 0)) != near || clip(holdEndWith(e, i, unseen, longestInterval)) != near {
+			return false
+		}
+	}
+	return true
+}
+
+// AreFew reports whether the series has so few readings that an id's other feeders could decide their holds.
+// A named feeder's are judged by themselves, unless one is lone.
+func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) < context }
+
+// Sequels returns the digest that names the series which hold to the window's end, and have their next reading beyond the margins. It reads from <= t < to.
+// Where an id is on several feeders, only that reading shows that it has not moved.
+func (s *Spec) Sequels() (spec *Spec, from, to int64) {
+	from, _ = s.Margins()
+	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
+}
+
+func (e Edges) hasSequel(s *Spec) bool {
+	_, nearTo := s.Margins()
+	_, end := e.inside(s.Window)
+	if end == 0 || end == len(e) || e[end] < nearTo {
+		return false
+	}
+	held, _ := holdEnd(e[:end], end-1)
+	return held >= s.Window.To
+}
+
+// edger finds a series' edges, and decodes only the runs that have them.
+type edger struct {
+	// runs have a block, or else points of their own.
+	runs    []run.Run
+	decoded run.Points
+	// held is the run that decoded has.
+	held  *run.Run
+	edges Edges
+	// points counts the series' own, and passed those of the series that have had no record since the last. That is negative before a frame's first.
+	points, passed int
+}
+
+func (g *edger) addRun(r *run.Run) error {
+	err := r.Load()
+	g.points += r.Count()
+	g.runs = append(g.runs, run.Run{First: r.First, Last: r.Last, Block: r.Block, Times: slices.Clone(r.Times), Values: slices.Clone(r.Values)})
+	return err
+}
+
+func (g *edger) reset() {
+	clear(g.runs)
+	g.runs, g.held, g.points = g.runs[:0], nil, 0
+}
+
+// take ends the series, of which the times from <= t < to count. The result is valid until the next.
+func (g *edger) take(w Window, from, to int64) (Edges, error) {
+	defer g.reset()
+	g.edges = g.edges[:0]
+	start, end := min(max(w.From, from), to), min(max(w.To, from), to)
+	for _, side := range [...]edgeSide{{from, start, lead, true}, {start, end, context, false}, {start, end, context, true}, {end, to, lead, false}} {
+		if err := g.gather(side); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(g.edges)
+	return slices.Compact(g.edges), nil
+}
+
+// edgeSide is the first so many readings with from <= time < to, or the last.
+type edgeSide struct {
+	from, to int64
+	count    int
+	last     bool
+}
+
+func (g *edger) gather(side edgeSide) error {
+	nth := func(i, n int) int {
+		if side.last {
+			return n - 1 - i
+		}
+		return i
+	}
+	for i := 0; i < len(g.runs) && side.count > 0; i++ {
+		r := &g.runs[nth(i, len(g.runs))]
+		if r.Last < side.from || r.First >= side.to {
+			continue
+		}
+		if g.held != r {
+			g.decoded.Reset()
+			if err := g.decoded.Append(r); err != nil {
+				return err
+			}
+			g.held = r
+		}
+		p := g.decoded.Between(side.from, side.to)
+		for k := 0; k < len(p.Times) && side.count > 0; k++ {
+			if at := nth(k, len(p.Times)); finite(p.Values[at]) {
+				g.edges, side.count = append(g.edges, p.Times[at]), side.count-1
+			}
+		}
+	}
+	return nil
+}
+
+// Reading some points costs less than a scan that goes round them: one for each lightGap of the times, and at most maxLight.
+const lightGap, maxLight = uint64(2 * time.Minute), 1 << 14
+
+// sendEdges leaves out a series that the frame has whole, if it fits the margins.
+func (b *Builder) sendEdges(whole bool) error {
+	g, sel := &b.edger, &b.selection
+	points := g.points
+	edges, err := g.take(b.spec.Window, b.from, b.to)
+	fits := func() bool {
+		if b.spec.Increase {
+			return edges.ruleOutOutages(b.series, b.spec.Window)
+		}
+		switch b.spec.Group {
+		case EachMeter:
+			return !edges.hasSequel(b.spec)
+		case EachFeeder:
+			return false
+		default:
+			return edges.FitMargins(b.spec, sel.From, sel.To)
+		}
+	}
+	if len(edges) == 0 || whole && fits() {
+		if g.passed >= 0 {
+			g.passed += points
+		}
+		return err
+	}
+	var room [8*maxEdges + 1]byte
+	payload := appendWords(room[:0], edges)
+	if g.passed >= 0 && uint64(g.passed) <= min(uint64(sel.To-sel.From)/lightGap, maxLight) {
+		payload = append(payload, 1)
+	}
+	b.body, g.passed = appendPayloadRecord(b.body, b.series, payload), 0
+	return err
+}
+
+// Adjoins reports whether few points lie between the current record's series and the last one's. The digest must be of the kind Fringes.
+func (r *Reader) Adjoins() bool { return len(r.payload)%8 == 1 }
+
+// AppendEdges appends those of the current record. The digest must be of the kind Fringes.
+func (r *Reader) AppendEdges(dst Edges) Edges {
+	for i := range len(r.payload) / 8 {
+		dst = append(dst, words(r.payload).integer(i))
+	}
+	return dst
+}
+
+func (r *Reader) hasEdges() bool {
+	var room [maxEdges]int64
+	return len(r.rows) == 0 && len(r.payload)%8 <= 1 && len(r.payload)/8 <= maxEdges && ascends(r.AppendEdges(room[:0]), func(t int64) int64 { return t })
+}

@@ -1,0 +1,266 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meterline/internal/points/block"
+	"meterline/internal/points/run"
+)
+
+// Part is a stretch of a series that goes on in another frame. The holds near its
+// ends depend on readings beyond them, so it has those ends as readings.
+type Part struct {
+	// Head is its first readings, unless the series begins with it.
+	Head run.Points
+	// Shares come from all the readings between.
+	Shares []Share
+	// Tail is its last readings, unless Head has them all.
+	Tail run.Points
+	// blocks takes the place of those in an increase, where readings any distance away may show a step to be false.
+	blocks []clippedBlock
+}
+
+// Integrator works out what a series gives to a total. Values that are not finite count as missed readings.
+type Integrator struct {
+	shares
+	// recent is the latest readings, of which those before done are in shares.
+	recent run.Points
+	done   int
+	// cut says that earlier readings are elsewhere, and then head is the first ones here.
+	cut  bool
+	head run.Points
+	// beyond counts the readings after the window.
+	beyond int
+
+	// earlier is blocks before the window, of which only the last few readings will be needed.
+	earlier []block.Block
+	decoded run.Points
+
+	// register takes the place of all those in an increase.
+	register storedRegister
+	err      error
+}
+
+// NewIntegrator returns an Integrator for one series after another.
+func NewIntegrator(spec *Spec) *Integrator {
+	g := &Integrator{shares: shares{spec: spec}}
+	g.Reset()
+	return g
+}
+
+// Reset starts another series.
+func (g *Integrator) Reset() { g.begin(false) }
+
+func (g *Integrator) begin(cut bool) {
+	g.recent.Reset()
+	g.head.Reset()
+	g.register.reset(g.spec)
+	clear(g.earlier)
+	g.list, g.earlier, g.done, g.beyond, g.err = g.list[:0], g.earlier[:0], 0, 0, nil
+	if g.cut = cut; cut {
+		g.done = reach
+	}
+}
+
+// addRun takes those points of the series' next run with from <= time < to. It keeps r's block until settle.
+func (g *Integrator) addRun(r *run.Run, from, to int64) error {
+	if g.beyond >= lead {
+		return nil
+	}
+	if err := r.Load(); err != nil {
+		return err
+	}
+	if g.spec.Increase {
+		b := r.Block
+		if b == nil {
+			b = block.Append(nil, r.Times, r.Values)
+		}
+		g.register.addBlock(clippedBlock{b, from, to})
+		return nil
+	}
+	if r.Block != nil && r.Last < g.spec.Window.From {
+		g.earlier = append(g.earlier, r.Block)
+		return nil
+	}
+	if err := g.settle(from, to); err != nil {
+		return err
+	}
+	return g.decode(r, from, to)
+}
+
+func (g *Integrator) decode(r *run.Run, from, to int64) error {
+	g.decoded.Reset()
+	err := g.decoded.Append(r)
+	inside := g.decoded.Between(from, to)
+	g.Add(inside.Times, inside.Values)
+	return err
+}
+
+// settle takes what is needed of the earlier blocks.
+func (g *Integrator) settle(from, to int64) error {
+	blocks := g.earlier
+	if len(blocks) == 0 {
+		return nil
+	}
+	g.earlier = g.earlier[:0]
+	defer clear(blocks)
+	// The last block nearly always has enough.
+	g.decoded.Reset()
+	if err := g.decoded.Append(&run.Run{Block: blocks[len(blocks)-1]}); err != nil {
+		return err
+	}
+	if last := g.decoded.Between(from, to); len(blocks) == 1 || lastFinite(last.Values, lead) > 0 {
+		g.Add(last.Times, last.Values)
+		return nil
+	}
+	for _, b := range blocks {
+		if err := g.decode(&run.Run{Block: b}, from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
+
+// lastFinite returns where the last n finite values begin, or 0 if there are fewer.
+func lastFinite(values []float64, n int) (at int) {
+	for at = len(values); at > 0 && n > 0; at-- {
+		if finite(values[at-1]) {
+			n--
+		}
+	}
+	return at
+}
+
+// Add takes the next points of a load.
+func (g *Integrator) Add(times []int64, values []float64) {
+	first, _ := slices.BinarySearch(times, g.spec.Window.From)
+	end, _ := slices.BinarySearch(times, g.spec.Window.To)
+	for ; end < len(times) && g.beyond < lead; end++ {
+		if finite(values[end]) {
+			g.beyond++
+		}
+	}
+	first = lastFinite(values[:first], lead)
+	r, had := &g.recent, len(g.recent.Times)
+	r.Times, r.Values = append(r.Times, times[first:end]...), append(r.Values, values[first:end]...)
+	if !finite(block.SumOf(r.Values[had:])) {
+		r.Times, r.Values = r.Times[:had], r.Values[:had]
+		for i := first; i < end; i++ {
+			if finite(values[i]) {
+				r.Times, r.Values = append(r.Times, times[i]), append(r.Values, values[i])
+			}
+		}
+	}
+	if n := min(context-len(g.head.Times), len(r.Times)-had); g.cut {
+		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
+	}
+	if n := len(r.Times); n-lead > g.done {
+		g.addHolds(n - lead)
+		spent := max(n-context, 0)
+		r.Discard(spent)
+		g.done -= spent
+	}
+}
+
+// addHolds adds the recent readings before limit to the shares.
+func (g *Integrator) addHolds(limit int) {
+	first := g.done
+	g.done = limit
+	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
+	followed := min(limit, len(times)-1)
+	for i := first; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
+		if reach <= i && i < followed && times[i] >= w.From {
+			if i += g.addSteady(times[i:followed+1], values[i:followed], steadyBand(times[i-reach:i+1])); i == limit {
+				return
+			}
+		}
+		if i+1 == len(times) || times[i+1] > w.From {
+			end, _ := holdEnd(times, i)
+			g.add(times[i], end, values[i], false)
+		}
+	}
+}
+
+// addSteady is a faster add for as many readings as have gaps within usual, in buckets that are known and whole. It returns how many.
+func (g *Integrator) addSteady(times []int64, values []float64, usual band) (n int) {
+	t, next, now := times[0], times[1:][:len(values)], g.spec.Window.Now
+	b := g.bucketOf(t)
+	if t >= b.to {
+		return 0
+	}
+	share := g.of(b)
+	for since, area := t, 0.0; ; n++ {
+		for to := b.to; n < len(values) && next[n] < to && usual.has(next[n]-t); n++ {
+			area, t = area+values[n]*float64(next[n]-t), next[n]
+		}
+		goesOn := n < len(values) && usual.has(next[n]-t) && b.to == b.end && b.end != now && g.at+1 < len(g.known) && next[n] < g.known[g.at+1].to
+		if goesOn {
+			area, t = area+values[n]*float64(b.end-t), b.end
+		}
+		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(t-since), true
+		if !goesOn {
+			return n
+		}
+		g.at++
+		b = &g.known[g.at]
+		share, since, area, t = g.begun(b), t, values[n]*float64(next[n]-t), next[n]
+	}
+}
+
+// part returns the series so far, for another Integrator to go on with. It is valid until the next call.
+func (g *Integrator) part() Part {
+	if g.spec.Increase {
+		return Part{blocks: g.register.blocks}
+	}
+	if g.cut && len(g.head.Times) < context {
+		return Part{Head: g.head}
+	}
+	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
+}
+
+// DoubtSilences says that the series' meter may have been on feeders that are not read.
+func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
+
+// NoteSeries takes the series' key.
+func (g *Integrator) NoteSeries(key string) { g.register.outage.note(&g.spec.Outages, key) }
+
+// AddPart takes the next stretch of the series.
+func (g *Integrator) AddPart(p *Part) {
+	if r := &g.register; g.spec.Increase {
+		for _, b := range p.blocks {
+			b.Block = slices.Clone(b.Block) // its frame is given back
+			r.addBlock(b)
+		}
+		if r.bytes > maxStoredBytes {
+			g.err = cmp.Or(g.err, r.decode(&g.shares))
+			r.dropBlocks()
+		}
+		return
+	}
+	g.Add(p.Head.Times, p.Head.Values)
+	if g.join(p.Shares); len(p.Tail.Times) > 0 {
+		r := &g.recent
+		r.Times, r.Values = append(r.Times[:0], p.Tail.Times...), append(r.Values[:0], p.Tail.Values...)
+		g.done = max(len(r.Times)-lead, 0)
+	}
+}
+
+// Overflowed reports whether the series has given more than MaxRows shares.
+func (g *Integrator) Overflowed() bool { return len(g.list) > MaxRows }
+
+// Finish ends the series. Its shares are valid until Reset, and are not all there if they are more than MaxRows.
+func (g *Integrator) Finish() []Share {
+	if g.spec.Increase {
+		g.err = cmp.Or(g.err, g.register.finish(&g.shares))
+	} else {
+		g.addHolds(len(g.recent.Times))
+	}
+	return g.list
+}
+
+// Err says why some of the series' readings could not be decoded.
+func (g *Integrator) Err() error { return g.err }

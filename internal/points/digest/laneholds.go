@@ -1,0 +1,229 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// A load's values say little about whose they are, so its lanes are told apart by their timing.
+// A meter has one reading at a time: readings that hold at once are of different meters.
+
+// rhythmReach is how many readings on each side show whether lanes that take turns are one meter.
+const rhythmReach = 32
+
+// evenGaps is how many times longer than another a gap may be in one rhythm.
+const evenGaps = 1.5
+
+// Lanes that take turns are taken for two meters once each is likeLoads times nearer to its own values than to the other's.
+// One meter's noise can do that, so they are in doubt up to unlikeLoads.
+const likeLoads, unlikeLoads = 1.5, 2.5
+
+// leastTurns is how many it takes to suggest a second meter. Fewer are a move, or a misfiled reading.
+const leastTurns = 6
+
+// hold is how far a meter's latest reading holds.
+type hold struct {
+	end int64
+	// uncut is when it would have ended, but for a reading on another feeder.
+	uncut int64
+	// followed says that the next reading of its own lane comes then.
+	followed bool
+	// doubtful says that the next reading may be another meter's.
+	doubtful bool
+}
+
+func (l *Lanes) giveHold(i int) {
+	r := &l.readings[i]
+	m := l.freeMeter(r)
+	r.lane.meter, m.hold = m, l.holdOf(i)
+	l.lend(m, func(s *shares) { s.add(r.time, m.end, r.value, m.doubtful) })
+}
+
+// holdOf ends a reading's hold at the id's next reading, if that is of the same meter.
+func (l *Lanes) holdOf(i int) hold {
+	r := &l.readings[i]
+	end, followed := r.holdEnd()
+	later := l.readings[i+1:]
+	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
+	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
+	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
+		end, followed = l.sharedHoldEnd(i), false
+	} else if lone {
+		end = max(end, l.inheritedEnd(i))
+	}
+	whole := hold{end: end, uncut: end, followed: followed}
+	if n == len(later) || later[n].time >= end {
+		return whole
+	}
+	cut := hold{end: later[n].time, uncut: end}
+	if !followed || r.shared || later[n].lane.feeder == "" {
+		return cut
+	}
+	if l.inRhythm(i, likeLoads) {
+		turns, stays := l.turnsAround(i)
+		cut.doubtful = turns >= leastTurns && stays == 0
+		return cut
+	}
+	if likely, surely := wanders(l.around(i, rhythmReach, rhythmReach), between(r.time, end)); likely {
+		cut.doubtful = !surely
+		return cut
+	}
+	if l.inRhythm(i, unlikeLoads) {
+		turns, _ := l.turnsAround(i)
+		whole.doubtful = turns >= leastTurns
+	}
+	return whole
+}
+
+// holdEnd goes by the reading's own lane.
+func (r *laneReading) holdEnd() (end int64, followed bool) {
+	return holdEnd(r.lane.times, r.place-r.lane.spent)
+}
+
+// isLone reports whether the reading's lane has no other within its horizon.
+func (r *laneReading) isLone() bool { return isLone(r.lane.times, r.place-r.lane.spent) }
+
+func isLone(times []int64, i int) bool {
+	return (i == 0 || !inSight(times[i-1], times[i])) && (i+1 == len(times) || !inSight(times[i], times[i+1]))
+}
+
+// knowsBetter reports whether a reading's lane knows the usual interval better than that of its copy: it has more readings just before, or nearer ones.
+func (r *laneReading) knowsBetter(other *laneReading) bool {
+	own, rival := r.justBefore(), other.justBefore()
+	return len(own) > len(rival) || len(own) == len(rival) && len(own) > 0 && own[0] > rival[0]
+}
+
+func (r *laneReading) justBefore() []int64 {
+	i := r.place - r.lane.spent
+	times := r.lane.times[max(i-reach, 0):i]
+	for len(times) > 0 && !inSight(times[0], r.time) {
+		times = times[1:]
+	}
+	return times
+}
+
+// inheritedEnd lets the first reading after a move hold for as long as the last before it would have. Other lone ones pass that on.
+func (l *Lanes) inheritedEnd(i int) int64 {
+	if i == 0 {
+		return keys.MinTime
+	}
+	inherited := int64(keys.MinTime)
+	if last := l.readings[i-1].lane.meter; last.end == l.readings[i].time {
+		inherited = last.uncut
+	}
+	for k := i - 1; k >= max(i-rhythmReach, 0); k-- {
+		r := &l.readings[k]
+		if end, followed := r.holdEnd(); !followed {
+			inherited = max(inherited, end)
+		}
+		if !r.isLone() {
+			break
+		}
+	}
+	return inherited
+}
+
+// turnsAround counts the readings near one that keep its rhythm: those that follow one of another feeder, and those that follow one of their own.
+// Several meters with like loads would give only turns.
+func (l *Lanes) turnsAround(i int) (turns, stays int) {
+	near := l.around(i, rhythmReach, rhythmReach)
+	interval := between(l.readings[i].time, l.readings[i+1].time)
+	for k := 1; k < len(near); k++ {
+		switch gap := between(near[k-1].time, near[k].time); {
+		case gap > evenGaps*interval:
+		case near[k-1].lane == near[k].lane:
+			stays++
+		default:
+			turns++
+		}
+	}
+	return turns, stays
+}
+
+func (l *Lanes) fillsGap(i int) bool {
+	near := l.around(i, 1, 1)
+	return slices.ContainsFunc(near, func(r laneReading) bool { return r.lane.feeder == "" }) || len(near) == 3 && l.inRhythm(i, likeLoads)
+}
+
+func compareTime(r laneReading, time int64) int {
+	if r.time < time {
+		return -1
+	}
+	return 1
+}
+
+func (l *Lanes) around(i, before, after int) []laneReading {
+	first, last := max(i-before, 0), min(i+after, len(l.readings)-1)
+	for !inSight(l.readings[first].time, l.readings[i].time) {
+		first++
+	}
+	for !inSight(l.readings[i].time, l.readings[last].time) {
+		last--
+	}
+	return l.readings[first : last+1]
+}
+
+// sharedHoldEnd takes the usual interval from the id's readings on all feeders.
+func (l *Lanes) sharedHoldEnd(i int) int64 {
+	times := make([]int64, 0, context+1)
+	for _, r := range l.around(i, reach, lead) {
+		times = append(times, r.time)
+	}
+	times = slices.Compact(times)
+	end, _ := holdEnd(times, slices.Index(times, l.readings[i].time))
+	return end
+}
+
+// inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.
+// Two meters that take turns exactly are so too, but each is over apart times nearer to its own values than to the other's.
+func (l *Lanes) inRhythm(i int, apart float64) bool {
+	near := l.around(i, reach, lead)
+	gaps, stay := make([]float64, 0, context), math.Inf(1)
+	for k := 1; k < len(near); k++ {
+		gap := between(near[k-1].time, near[k].time)
+		if gaps = append(gaps, gap); near[k-1].lane == near[k].lane {
+			stay = min(stay, gap)
+		}
+	}
+	slices.Sort(gaps)
+	even := evenGaps * gaps[0]
+	if gaps[0] == 0 || gaps[min(len(gaps)/2+1, len(gaps)-1)] > even {
+		return false
+	}
+	return stay <= even || areAlike(l.around(i, rhythmReach, rhythmReach), apart)
+}
+
+// areAlike reports whether readings are at most apart times further from the next of another feeder than from their own feeder's next.
+func areAlike(wide []laneReading, apart float64) bool {
+	var across, along float64
+	for k := range wide {
+		if own := slices.IndexFunc(wide[k+1:], func(r laneReading) bool { return r.lane == wide[k].lane }); own > 0 {
+			across += math.Abs(wide[k+1].value - wide[k].value)
+			along += math.Abs(wide[k+1+own].value - wide[k].value)
+		}
+	}
+	return across <= apart*along
+}
+
+// freeMeter returns the meter whose hold ends at the reading, or else one that has none then.
+func (l *Lanes) freeMeter(r *laneReading) *meter {
+	own := r.lane.meter
+	if own != nil && own.end == r.time {
+		return own
+	}
+	var latest *meter
+	for _, m := range l.meters {
+		if m.end == r.time && (!m.followed || r.shared) {
+			return m
+		}
+		if m.end < r.time && (latest == nil || m == own || latest != own && m.end > latest.end) {
+			latest = m
+		}
+	}
+	if latest == nil {
+		return l.newMeter()
+	}
+	return latest
+}

@@ -1,0 +1,226 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+// laneSight is how many of an id's readings are sure to be at hand beyond one that is being counted.
+const laneSight = 1 << 16
+
+// Lanes adds to a Total one channel of an id that is on several feeders, which are its lanes. The id may be
+// a meter that moved, one that is filed twice, or several meters. Each reading is given to one meter, and
+// each meter is then a series like any other. A reading that several feeders have counts once.
+type Lanes struct {
+	// shares is lent to one meter after another, so memory does not grow with their number.
+	shares
+	total   *Total
+	channel []byte
+	// oneValue gives all readings at one time the value of the first, as a summary by meter does.
+	oneValue bool
+
+	lanes  map[string]*lane
+	meters []*meter
+	// readings is in time order, and has no copies unless it is for an increase. Those before done have been given to meters.
+	readings []laneReading
+	done     int
+	// added counts the readings since some were last given out, with copies.
+	added int
+	stays []Stay
+
+	elsewhere elsewhere
+	outage    outage
+
+	// Interrupted, if set, is asked before each two lanes are compared, which takes long if they are many. Its error ends the work.
+	Interrupted func() error
+	err         error
+}
+
+// Err returns the error of Interrupted. After one, the total is not whole.
+func (l *Lanes) Err() error { return l.err }
+
+func (l *Lanes) stopped() bool {
+	if l.err == nil && l.Interrupted != nil {
+		l.err = l.Interrupted()
+	}
+	return l.err != nil
+}
+
+// Stay says that a meter's last reading is on Feeder, in the buckets from Start on.
+type Stay struct {
+	Start  int64
+	Feeder string
+}
+
+type lane struct {
+	feeder string
+	// times is the lane's latest readings, with copies. Before them came spent others.
+	times []int64
+	spent int
+	// meter has its latest reading.
+	meter *meter
+	// In an increase, unlike has the counters that are plainly other meters.
+	unlike map[*lane]bool
+	scale
+}
+
+func (l *lane) count() int { return l.spent + len(l.times) }
+
+type laneReading struct {
+	reading
+	lane *lane
+	// place counts the lane's earlier readings.
+	place int
+	// shared says that other feeders have it too.
+	shared bool
+}
+
+type meter struct {
+	// open has the share of its latest bucket, if it has begun one.
+	open []Share
+	register
+	// source is the lane of the register's last value, and doubts are the times at which its lanes are in doubt.
+	source *lane
+	doubts []period
+	hold
+}
+
+// NewLanes returns Lanes for one series after another.
+func NewLanes(spec *Spec, total *Total, byMeter bool) *Lanes {
+	return &Lanes{shares: shares{spec: spec}, total: total, oneValue: byMeter, lanes: map[string]*lane{}}
+}
+
+// Add takes the id's next points, which come in time order.
+func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
+	feeder := series.Feeder
+	own := l.lanes[feeder]
+	if own == nil {
+		own = &lane{feeder: feeder}
+		l.lanes[feeder], l.channel = own, []byte(series.Channel)
+		l.outage.note(&l.spec.Outages, series.Key())
+	}
+	l.elsewhere.named = l.elsewhere.named || feeder != ""
+	for i, t := range times {
+		if finite(values[i]) {
+			l.add(own, reading{t, values[i]})
+		}
+	}
+	if l.added > 2*laneSight {
+		l.giveOut(len(l.readings) - len(l.readings)/2)
+		l.forget()
+	}
+}
+
+// AddElsewhere is Add for a feeder that was not asked for.
+func (l *Lanes) AddElsewhere(feeder string, times []int64, values []float64) {
+	if l.elsewhere.add(feeder, times, values); l.elsewhere.count <= maxElsewhere {
+		return
+	}
+	until := l.elsewhere.middle()
+	l.giveOut(len(l.readings))
+	for _, m := range l.meters {
+		l.lend(m, func(s *shares) { m.book(s, until) })
+	}
+	l.elsewhere.forgetBefore(until)
+}
+
+// NoteBilled says that such a feeder has been given its steps already, so that any step within one of them is not given again.
+func (l *Lanes) NoteBilled(feeder string) {
+	if !slices.Contains(l.elsewhere.billed, feeder) {
+		l.elsewhere.billed = append(l.elsewhere.billed, feeder)
+	}
+}
+
+// DoubtSilences says that the id is on feeders that are not read.
+func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
+
+func (l *Lanes) add(own *lane, r reading) {
+	fresh := laneReading{reading: r, lane: own, place: own.count()}
+	own.times, l.added = append(own.times, r.time), l.added+1
+	// A register's copies show whose its lanes are, and two registers may have one value by chance.
+	for i := len(l.readings) - 1; !l.spec.Increase && i >= l.done && l.readings[i].time == r.time; i-- {
+		if rival := &l.readings[i]; l.oneValue || math.Float64bits(rival.value) == math.Float64bits(r.value) {
+			if rival.shared = true; fresh.knowsBetter(rival) {
+				rival.lane, rival.place = own, fresh.place
+			}
+			return
+		}
+	}
+	l.readings = append(l.readings, fresh)
+}
+
+// giveOut gives the readings before limit to their meters.
+func (l *Lanes) giveOut(limit int) {
+	if l.spec.Increase {
+		l.identify(limit)
+	}
+	for ; l.done < limit && l.err == nil && l.total.Len() <= MaxRows; l.done++ {
+		if l.spec.Increase {
+			l.giveStep(l.done)
+		} else {
+			l.giveHold(l.done)
+		}
+	}
+}
+
+// forget drops what no later reading depends on.
+func (l *Lanes) forget() {
+	spent := max(l.done-rhythmReach, 0)
+	l.readings, l.done = slices.Delete(l.readings, 0, spent), l.done-spent
+	l.added = min(len(l.readings), laneSight)
+	for _, own := range l.lanes {
+		n, _ := slices.BinarySearch(own.times, l.readings[0].time)
+		n = max(n-reach, 0)
+		own.times, own.spent = slices.Clone(own.times[n:]), own.spent+n
+	}
+}
+
+func (l *Lanes) newMeter() *meter {
+	m := new(meter)
+	m.elsewhere = &l.elsewhere
+	l.meters = append(l.meters, m)
+	return m
+}
+
+// lend has add extend a meter's shares, and passes on those that no later reading can change.
+func (l *Lanes) lend(m *meter, add func(*shares)) {
+	l.list, m.outage = append(l.list[:0], m.open...), l.outage
+	add(&l.shares)
+	closed := max(len(l.list)-1, 0)
+	if closed > 0 {
+		l.markDoubts(m, l.list[:closed])
+		l.total.AddShares(l.spec, l.channel, l.list[:closed])
+	}
+	m.open = append(m.open[:0], l.list[closed:]...)
+}
+
+// noteStay keeps the feeder of each bucket's last reading.
+func (l *Lanes) noteStay(r *laneReading) {
+	n, w := len(l.stays), &l.spec.Window
+	if r.time >= w.To || n > 0 && l.stays[n-1].Feeder == r.lane.feeder || n > MaxRows {
+		return
+	}
+	stay := Stay{l.bucketOf(max(r.time, w.From)).start, r.lane.feeder}
+	if n > 0 && l.stays[n-1].Start == stay.Start {
+		n--
+	}
+	l.stays = append(l.stays[:n], stay)
+}
+
+// Finish ends the series. For an increase, it returns the feeders on which the id stayed.
+func (l *Lanes) Finish() (stays []Stay) {
+	l.giveOut(len(l.readings))
+	for _, m := range l.meters {
+		if l.total.Len() <= MaxRows {
+			l.lend(m, func(s *shares) { m.book(s, keys.MaxTime) })
+			l.markDoubts(m, m.open)
+			l.total.AddShares(l.spec, l.channel, m.open)
+		}
+	}
+	clear(l.lanes)
+	stays, l.outage = l.stays, outage{}
+	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
+	return stays
+}

@@ -1,0 +1,210 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"meterline/internal/points/run"
+)
+
+// A register's lanes are told apart by their values. Those of one meter make one rising series
+// together. Those of two meters that report side by side keep stepping from one register to the other.
+// This file finds the likelier of the two, and lanedoubts.go where it is not plain.
+
+const (
+	// Lanes are two meters if more than a clashShare-th of the steps between them clash. One clash is a replaced meter.
+	clashShare = 3
+	// maxExcused is how many clashes are few enough to be mishaps. Registers that are reset often have an excuse for each.
+	maxExcused = 8
+	// enoughClashes spares comparing the rest of two lanes.
+	enoughClashes = 32
+)
+
+// identify finds the meter of each feeder whose first reading comes before limit, and where that is in doubt.
+func (l *Lanes) identify(limit int) {
+	var all, fresh []*lane
+	// Each lane's readings are in sent as they came, and in counted as they count.
+	sent, counted, meters := map[*lane]*register{}, map[*lane][]reading{}, map[*meter][]reading{}
+	var counts reading
+	for i := l.done; i < len(l.readings); i++ {
+		r := &l.readings[i]
+		if i == l.done || !l.givesWay(i) {
+			counts = r.reading
+		}
+		if r.lane.feeder == "" {
+			continue
+		}
+		if sent[r.lane] == nil {
+			if sent[r.lane], all = new(register), append(all, r.lane); r.lane.meter == nil && i < limit {
+				fresh = append(fresh, r.lane)
+			}
+		}
+		if sent[r.lane].add(r.time, r.value); r.lane.meter != nil {
+			meters[r.lane.meter] = append(meters[r.lane.meter], counts)
+		} else {
+			counted[r.lane] = append(counted[r.lane], counts)
+		}
+	}
+	l.assign(fresh, counted, meters)
+	if len(all) > 1 {
+		traces := map[*lane]*trace{}
+		for _, own := range all {
+			traces[own] = traceOf(sent[own].readings)
+			own.scale = traces[own].scale
+		}
+		l.findDoubts(all, traces)
+	}
+}
+
+// assign gives each fresh lane to the meter that it fits best, or to a new one.
+func (l *Lanes) assign(fresh []*lane, lanes map[*lane][]reading, meters map[*meter][]reading) {
+	known, traces := map[*meter]run.Points{}, map[*meter]*trace{}
+	for _, m := range l.meters {
+		known[m] = together(cut(m.readings, max(len(m.readings.Times)-context, 0), len(m.readings.Times)), meters[m])
+	}
+	for _, own := range fresh {
+		var alone *trace
+		var best meeting
+		for _, m := range l.meters {
+			if l.stopped() {
+				return
+			}
+			if alone == nil {
+				alone = traceOf(together(run.Points{}, lanes[own]))
+			}
+			if traces[m] == nil {
+				traces[m] = traceOf(known[m])
+			}
+			if fit := meet(alone, traces[m]); fit.oneMeter() && (own.meter == nil || fit.compare(best) < 0) {
+				own.meter, best = m, fit
+			}
+		}
+		if own.meter == nil {
+			own.meter = l.newMeter()
+		}
+		known[own.meter], traces[own.meter] = together(known[own.meter], lanes[own]), nil
+	}
+}
+
+// together returns the readings of both that are not zero, in time order and one at a time.
+func together(p run.Points, more []reading) run.Points {
+	var r register
+	for i := 0; i < len(p.Times) || len(more) > 0; {
+		var next reading
+		if len(more) == 0 || i < len(p.Times) && p.Times[i] <= more[0].time {
+			next, i = readingAt(p, i), i+1
+		} else {
+			next, more = more[0], more[1:]
+		}
+		if next.value != 0 {
+			r.add(next.time, next.value)
+		}
+	}
+	return r.readings
+}
+
+// meeting describes the steps from one series to another, when they are put together.
+type meeting struct {
+	steps, clashes, rollovers int
+	// excused counts the other clashes, which a false reading or a replaced meter would explain.
+	excused int
+	// atOnce says that they have different readings at one time, and nearest is their least difference.
+	atOnce  bool
+	nearest float64
+}
+
+func (m meeting) oneMeter() bool {
+	if all := m.clashes + m.excused; all > maxExcused && all*clashShare > m.steps+m.excused {
+		return false
+	}
+	return m.clashes*clashShare <= m.steps || m.clashes == 1 && !m.atOnce
+}
+
+func (m meeting) compare(other meeting) int {
+	return cmp.Or(cmp.Compare(m.clashes*other.steps, other.clashes*m.steps), cmp.Compare(m.nearest, other.nearest))
+}
+
+func meet(own, other *trace) meeting {
+	m, differing := meeting{nearest: math.Inf(1)}, 0
+	for e := range encounters(own, other) {
+		fit := e.fit()
+		// Two registers at opposite ends would roll over at every turn.
+		if fit == rollsOver {
+			if m.rollovers++; m.rollovers > 1 {
+				fit = clashes
+			}
+		}
+		if differing++; fit != clashes || !e.atOnce {
+			differing = 0
+		}
+		switch {
+		case fit != clashes:
+		case e.excused():
+			m.excused++
+			continue
+		case e.atOnce && (e.lags() || differing <= briefRun && e.near()):
+		default:
+			m.clashes, m.atOnce = m.clashes+1, m.atOnce || e.atOnce
+		}
+		if m.steps, m.nearest = m.steps+1, min(m.nearest, math.Abs(e.gap())); m.clashes >= enoughClashes && !m.oneMeter() {
+			break
+		}
+	}
+	return m
+}
+
+// givesWay reports whether an earlier reading at the same time counts in place of reading i, whichever meter that is of.
+func (l *Lanes) givesWay(i int) bool {
+	if i == 0 || l.readings[i-1].time != l.readings[i].time {
+		return false
+	}
+	return l.readings[i].lane.feeder == "" || l.oneValue && l.readings[i-1].value != 0
+}
+
+func (l *Lanes) giveStep(i int) {
+	if l.givesWay(i) {
+		return
+	}
+	r := &l.readings[i]
+	m := r.lane.meter
+	if r.lane.feeder == "" {
+		m = l.nearestMeter(r.value)
+	}
+	l.noteStay(r)
+	m.take(r)
+	l.lend(m, func(s *shares) { m.bookSome(s, max(registerSight/len(l.meters), 8*context)) })
+}
+
+// take adds a reading. Of those at one time the first counts, unless it is zero. A copy's rounding, or a slight correction, makes no fall.
+func (m *meter) take(r *laneReading) {
+	if n := len(m.readings.Times); n > 0 {
+		switch last := readingAt(m.readings, n-1); {
+		case last.time == r.time && (last.value != 0 || r.value == 0):
+			return
+		case last.time == r.time:
+			m.readings = cut(m.readings, 0, n-1)
+			m.take(r)
+			return
+		case r.value <= last.value && r.lane.copies(m.source.scale, last.value-r.value):
+			m.add(r.time, last.value)
+			return
+		}
+	}
+	m.add(r.time, r.value)
+	m.source = r.lane
+}
+
+// nearestMeter takes a reading with no feeder, which is never of a meter of its own.
+func (l *Lanes) nearestMeter(value float64) *meter {
+	if len(l.meters) == 0 {
+		return l.newMeter()
+	}
+	distance := func(m *meter) float64 {
+		if n := len(m.readings.Values); n > 0 {
+			return math.Abs(value - m.readings.Values[n-1])
+		}
+		return math.Inf(1)
+	}
+	return slices.MinFunc(l.meters, func(a, b *meter) int { return cmp.Compare(distance(a), distance(b)) })
+}

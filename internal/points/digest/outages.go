@@ -1,0 +1,73 @@
+package digest
+
+import (
+	"cmp"
+	"slices"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// A step that reaches beyond the margins is not seen, so the bucket at its near end lacks its share. Spec.Outages says where that is so.
+
+// outage is what Spec.Outages says of one register.
+type outage struct{ before, after, around bool }
+
+// note takes a series that has readings of the register.
+func (o *outage) note(all *Outages, series string) {
+	*o = outage{o.before || all.Before.has(series), o.after || all.After.has(series), o.around || all.Around.has(series)}
+}
+
+func (s *SeriesSet) has(series string) bool {
+	_, found := slices.BinarySearch(s.Keys, series)
+	return found || s.All
+}
+
+func (o *Outages) namesAny() bool { return len(o.Before.Keys)+len(o.After.Keys)+len(o.Around.Keys) > 0 }
+
+// cutTo drops the series that have no keys in a span.
+func (o *Outages) cutTo(span keys.Span) {
+	for _, set := range [...]*SeriesSet{&o.Before, &o.After, &o.Around} {
+		from, _ := slices.BinarySearch(set.Keys, span.Start.Series)
+		to, _ := slices.BinarySearch(set.Keys, span.End.Series+"\x00")
+		set.Keys = set.Keys[from:max(from, to)]
+	}
+}
+
+// ruleOutOutages reports whether a series with these edges is in none of Spec.Outages.
+func (e Edges) ruleOutOutages(series []byte, w Window) bool {
+	return e[0] <= w.From && w.To <= e[len(e)-1] && !keys.EmptyFeeder.Contains(keys.First(string(series)))
+}
+
+// doubtOutage marks the bucket of the first of the register's readings, or of the last, unless the meter spent the margin beyond on another feeder.
+func (r *register) doubtOutage(s *shares, p run.Points, last bool) {
+	near, end := cut(p, 0, min(absenceReach, len(p.Times))), readingAt(p, 0)
+	if n := len(p.Times); last {
+		near, end = cut(p, max(n-absenceReach, 0), n), readingAt(p, n-1)
+	}
+	if w := &s.spec.Window; end.time <= w.From || end.time >= w.To {
+		return
+	}
+	start := s.bucketOf(end.time).start
+	at, found := slices.BinarySearchFunc(s.list, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
+	if found && start < end.time && !r.elsewhere.claimsMargin(s.spec, near, last) {
+		s.list[at].Doubtful = true
+	}
+}
+
+// claimsMargin is claim for a step between own's readings and the far end of a margin, with the most growth that is plain use.
+func (e *elsewhere) claimsMargin(spec *Spec, own run.Points, later bool) bool {
+	if e == nil || len(own.Times) < 2 {
+		return false
+	}
+	from, to := spec.Margins()
+	n := len(own.Times)
+	end, far, place, step, sign := readingAt(own, 0), from, 0, 0, -1.0
+	if later {
+		end, far, place, step, sign = readingAt(own, n-1), to, n, n-1, 1
+	}
+	growth := plainPace * levelsOf(own).pace(0, 0).rate * between(min(end.time, far), max(end.time, far))
+	own = run.Points{Times: slices.Insert(slices.Clone(own.Times), place, far), Values: slices.Insert(slices.Clone(own.Values), place, end.value+sign*growth)}
+	_, left := e.claim(own, step, verdict{growth: growth})
+	return !left
+}

@@ -1,0 +1,241 @@
+package digest
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/block"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// registerSight is how many readings on each side of a step are sure to be at hand when it is judged.
+const registerSight = 1 << 15
+
+// register turns one meter's readings into growth.
+type register struct {
+	readings run.Points
+	// booked is the first reading whose step is not yet in any shares.
+	booked int
+	// elsewhere is nil if the readings are all that the meter has.
+	elsewhere *elsewhere
+	outage    outage
+	// work is what its accounts have taken, in a frame's bytes.
+	work int
+}
+
+// add takes the next reading, unless it is not finite or is no later than the last.
+func (r *register) add(time int64, value float64) {
+	p := &r.readings
+	if n := len(p.Times); finite(value) && (n == 0 || p.Times[n-1] < time) {
+		p.Times, p.Values = append(p.Times, time), append(p.Values, value)
+	}
+}
+
+func (r *register) addAll(p run.Points) {
+	for i, t := range p.Times {
+		r.add(t, p.Values[i])
+	}
+}
+
+// bookSome bounds the register's memory, by booking the steps that have sight readings after them.
+func (r *register) bookSome(s *shares, sight int) {
+	if len(r.readings.Times) > 4*sight {
+		r.thinStandstills(s)
+		r.book(s, r.readings.Times[max(len(r.readings.Times)-1-sight, 0)])
+		spent := max(r.booked-sight, 0)
+		r.readings.Discard(spent)
+		r.booked -= spent
+	}
+}
+
+// thinStandstills leaves out readings that say nothing, so that both ends of a long run of false zeros stay in sight.
+// It keeps those near a change, and the first and last of each bucket.
+func (r *register) thinStandstills(s *shares) {
+	times, values, w := r.readings.Times, r.readings.Values, &s.spec.Window
+	kept := r.booked + 1
+	for i, since := kept, r.booked; i < len(times); i++ {
+		if values[i] != values[kept-1] {
+			since = i
+		}
+		amid := i-since > context && i+context < len(times) && !slices.ContainsFunc(values[i:i+context+1], func(v float64) bool { return v != values[i] })
+		if amid {
+			before, after := times[kept-1], times[i+1]
+			if after < w.From || before >= w.To || before >= w.From && after < s.bucketOf(before).to {
+				continue
+			}
+		}
+		times[kept], values[kept] = times[i], values[i]
+		kept++
+	}
+	r.readings = cut(r.readings, 0, kept)
+}
+
+// book adds to s the steps that begin before a time, and drops the false readings among them.
+func (r *register) book(s *shares, until int64) {
+	if len(r.readings.Times) == 0 {
+		return
+	}
+	a, w := accountOf(r.readings, r.booked, s.inOneBucket), &s.spec.Window
+	times := a.Times
+	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
+	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
+	begun, _ := slices.BinarySearch(times, until)
+	fresh := r.booked == 0
+	for limit := min(len(times)-1, begun); r.booked < limit; {
+		i, end := r.booked, r.booked
+		if w.From <= times[i] && times[i] < w.To {
+			// Plain steps within a bucket add up to one subtraction.
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && !contested(end); {
+				end++
+			}
+		}
+		if r.booked = max(end, i+1); end > i {
+			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i], doubtful: r.outage.around}, false)
+		} else if times[i+1] > w.From && times[i] < w.To {
+			v, left, silent := a.verdict(i), true, silenceAfter(times, i)
+			// What was used before the register began again is not known, and in a silence that may be much.
+			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
+			if v.growth > 0 && contested(i) {
+				v, left = r.elsewhere.claim(a.Points, i, v)
+			}
+			if left {
+				s.spread(times[i], times[i+1], v, silent)
+			}
+		}
+	}
+	if fresh && r.outage.before {
+		r.doubtOutage(s, a.Points, false)
+	}
+	if until == keys.MaxTime && r.outage.after {
+		r.doubtOutage(s, a.Points, true)
+	}
+	if rest, _ := slices.BinarySearch(r.readings.Times, times[r.booked]); rest > r.booked {
+		r.readings.Discard(rest - r.booked)
+		copy(r.readings.Times, times[:r.booked])
+		copy(r.readings.Values, a.Values[:r.booked])
+	}
+}
+
+// maxStoredBytes bounds the blocks of a series that wait to be decoded.
+const maxStoredBytes = 1 << 20
+
+// clippedBlock is the points of a block with from <= time < to.
+type clippedBlock struct {
+	block.Block
+	from, to int64
+}
+
+// storedRegister is a register whose readings are still in blocks, so that those of the margins can mostly be left there.
+type storedRegister struct {
+	register
+	blocks  []clippedBlock
+	bytes   int
+	decoded run.Points
+}
+
+func (r *storedRegister) reset(spec *Spec) {
+	r.dropBlocks()
+	r.readings.Reset()
+	if r.booked, r.work, r.elsewhere, r.outage = 0, 0, nil, (outage{}); spec.Absences {
+		r.elsewhere = &unknownWhereabouts
+	}
+}
+
+func (r *storedRegister) dropBlocks() {
+	clear(r.blocks)
+	r.blocks, r.bytes = r.blocks[:0], 0
+}
+
+func (r *storedRegister) addBlock(b clippedBlock) {
+	r.blocks, r.bytes = append(r.blocks, b), r.bytes+len(b.Block)+8*clipWords
+}
+
+// decode gives the blocks' readings to the register.
+func (r *storedRegister) decode(s *shares) error {
+	for _, b := range r.blocks {
+		p, err := r.points(b)
+		if err != nil || len(s.list) > MaxRows {
+			return err
+		}
+		r.addAll(p)
+		r.bookSome(s, registerSight)
+	}
+	return nil
+}
+
+func (r *storedRegister) points(b clippedBlock) (run.Points, error) {
+	r.decoded.Reset()
+	err := r.decoded.Append(&run.Run{Block: b.Block})
+	return r.decoded.Between(b.from, b.to), err
+}
+
+// finish keeps the blocks that it needed.
+func (r *storedRegister) finish(s *shares) error {
+	if len(r.readings.Times) == 0 {
+		n := copy(r.blocks, r.needed(&s.spec.Window))
+		r.blocks = slices.Delete(r.blocks, n, len(r.blocks))
+	}
+	err := r.decode(s)
+	r.book(s, keys.MaxTime)
+	return err
+}
+
+// needed leaves out the margins' blocks if they cannot change a verdict in the window. That is so if the rest
+// shows a pace and is all use, and every earlier reading is below all the rest, and every later one above.
+func (r *storedRegister) needed(w *Window) []clippedBlock {
+	first, end := 0, len(r.blocks)
+	for i, b := range r.blocks {
+		if begins, ends := b.Times(); ends < w.From {
+			first = i
+		} else if begins >= w.To {
+			end = i + 1
+			break
+		}
+	}
+	for first > 0 && !r.showsPace(r.blocks[first]) {
+		first--
+	}
+	for end < len(r.blocks) && !r.showsPace(r.blocks[end-1]) {
+		end++
+	}
+	if first == 0 && end == len(r.blocks) {
+		return r.blocks
+	}
+	_, below := extremes(r.blocks[:first])
+	low, high := extremes(r.blocks[first:end])
+	if above, _ := extremes(r.blocks[end:]); below <= low && high <= above && r.onlyUse(r.blocks[first:end]) {
+		return r.blocks[first:end]
+	}
+	return r.blocks
+}
+
+func (r *storedRegister) showsPace(b clippedBlock) bool {
+	p, err := r.points(b)
+	return err == nil && levelsOf(p).count() > lead
+}
+
+// onlyUse reports whether every step in some blocks is surely use, as it then is with more in sight too.
+func (r *storedRegister) onlyUse(blocks []clippedBlock) bool {
+	defer r.readings.Reset()
+	for _, b := range blocks {
+		p, err := r.points(b)
+		if err != nil || len(r.readings.Times) > 4*registerSight {
+			return false
+		}
+		r.addAll(p)
+	}
+	a := accounts{levels: levelsOf(r.readings)}
+	a.findStops()
+	return a.stops == nil
+}
+
+// extremes are NaN if any value is.
+func extremes(blocks []clippedBlock) (low, high float64) {
+	low, high = math.Inf(1), math.Inf(-1)
+	for _, b := range blocks {
+		summary := b.Summary()
+		low, high = min(low, summary.Min), max(high, summary.Max)
+	}
+	return low, high
+}

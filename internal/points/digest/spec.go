@@ -1,0 +1,201 @@
+// Package digest is what a keeper sends in place of blocks when a scan asks for
+// less than the points: summaries by bucket, totals over meters, or names alone.
+// Keepers and clients share it, so both cut time and add up in the same way.
+package digest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet
+//msgp:limit arrays:65536
+
+// Kind says what a scan's points are reduced to.
+type Kind uint8
+
+// The kinds.
+const (
+	// Summaries gives a row for each series and bucket.
+	Summaries Kind = iota + 1
+	// Totals gives a Load for each channel and bucket. A series that a frame covers only in part comes as a Part.
+	Totals
+	// Feeders, Meters and Channels give the key of one series for each name.
+	Feeders
+	Meters
+	Channels
+	// Latest gives the last reading of each series.
+	Latest
+	// Entries gives the keys of the directory entries of Meters.
+	Entries
+	// Courses gives the Course of each series of Meters.
+	Courses
+	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
+	// With Increase it gives those that may be among its Outages.
+	Fringes
+)
+
+// Lists reports whether the kind gives names alone.
+func (k Kind) Lists() bool { return Feeders <= k && k <= Channels }
+
+// Buckets reports whether the kind cuts time into buckets.
+func (k Kind) Buckets() bool { return k <= Totals }
+
+// Spec is the digest that a scan asks for.
+type Spec struct {
+	Kind    Kind
+	Buckets Buckets
+	// The rest is for Totals, whose scan selects the Margins.
+	Window Window
+	Group  Group
+	// Increase adds up the growth of registers, in place of loads.
+	Increase bool
+	// Absences says that the meters may have been on other feeders, so that a step over a silence is in doubt. A query clears it for those that it has looked into.
+	Absences bool
+	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and otherwise under a feeder.
+	Meters []string
+	// Listed has a total leave out all but Meters.
+	Listed  bool
+	Outages Outages
+}
+
+// Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.
+type Outages struct {
+	// The step leads to the first reading within the margins, or on from the last.
+	Before, After SeriesSet
+	// Around has series with no feeder, where the step is a named feeder's and so takes in theirs.
+	Around SeriesSet
+}
+
+// SeriesSet is all series, or those of some ascending keys.
+type SeriesSet struct {
+	All  bool
+	Keys []string
+}
+
+// Picks reports whether the digest leaves out all but Meters.
+func (s *Spec) Picks() bool { return s.Kind == Entries || s.Kind == Courses || s.Listed }
+
+// Group says which series of a channel are added up.
+type Group uint8
+
+// The groups.
+const (
+	AllTogether Group = iota
+	EachFeeder
+	EachMeter
+)
+
+// Of returns the names that tell a series' total from the others.
+func (g Group) Of(series keys.Series) keys.Series {
+	if g < EachMeter {
+		series.Meter = ""
+	}
+	if g < EachFeeder {
+		series.Feeder = ""
+	}
+	return series
+}
+
+// Window is the times From <= t < To that a total describes.
+type Window struct {
+	From, To int64
+	// Now ends the bucket that it lies in, and the hold of every reading before it.
+	Now int64
+}
+
+// Buckets cuts time by a local clock. One of Seconds and Months is set.
+type Buckets struct {
+	Seconds, Months int64
+	// Zone ascends, and its first offset holds from the beginning of time. It
+	// travels with the request because two machines' zone files may differ.
+	Zone []Shift
+}
+
+// Shift sets the local clock to Offset seconds ahead of UTC, from the Unix second At on.
+type Shift struct {
+	At, Offset int64
+}
+
+const (
+	day       = 24 * 60 * 60
+	maxMonths = 1200
+	// maxSeconds is a century as well. It keeps sums of seconds far from overflow.
+	maxSeconds = 36525 * day
+	maxOffset  = 2 * day
+)
+
+// Check reports what a keeper cannot do with a spec.
+func (s *Spec) Check() error {
+	switch {
+	case s.Kind < Summaries || s.Kind > Fringes:
+		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
+	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
+		return errors.New("a meter to look up is malformed")
+	case s.Window.From > s.Window.To:
+		return errors.New("the window ends before it begins")
+	case !s.Kind.Buckets():
+		return nil
+	case s.Group > EachMeter:
+		return fmt.Errorf("group %d is unknown", s.Group)
+	}
+	return s.Buckets.check()
+}
+
+func (b *Buckets) check() error {
+	switch {
+	case min(b.Seconds, b.Months) != 0 || max(b.Seconds, b.Months) == 0:
+		return errors.New("a bucket needs one positive length, either a time or a number of months")
+	case b.Seconds > maxSeconds || b.Months > maxMonths:
+		return errors.New("a bucket can be at most 100 years long")
+	case len(b.Zone) == 0:
+		return errors.New("the time zone is missing")
+	}
+	for i, shift := range b.Zone {
+		if shift.Offset < -maxOffset || shift.Offset > maxOffset {
+			return errors.New("the time zone is more than two days from UTC")
+		}
+		if shift.At < -farSeconds || shift.At > farSeconds || i > 0 && shift.At <= b.Zone[i-1].At {
+			return errors.New("the time zone's changes are out of order")
+		}
+	}
+	return nil
+}
+
+// NewBuckets returns buckets that are right for the nanoseconds from <= t < to.
+func NewBuckets(every time.Duration, months int, zone *time.Location, from, to int64) (Buckets, error) {
+	b := Buckets{Seconds: int64(every / time.Second), Months: int64(months), Zone: []Shift{{}}}
+	if every%time.Second != 0 {
+		return b, fmt.Errorf("a bucket must be a whole number of seconds, not %s", every)
+	}
+	if err := b.check(); err != nil {
+		return b, err
+	}
+	margin := b.Seconds + b.Months*31*day + 2*maxOffset
+	b.Zone = shifts(zone, from/1e9-margin, to/1e9+margin)
+	return b, b.check()
+}
+
+func shifts(zone *time.Location, from, to int64) (list []Shift) {
+	for at := from; len(list) == 0 || at < to; {
+		t := time.Unix(at, 0).In(zone)
+		if _, offset := t.Zone(); len(list) == 0 || int64(offset) != list[len(list)-1].Offset {
+			list = append(list, Shift{At: at, Offset: int64(offset)})
+		}
+		_, end := t.ZoneBounds()
+		switch {
+		case end.IsZero():
+			return list
+		case end.Unix() > at:
+			at = end.Unix()
+		default:
+			at += day // ZoneBounds takes a leap year to end a day early
+		}
+	}
+	return list
+}

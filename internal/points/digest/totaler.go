@@ -1,0 +1,70 @@
+package digest
+
+import (
+	"bytes"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// maxTotalBytes fits a frame. It has room for MaxRows loads, and two parts that were ended for their size.
+const maxTotalBytes = 15 << 20
+
+// totaler makes one frame of a total after another. It adds up the series that
+// a frame holds whole, and sends a Part of any other.
+type totaler struct {
+	series Integrator
+	total  Total
+	// group is the key of the series in total, with no channel.
+	group, nextGroup []byte
+	overflowed       bool
+	key              []byte
+	payload          []byte
+}
+
+func (t *totaler) addRun(r *run.Run, from, to int64) (work int, err error) {
+	if w := &t.series.spec.Window; r.Last >= w.From && r.First < w.To {
+		work = r.Count()
+	}
+	return work, t.series.addRun(r, from, to)
+}
+
+// endSeries appends a record to body, unless the series is whole.
+func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]byte, error) {
+	g := &t.series
+	if err := g.settle(from, to); err != nil {
+		return body, err
+	}
+	feeder, meter, channel, _ := keys.Cut(series)
+	none := keys.AppendID(make([]byte, 0, 1), "")
+	ids := [...][2][]byte{AllTogether: {none, none}, EachFeeder: {feeder, none}, EachMeter: {feeder, meter}}[g.spec.Group]
+	if t.nextGroup = append(append(append(t.nextGroup[:0], totalTag, keys.SpacePoints), ids[0]...), ids[1]...); !bytes.Equal(t.nextGroup, t.group) {
+		body = t.sendLoads(body)
+		t.group, t.nextGroup = t.nextGroup, t.group
+	}
+	if ended && !g.cut {
+		t.total.AddShares(g.spec, channel, g.Finish())
+	} else {
+		part := g.part()
+		t.payload = appendPart(t.payload[:0], &part)
+		body = appendPayloadRecord(body, series, t.payload)
+	}
+	t.overflowed = t.overflowed || max(len(g.list), t.total.Len()) > MaxRows
+	return body, g.Err()
+}
+
+func (t *totaler) sendLoads(body []byte) []byte {
+	for _, total := range t.total.Take() {
+		t.key, t.payload = append(append(t.key[:0], t.group...), total.Channel...), appendLoads(t.payload[:0], total.Loads)
+		body = appendPayloadRecord(body, t.key, t.payload)
+	}
+	return body
+}
+
+// endFrame appends the last loads to body.
+func (t *totaler) endFrame(body []byte) []byte {
+	if body = t.sendLoads(body); t.overflowed || len(body) > maxTotalBytes {
+		return appendPayloadRecord(body[:1], overflowKey, nil)
+	}
+	return body
+}

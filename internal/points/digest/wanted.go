@@ -1,0 +1,50 @@
+package digest
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"meterline/internal/points/keys"
+)
+
+// Within returns the spec with only those of its Meters and Outages that may have keys in a span.
+func (s *Spec) Within(span keys.Span) *Spec {
+	if s == nil || !s.Picks() && !s.Outages.namesAny() {
+		return s
+	}
+	from, _ := slices.BinarySearch(s.Meters, span.Start.Series)
+	if from > 0 && strings.HasPrefix(span.Start.Series, s.Meters[from-1]) {
+		from--
+	}
+	to := sort.Search(len(s.Meters), func(i int) bool { return !keys.First(s.Meters[i]).Less(span.End) })
+	within := *s
+	within.Meters = s.Meters[from:max(from, to)]
+	within.Outages.cutTo(span)
+	return &within
+}
+
+// skipUnwanted returns nil if a series is of a meter that is wanted, and otherwise the start of the next that is.
+func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
+	for ; len(b.wanted) > 0; b.wanted = b.wanted[1:] {
+		meter := b.wanted[0]
+		switch start := series[:min(len(series), len(meter))]; {
+		case string(start) == meter:
+			return nil
+		case string(start) < meter:
+			b.work += bytesPerRun
+			b.key = append(b.key[:0], meter...)
+			return b.key
+		}
+	}
+	return []byte(keys.Everything.End.Series)
+}
+
+// isStartOfMeter reports whether a key is one that Meters may have.
+func (k Kind) isStartOfMeter(key string) bool {
+	if k == Entries {
+		return keys.IsDirectoryPrefix(key)
+	}
+	_, _, channel, ok := keys.Cut(key)
+	return ok && channel == "" && key[0] == keys.SpacePoints
+}

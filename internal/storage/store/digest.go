@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// Digester reduces a scan's runs to something smaller, a piece at a time.
+type Digester interface {
+	Kind() digest.Kind
+	Begin(start keys.Key)
+	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
+	Add(r *run.Run) (skipTo []byte, err error)
+	// Size is compared with Options.PieceBytes.
+	Size() int
+	End(end keys.Key) ([]byte, error)
+}
+
+// runsPerSeek is about how many runs can be passed over in the time of one seek.
+const runsPerSeek = 8
+
+// NextDigest is Next, but the piece's one part is what d makes of its runs. A scan uses only one of the two.
+func (sc *Scan) NextDigest(d Digester) (Piece, error) {
+	if sc.err == nil && !sc.reader.started {
+		if sc.reader.hoursFirst, sc.reader.namesOnly = true, d.Kind().Lists(); d.Kind() == digest.Latest {
+			sc.useRollCall()
+		}
+	}
+	piece, err := sc.nextPiece(d)
+	if err == nil && sc.calling != nil {
+		sc.calling.add(&piece)
+	}
+	return piece, err
+}
+
+// digest gives sc.next to d and moves on. It returns d's size.
+func (sc *Scan) digest(d Digester) (size int, err error) {
+	skipTo, err := d.Add(sc.next)
+	if err == nil {
+		sc.next, err = sc.reader.nextFrom(skipTo)
+	}
+	return d.Size(), err
+}
+
+// nextFrom returns the next run whose series is not before the given one.
+func (r *reader) nextFrom(series []byte) (*run.Run, error) {
+	for range runsPerSeek {
+		next := r.next()
+		if end := r.leash.End(); next == nil && end != nil && bytes.Compare(end, series) < 0 {
+			break
+		}
+		if next == nil || bytes.Compare(next.Series, series) >= 0 {
+			return next, nil
+		}
+	}
+	if err := r.runs.Err(); err != nil {
+		return nil, err
+	}
+	r.skipping = true
+	return r.restartAt(series)
+}

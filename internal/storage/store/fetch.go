@@ -1,0 +1,63 @@
+package store
+
+import "meterline/internal/storage/vfs"
+
+// Waiter runs wait, which blocks on the disk. It lets a caller give up what others need meanwhile.
+type Waiter func(wait func())
+
+// fetcher gathers the reads that a reader's cursors are about to need, and issues them together.
+type fetcher struct {
+	waiter  Waiter // may be nil
+	missing []stretch
+}
+
+type stretch struct {
+	file     vfs.Paged
+	from, to int64
+}
+
+// await leaves any error to the read that follows.
+func (s stretch) await() { s.file.Await(s.from, s.to) }
+
+// maxRequests bounds one reader's share of the disk's queue, in which the log's syncs wait too.
+const maxRequests = 24
+
+func (f *fetcher) aside(wait func()) {
+	if f.waiter == nil {
+		wait()
+	} else {
+		f.waiter(wait)
+	}
+}
+
+func (f *fetcher) fetch() {
+	if len(f.missing) == 0 {
+		return
+	}
+	f.aside(func() {
+		for i, s := range f.missing {
+			s.file.Request(s.from, s.to)
+			if i >= maxRequests {
+				f.missing[i-maxRequests].await()
+			}
+		}
+		for _, s := range f.missing[max(len(f.missing)-maxRequests, 0):] {
+			s.await()
+		}
+	})
+	f.missing = emptied(f.missing)
+}
+
+// pager is the segment.Pager of one file.
+type pager struct {
+	*fetcher
+	vfs.Paged
+}
+
+func (p *pager) Want(from, to int64) {
+	if !p.Cached(from, to) {
+		p.missing = append(p.missing, stretch{p.Paged, from, to})
+	}
+}
+
+func (p *pager) Fetch() { p.fetch() }

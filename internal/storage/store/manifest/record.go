@@ -1,0 +1,64 @@
+// Package manifest keeps the durable list of a machine's stores and their
+// files. docs/formats/manifest.md describes the bytes.
+package manifest
+
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Hole Deletion
+//msgp:vartuple Layer
+//msgp:limit arrays:1048576
+
+// Edit is one atomic change: first the drops, then the stores.
+type Edit struct {
+	Dropped []cluster.RangeID `msg:"dropped"`
+	Stores  []Store           `msg:"stores"`
+	// Anew has the file written anew, since earlier edits may name what has been deleted.
+	Anew bool `msg:"-"`
+}
+
+// Store is the whole durable state of one store. It replaces any earlier one.
+type Store struct {
+	ID      cluster.RangeID `msg:"id"`
+	Span    keys.Span       `msg:"span"`
+	Flushed uint64          `msg:"flushed"`
+	Clock   int64           `msg:"clock"`
+	Voters  int64           `msg:"voters"`
+	Layers  []Layer         `msg:"layers"` // lowest precedence first
+	Holes   []Hole          `msg:"holes"`
+	// Doubted are layers that could not be read. Each makes a hole too.
+	Doubted []Layer `msg:"doubted,omitempty"`
+
+	Deletions    []Deletion `msg:"deletions,omitempty"`
+	LastDeletion uint64     `msg:"last_deletion,omitempty"`
+	Retired      uint64     `msg:"retired,omitempty"`
+	// Epoch is that of the last fork in the store's history. See cluster.Fork.
+	Epoch uint64 `msg:"epoch,omitempty"`
+}
+
+// Layer is the part of a segment file that lies in Span. It answers for the
+// writes with a log index in (Since, Through].
+type Layer struct {
+	File           uint64
+	Sum            uint32
+	Span           keys.Span
+	Since, Through uint64
+	// AsOf is the index through which deletions have been carried out on it.
+	AsOf uint64
+}
+
+// Deletion hides the selected points in the layers whose AsOf is below Index.
+type Deletion struct {
+	Selection keys.Selection
+	Index     uint64
+	Lazy      bool
+}
+
+// Hole says that the writes with a log index in (Since, Through] are missing in Span.
+type Hole struct {
+	Span           keys.Span
+	Since, Through uint64
+}

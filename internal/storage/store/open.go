@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meterline/internal/storage/store/head"
+	"meterline/internal/storage/store/manifest"
+	"meterline/internal/storage/store/segment"
+	"meterline/internal/storage/vfs"
+)
+
+// Open is Read and then Settle.
+func Open(disk vfs.FS, dir string, o Options) (*Engine, error) {
+	e, err := Read(disk, dir, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.Settle(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
+}
+
+// Read loads the stores in dir, each at its last saved checkpoint, and changes
+// nothing on the disk. A file that is missing or corrupt becomes a hole, and a
+// corrupt manifest gives older stores or none. Settle must follow before any
+// disk work, and before anyone is told what the stores hold.
+func Read(disk vfs.FS, dir string, o Options) (*Engine, error) {
+	o, err := o.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{options: o, heads: head.NewFamily(o.BlockPoints), wake: make(chan struct{}, 1)}
+	e.files = &fileSet{fs: disk, dir: dir, maxOpen: o.OpenFiles, onGarbage: e.signal, all: map[*file]bool{}, unfinished: map[uint64]bool{}}
+	e.stores.Store(new([]*Store))
+	names, err := e.files.list()
+	if err != nil {
+		return nil, err
+	}
+	if e.manifest, err = manifest.Read(disk, dir); err != nil {
+		return nil, err
+	}
+	if !e.manifest.Found() && slices.Contains(names, manifest.Name) {
+		return nil, fmt.Errorf("the manifest in %s is listed, but cannot be opened", dir)
+	}
+	e.damaged = e.manifest.Damaged()
+	e.namesSaved.Store(e.manifest.NamesADelete())
+
+	loaded := map[uint64]*file{}
+	for _, record := range e.manifest.Stores() {
+		if err := e.load(record, loaded); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range names {
+		number, ok := parseFileName(strings.TrimSuffix(name, vfs.AsideSuffix))
+		if !ok {
+			continue
+		}
+		if e.files.reserve(number); loaded[number] == nil && strings.HasSuffix(name, segmentSuffix) {
+			e.strays = append(e.strays, number)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(loaded)) {
+		e.queueForVerify(loaded[number])
+		loaded[number].release()
+	}
+	return e, nil
+}
+
+// Settle makes the folder if it is missing, makes what Read found durable, and puts away the files that it does not use.
+func (e *Engine) Settle() error {
+	files := e.files
+	if err := files.fs.Mkdir(files.dir); err != nil {
+		return err
+	}
+	if err := e.manifest.Settle(); err != nil {
+		return err
+	}
+	for _, number := range e.strays {
+		// A crash leaves unfinished files. A finished one may have been listed by an edit that is lost.
+		_, err := files.readIndex(number)
+		_ = files.dispose(number, e.damaged || !errors.Is(err, segment.ErrCorrupt)) // Audit finds any that stays.
+	}
+	e.strays = nil
+	return nil
+}
+
+func (s *fileSet) reserve(number uint64) { s.lastNumber.Store(max(s.lastNumber.Load(), number)) }
+
+func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
+	v := &view{
+		span: record.Span, head: e.newHead(), clock: clock{record.Clock, record.Voters},
+		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
+		lastDeletion: record.LastDeletion, retired: record.Retired, fork: record.Epoch,
+		recent: recentDeletions{forgotten: record.LastDeletion}, backdates: unknownThrough(record.Flushed),
+	}
+	for _, d := range record.Deletions {
+		v.deletions = append(v.deletions, new(Deletion(d)))
+	}
+	for _, h := range record.Holes {
+		v.missing = append(v.missing, Hole(h))
+	}
+	for i, l := range slices.Concat(record.Layers, record.Doubted) {
+		f := loaded[l.File]
+		if f == nil {
+			e.files.reserve(l.File)
+			switch index, err := e.files.readIndex(l.File); {
+			case err == nil && index.Sum == l.Sum:
+				f = e.files.adopt(l.File, index)
+			case err == nil || lost(err):
+				f = e.files.unread(l.File, l.Sum)
+			default:
+				return fmt.Errorf("%s: %w", e.files.name(l.File), err)
+			}
+			loaded[l.File] = f
+		}
+		if f.index == nil || i >= len(record.Layers) {
+			v.addDoubted(f, Hole{l.Span, l.Since, l.Through}, l.AsOf)
+		} else {
+			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through, l.AsOf), l.Span)
+		}
+	}
+	v.hold()
+	saved := v.files()
+	e.add(record.ID, v).saved = saved
+	return nil
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"meterline/internal/points/keys"
+)
+
+const (
+	// While a window is still being written, its layers merge once there are
+	// about busyFanIn of one size, so that a point is rewritten only a few times.
+	busyFanIn = 8
+	// Afterwards, newer layers merge into an older one of up to settledRatio
+	// times their size. That bounds both the space that repeated points take
+	// and what a few corrections can cause to be rewritten.
+	settledRatio = 32
+	// bulkPoints a series tells a load of readings from late ones and corrections.
+	bulkPoints = 16
+
+	// Scans pay for layers that remain unmerged: by the points they decode, and
+	// seekWaste for each layer. Once they have paid as much as a merge would
+	// cost, it is made. Both are in units of one point decoded and encoded again.
+	seekWaste          = 64
+	mergeCost          = 1 << 18
+	mergeBytesPerPoint = 2
+)
+
+// group is file layers whose windows overlap, in order of precedence. No other layer overlaps them in time.
+type group struct {
+	window
+	layers []*layer
+}
+
+// plan returns the layers of v that most need merging, in order, or nil.
+func (s *Store) plan(v *view) []*layer {
+	if v.behindBarrier() {
+		return nil
+	}
+	var best []*layer
+	l := s.layout(v.clock)
+	for _, g := range v.groups(l) {
+		// A file that was written far from the present may be too wide now. Merging
+		// only what lies above it would give back as many files, without end.
+		inputs := g.layers
+		if len(inputs) == 1 || g.window == l.window(g.first) {
+			inputs = g.choose(s.engine, v)
+		}
+		if len(inputs) > len(best) {
+			best = inputs
+		}
+	}
+	return best
+}
+
+// groups leaves out the layers at or below a hole.
+func (v *view) groups(l layout) []group {
+	type placed struct {
+		window
+		rank int
+	}
+	var all []placed
+	for rank, candidate := range v.layers {
+		if candidate.file != nil && !slices.ContainsFunc(v.holes, func(h Hole) bool { return h.Through >= candidate.through }) {
+			x := candidate.file.index
+			all = append(all, placed{window{l.window(x.MinTime).first, l.window(x.MaxTime).last}, rank})
+		}
+	}
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.first, b.first) })
+	var groups []group
+	for len(all) > 0 {
+		g, n := group{window: all[0].window}, 1
+		for ; n < len(all) && all[n].first <= g.last; n++ {
+			g.last = max(g.last, all[n].last)
+		}
+		slices.SortFunc(all[:n], func(a, b placed) int { return cmp.Compare(a.rank, b.rank) })
+		for _, p := range all[:n] {
+			g.layers = append(g.layers, v.layers[p.rank])
+		}
+		groups, all = append(groups, g), all[n:]
+	}
+	return groups
+}
+
+// choose returns consecutive layers of g that are worth merging, or nil.
+func (g group) choose(e *Engine, v *view) []*layer {
+	var bytes, waste int64
+	for _, l := range g.layers {
+		bytes, waste = bytes+l.bytes, waste+l.file.waste.Load()
+	}
+	if len(g.layers) == 1 {
+		g.layers[0].file.waste.Store(0) // no merge could have saved any of it
+	} else if waste > mergeCost+bytes/mergeBytesPerPoint {
+		return g.layers
+	}
+	busy := g.busy(e, v)
+	for i, l := range g.layers[:len(g.layers)-1] {
+		bytes -= l.bytes
+		if busy && bytes >= (busyFanIn-1)*l.bytes && len(g.layers)-i >= busyFanIn/2 || !busy && settledRatio*bytes >= l.bytes {
+			return g.layers[i:]
+		}
+	}
+	if len(g.layers) > 4*busyFanIn {
+		return g.layers[len(g.layers)-busyFanIn:]
+	}
+	for i, l := range g.layers {
+		if e.mustRewrite(v, l) {
+			return g.layers[i : i+1]
+		}
+	}
+	return nil
+}
+
+func (e *Engine) mustRewrite(v *view, l *layer) bool {
+	return l.file.frail.Load() || v.needsPurge(l) || e.partlyDead(l)
+}
+
+// busy reports whether more points are likely to come to g's window soon, and
+// waiting for them does not mean keeping points twice.
+func (g group) busy(e *Engine, v *view) bool {
+	newest := g.layers[len(g.layers)-1]
+	x := newest.file.index
+	if loading := newest.through == v.inFiles() && x.Points >= bulkPoints*x.Series; !loading && !g.contains(v.clock.now) {
+		return false
+	}
+	for i := 1; i < len(g.layers); i++ {
+		// A few late readings lie among stored ones too, but take no room worth a merge.
+		if l := g.layers[i]; settledRatio*l.bytes >= g.layers[i-1].bytes && e.repeats(l, g.layers[:i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// partlyDead reports whether l's file has keys that no store on this machine uses. A deletion would never reach those.
+func (e *Engine) partlyDead(l *layer) bool {
+	if !l.clipped() {
+		return false
+	}
+	var used []keys.Span
+	for _, s := range e.Stores() {
+		v := s.view.Load()
+		for _, other := range v.layers {
+			if other.file == l.file {
+				used = append(used, other.span)
+			}
+		}
+		for _, d := range v.doubted {
+			if d.file == l.file {
+				used = append(used, d.Span)
+			}
+		}
+	}
+	slices.SortFunc(used, func(a, b keys.Span) int { return a.Start.Compare(b.Start) })
+	rest := l.file.index.Span
+	for _, span := range used {
+		if span.Contains(rest.Start) {
+			rest.Start = span.End
+		}
+	}
+	return !rest.Empty()
+}
+
+func (l *layer) clipped() bool { return l.file != nil && l.span != l.file.index.Span }
+
+// chargeWaste notes what a scan spent on merging, so that compaction goes where it is needed.
+func (s *Store) chargeWaste(r *reader) {
+	for rank, l := range r.layers {
+		if l.file == nil {
+			continue
+		}
+		spent := int64(seekWaste + r.merger.Work(rank))
+		// Planning again after every scan would cost more than it could save.
+		const replanEvery = mergeCost / 4
+		if total := l.file.waste.Add(spent); total/replanEvery != (total-spent)/replanEvery {
+			s.tidy.Store(false)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
+)
+
+// caller is whoever made a request or a connection.
+type caller struct {
+	*grant
+	addr  string
+	guard *Guard
+}
+
+// Validity implements transport.Revocable.
+func (c caller) Validity() context.Context { return c.valid }
+
+// AdminAct is the one door for all that needs the admin right. It fails unless
+// the caller has that, and logs the act before it is carried out.
+func AdminAct(by transport.Access, act, detail string) error {
+	c, known := by.(caller)
+	if !known {
+		return errors.New("the caller is not known")
+	}
+	if err := c.check(Admin); err != nil {
+		return err
+	}
+	// Going straight to the handler keeps the line at every log level.
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "admin act", 0)
+	line.Add("act", act, "token", c.name, "from", c.addr, "detail", detail[:min(len(detail), maxDetailBytes)])
+	_ = c.guard.logger().Handler().Handle(context.Background(), line) // a full log must not lock the admin out
+	return nil
+}
+
+const maxDetailBytes = 1024
+
+// adminActs names the calls that need the admin right. A test holds it to MayCall.
+var adminActs = map[protocol.Method]string{
+	protocol.MethodInit:    "init",
+	protocol.MethodLeave:   "leave",
+	protocol.MethodForget:  "forget",
+	protocol.MethodResent:  "resent",
+	protocol.MethodTicket:  "prepare-delete",
+	protocol.MethodDelete:  "delete",
+	protocol.MethodRetain:  "retention",
+	protocol.MethodPurge:   "purge",
+	protocol.MethodBackup:  "backup",
+	protocol.MethodRestore: "restore",
+	protocol.MethodMark:    "mark",
+}
+
+// pollPause is the longest pause between the calls of a client that polls, which make one act.
+const pollPause = 5 * time.Second
+
+// Audit passes every call that needs the admin right through AdminAct.
+func (g *Guard) Audit(next transport.Handler) transport.Handler {
+	return func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+		if act, ok := adminActs[method]; ok && !g.continuesPoll(reply.Access(), method) {
+			var detail strings.Builder
+			// What follows a request's first value may be secret, and a long request is cut short.
+			secret, err := msgp.Skip(request)
+			if err != nil {
+				secret = nil
+			}
+			_, _ = msgp.UnmarshalAsJSON(&detail, request[:min(len(request)-len(secret), maxDetailBytes)])
+			if err := AdminAct(reply.Access(), act, detail.String()); err != nil {
+				return err
+			}
+		}
+		return next(ctx, method, request, reply)
+	}
+}
+
+// poll is a call that its client repeats until it is done.
+type poll struct {
+	method protocol.Method
+	grant  *grant
+	at     time.Time
+}
+
+func (g *Guard) continuesPoll(by transport.Access, method protocol.Method) bool {
+	if method != protocol.MethodInit && method != protocol.MethodLeave && method != protocol.MethodPurge {
+		return false
+	}
+	c, _ := by.(caller)
+	last := g.lastPoll.Swap(&poll{method, c.grant, time.Now()})
+	return last != nil && last.method == method && last.grant == c.grant && time.Since(last.at) < pollPause
+}
+
+// adminRequest is AdminAct for HTTP. It leaves out the parameters that may hold a token.
+func (c caller) adminRequest(r *http.Request) error {
+	query := r.URL.Query()
+	query.Del("p")
+	query.Del("u")
+	return AdminAct(c, r.Method+" "+r.URL.Path, query.Encode())
+}

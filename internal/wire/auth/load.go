@@ -1,0 +1,154 @@
+package auth
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"meterline/internal/wire/transport"
+)
+
+// ForNode loads a node's credentials from its folder, or from the folder that
+// holds it. With dir empty the node is plain, and serves only its own machine.
+func ForNode(dir string) (transport.Security, *Guard, error) {
+	if dir == "" {
+		guard := &Guard{}
+		return transport.Security{Admit: guard.admit}, guard, nil
+	}
+	dir = descend(dir)
+	if !exists(dir, keyFile) && exists(dir, tokenFile) {
+		return transport.Security{}, nil, fmt.Errorf("%s holds a client's credentials; a node needs the folder named %q", dir, NodeFolder)
+	}
+	loaded, err := loadCredentials(dir)
+	if err != nil {
+		return transport.Security{}, nil, err
+	}
+	guard := &Guard{dir: dir}
+	guard.current.Store(loaded)
+	listen := &tls.Config{
+		MinVersion:         tls.VersionTLS12,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return guard.current.Load().listen, nil },
+	}
+	return transport.Security{DialTLS: guard.dialTLS(), ListenTLS: listen, Admit: guard.admit}, guard, nil
+}
+
+// ForClient says how a client dials. Every argument is optional, and with none
+// the client is plain. token and config take precedence over what dir holds.
+// A node's folder makes the client a peer, unless a token is given. A token
+// never travels without TLS: alone, it uses the system's trusted authorities.
+func ForClient(dir, token string, config *tls.Config) (transport.Security, error) {
+	if dir != "" {
+		dir = descend(dir)
+		peer := token == "" && exists(dir, keyFile)
+		loaded, err := loadTLS(dir, peer)
+		if err != nil {
+			return transport.Security{}, err
+		}
+		config = cmp.Or(config, loaded)
+		if token == "" && !peer {
+			text, err := os.ReadFile(filepath.Join(dir, tokenFile))
+			if err != nil {
+				return transport.Security{}, fmt.Errorf("no token was given, and the credentials have none: %w", err)
+			}
+			token = string(text)
+		}
+	}
+	token = strings.TrimSpace(token)
+	if token != "" && config == nil {
+		config = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	return transport.Security{DialTLS: config, Token: token}, nil
+}
+
+// CheckListen refuses to let a node with no credentials folder listen beyond loopback.
+func CheckListen(listen, credentials string) error {
+	host, _, err := net.SplitHostPort(listen)
+	if err != nil {
+		return fmt.Errorf("listen address: %w", err)
+	}
+	if credentials == "" && !isLoopback(host) {
+		return fmt.Errorf("refusing to listen on %s without credentials, as anyone on the network could read and change the data: "+
+			"give --credentials, or listen on 127.0.0.1", listen)
+	}
+	return nil
+}
+
+// isLoopback asks no resolver, whose answer someone else may control.
+func isLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback() || strings.EqualFold(host, "localhost")
+}
+
+// descend lets the folder that Create filled stand for the node's folder in it.
+func descend(dir string) string {
+	if !exists(dir, authorityFile) && exists(dir, NodeFolder) {
+		return filepath.Join(dir, NodeFolder)
+	}
+	return dir
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// loadTLS returns the configuration for dialling a node.
+func loadTLS(dir string, peer bool) (*tls.Config, error) {
+	authorities, err := loadAuthorities(dir)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		RootCAs:                     x509.NewCertPool(),
+		ServerName:                  NodeName,
+		DynamicRecordSizingDisabled: true,
+	}
+	for _, authority := range authorities {
+		config.RootCAs.AddCert(authority)
+	}
+	if !peer {
+		return config, nil
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading the node's certificate in %s: %w", dir, err)
+	}
+	// Better to fail at the start than in every handshake.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{Roots: config.RootCAs, DNSName: NodeName, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := pair.Leaf.Verify(options); err != nil {
+			return nil, fmt.Errorf("the node's certificate in %s is not usable: %w", dir, err)
+		}
+	}
+	config.Certificates = []tls.Certificate{pair}
+	return config, nil
+}
+
+// loadAuthorities refuses a file in which any certificate is damaged, where x509 would pass over it.
+func loadAuthorities(dir string) (authorities []*x509.Certificate, err error) {
+	path := filepath.Join(dir, authorityFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading credentials: %w", err)
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+		}
+	}
+	if len(authorities) == 0 || len(authorities) < bytes.Count(text, []byte("-----BEGIN CERT")) {
+		return nil, fmt.Errorf("%s holds no certificate, or a damaged one", path)
+	}
+	return authorities, nil
+}

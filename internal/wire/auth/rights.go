@@ -1,0 +1,95 @@
+// Package auth makes a cluster's credentials, and decides who may do what.
+// Peers prove themselves by mutual TLS, and clients by tokens over TLS.
+package auth
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meterline/internal/wire/protocol"
+)
+
+// Right is what a request needs, or what a caller holds.
+type Right uint8
+
+// The rights. Read and Write do not include each other.
+const (
+	// None is for requests that need no token.
+	None Right = iota
+	// Any is met by every valid token.
+	Any
+	Read
+	Write
+	// Admin includes Read and Write.
+	Admin
+	// Peer includes everything. No token has it.
+	Peer
+)
+
+var tokenRights = []Right{Read, Write, Admin}
+
+func (r Right) String() string {
+	return [...]string{"no", "any", "read", "write", "admin", "peer"}[r]
+}
+
+func (r Right) check(needed Right) error {
+	switch {
+	case r == needed, r == Peer, r == Admin && needed != Peer, needed == Any:
+		return nil
+	case needed == Peer:
+		return errors.New("only a node of the cluster may do this")
+	}
+	return fmt.Errorf("this needs the %s right, and the token has the %s right", needed, r)
+}
+
+// MayCall implements transport.Access. A method that is not listed is for peers only.
+func (r Right) MayCall(method uint8) error {
+	switch method {
+	case protocol.MethodHello, protocol.MethodLocate:
+		return r.check(Any)
+	case protocol.MethodScan, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
+		return r.check(Read)
+	case protocol.MethodWrite, protocol.MethodHolders, protocol.MethodLookUp:
+		return r.check(Write)
+	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent,
+		protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark:
+		return r.check(Admin)
+	}
+	return r.check(Peer)
+}
+
+// MaySendMessages implements transport.Access.
+func (r Right) MaySendMessages() error { return r.check(Peer) }
+
+// digest is all that a node keeps of a token. Tokens are random and long, so
+// a fast hash will do, and the time of a look-up tells nothing of use.
+type digest [sha256.Size]byte
+
+func digestOf(token string) digest { return sha256.Sum256([]byte(token)) }
+
+// parseDigests reads lines of the form "RIGHT SHA256 [NAME]". A token with no name goes by the start of its digest.
+func parseDigests(text string) (map[digest]holder, error) {
+	rights := map[digest]holder{}
+	for i, line := range strings.Split(text, "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		right := slices.IndexFunc(tokenRights, func(r Right) bool { return r.String() == fields[0] })
+		if right < 0 || len(fields) < 2 {
+			return nil, fmt.Errorf("line %d: want read, write or admin, and then a token's SHA-256", i+1)
+		}
+		sum, err := hex.DecodeString(fields[1])
+		if err != nil || len(sum) != sha256.Size {
+			return nil, fmt.Errorf("line %d: want a SHA-256 of 64 hex digits", i+1)
+		}
+		name := cmp.Or(strings.Join(fields[2:], " "), fmt.Sprintf("%s-%x", tokenRights[right], sum[:4]))
+		rights[digest(sum)] = holder{tokenRights[right], name}
+	}
+	return rights, nil
+}

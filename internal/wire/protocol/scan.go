@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"errors"
+
+	"meterline/internal/cluster"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple ScanRequest CopyRequest ScanFrame Erasure
+//msgp:limit arrays:65536
+
+// A reply ends with the frame that takes it past the size asked for, and the caller asks again for any keys that are left.
+const (
+	// SmallReplyBytes is the most for a scan of class flow.Small. A meter's day is about a fifth of it.
+	SmallReplyBytes = 56 << 10
+	MaxReplyBytes   = 1 << 20
+)
+
+// ScanRequest asks a keeper for the selected points of one range. The range must
+// hold Selection.Span.Start; the reply stops where the range ends, if not before.
+type ScanRequest struct {
+	Range cluster.RangeID
+	// Generation is that of the sender's route.
+	Generation uint64
+	Selection  keys.Selection
+	// Digest, if set, asks for frames that hold a digest of exactly their Covered keys, and no chunk.
+	Digest *digest.Spec
+	// Bytes bounds the reply. Zero is MaxReplyBytes.
+	Bytes uint32
+	// Whereabouts asks a scan of one meter for its other feeders.
+	Whereabouts bool
+	// Popular says that others are likely to ask the same, so it is worth cutting the blocks to the window for them all.
+	Popular bool
+}
+
+// CheckLookUp refuses a request that would show a writer more than the feeders of the meters that it names.
+func (r *ScanRequest) CheckLookUp() error {
+	if r.Digest == nil || r.Digest.Kind != digest.Entries || r.Whereabouts {
+		return errors.New("a look-up can only ask for directory entries")
+	}
+	return nil
+}
+
+// ListsFeeders reports whether the frames are to have LastWrite.
+func (r *ScanRequest) ListsFeeders() bool { return r.Digest != nil && r.Digest.Kind == digest.Feeders }
+
+// WantsErasures reports whether the request lists the feeders in part of the empty one, which is how a query learns of its deletes.
+func (r *ScanRequest) WantsErasures() bool {
+	return r.ListsFeeders() && keys.EmptyFeeder.Covers(r.Selection.Span)
+}
+
+// CopyRequest asks a present or former keeper for history, without a read
+// check: every point in Span written after log index Since, at a value no
+// older than index Through.
+type CopyRequest struct {
+	Span           keys.Span
+	Since, Through uint64
+	// The keeper must have applied the log through Retired, and no deletion after Applied. See store.Need.
+	Retired, Applied uint64
+	// Forks are those of the asker's history, to which the indexes belong.
+	Forks cluster.Forks
+}
+
+// ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest
+// of the frame. Blocks are sent as stored, so they may hold points outside
+// Covered or the selection, which the reader must drop.
+type ScanFrame struct {
+	// Covered is the keys that this frame answers for in full. It begins where
+	// the frame before ended, or at the start of the request.
+	Covered keys.Span
+	// Last ends the reply. If Fault is set, the frame covers nothing.
+	Last  bool
+	Fault Fault
+	// Route is set on the last frame if the range ended before the request did,
+	// or the sender's route is old.
+	Route *cluster.Route
+	// Lost is set if Covered has keys that may lack acknowledged points, after an accepted loss.
+	Lost *keys.Span
+	// Unfilled is set if Covered has keys that a restore has yet to write, between its two times.
+	Unfilled *keys.Selection
+	// At is how current the frames of a scan are.
+	At Bookmark
+	// Epoch tells that loss from the range's others.
+	Epoch uint64
+	// Vouched, on a first frame, says that the meter has no points but under this feeder and Others.
+	Vouched bool
+	Others  []string
+	// Erasures, if the request wants them, account for every delete or step of retention that may have taken points from the selection.
+	Erasures []Erasure
+	// LastWrite, in a listing of feeders, is an index after which no write has had a point before the end of the selection's times.
+	LastWrite uint64
+}
+
+// Erasure stands for deletes at or before a log index. Meter is set if they took only points of that meter.
+type Erasure struct {
+	Index uint64
+	Meter string
+	// Horizon, unless zero, says that they were steps of retention, and took only earlier points.
+	Horizon int64
+}
+
+// NewErasure describes a delete of some keys.
+func NewErasure(index uint64, span keys.Span) Erasure {
+	if first, err := keys.ParseSeries([]byte(span.Start.Series)); err == nil && keys.Meter(first.Feeder, first.Meter).Covers(span) {
+		return Erasure{Index: index, Meter: first.Meter}
+	}
+	return Erasure{Index: index}
+}

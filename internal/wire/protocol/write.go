@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple WriteRequest WritePiece WriteReply WriteResult
+//msgp:replace whereabouts.Kind with:uint8
+//msgp:replace whereabouts.Stamp with:uint64
+//msgp:replace Ticket with:uint64
+//msgp:limit arrays:4194304
+
+// Limits on one write call, in bytes of encoded batches.
+const (
+	MaxPieceBytes   = 1 << 20
+	MaxRequestBytes = 8 << 20
+)
+
+// WideNodes is how many nodes a write must be waiting on to count as wide.
+const WideNodes = 8
+
+// WriteRequest carries the pieces of one write that one node is thought to lead.
+//
+// A writer is a random id with one write outstanding. Each range remembers the
+// writer's last Sequence and applies it at most once, so all pieces of a write
+// share the Sequence, at most one piece goes to a range, and a piece that meets
+// a split is cut at the new boundary and keeps its Sequence.
+type WriteRequest struct {
+	Writer, Sequence uint64
+	// Nodes is how many nodes the whole write is waiting on.
+	Nodes uint32
+	// Relay asks a seat that does not lead to pass its pieces to the leader, which the sender cannot reach.
+	Relay  bool
+	Pieces []WritePiece
+}
+
+// WritePiece is the part of a write that falls in one range. It is saved whole or not at all.
+type WritePiece struct {
+	Range cluster.RangeID
+	// Generation is that of the sender's route. If it is old, even an OK brings a new one.
+	Generation uint64
+	// End is where the sender believes that the range ends. A range that reaches further refuses
+	// the piece, or the next piece of the write would look to it like a repeat of this one.
+	End keys.Key
+	// Since is a committed entry of the range (a WriteResult.Index or a route's generation)
+	// learnt before the piece was first sent. If the range has evicted writers since then it
+	// answers Forgotten. The piece may then go again with a newer Since, unless
+	// an earlier attempt may have been saved: that outcome stays unknown.
+	Since whereabouts.Stamp
+	// Seen is a committed entry that the sender knew of when it last wanted the piece saved. The piece changes
+	// no point that was written after that: it is Overtaken, or else it saves the values that are there.
+	Seen whereabouts.Stamp
+	// BeganBy, unless zero, came with an Overtaken answer to this write. So every later entry committed after the write began.
+	BeganBy whereabouts.Stamp
+	// Asks means that the piece has no Batch, and wants only an Index. The leader answers Forgotten.
+	Asks bool
+	// Registered vouches that the meters which the leader asked for, at this stamp, have been
+	// registered. With zero, the leader answers Unregistered if the piece has
+	// a (feeder, meter) pair that it does not already store.
+	Registered whereabouts.Stamp
+	Kind       whereabouts.Kind
+	Batch      []byte
+	// Restore, unless zero, is the run of a restore that sends it.
+	Restore uint64
+}
+
+// WriteReply has one result for each piece, in order.
+type WriteReply struct {
+	Results []WriteResult
+}
+
+// WriteResult is the outcome of one piece.
+type WriteResult struct {
+	Fault Fault
+	// Index is a committed entry of the range, with OK, Unregistered, Forgotten, Outdated and Overtaken, and perhaps NotLeader.
+	Index whereabouts.Stamp
+	// Unregistered lists the series that need a directory entry, by their
+	// position among the batch's series.
+	Unregistered []uint32
+	// Notify says that the entries are not enough: the meters' other feeders must be told.
+	Notify bool
+	// Sifted says that each directory entry in the piece was its meter's first, but perhaps for those at the positions in Familiar.
+	Sifted   bool
+	Familiar []uint32
+	// Relayed says that this is the leader's answer, and that the node which gave it does not lead.
+	Relayed bool
+	// Horizon is set with OK if there is a retention. The points from before it were left out.
+	Horizon *int64
+	// Ticket answers MethodTicket.
+	Ticket Ticket
+	// Restores are the range's marks after a step of MethodMark.
+	Restores restoring.Marks
+	// BeganBy comes with Overtaken. No seat had committed a later entry.
+	BeganBy whereabouts.Stamp
+}

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
+)
+
+// connectionLimit leaves half of the process's files for the store, and for the connections that the node dials.
+func connectionLimit(wanted int) int {
+	var files unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
+		return wanted
+	}
+	return int(min(uint64(wanted), files.Cur/2))
+}
+
+// countingListener keeps the server's count of connections, and makes room for new ones.
+type countingListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	open, limit := &l.server.connections, int64(l.server.config.MaxConnections)
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		sock := &socket{Conn: conn}
+		sock.onClose = sync.OnceFunc(func() {
+			open.Add(-1)
+			l.server.holders.remove(sock)
+		})
+		l.server.holders.add(sock)
+		for open.Add(1); open.Load() > limit && l.server.idle.closeOldest(); {
+			continue
+		}
+		if open.Load() > limit {
+			l.server.makeRoomFor(sock)
+		}
+		// Beyond the limit there is room for peers, and to tell others why they are refused.
+		if open.Load() <= limit+limit/4+2 {
+			return sock, nil
+		}
+		_ = sock.Close()
+	}
+}
+
+// makeRoomFor breaks connections of the largest holder, if the newcomer's address has far fewer.
+func (s *Server) makeRoomFor(newcomer *socket) {
+	for s.connections.Load() > int64(s.config.MaxConnections) {
+		yielder := s.holders.yielder(newcomer)
+		if yielder == nil {
+			return
+		}
+		yielder.evict()
+	}
+}
+
+// evict closes an accepted socket without waiting for its reader to be run. It no longer counts.
+func (s *socket) evict() {
+	s.onClose()
+	go s.Close()
+}
+
+// idleSockets lists the connections that are waiting for an HTTP request, the longest idle first.
+type idleSockets struct {
+	mu      sync.Mutex
+	sockets list.List
+}
+
+// idleness is a socket's part in that.
+type idleness struct {
+	place *list.Element
+	since time.Duration
+}
+
+// note is the http.Server's ConnState.
+func (i *idleSockets) note(conn net.Conn, state http.ConnState) {
+	sock := socketUnder(conn)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if sock.idle.place != nil {
+		i.sockets.Remove(sock.idle.place)
+	}
+	if sock.idle.place = nil; state == http.StateNew || state == http.StateIdle {
+		sock.idle = idleness{i.sockets.PushBack(sock), now()}
+	}
+}
+
+// closeOldest spares a connection that has hardly had time to speak.
+func (i *idleSockets) closeOldest() (closed bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	oldest := i.sockets.Front()
+	if oldest == nil || now()-oldest.Value.(*socket).idle.since < flow.Silence {
+		return false
+	}
+	sock := i.sockets.Remove(oldest).(*socket)
+	sock.idle.place = nil
+	sock.evict()
+	return true
+}
+
+// peerProtocol is offered in the handshakes of peers, and never chosen. It proves nothing, and gains only a place in line.
+const peerProtocol = "meterline-peer"
+
+// inTurns has TLS handshakes take turns at the cores, from the client's hello to the first answer.
+func inTurns(config *tls.Config, gate *admission.Gate) *tls.Config {
+	config, choose := config.Clone(), config.GetConfigForClient
+	config.NextProtos = []string{"http/1.1"}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
+		sock := hello.Conn.(*socket)
+		if !slices.Contains(hello.SupportedProtos, peerProtocol) && gate.Crowded(flow.Handshake) {
+			gate.Refuse(flow.Handshake)
+			// An alert would read as a verdict on the credentials, and the client would not try again.
+			_ = sock.Close()
+			return nil, ErrOverloaded
+		}
+		if sock.turn.Store(gate.Enter(flow.Handshake)); choose != nil {
+			chosen, err = choose(hello)
+		}
+		return chosen, err
+	}
+	return config
+}
+
+// leaveTurn ends the turn of a handshake, which always goes on to write or to close.
+func (s *socket) leaveTurn() {
+	if s.turn.Load() == nil {
+		return
+	}
+	if turn := s.turn.Swap(nil); turn != nil {
+		turn.Leave()
+	}
+}
+
+// httpLog passes on what net/http logs. Any port scan fails handshakes, so those are only debug lines.
+type httpLog struct{ logger *slog.Logger }
+
+func newHTTPLog(logger *slog.Logger) *log.Logger { return log.New(httpLog{logger}, "", 0) }
+
+func (l httpLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelError
+	if strings.Contains(text, "TLS handshake error") {
+		level = slog.LevelDebug
+	}
+	l.logger.Log(context.Background(), level, text)
+	return len(line), nil
+}

@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meterline/internal/base/admission"
+)
+
+const (
+	maxHTTPHeaderBytes = 256 << 10
+	httpIdleTimeout    = 2 * time.Minute
+)
+
+// ServerConfig says what a port serves. Whatever is nil is not offered.
+type ServerConfig struct {
+	Security Security
+	Calls    Handler
+	Intake   Intake
+	// Messages owns each peer message. While it blocks, that connection is not read.
+	Messages func(message []byte)
+	HTTP     http.Handler
+
+	// Gate gives TLS handshakes their turns.
+	Gate *admission.Gate
+
+	// At MaxConnections, or half of the files that the process may open, the longest idle are closed to
+	// make room, and then those of an address that has far more than the newcomer's.
+	// Failing that, calls and HTTP get a 503, and peers have a quarter as many more.
+	MaxConnections int
+	// MaxCallMemory bounds the bytes of all requests being handled and replies not yet sent.
+	MaxCallMemory int64
+	// Logger hears of failed handshakes and panics in HTTP. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Server serves calls, peer messages and HTTP on one port.
+type Server struct {
+	config ServerConfig
+	http   *http.Server
+	// ctx ends when the server closes. Upgraded connections watch it.
+	ctx  context.Context
+	stop context.CancelFunc
+	// interrupt ends the contexts of HTTP requests.
+	interrupt context.CancelCauseFunc
+
+	tickets     tickets
+	connections atomic.Int64
+	idle        idleSockets
+	holders     holders
+	memory      atomic.Int64
+
+	mu       sync.Mutex // orders upgraded.Go before upgraded.Wait
+	upgraded sync.WaitGroup
+	// calls ends when the present sessions must.
+	calls     context.Context
+	dropCalls context.CancelFunc
+}
+
+// NewServer returns a server that is ready to Serve.
+func NewServer(config ServerConfig) *Server {
+	config.MaxConnections = connectionLimit(cmp.Or(config.MaxConnections, admission.MinBudget.Connections()))
+	config.MaxCallMemory = cmp.Or(config.MaxCallMemory, admission.MinBudget.Calls())
+	config.Gate = cmp.Or(config.Gate, admission.NewGate())
+	s := &Server{config: config, holders: holders{sockets: map[netip.Addr]*list.List{}}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.calls, s.dropCalls = context.WithCancel(s.ctx)
+	var requests context.Context
+	requests, s.interrupt = context.WithCancelCause(s.ctx)
+	s.http = &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return requests },
+		Handler:           http.HandlerFunc(s.route),
+		ReadHeaderTimeout: handshakeTimeout,
+		ConnContext:       withSocket,
+		ConnState:         s.idle.note,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
+		ErrorLog:          newHTTPLog(cmp.Or(config.Logger, slog.Default())),
+	}
+	return s
+}
+
+// Serve accepts connections until the server is closed, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = countingListener{listener, s}
+	if config := s.config.Security.ListenTLS; config != nil {
+		listener = tls.NewListener(listener, inTurns(config, s.config.Gate))
+	}
+	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Drain stops listening and waits for HTTP requests. Peers and clients keep their connections.
+func (s *Server) Drain(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+// Interrupt cancels the HTTP requests that are running, which can then still write how they ended.
+func (s *Server) Interrupt(cause error) { s.interrupt(cause) }
+
+// Close breaks every connection, cancels running calls, and waits for Calls and Messages to return.
+func (s *Server) Close() error {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	err := s.http.Close()
+	s.upgraded.Wait()
+	return err
+}
+
+func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	path := r.URL.Path
+	switch {
+	case path == messagesPath && s.config.Messages != nil:
+		s.upgrade(w, r)
+	case s.connections.Load() > int64(s.config.MaxConnections):
+		w.Header().Set("Connection", "close")
+		Refuse(w, http.StatusServiceUnavailable, fmt.Sprintf("the node is at its limit of %d connections", s.config.MaxConnections))
+	case path == callsPath && s.config.Calls != nil:
+		s.upgrade(w, r)
+	case s.config.HTTP != nil:
+		if err := s.config.Security.Member.checkNamed(r.Header); err != nil {
+			Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
+			return
+		}
+		s.config.HTTP.ServeHTTP(&gatherer{w, r, s.ctx}, r)
+	default:
+		Refuse(w, http.StatusNotFound, "nothing is served at "+path)
+	}
+}
+
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close") // if refused
+	if asked := r.Header.Get("Upgrade"); asked != upgradeProtocol {
+		w.Header().Set("Upgrade", upgradeProtocol)
+		Refuse(w, http.StatusUpgradeRequired, fmt.Sprintf("the node speaks %s, not %q; use the same release of Meterline on every node and client", upgradeProtocol, asked))
+		return
+	}
+	access, err := s.admit(r)
+	if err != nil {
+		Refuse(w, http.StatusForbidden, err.Error())
+		return
+	}
+	member := s.config.Security.Member
+	era, err := member.recognize(identityIn(r.Header))
+	self := member.identity()
+	if err != nil {
+		self.addTo(w.Header())
+		Refuse(w, http.StatusMisdirectedRequest, err.Error())
+		return
+	}
+	conn, err := acceptUpgrade(w, self)
+	if err != nil {
+		return
+	}
+	// A node that did not yet know its cluster or its lineage has told the caller too little.
+	conn.outdated = func() bool { return era.Err() != nil || self.lineage == "" && self != member.identity() }
+	if r.URL.Path == messagesPath {
+		s.holders.remove(r.Context().Value(socketKey{}).(*socket))
+		s.adopt(conn, access, false, func(ctx context.Context) {
+			var ticketed sync.Once
+			receiveMessages(conn, s.config.Messages, func(ticket []byte) {
+				ticketed.Do(func() { s.upgraded.Go(func() { s.tickets.take(ticket, conn, ctx.Done()) }) })
+			})
+		})
+	} else {
+		s.adopt(conn, access, true, func(ctx context.Context) { serveCalls(ctx, s, conn, access) })
+	}
+}
+
+func (s *Server) admit(r *http.Request) (Access, error) {
+	if s.config.Security.Admit == nil {
+		return fullAccess{}, nil
+	}
+	access, err := s.config.Security.Admit(r)
+	if err == nil && r.URL.Path == messagesPath {
+		err = access.MaySendMessages()
+	}
+	return access, err
+}
+
+// DropCalls breaks every session, for when the calls that the Intake has taken will never be answered.
+func (s *Server) DropCalls() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropCalls()
+	s.calls, s.dropCalls = context.WithCancel(s.ctx)
+}
+
+// adopt serves conn on a goroutine of its own, where net/http neither swallows
+// a handler's panic nor keeps its buffers.
+func (s *Server) adopt(conn *wire, access Access, forCalls bool, serve func(context.Context)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	parent := s.ctx
+	if forCalls {
+		parent = s.calls
+	}
+	s.upgraded.Go(func() {
+		ctx, cancel := context.WithCancel(parent)
+		defer cancel()
+		if revocable, ok := access.(Revocable); ok {
+			defer context.AfterFunc(revocable.Validity(), cancel)()
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		defer conn.Close()
+		serve(ctx)
+	})
+}
