@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here
-belong to the commits they name. Today's are in [performance](../docs/performance.md).
+belong to the commits they name. Today's are in [performance](../docs/reference/performance.md).
 
 [bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 

@@ -54,7 +54,7 @@ At the default rate every pair is worse. Nodes that share cores each see themsel
 
 ## Size and speed
 
-The sizes are in [the manual](../docs/backup.md#size-and-speed), and the times among the [earlier figures](earlier-figures.md#backups). The data came from `meterlab bench --meters 4000 --aged 6`, from `--meters 50000 --channels 3 --fleet-history 20m`,
+The sizes are in [the manual](../docs/operating/backup.md#size-and-speed), and the times among the [earlier figures](earlier-figures.md#backups). The data came from `meterlab bench --meters 4000 --aged 6`, from `--meters 50000 --channels 3 --fleet-history 20m`,
 and from random hundredths below 2 for the quarter hours. A stored copy is a third of the nodes' `points/`, soon after loading, so later compaction may shrink it. The first backup at the default rate took 12 s.
 The restored cluster's daily counts, least, greatest, first and last values were those of the original.
 

@@ -4,7 +4,7 @@
 
 Keepers send stored blocks and the client decodes them, so decoding is most of a query's wait. Each point is also encoded several
 times on three keepers. Blocks must be lossless for any float64, and real readings are untidy: gaps, jitter, float32 values and
-float noise. [The format](../docs/formats/block.md) is the result. The choice of integer coder has
+float noise. [The format](../docs/internals/formats/block.md) is the result. The choice of integer coder has
 [its own entry](bit-packing-or-entropy-coding.md).
 
 All times here are from a shared Zen 5 virtual machine under load. The same benchmark swung by a factor of two within seconds,

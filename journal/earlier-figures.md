@@ -1,11 +1,11 @@
 # Figures of earlier releases
 
 These were measured at the commits that they name, all before the fixes that followed 5a2adf5. Those made writes about a quarter slower, and changed how nodes bear floods and
-tell that a peer has stopped. None has been measured again. The machines and settings are those of [performance](../docs/performance.md), and on separate machines of [scaling](../docs/scaling.md), which defines `$fleet`.
+tell that a peer has stopped. None has been measured again. The machines and settings are those of [performance](../docs/reference/performance.md), and on separate machines of [scaling](../docs/reference/scaling.md), which defines `$fleet`.
 
 ## Writes and totals beside the peer
 
-At 72318e8, by the method of [the manual](../docs/performance.md#beside-the-peer), which has runs A and C.
+At 72318e8, by the method of [the manual](../docs/reference/performance.md#beside-the-peer), which has runs A and C.
 
 | measure | run | Meterline | peer | ratio | target | met |
 |---|---|---|---|---|---|---|
@@ -25,7 +25,7 @@ meterlab bench $WRITES --meters 300000 --workers 64 --batch 5000                
 - The write phases are too short to include most compaction. Run D's 16 writers saved 1.2 million points a second, against the peer's 4.4 to 4.8.
 - Line protocol in batches of 5,000 once gave 1.94 at 08048ab. As CSV over HTTP, the total cost 8.8 to 10.5 times less than the peer's.
 
-At b723408, beside queries of [old data](../docs/performance.md#old-data):
+At b723408, beside queries of [old data](../docs/reference/performance.md#old-data):
 
 | measure | target | result | met |
 |---|---|---|---|
@@ -37,7 +37,7 @@ At b723408, beside queries of [old data](../docs/performance.md#old-data):
 |---|---|---|---|---|
 | Median wait over the plain-Go floor | at most 1.5 times | Meter 2.3 to 2.4 times; feeder 2.0 to 6.4, against a floor of one fixed size | [no](idle-waits.md#what-stands-in-the-way) | 72318e8; run B, beside `experiments/floor` |
 | Memory for a live series on a keeper | 250 bytes, plus its points | About 180 bytes with its last few points, or 216 by peak size | yes | recorded at 9795901; the slope over [1, 2 and 4 million meters](write-costs.md#memory); shared |
-| Memory under queries | bounded | Five nodes peaked at 360 to 400 MB under 64 closed loops | at that load; [limits](../docs/operations.md#limits) bound the rest | 72318e8; run A |
+| Memory under queries | bounded | Five nodes peaked at 360 to 400 MB under 64 closed loops | at that load; [limits](../docs/operating/sizing.md#limits) bound the rest | 72318e8; run A |
 | 40 million meters for ten minutes | p99 under 20 ms; writes under 100 ms | A fifth of it for 220 s: p99 of 7.8 to 19 ms; writes 14 ms | [no](whole-utility.md#two-things-stand-in-the-way) | 914d76d; [below](#the-whole-utility) |
 | Busiest node killed, paused or slow | p99 within 3 times; no query fails; writes back in 2 s | At worst 1.0, 1.3 and 1.6 times; none failed in a fault; 1.2 s | yes, in three runs of each | 914d76d; [below](#through-a-failure) |
 | CSV import | 2 million points a second | 3.7 million | yes | abb177a; before the [check for clashes](what-import-believes.md#what-it-costs); [`meterline import`](text-in-and-out.md#import) on four cores with five nodes; shared |
@@ -83,7 +83,7 @@ meterlab bench --pin --nodes 8 --meters 100000 --long-meters 10 --mix outage --c
 
 ## Against load
 
-Eight one-core nodes under the `daily` mix, with [`--pin` and `--rates`](../docs/benchmarking.md#capacity-and-overload) in steps of 4 s (914d76d, seeds 21 to 23).
+Eight one-core nodes under the `daily` mix, with [`--pin` and `--rates`](../docs/internals/benchmarking.md#capacity-and-overload) in steps of 4 s (914d76d, seeds 21 to 23).
 Every query was served, and the slowest write took 38 ms.
 
 | offered, queries a second | 4,000 | 8,000 | 12,000 | 16,000 | 20,000 |
@@ -97,9 +97,9 @@ Offered 32,000, **two fell to 14,700 and 15,500**, and one served 27,800. No wri
 
 ## Overload
 
-Three runs of each [scenario](../docs/benchmarking.md#overload-scenarios), each on its own eight-core machine: five nodes share two cores, and the driver has six (2b7ac6b). An overload lasts a minute.
+Three runs of each [scenario](../docs/internals/benchmarking.md#overload-scenarios), each on its own eight-core machine: five nodes share two cores, and the driver has six (2b7ac6b). An overload lasts a minute.
 No answer was wrong, and every read-back was whole. Failed HTTP requests were tried twice more at once. **The Go client mostly holds; HTTP does not**, and [the journal](http-under-load.md) says why.
-These runs had no [lines for HTTP requests](../docs/architecture.md#overload). With them, and with refusals held back, 9,000 connections on two cores were served as much as 60 were (two runs), against 1% without.
+These runs had no [lines for HTTP requests](../docs/internals/architecture.md#overload). With them, and with refusals held back, 9,000 connections on two cores were served as much as 60 were (two runs), against 1% without.
 
 | flood | closed loops, a second | served of the peak, %, at twice capacity | at 5 times | at 10 times | p99 of refusals, ms | normal again after twice, s | leaders lost |
 |---|---|---|---|---|---|---|---|
@@ -170,7 +170,7 @@ meterlab scale --nodes 100,1000 --dir /dev/shm/scale --patience 120s --linger 10
 | `status`, ms | 0.9 | 1.2 | 1,000 |
 | Hops of a search with an empty cache, mean and p99 | 2.5, 3 | 2.8, 3 | |
 
-[Scaling](../docs/scaling.md) has the measured results and plots from 25 to 1,000 separate machines, where most targets are missed. [The tree](../docs/tree.md#results) has simulated results for up to 10,000.
+[Scaling](../docs/reference/scaling.md) has the measured results and plots from 25 to 1,000 separate machines, where most targets are missed. [The tree](../docs/internals/tree.md#results) has simulated results for up to 10,000.
 
 ## The outage on 100 machines
 

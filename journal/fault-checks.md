@@ -2,7 +2,7 @@
 
 A silently incomplete answer looks like any other, so only a record of what clients sent and got can show one. The
 recorder and the checker were written from the promises, the public client and the HTTP API, without reading the
-replication or storage code. [The manual](../docs/fault-run.md) has the rules, and [the runs](#runs) are at the end.
+replication or storage code. [The manual](../docs/internals/fault-run.md) has the rules, and [the runs](#runs) are at the end.
 
 ## One rule for every key
 
@@ -31,7 +31,7 @@ values to be unique, so contended keys are never sent the same value twice.
 ## An even load misses the shortcuts
 
 The store gained four shortcuts that only a lopsided load takes. To learn whether the fault run still covered the product, we planted a bug in
-each and ran `kill-one` on nine nodes, with the load as it was and with [the aimed load](../docs/fault-run.md) beside it. Each cell is one run, on shared cores.
+each and ran `kill-one` on nine nodes, with the load as it was and with [the aimed load](../docs/internals/fault-run.md) beside it. Each cell is one run, on shared cores.
 
 | planted bug | the even load | with the aimed load, and summaries checked |
 |---|---|---|
@@ -363,7 +363,7 @@ The machine was a 32-core AMD EPYC shared with other work. Queries for a meter's
 and today's 8% in the rest. A kill on one machine keeps the page cache, so these runs do not test power loss.
 
 **All runs on ten separate machines kept the six promises. The first two failed `no-service`, and the rest broke no rule.**
-They had real power loss and partitions, and all but the fourth had destroyed machines or disks. [Scaling](../docs/scaling.md#the-whole-utility-on-1000-machines) has a record from 1,000 machines.
+They had real power loss and partitions, and all but the fourth had destroyed machines or disks. [Scaling](../docs/reference/scaling.md#the-whole-utility-on-1000-machines) has a record from 1,000 machines.
 
 | commit | servers | minutes | faults | writes | queries | calls owed service | of those, failed |
 |---|---|---|---|---|---|---|---|
@@ -395,8 +395,8 @@ Neither is a release, and today's build **cannot** share a cluster with them: it
 
 ### The simulator, up to 0.1.0
 
-[The simulator](../docs/simulator.md) runs seeds 1 to 150 in every test run. No seed below broke a safety check. Every failure was of service.
-Each is fixed, but all runs of 100,000 except one found new failures, so rare ones probably remain. 2,500 [sieges](../docs/simulator.md#stories) were clean: 1,000 at 35ff65c, and the rest on a draft before it.
+[The simulator](../docs/internals/simulator.md) runs seeds 1 to 150 in every test run. No seed below broke a safety check. Every failure was of service.
+Each is fixed, but all runs of 100,000 except one found new failures, so rare ones probably remain. 2,500 [sieges](../docs/internals/simulator.md#stories) were clean: 1,000 at 35ff65c, and the rest on a draft before it.
 
 | commit | seeds | failed | of those, the simulator's own fault |
 |---|---|---|---|

@@ -19,7 +19,7 @@ For one client, in ms of CPU a second, by arithmetic from measured prices. A pac
 
 ## The design
 
-A query waits for a read check that was sent after it began, and the reply brings the writes since the copy's log index. [The architecture](../docs/architecture.md#following) has the steps.
+A query waits for a read check that was sent after it began, and the reply brings the writes since the copy's log index. [The architecture](../docs/internals/architecture.md#following) has the steps.
 
 | question | options | choice |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 In an outage everyone asks about the same feeder, which three keepers hold. The target is three times their rate within 30 s, given idle one-core nodes.
-`meterlab bench --hot-feeder` ([method](../docs/benchmarking.md#a-hot-feeder)) measures both rates in one run. Its first run showed two faults: the cluster
+`meterlab bench --hot-feeder` ([method](../docs/internals/benchmarking.md#a-hot-feeder)) measures both rates in one run. Its first run showed two faults: the cluster
 [collapsed](overload.md) under the excess, and splitting for load cut the feeder into 11 ranges. Ranges never merge, so each of its queries would make 11 scans for good.
 
 ## The designs
@@ -15,7 +15,7 @@ The patches in `experiments/hot-feeder` apply to commit d5d02b2. All four design
 | Finer splits (`splits.patch`) | The feeder is split for load like any range. |
 | Extra keepers (`keepers.patch`) | Any number of keepers with no vote, each making the usual read check. With an hour of history they copy it all, so keeping only recent data was not built. |
 | Gateway cache (`cache.patch`) | On top of fan-out. Every read makes the read check and sends the log index of its copy. If the keeper has applied no more, it sends no points. |
-| **Fan-out** (shipped) | [Five keepers first, and halves only while those are busy.](../docs/balancing.md#a-burst-on-one-feeder) It changes policy only, and no protocol. |
+| **Fan-out** (shipped) | [Five keepers first, and halves only while those are busy.](../docs/operating/balancing.md#a-burst-on-one-feeder) It changes policy only, and no protocol. |
 
 ## Making the measurement fair
 
@@ -30,7 +30,7 @@ The first comparison, on 16 nodes, told little: the driver gave way at about 45,
   were feeders, where the mix has 30%. Our reading is that the feeder had taken every node, those of the directory too. A feeder query then has 16 keepers to find room on, and
   a meter's directory scan three, so the cheap queries were the ones refused.
 
-So the nodes are now [made four times slower](../docs/benchmarking.md#a-hot-feeder), and there are 20. The driver then needs 6 of its 12 cores. Feeder windows slide with the clock.
+So the nodes are now [made four times slower](../docs/internals/benchmarking.md#a-hot-feeder), and there are 20. The driver then needs 6 of its 12 cores. Feeder windows slide with the clock.
 
 ## Results
 

@@ -1,6 +1,6 @@
 # The shared log
 
-**Decision.** Raft state goes in our own append-only log (`internal/storage/wal`), not in Pebble. [The format page](../docs/formats/log.md)
+**Decision.** Raft state goes in our own append-only log (`internal/storage/wal`), not in Pebble. [The format page](../docs/internals/formats/log.md)
 has the bytes and rules.
 
 ## The problem

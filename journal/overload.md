@@ -72,7 +72,7 @@ Past capacity, the count served under `outage` had swung between 11,400 and 17,3
 eight nodes used 7.0 to 7.1 cores and served 3,500 to 3,900 feeder queries a second, while the count of all went from 14,000 to 18,100. The difference is meter queries, which cost little and get through or not
 by which nodes their two scans need. With excerpts the same cluster served 36,000, and the driver was the limit.
 
-So these runs have eight nodes [slowed four times](../docs/benchmarking.md#a-hot-feeder), and steps of 10 s (d5d02b2, one for each of seeds 1 to 3):
+So these runs have eight nodes [slowed four times](../docs/internals/benchmarking.md#a-hot-feeder), and steps of 10 s (d5d02b2, one for each of seeds 1 to 3):
 
 | offered, thousands a second | 10 | 14 | 18 | 28 | 36 |
 |---|---|---|---|---|---|

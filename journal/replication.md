@@ -108,7 +108,7 @@ thousand seeds never drew the order of events that this needs.
 None but the last was built. A survey passes on the fence and a report passes on the order, since only a report is known to be fresh. That also
 lets a wiped seat learn the order from running ones, which it could not before.
 
-One case remains, and [the promises](../docs/promises.md#their-limits) count it as an old disk. A node that is away from before the return until after its
+One case remains, and [the promises](../docs/reference/promises.md#their-limits) count it as an old disk. A node that is away from before the return until after its
 own seat is replaced still holds the order. With two backups of that time it cannot be told from a cluster in which the order has just been given.
 
 ## Do the regression tests fail?

@@ -1,6 +1,6 @@
 # Scaling
 
-We rehearsed with processes on six shared cores, then ran 25, 100 and 200 one-core machines, the whole scenario twice on 200, and once on 1,000. The figures are in [docs/scaling.md](../docs/scaling.md) and the [earlier figures](earlier-figures.md#from-25-to-200-machines).
+We rehearsed with processes on six shared cores, then ran 25, 100 and 200 one-core machines, the whole scenario twice on 200, and once on 1,000. The figures are in [docs/reference/scaling.md](../docs/reference/scaling.md) and the [earlier figures](earlier-figures.md#from-25-to-200-machines).
 
 ## What broke as the cluster grew
 

@@ -30,6 +30,6 @@ Machines without AVX-512 miss the first.
 The profile is now flat. Of the client's time, decoding is two fifths, the check a quarter, and names a seventh. Each block still has its own header and checksum, and each is
 a chain of dependent loads. The next step is a reply in columns, with one header and checksum for many series. The keeper could then no longer send stored bytes, so it was not built.
 
-**The bytes are unchanged.** By arithmetic, about 18 of a series' 79 are its key, and a shared prefix would save 13 of those, at the same price. [Following](../docs/architecture.md#following) saves far more where a feeder is busy.
+**The bytes are unchanged.** By arithmetic, about 18 of a series' 79 are its key, and a shared prefix would save 13 of those, at the same price. [Following](../docs/internals/architecture.md#following) saves far more where a feeder is busy.
 
 **The keeper** was not changed. Under `daily` on a busy machine, all of its scanning was 15% of its CPU, and encoding loose points 2%. Switching and waking tasks was a third.

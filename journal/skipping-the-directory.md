@@ -6,7 +6,7 @@ complete. A scan of one meter returns the list, so a client with a guess needs n
 ## The problem
 
 Directory scans were 41% of all scans, each with a read check of its own. In an outage 70% of queries are by meter. A client that
-[follows](../docs/architecture.md#following) a feeder has those points already, and would still make one call for each query.
+[follows](../docs/internals/architecture.md#following) a feeder has those points already, and would still make one call for each query.
 
 ## The options
 

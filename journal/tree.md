@@ -1,7 +1,7 @@
 # The tree: links, summaries and status
 
 All figures are simulated by `meterlab tree`, with the product's tree and search,
-unless marked as measured. Current results are in [docs/tree.md](../docs/tree.md).
+unless marked as measured. Current results are in [docs/internals/tree.md](../docs/internals/tree.md).
 Runs named here used seed 1 and 20 ranges a machine.
 
 ## One table a machine

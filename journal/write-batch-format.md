@@ -18,7 +18,7 @@ Zen 5 virtual machine (`go run ./experiments/batches`).
 | rows, then zstd at its fastest | 10.7 | add 147 / 272 | 38 / 59 |
 | **records with a control word** | 6.5 | 44 / 71 | 13 / 20 |
 
-[Records](../docs/formats/batch.md) beat both compressors on every count. Plain rows are far cheaper to read, but would put 180 bytes
+[Records](../docs/internals/formats/batch.md) beat both compressors on every count. Plain rows are far cheaper to read, but would put 180 bytes
 a point into the logs in place of 33, for a point that is finally stored in less than one.
 
 Of the 6.5 bytes, two are the control word, which usually holds the time as well. The rest is the changed end of the meter number,

@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-// layer is a row of the table in docs/architecture.md. It takes in the packages in its packages' folders.
+// layer is a row of the table in docs/internals/architecture.md. It takes in the packages in its packages' folders.
 type layer struct {
 	depth         int
 	deterministic bool
@@ -23,7 +23,7 @@ type layer struct {
 type layers map[string]layer
 
 func readLayers(t *testing.T) layers {
-	page, err := os.ReadFile("../docs/architecture.md")
+	page, err := os.ReadFile("../docs/internals/architecture.md")
 	check(t, err)
 	_, table, _ := strings.Cut(string(page), "| package | job | deterministic |")
 	all := layers{}
@@ -32,7 +32,7 @@ func readLayers(t *testing.T) layers {
 			if name != "client" && !strings.HasPrefix(name, "cmd/") {
 				name = "internal/" + name
 			}
-			check(t, expect(isFolder("../"+name), "docs/architecture.md names %s, which does not exist", name))
+			check(t, expect(isFolder("../"+name), "docs/internals/architecture.md names %s, which does not exist", name))
 			all[name] = layer{depth, strings.TrimSpace(row[2]) == "yes"}
 		}
 	}
@@ -50,7 +50,7 @@ func (all layers) of(t *testing.T, pkg string) layer {
 			return found
 		}
 	}
-	t.Fatalf("%s needs a place in the table in docs/architecture.md", pkg)
+	t.Fatalf("%s needs a place in the table in docs/internals/architecture.md", pkg)
 	return layer{}
 }
 
@@ -78,7 +78,7 @@ func TestImportsRunDownward(t *testing.T) {
 			imported, _ := strconv.Unquote(spec.Path.Value)
 			if pkg, ours := strings.CutPrefix(imported, "meterline/"); ours {
 				if to := all.of(t, pkg); to.depth < from.depth {
-					t.Errorf("%s imports %s, which is above it in docs/architecture.md", name, pkg)
+					t.Errorf("%s imports %s, which is above it in docs/internals/architecture.md", name, pkg)
 				} else if from.deterministic && !to.deterministic {
 					t.Errorf("%s imports %s, which is not deterministic", name, pkg)
 				}

@@ -341,11 +341,11 @@ func TestCopyThatIsNewerThanTheLastBackupIsRefusedItsPlace(t *testing.T) {
 	live.backUp(dest)
 }
 
-// TestRestoreDrill runs the commands of docs/backup.md as they are written, but for the folders and ports.
+// TestRestoreDrill runs the commands of docs/operating/backup.md as they are written, but for the folders and ports.
 func TestRestoreDrill(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6})
 	c.fill(1)
-	page, err := os.ReadFile("../docs/backup.md")
+	page, err := os.ReadFile("../docs/operating/backup.md")
 	check(t, err)
 	_, drill, _ := strings.Cut(string(page), "## The restore drill")
 	drill, _, _ = strings.Cut(drill, "\n## ")

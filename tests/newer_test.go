@@ -123,7 +123,7 @@ func seal(dst, covered []byte) {
 
 func newer(record []byte) []byte { return append([]byte{record[0] + 1}, record[1:]...) }
 
-// The offsets are those of docs/formats.
+// The offsets are those of docs/internals/formats.
 func TestNewerStoredFormatIsRefusedAndNothingChanges(t *testing.T) {
 	for what, makeNewer := range map[string]func(folder){
 		"the folder": func(f folder) { f.write("identity.json", newerIdentity) },

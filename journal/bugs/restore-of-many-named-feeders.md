@@ -13,4 +13,4 @@ for each hold, and made a query for each.
 **Test.** `TestRestoreOfManyNamedFeedersTellsEachRangeOnce`.
 
 The same model saw an HTTP delete of 3,000 feeders end with 503, part done. That did not repeat: of five more deletes, one got 409 at about the time that its range split, and four passed.
-A split or a new leader half-way gives that 503, as [the manual](../../docs/erasing.md) says, so nothing was changed.
+A split or a new leader half-way gives that 503, as [the manual](../../docs/operating/erasing.md) says, so nothing was changed.

@@ -17,7 +17,7 @@ func TestRecipesRunAsWritten(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("the recipes need curl and GNU date")
 	}
-	page, err := os.ReadFile("../../../docs/recipes.md")
+	page, err := os.ReadFile("../../../docs/guide/recipes.md")
 	if err != nil {
 		t.Fatal(err)
 	}

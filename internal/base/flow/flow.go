@@ -5,7 +5,7 @@
 // door while that stands. A client keeps a Window for each node, which narrows when
 // the node is busy or answers come late, so that the excess waits in the client
 // and costs the node nothing. A Budget bounds the calls that trouble would add.
-// docs/architecture.md explains how the parts work together.
+// docs/internals/architecture.md explains how the parts work together.
 package flow
 
 import "time"

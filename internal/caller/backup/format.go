@@ -2,7 +2,7 @@
 //
 // A backup cuts the keys into parts, which nodes copy side by side, and each part into bands of time.
 // A later backup reads the cluster again, and stores only the bands whose points differ. So it needs no
-// record of changes, and no split, move, compaction or delete can mislead it. docs/formats/backup.md gives every byte.
+// record of changes, and no split, move, compaction or delete can mislead it. docs/internals/formats/backup.md gives every byte.
 package backup
 
 import (

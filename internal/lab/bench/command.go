@@ -30,7 +30,7 @@ func Command() *cobra.Command {
 		Short: "Measure a cluster under a utility's load, checking every answer",
 		Long: `Loads history, then sends live readings and queries on a fixed schedule and checks
 every answer. With no --addr or --peer it starts a local cluster. It fails if an
-answer is wrong or the run is void. See docs/benchmarking.md.`,
+answer is wrong or the run is void. See docs/internals/benchmarking.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if splitBytes != "" {

@@ -53,7 +53,7 @@ func FormatsCommand() *cobra.Command {
 		Short: "Time the Go client, Arrow, CSV, JSON and summaries, beside a peer",
 		Long: `Loads the same history into a local cluster and the peer, and has them take turns at the two
 headline queries in each form. A meter's 90 days are summarized by hour, and a feeder's hour is
-totalled by minute. Answers over HTTP are read to their end but not parsed. See docs/benchmarking.md.`,
+totalled by minute. Answers over HTTP are read to their end but not parsed. See docs/internals/benchmarking.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			c.log = log.New(command.ErrOrStderr(), "", log.Ltime)

@@ -1,4 +1,4 @@
-// Package knownbug marks tests that are expected to fail. Each is named under "Known issues" in the README.
+// Package knownbug marks tests that are expected to fail. Each is named in docs/known-issues.md.
 //
 // Such a test sets its case up as any other does, so a broken set-up still fails. Only its verdict comes here.
 package knownbug
@@ -9,7 +9,7 @@ import "testing"
 func Shows(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Error("the known bug did not show: make this an ordinary test, and take it out of the README's known issues")
+		t.Error("the known bug did not show: make this an ordinary test, and take it out of docs/known-issues.md")
 		return
 	}
 	t.Logf("known bug, as expected: %v", symptom)

@@ -35,26 +35,24 @@ func TestOnlyAVanishedSteadyBugFails(t *testing.T) {
 	}
 }
 
-func TestTheReadmeNamesTheMarkedTestsAndNoOthers(t *testing.T) {
+func TestTheKnownIssuesNameTheMarkedTestsAndNoOthers(t *testing.T) {
 	root := os.DirFS("../../..")
-	readme, err := fs.ReadFile(root, "README.md")
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	named := map[string]bool{}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1) {
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1) {
 		named[name] = true
 	}
 	for _, name := range markedTests(t, root) {
 		if !named[name] {
-			t.Errorf("%s is expected to fail, and the README's known issues do not name it", name)
+			t.Errorf("%s is expected to fail, and docs/known-issues.md does not name it", name)
 		}
 		delete(named, name)
 	}
 	for name := range named {
-		t.Errorf("the README's known issues name %s, which is not marked as expected to fail", name)
+		t.Errorf("docs/known-issues.md names %s, which is not marked as expected to fail", name)
 	}
 }
 

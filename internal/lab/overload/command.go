@@ -54,7 +54,7 @@ func Command() *cobra.Command {
 		Use:   "overload",
 		Short: "Offer a local cluster more than it can serve",
 		Long: `Each scenario starts a local cluster, loads it, prints its figures beside their targets, and reads
-everything back. It fails if an answer is wrong or a target is missed. See docs/benchmarking.md.`,
+everything back. It fails if an answer is wrong or a target is missed. See docs/internals/benchmarking.md.`,
 	}
 	add := func(name, short string, play func(*site, context.Context) error) {
 		command.AddCommand(&cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {

@@ -11,7 +11,7 @@ import (
 	"meterline/internal/cluster"
 )
 
-// The layout is in docs/formats/hints.md.
+// The layout is in docs/internals/formats/hints.md.
 const (
 	hintsMagic   = "MLHT"
 	hintsVersion = 1

@@ -1,5 +1,5 @@
 // Package batch holds the points of one write, as they are sent to a leader and
-// kept in its range's logs. docs/formats/batch.md gives every byte.
+// kept in its range's logs. docs/internals/formats/batch.md gives every byte.
 //
 // A batch is records in key order. A record is a 16-bit control word and the
 // few bytes that it calls for, so that reading one takes no search and few

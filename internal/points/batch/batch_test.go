@@ -245,7 +245,7 @@ func FuzzValidate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) { checkAnyBytes(t, data) })
 }
 
-// Batches stay in logs across upgrades. This is the example in docs/formats/batch.md.
+// Batches stay in logs across upgrades. This is the example in docs/internals/formats/batch.md.
 func TestVersion1StaysReadable(t *testing.T) {
 	at := func(meter, channel string, time int64, value float64) reading {
 		return reading{keys.Key{Series: keys.Series{Feeder: "14", Meter: meter, Channel: channel}.Key(), Time: time}, math.Float64bits(value)}

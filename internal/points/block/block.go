@@ -1,6 +1,6 @@
 // Package block compresses a run of one series' points without loss. The same
 // bytes are stored and sent, and only the client decodes them, so the format is
-// shaped for vector decoding. docs/formats/block.md gives every byte.
+// shaped for vector decoding. docs/internals/formats/block.md gives every byte.
 //
 // Times and values each become a column of integers (times.go, values.go). A
 // column is its first integer and the steps from there (column.go). Steps are

@@ -12,7 +12,7 @@ import (
 // Hours holds a Summary for each hour of UTC that a block spans, so that buckets
 // of whole hours need not read it. It is stored apart from the block, and has no
 // checksum of its own. Digests carry it as it is, so a new version needs a new digest version.
-// docs/formats/block.md gives every byte.
+// docs/internals/formats/block.md gives every byte.
 type Hours []byte
 
 // Hour is in nanoseconds.

@@ -7,7 +7,7 @@
 // fact wins. So a live record can be copied forward at any time to free an old
 // file, and replaying any unbroken stretch of the stream gives, for each group,
 // either exactly its state at the end of that stretch or a visible lack of some
-// fact. docs/formats/log.md has the bytes and the recovery rules.
+// fact. docs/internals/formats/log.md has the bytes and the recovery rules.
 //
 // The package starts no goroutines and reads no clock. One goroutine, the loop,
 // makes all calls but Sync, Clean, Audit and Fetch.Read, and never waits for a disk write.

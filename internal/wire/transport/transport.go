@@ -1,7 +1,7 @@
 // Package transport carries calls, peer messages and HTTP on one port.
 //
 // Calls and messages use connections that begin as an HTTP Upgrade and go on
-// as frames; docs/formats/wire.md has the bytes. All of a client's calls to one
+// as frames; docs/internals/formats/wire.md has the bytes. All of a client's calls to one
 // node share a session, and large ones a few more, so that no load makes
 // handshakes. A reply is bounded and is read at once, whatever its caller is
 // doing, so no call can hold up another and sessions need no flow control.

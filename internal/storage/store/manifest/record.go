@@ -1,5 +1,5 @@
 // Package manifest keeps the durable list of a machine's stores and their
-// files. docs/formats/manifest.md describes the bytes.
+// files. docs/internals/formats/manifest.md describes the bytes.
 package manifest
 
 import (

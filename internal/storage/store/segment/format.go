@@ -1,5 +1,5 @@
 // Package segment writes and reads immutable, checksummed files of blocks.
-// docs/formats/segment.md describes the bytes.
+// docs/internals/formats/segment.md describes the bytes.
 package segment
 
 import (
