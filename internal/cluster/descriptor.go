@@ -67,6 +67,9 @@ const (
 	Outgoing
 )
 
+// Known reports whether this program knows how a seat of the standing votes.
+func (s Standing) Known() bool { return s <= Outgoing }
+
 // Order is how a keeper lays out its old history. A meter's months and a feeder's hour want opposite
 // orders, so a range's three keepers have one each, and a query goes to the one that suits it.
 // It affects only speed. The numbers are stored.

@@ -18,7 +18,7 @@ import (
 //msgp:replace Standing with:uint8
 //msgp:limit arrays:262144
 
-const envelopeVersion = 3
+const envelopeVersion = 4
 
 // Envelope is all that one node has for another at one moment.
 type Envelope struct {

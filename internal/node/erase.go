@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -28,7 +27,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
-	case request.Mark != nil && (request.Mark.Run == 0 || request.Mark.Step > restoring.Lift):
+	case request.Mark != nil && (request.Mark.Run == 0 || !request.Mark.Step.Known()):
 		return errors.New("it is no step of a restore")
 	case len(request.Channels) > protocol.MaxEraseChannels:
 		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)

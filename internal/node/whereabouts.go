@@ -22,7 +22,7 @@ var noPoints = func() batch.Batch {
 // checkKind takes a valid batch.
 func checkKind(kind whereabouts.Kind, points batch.Batch) (err error) {
 	switch {
-	case kind > whereabouts.ShutOut:
+	case !kind.Known():
 		return errors.New("it is of an unknown kind")
 	case kind != whereabouts.Notice:
 		return nil

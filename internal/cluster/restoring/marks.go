@@ -55,6 +55,9 @@ const (
 	Sealed
 )
 
+// Known reports whether this program knows what the phase allows.
+func (p Phase) Known() bool { return p <= Sealed }
+
 // Mark is one restore in one range.
 type Mark struct {
 	Name Name

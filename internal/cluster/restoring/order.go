@@ -30,6 +30,9 @@ const (
 	Lift
 )
 
+// Known reports whether this program can carry out the step.
+func (s Step) Known() bool { return s <= Lift }
+
 func (s Step) String() string {
 	if names := []string{"look", "claim", "withdraw", "open", "seal", "lift"}; int(s) < len(names) {
 		return names[s]

@@ -29,7 +29,12 @@ const (
 	Doubt
 	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back, and a delete's ticket is void.
 	ShutOut
+
+	endOfKinds
 )
+
+// Known reports whether this program can apply a write of the kind.
+func (k Kind) Known() bool { return k < endOfKinds }
 
 // Stamp is a place in a range's log. Stamps rise even where a loss has rewound the log.
 type Stamp uint64

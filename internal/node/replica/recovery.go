@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/storage/wal"
@@ -313,7 +315,9 @@ func (s *seat) takeEntries(g *goal, entries []Entry) {
 // takeSnapshot catches up to another seat's base.
 func (s *seat) takeSnapshot(snapshot []byte) {
 	state, err := rangestate.Restore(snapshot)
-	if err != nil {
+	if errors.Is(err, format.ErrNewer) {
+		panic(DiskError{err})
+	} else if err != nil {
 		s.logger.Error("ignoring a snapshot", "error", err)
 		return
 	}

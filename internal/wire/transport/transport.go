@@ -40,7 +40,7 @@ type Security struct {
 	// Member says which cluster this side belongs to. A Pool with none keeps to the first cluster that it meets.
 	Member *Member
 
-	speaksEarlier bool
+	earlierProtocol string
 }
 
 // Access is what an admitted connection may do. The other side is shown the errors.

@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	upgradeProtocol = "meterline/3"
-	// earlierProtocol is the first whose handshake names the cluster.
-	earlierProtocol = "meterline/2"
+	upgradeProtocol = "meterline/4"
 	callsPath       = "/wire/calls"
 	messagesPath    = "/wire/messages"
 	clockHeader     = "Meterline-Clock"
@@ -130,10 +128,12 @@ func (s Security) Probe(ctx context.Context, addr string) error {
 	return err
 }
 
-// ClusterOfEarlier returns the cluster of a node of the last release, or nothing if it does not say.
+// ClusterOfEarlier returns the cluster of a node of an earlier release, or nothing if it does not say.
 func (s Security) ClusterOfEarlier(ctx context.Context, addr string) string {
-	s.Member, s.speaksEarlier = NewMember(nil), true
-	_ = s.Probe(ctx, addr) // it fails, but only after the node has named its cluster
+	s.Member = NewMember(nil)
+	for _, s.earlierProtocol = range []string{"meterline/3", "meterline/2"} { // the handshake of the first names no cluster
+		_ = s.Probe(ctx, addr) // it fails, but only after the node has named its cluster
+	}
 	return s.Member.Cluster()
 }
 
@@ -158,8 +158,8 @@ func (s Security) requestUpgrade(conn net.Conn, addr, path string) (welcome, err
 		URL:    &url.URL{Host: addr, Path: path},
 		Header: upgradeHeader(s.Member.identity()),
 	}
-	if s.speaksEarlier {
-		request.Header.Set("Upgrade", earlierProtocol)
+	if s.earlierProtocol != "" {
+		request.Header.Set("Upgrade", s.earlierProtocol)
 	}
 	if s.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Token)

@@ -82,7 +82,12 @@ const (
 	StepRestore
 	// Refound accepts the loss of all seats of another range: a new one, with id Number, Level, Epoch and Branches, takes its Span.
 	Refound
+
+	endOfActions
 )
+
+// Known reports whether this program can apply the action.
+func (a Action) Known() bool { return a >= Checkpoint && a < endOfActions }
 
 // KeepsFormer is the Level of a Reseat that keeps the former keepers, which may hold the last copy. Older entries dropped them.
 const KeepsFormer = 1

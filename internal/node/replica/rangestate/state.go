@@ -4,17 +4,12 @@
 package rangestate
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/tinylib/msgp/msgp"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
 
@@ -22,9 +17,6 @@ import (
 //msgp:vartuple State
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:1048576
-
-// formatVersion is the first byte of every snapshot and command. Each format has only added fields at the ends of tuples, so one decoder reads all.
-const formatVersion = 3
 
 // State is a range's replicated state after the entry at Applied.
 type State struct {
@@ -87,51 +79,4 @@ func Genesis(descriptor cluster.Descriptor) *State {
 // Settled reports whether no move, split or change of keepers is still under way.
 func (s *State) Settled() bool {
 	return !s.Descriptor.Moving() && s.Floor >= s.LastSplit && len(s.Descriptor.Former) == 0
-}
-
-// Snapshot encodes the state.
-func (s *State) Snapshot() []byte {
-	encoded, _ := s.MarshalMsg([]byte{formatVersion}) // cannot fail: all fields are plain
-	return encoded
-}
-
-// Restore decodes a Snapshot.
-func Restore(snapshot []byte) (*State, error) {
-	s := new(State)
-	if err := decode("a range's snapshot", snapshot, s.UnmarshalMsg); err != nil {
-		return nil, err
-	}
-	return s, nil
-}
-
-// Encode returns the data of a log entry.
-func (c *Command) Encode() []byte {
-	encoded, _ := c.MarshalMsg(append(make([]byte, 0, 1+c.Msgsize()), formatVersion)) // cannot fail
-	return encoded
-}
-
-// DecodeCommand decodes an entry's data. Batches alias data. A new leader's
-// empty entry is an empty command.
-func DecodeCommand(data []byte) (c Command, err error) {
-	if len(data) == 0 {
-		return c, nil
-	}
-	err = decode("a log entry", data, c.UnmarshalMsg)
-	for i := 0; err == nil && i < len(c.Writes); i++ {
-		err = batch.Batch(c.Writes[i].Batch).CheckVersion()
-	}
-	return c, err
-}
-
-func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error)) error {
-	if len(data) == 0 {
-		return errors.New(what + " is empty")
-	}
-	if err := format.CheckUpTo(what, data[0], formatVersion); err != nil {
-		return err
-	}
-	if _, err := unmarshal(data[1:]); err != nil {
-		return fmt.Errorf("%s: %w", what, err)
-	}
-	return nil
 }
