@@ -93,6 +93,8 @@ type Summary struct {
 	Min, Max, Sum, First, Last float64
 	// Held, in a total, is how many meters had a reading that held, on average over the bucket.
 	Held float64
+	// Estimated is how many of the summary's meters have a figure that rests on a guess.
+	Estimated int64
 }
 
 // Mean returns Sum over Count, or in a total over Held.
@@ -145,10 +147,10 @@ func (s *Summaries) Next() bool {
 	s.run = SummaryRun{d.Feeder, d.Meter, d.Channel, slices.Grow(s.run.Summaries[:0], len(d.Rows))}
 	for i := range d.Rows {
 		r := &d.Rows[i]
-		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last, 0})
+		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last, 0, 0})
 	}
 	for _, l := range d.Loads {
-		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held})
+		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, int64(l.Estimated)})
 	}
 	return true
 }

@@ -59,7 +59,7 @@ func TestAwkwardLinesGetTheRightAnswer(t *testing.T) {
 	t.Run("two values for one key", func(t *testing.T) {
 		save(t, n, "b", "0=1", "10=5", "0=2")
 		wantPoints(t, n, "meter=b", "0=2", "10=5")
-		check(t, n.get("/v1/summary?meter=b&every=1h").is(http.StatusOK, "\n1,b,power.w,2026-01-01T00:00:00Z,2,2,5,7,3.5,2,5\n"))
+		check(t, n.get("/v1/summary?meter=b&every=1h").is(http.StatusOK, "\n1,b,power.w,2026-01-01T00:00:00Z,2,2,5,7,3.5,2,5,0\n"))
 	})
 	t.Run("now then seven days ago", func(t *testing.T) {
 		recent, late := fmt.Sprintf("%d=1", now), fmt.Sprintf("%d=2", now-7*86400)

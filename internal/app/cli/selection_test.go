@@ -34,7 +34,7 @@ func TestSelectionsMeanWhatTheySay(t *testing.T) {
 	u.request(204, "POST", "/write?precision=s", lines.String())
 
 	u.equal(u.both("/v1/summary", "meter=1", "from=2026-01-01", "to=2026-01-02", "every=1d", "tz=America/New_York"),
-		summaryHeader+"14,1,e.kwh,2026-01-01T05:00:00Z,24,1,1,24,1,1,1\n")
+		summaryHeader+"14,1,e.kwh,2026-01-01T05:00:00Z,24,1,1,24,1,1,1,0\n")
 	u.equal(u.both("/v1/points", "feeder=14", "from=2026-01-01 02:00", "to=2026-01-01T03:00", "tz=America/New_York"),
 		csvHeader+"14,1,e.kwh,2026-01-01T07:00:00Z,1\n")
 	table, _ := u.run(0, "", "query", "--meter", "1", "--tz", "America/New_York")

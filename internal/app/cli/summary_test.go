@@ -16,7 +16,7 @@ import (
 	"meterline/client"
 )
 
-const summaryHeader = "feeder,meter,channel,time,count,min,max,sum,mean,first,last\n"
+const summaryHeader = "feeder,meter,channel,time,count,min,max,sum,mean,first,last,estimated\n"
 
 // Meter 1 moves from feeder 9 to 10, and its reading at 20 s is stored under both.
 const movingMeter = `p,feeder=9,meter=1 w=1 10
@@ -68,25 +68,25 @@ func TestSummaries(t *testing.T) {
 	nodes, u := startCluster(t)
 	u.request(204, "POST", "/write?precision=s", movingMeter)
 
-	byMeter := summaryHeader + "10,1,p.w,1970-01-01T00:00:00Z,3,1,6,9,3,1,6\n10,1,p.w,1970-01-01T00:01:00Z,1,5,5,5,5,5,5\n"
+	byMeter := summaryHeader + "10,1,p.w,1970-01-01T00:00:00Z,3,1,6,9,3,1,6,0\n10,1,p.w,1970-01-01T00:01:00Z,1,5,5,5,5,5,5,0\n"
 	u.equal(u.request(200, "GET", "/v1/summary?meter=1&every=1m", ""), byMeter)
 	stdout, _ := u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "csv")
 	u.equal(stdout, byMeter)
-	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2\n")
+	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2,0\n")
 	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s. A lone reading holds for a minute.
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), summaryHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,\n")
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,1\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
-{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null}
+{"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null,"estimated":1}
 ],"partial":false}
 `)
 	u.equal(u.request(200, "GET", "/v1/summary?meter=3&every=1h", ""), summaryHeader)
 	stdout, _ = u.run(0, "", "query", "--feeder", "10", "--every", "1d", "--tz", "Europe/Berlin", "--total")
-	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST "+
-		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333")
+	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST ESTIMATED "+
+		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 1")
 
-	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5"
-	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6"
+	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5 estimated=0"
+	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6 estimated=0"
 	u.equal(arrowRows(t, u.request(200, "GET", "/v1/summary?meter=1&every=1m&format=arrow", "")), firstRow+"\n"+secondRow)
 	stdout, _ = u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "parquet")
 	u.equal(parquetRows(t, stdout), firstRow+"\n"+secondRow)
@@ -126,7 +126,7 @@ func TestSummaries(t *testing.T) {
 		check(name+" in part", func(u user) { u.contains(u.request(206, "GET", path+"&partial=true", ""), "# PARTIAL ANSWER") })
 	}
 	check("Arrow in part", func(u user) {
-		u.contains(arrowRows(t, u.request(206, "GET", "/v1/summary?every=1h&feeder=10&format=arrow&partial=true", "")), "last=(null) missing=missing [")
+		u.contains(arrowRows(t, u.request(206, "GET", "/v1/summary?every=1h&feeder=10&format=arrow&partial=true", "")), "estimated=(null) missing=missing [")
 	})
 	for _, command := range []string{"query --feeder 10 --every 1h", "list feeders"} {
 		check(command, func(u user) {

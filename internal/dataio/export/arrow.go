@@ -81,7 +81,7 @@ func (d *dictionary) reset() {
 
 func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *arrowWriter {
 	w := &arrowWriter{out: newBuffer(out), format: format, mayBePartial: mayBePartial, arrowMemory: spareArrowMemory.Get().(*arrowMemory)}
-	key := schemaKey{len(l.integers) + len(l.floats), mayBePartial}
+	key := schemaKey{len(l.numbers), mayBePartial}
 	for len(w.columns) < key.numbers {
 		w.columns = append(w.columns, new([arrowBatchRows]uint64))
 	}
@@ -92,14 +92,15 @@ func newArrowWriter(out io.Writer, format Format, l layout, mayBePartial bool) *
 	return w
 }
 
-func (w *arrowWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
-	for from := 0; from < len(integers[0]); {
-		n := min(len(integers[0])-from, arrowBatchRows-w.rows)
-		for i, column := range integers {
-			copy(arrow.GetBytes(w.numbers[i][w.rows:]), arrow.GetBytes(column[from:from+n]))
-		}
-		for i, column := range floats {
-			copy(arrow.GetBytes(w.numbers[len(integers)+i][w.rows:]), arrow.GetBytes(column[from:from+n]))
+func (w *arrowWriter) writeColumns(s keys.Series, columns []numbers) error {
+	for from := 0; from < len(columns[0].integers); {
+		n := min(len(columns[0].integers)-from, arrowBatchRows-w.rows)
+		for i, column := range columns {
+			if dst := arrow.GetBytes(w.numbers[i][w.rows:]); column.floats != nil {
+				copy(dst, arrow.GetBytes(column.floats[from:from+n]))
+			} else {
+				copy(dst, arrow.GetBytes(column.integers[from:from+n]))
+			}
 		}
 		for i, name := range [...]string{s.Feeder, s.Meter, s.Channel} {
 			w.dictionaries[i].extend(name, n)

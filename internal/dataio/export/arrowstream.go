@@ -27,9 +27,10 @@ func arrowSchema(l layout, mayBePartial bool) []byte {
 	}
 	// Indexes have 32 bits: readers cannot join batches whose dictionaries together outgrow the index type.
 	add(&arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: arrow.BinaryTypes.String}, nameColumns[:]...)
-	add(arrow.FixedWidthTypes.Timestamp_ns, l.integers[0])
-	add(arrow.PrimitiveTypes.Int64, l.integers[1:]...)
-	add(arrow.PrimitiveTypes.Float64, l.floats...)
+	types := [...]arrow.DataType{timeKind: arrow.FixedWidthTypes.Timestamp_ns, integerKind: arrow.PrimitiveTypes.Int64, floatKind: arrow.PrimitiveTypes.Float64}
+	for _, column := range l.numbers {
+		add(types[column.kind], column.name)
+	}
 	if mayBePartial {
 		add(arrow.BinaryTypes.String, missingColumn)
 	}

@@ -12,21 +12,42 @@ var nameColumns = [...]string{"feeder", "meter", "channel"}
 
 const missingColumn = "missing"
 
-// A layout names the columns between those. The first integer is the time.
+// A layout names the columns between those. The first is the time.
 type layout struct {
-	integers, floats []string
-	finerThanMicros  bool
+	numbers         []numberColumn
+	finerThanMicros bool
+}
+
+type numberColumn struct {
+	name string
+	kind numberKind
+}
+
+type numberKind uint8
+
+const (
+	timeKind numberKind = iota
+	integerKind
+	floatKind
+)
+
+// numbers is some rows of one column, in the slice that its kind calls for.
+type numbers struct {
+	integers []int64
+	floats   []float64
 }
 
 var (
-	pointLayout   = layout{[]string{"time"}, []string{"value"}, true}
-	summaryLayout = layout{[]string{"time", "count"}, []string{"min", "max", "sum", "mean", "first", "last"}, false}
+	pointLayout   = layout{[]numberColumn{{"time", timeKind}, {"value", floatKind}}, true}
+	summaryLayout = layout{numbers: []numberColumn{
+		{"time", timeKind}, {"count", integerKind}, {"min", floatKind}, {"max", floatKind}, {"sum", floatKind}, {"mean", floatKind}, {"first", floatKind}, {"last", floatKind}, {"estimated", integerKind},
+	}}
 )
 
 // A columnWriter writes a binary format.
 type columnWriter interface {
 	// writeColumns adds rows of one series, given as its layout lists them.
-	writeColumns(series keys.Series, integers [][]int64, floats [][]float64) error
+	writeColumns(series keys.Series, columns []numbers) error
 	Ender
 }
 
@@ -40,28 +61,35 @@ func newColumnWriter(out io.Writer, format Format, l layout, mayBePartial bool) 
 // pointColumns is the Writer of a binary format.
 type pointColumns struct {
 	columnWriter
-	times  [1][]int64
-	values [1][]float64
+	columns [2]numbers
 }
 
 func (w *pointColumns) Write(series keys.Series, times []int64, values []float64) error {
-	w.times[0], w.values[0] = times, values
-	return w.writeColumns(series, w.times[:], w.values[:])
+	w.columns[0].integers, w.columns[1].floats = times, values
+	return w.writeColumns(series, w.columns[:])
 }
 
 func copySummaryColumns(w columnWriter, answer Summaries) (rows int64, err error) {
-	integers, floats := make([][]int64, len(summaryLayout.integers)), make([][]float64, len(summaryLayout.floats))
+	columns := make([]numbers, len(summaryLayout.numbers))
+	var integers, floats []*numbers
+	for i, column := range summaryLayout.numbers {
+		if column.kind == floatKind {
+			floats = append(floats, &columns[i])
+		} else {
+			integers = append(integers, &columns[i])
+		}
+	}
 	for err == nil && answer.Next() {
 		run := answer.Run()
 		for row, s := range run.Summaries {
-			for i, integer := range [...]int64{s.Time, s.Count} {
-				integers[i] = append(integers[i][:row], integer)
+			for i, integer := range [...]int64{s.Time, s.Count, s.Estimated} {
+				integers[i].integers = append(integers[i].integers[:row], integer)
 			}
 			for i, float := range [...]float64{s.Min, s.Max, s.Sum, s.Mean(), s.First, s.Last} {
-				floats[i] = append(floats[i][:row], float)
+				floats[i].floats = append(floats[i].floats[:row], float)
 			}
 		}
-		err = w.writeColumns(keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, integers, floats)
+		err = w.writeColumns(keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, columns)
 		rows += int64(len(run.Summaries))
 	}
 	return rows, conclude(w, cmp.Or(err, answer.Err()))

@@ -33,9 +33,16 @@ func parquetSchema(l layout, mayBePartial bool) *parquet.Schema {
 		}
 	}
 	add(reflect.TypeFor[string](), ",dict", nameColumns[:]...)
-	add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", l.integers[0])
-	add(reflect.TypeFor[int64](), ",delta", l.integers[1:]...)
-	add(reflect.TypeFor[float64](), "", l.floats...)
+	for _, column := range l.numbers {
+		switch column.kind {
+		case timeKind:
+			add(reflect.TypeFor[int64](), ",timestamp(nanosecond),delta", column.name)
+		case integerKind:
+			add(reflect.TypeFor[int64](), ",delta", column.name)
+		case floatKind:
+			add(reflect.TypeFor[float64](), "", column.name)
+		}
+	}
 	if mayBePartial {
 		add(reflect.TypeFor[string](), "", missingColumn)
 	}
@@ -63,21 +70,23 @@ func newParquetWriter(out io.Writer, l layout, mayBePartial bool) *parquetWriter
 	if mayBePartial {
 		w.present = 1
 	}
-	w.missingAt = len(nameColumns) + len(l.integers) + len(l.floats)
+	w.missingAt = len(nameColumns) + len(l.numbers)
 	w.nanosAt = w.missingAt + w.present
 	options := []parquet.WriterOption{parquetSchema(l, mayBePartial), parquet.Compression(&parquet.Zstd), parquet.WriteBufferSize(0)}
 	// Bounds leave NaN out, so a reader that filters by them skips rows that match.
-	for _, name := range l.floats {
-		options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+	for _, column := range l.numbers {
+		if column.kind == floatKind {
+			options = append(options, parquet.SkipPageBounds(column.name), parquet.SkipPageStatistics(column.name))
+		}
 	}
 	w.file = parquet.NewGenericWriter[any](w.out, options...)
 	return w
 }
 
-func (w *parquetWriter) writeColumns(s keys.Series, integers [][]int64, floats [][]float64) error {
+func (w *parquetWriter) writeColumns(s keys.Series, columns []numbers) error {
 	names := [...]string{s.Feeder, s.Meter, s.Channel}
-	for from := 0; from < len(integers[0]); from += len(w.cells) {
-		cells := w.cells[:min(len(integers[0])-from, len(w.cells))]
+	for from := 0; from < len(columns[0].integers); from += len(w.cells) {
+		cells := w.cells[:min(len(columns[0].integers)-from, len(w.cells))]
 		for c, column := range w.file.ColumnWriters() {
 			number := c - len(names)
 			if c == w.nanosAt {
@@ -86,12 +95,12 @@ func (w *parquetWriter) writeColumns(s keys.Series, integers [][]int64, floats [
 			switch {
 			case number < 0:
 				fill(cells, parquet.ByteArrayValue([]byte(names[c])).Level(0, w.present, c))
-			case number < len(integers):
-				for i, integer := range integers[number][from:][:len(cells)] {
+			case number < len(columns) && columns[number].floats == nil:
+				for i, integer := range columns[number].integers[from:][:len(cells)] {
 					cells[i] = parquet.Int64Value(integer).Level(0, w.present, c)
 				}
-			case number < len(integers)+len(floats):
-				for i, float := range floats[number-len(integers)][from:][:len(cells)] {
+			case number < len(columns):
+				for i, float := range columns[number].floats[from:][:len(cells)] {
 					cells[i] = parquet.DoubleValue(float).Level(0, w.present, c)
 				}
 			default:

@@ -11,7 +11,7 @@ import (
 )
 
 // summaryColumns follow the names.
-var summaryColumns = []column{{"time", 20}, {"count", 6}, {"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9}}
+var summaryColumns = []column{{"time", 20}, {"count", 6}, {"min", 9}, {"max", 9}, {"sum", 12}, {"mean", 11}, {"first", 9}, {"last", 9}, {"estimated", 9}}
 
 // The positions of a summary's columns.
 const (
@@ -23,6 +23,7 @@ const (
 	meanColumn
 	firstColumn
 	lastColumn
+	estimatedColumn
 )
 
 // CopySummaries is Copy for the answer to q.
@@ -65,8 +66,7 @@ func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
 	default:
 		row = w.clock.append(row, s.Time)
 	}
-	row = append(row, w.before[countColumn]...)
-	row = w.pad(strconv.AppendInt(row, s.Count, 10), countColumn, len(row))
+	row = w.appendInteger(row, countColumn, s.Count)
 	least, greatest := s.Min, s.Max
 	if w.total && w.format == Table {
 		least, greatest = rounded(least, 7), rounded(greatest, 7)
@@ -74,9 +74,16 @@ func (w *summaryWriter) appendSummary(row []byte, s *client.Summary) []byte {
 	row = w.appendNumber(w.appendNumber(row, minColumn, least), maxColumn, greatest)
 	row = w.appendNumber(w.appendNumber(row, sumColumn, sum), meanColumn, mean)
 	if w.total {
-		return w.appendNothing(w.appendNothing(row, firstColumn), lastColumn)
+		row = w.appendNothing(w.appendNothing(row, firstColumn), lastColumn)
+	} else {
+		row = w.appendNumber(w.appendNumber(row, firstColumn, s.First), lastColumn, s.Last)
 	}
-	return w.appendNumber(w.appendNumber(row, firstColumn, s.First), lastColumn, s.Last)
+	return w.appendInteger(row, estimatedColumn, s.Estimated)
+}
+
+func (w *summaryWriter) appendInteger(row []byte, column int, n int64) []byte {
+	row = append(row, w.before[column]...)
+	return w.pad(strconv.AppendInt(row, n, 10), column, len(row))
 }
 
 func rounded(value float64, digits int) float64 {

@@ -197,6 +197,5 @@ func silenceAfter(times []int64, i int) bool {
 	if i >= 2 && uint64(times[i+1]-times[i]) <= holdFor(min(uint64(times[i]-times[i-1]), uint64(times[i-1]-times[i-2]))) {
 		return false
 	}
-	_, followed := holdEnd(times, i)
-	return !followed
+	return !holdOf(times, i).followed
 }

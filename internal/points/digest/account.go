@@ -58,7 +58,7 @@ func (a *account) verdict(i int) verdict {
 }
 
 func (a *account) surelyUse(i int) bool {
-	return a.verdicts == nil || a.verdicts[i].kind == used && !a.verdicts[i].doubtful
+	return a.verdicts == nil || a.verdicts[i].kind == used && !a.verdicts[i].doubtful && !a.verdicts[i].estimated
 }
 
 type stop struct {
@@ -122,12 +122,35 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	a.eachUnclearRollover(best.doubt)
 	a.eachRestartBesideATop(best.doubt)
 	a.eachUnclearLeap(&best, best.doubt)
+	a.eachGuess(inOneBucket, best.estimate)
 	return best
 }
 
 func (a *account) doubt(from, to int64) {
 	for i, _ := slices.BinarySearch(a.Times, from); i < len(a.verdicts) && a.Times[i] < to; i++ {
 		a.verdicts[i].doubtful = true
+	}
+}
+
+func (a *account) estimate(from, to int64) {
+	next, _ := slices.BinarySearch(a.Times, from+1)
+	for i := max(next-1, 0); i < len(a.verdicts) && a.Times[i] < to; i++ {
+		a.verdicts[i].estimated = true
+	}
+}
+
+// eachGuess gives the times for which the cheapest account is not plain subtraction. Either reading
+// of a fall may be false, so the step on each side is a guess too.
+func (a *accounts) eachGuess(inOneBucket func(from, to int64) bool, take func(from, to int64)) {
+	for k := range a.count() - 1 {
+		if i := a.last(k); a.falls(k) {
+			take(a.Times[max(i-1, 0)], a.Times[min(i+2, len(a.Times)-1)])
+		}
+	}
+	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
+		if p := a.stops[at].best; !p.plain && p.to > p.from+1 && !inOneBucket(a.Times[p.from], a.Times[p.to]) {
+			take(a.Times[p.from], a.Times[p.to])
+		}
 	}
 }
 

@@ -49,14 +49,14 @@ func (e Edges) FitMargins(s *Spec, from, to int64) bool {
 	nearFrom, nearTo := s.Margins()
 	nearFirst, nearEnd := e.inside(Window{From: nearFrom, To: nearTo})
 	first, end := e.inside(w)
-	clip := func(t int64, _ bool) int64 { return min(max(t, w.From), w.To) }
+	clip := func(h hold) int64 { return min(max(h.end, w.From), w.To) }
 	for i := max(first-1, 0); i < end; i++ {
 		if i >= first+reach && i < end-lead {
 			continue // all its neighbours are in the window
 		}
 		near, unseen := w.From, 0
 		if i >= nearFirst {
-			near = clip(holdEnd(e[nearFirst:nearEnd], i-nearFirst))
+			near = clip(holdOf(e[nearFirst:nearEnd], i-nearFirst))
 		}
 		if from > before(e[i], horizon) {
 			unseen += max(reach-i, 0)
@@ -68,7 +68,7 @@ func (e Edges) FitMargins(s *Spec, from, to int64) bool {
 		if i >= nearFirst && near > w.From && isLone(e[nearFirst:nearEnd], i-nearFirst) && (unseen > 0 || !isLone(e, i)) {
 			return false
 		}
-		if clip(holdEndWith(e, i, unseen, 0)) != near || clip(holdEndWith(e, i, unseen, longestInterval)) != near {
+		if clip(holdWith(e, i, unseen, 0)) != near || clip(holdWith(e, i, unseen, longestInterval)) != near {
 			return false
 		}
 	}
@@ -92,8 +92,7 @@ func (e Edges) hasSequel(s *Spec) bool {
 	if end == 0 || end == len(e) || e[end] < nearTo {
 		return false
 	}
-	held, _ := holdEnd(e[:end], end-1)
-	return held >= s.Window.To
+	return holdOf(e[:end], end-1).end >= s.Window.To
 }
 
 // edger finds a series' edges, and decodes only the runs that have them.

@@ -43,6 +43,8 @@ type verdict struct {
 	growth   float64
 	kind     stepKind
 	doubtful bool
+	// estimated says that the growth rests on a guess, however likely.
+	estimated bool
 }
 
 var unknownGrowth = verdict{kind: usedMeter, doubtful: true}

@@ -31,11 +31,22 @@ const (
 
 func holdFor(interval uint64) uint64 { return min(interval, longestInterval) * 5 / 2 }
 
-// holdEnd returns when reading i stops holding, and whether that is because the next one has come.
-func holdEnd(times []int64, i int) (end int64, followed bool) { return holdEndWith(times, i, 0, 0) }
+// hold is how far a reading holds.
+type hold struct {
+	end int64
+	// uncut is when it would have ended, but for a reading on another feeder.
+	uncut int64
+	// followed says that the next reading of its own series comes then.
+	followed bool
+	// estimated says that the end rests on a guess, and doubtful that the next reading may be another meter's.
+	estimated, doubtful bool
+}
 
-// holdEndWith is holdEnd for a reading that has so many more gaps of one length.
-func holdEndWith(times []int64, i, more int, length uint64) (end int64, followed bool) {
+// holdOf returns the hold of reading i.
+func holdOf(times []int64, i int) hold { return holdWith(times, i, 0, 0) }
+
+// holdWith is holdOf for a reading that has so many more gaps of one length.
+func holdWith(times []int64, i, more int, length uint64) hold {
 	var room [2*reach + 1]uint64
 	gaps := room[:0]
 	for range more {
@@ -46,14 +57,15 @@ func holdEndWith(times []int64, i, more int, length uint64) (end int64, followed
 			gaps = append(gaps, uint64(times[k+1]-times[k]))
 		}
 	}
-	hold := loneHold
+	h := hold{end: after(times[i], loneHold), estimated: true}
 	if slices.Sort(gaps); len(gaps) > 0 {
-		hold = holdFor(gaps[(len(gaps)-1)/2])
+		usual := gaps[(len(gaps)-1)/2]
+		h = hold{end: after(times[i], holdFor(usual)), estimated: usual > longestInterval}
 	}
-	if end = after(times[i], hold); i+1 < len(times) && times[i+1] <= end {
-		return times[i+1], true
+	if i+1 < len(times) && times[i+1] <= h.end {
+		return hold{end: times[i+1], followed: true}
 	}
-	return end, false
+	return h
 }
 
 // inSight reports whether later is not past the horizon of earlier.

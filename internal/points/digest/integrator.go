@@ -179,8 +179,7 @@ func (g *Integrator) addHolds(limit int) {
 			}
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
-			end, _ := holdEnd(times, i)
-			g.add(times[i], end, values[i], false)
+			g.add(times[i], values[i], holdOf(times, i))
 		}
 	}
 }

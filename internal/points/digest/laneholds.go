@@ -23,42 +23,31 @@ const likeLoads, unlikeLoads = 1.5, 2.5
 // leastTurns is how many it takes to suggest a second meter. Fewer are a move, or a misfiled reading.
 const leastTurns = 6
 
-// hold is how far a meter's latest reading holds.
-type hold struct {
-	end int64
-	// uncut is when it would have ended, but for a reading on another feeder.
-	uncut int64
-	// followed says that the next reading of its own lane comes then.
-	followed bool
-	// doubtful says that the next reading may be another meter's.
-	doubtful bool
-}
-
 func (l *Lanes) giveHold(i int) {
 	r := &l.readings[i]
 	m := l.freeMeter(r)
 	r.lane.meter, m.hold = m, l.holdOf(i)
-	l.lend(m, func(s *shares) { s.add(r.time, m.end, r.value, m.doubtful) })
+	l.lend(m, func(s *shares) { s.add(r.time, r.value, m.hold) })
 }
 
 // holdOf ends a reading's hold at the id's next reading, if that is of the same meter.
 func (l *Lanes) holdOf(i int) hold {
 	r := &l.readings[i]
-	end, followed := r.holdEnd()
+	whole := r.hold()
 	later := l.readings[i+1:]
 	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
 	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
 	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
-		end, followed = l.sharedHoldEnd(i), false
+		whole = hold{end: l.sharedHoldEnd(i), estimated: whole.estimated}
 	} else if lone {
-		end = max(end, l.inheritedEnd(i))
+		whole.end = max(whole.end, l.inheritedEnd(i))
 	}
-	whole := hold{end: end, uncut: end, followed: followed}
-	if n == len(later) || later[n].time >= end {
+	end := whole.end
+	if whole.uncut = end; n == len(later) || later[n].time >= end {
 		return whole
 	}
-	cut := hold{end: later[n].time, uncut: end}
-	if !followed || r.shared || later[n].lane.feeder == "" {
+	cut := hold{end: later[n].time, uncut: end, estimated: whole.estimated}
+	if !whole.followed || r.shared || later[n].lane.feeder == "" {
 		return cut
 	}
 	if l.inRhythm(i, likeLoads) {
@@ -77,10 +66,8 @@ func (l *Lanes) holdOf(i int) hold {
 	return whole
 }
 
-// holdEnd goes by the reading's own lane.
-func (r *laneReading) holdEnd() (end int64, followed bool) {
-	return holdEnd(r.lane.times, r.place-r.lane.spent)
-}
+// hold goes by the reading's own lane.
+func (r *laneReading) hold() hold { return holdOf(r.lane.times, r.place-r.lane.spent) }
 
 // isLone reports whether the reading's lane has no other within its horizon.
 func (r *laneReading) isLone() bool { return isLone(r.lane.times, r.place-r.lane.spent) }
@@ -115,8 +102,8 @@ func (l *Lanes) inheritedEnd(i int) int64 {
 	}
 	for k := i - 1; k >= max(i-rhythmReach, 0); k-- {
 		r := &l.readings[k]
-		if end, followed := r.holdEnd(); !followed {
-			inherited = max(inherited, end)
+		if h := r.hold(); !h.followed {
+			inherited = max(inherited, h.end)
 		}
 		if !r.isLone() {
 			break
@@ -172,8 +159,7 @@ func (l *Lanes) sharedHoldEnd(i int) int64 {
 		times = append(times, r.time)
 	}
 	times = slices.Compact(times)
-	end, _ := holdEnd(times, slices.Index(times, l.readings[i].time))
-	return end
+	return holdOf(times, slices.Index(times, l.readings[i].time)).end
 }
 
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.

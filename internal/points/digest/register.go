@@ -17,6 +17,8 @@ type register struct {
 	readings run.Points
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
+	// afterGuess says that its step is estimated, since the false readings that showed so may have been dropped.
+	afterGuess bool
 	// elsewhere is nil if the readings are all that the meter has.
 	elsewhere *elsewhere
 	outage    outage
@@ -81,12 +83,15 @@ func (r *register) book(s *shares, until int64) {
 	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
 	begun, _ := slices.BinarySearch(times, until)
-	fresh := r.booked == 0
+	fresh, guessed := r.booked == 0, -1
+	if r.afterGuess {
+		guessed = r.booked
+	}
 	for limit := min(len(times)-1, begun); r.booked < limit; {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && !contested(end); {
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && end != guessed && !contested(end); {
 				end++
 			}
 		}
@@ -96,6 +101,7 @@ func (r *register) book(s *shares, until int64) {
 			v, left, silent := a.verdict(i), true, silenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
+			v.estimated = v.estimated || i == guessed
 			if v.growth > 0 && contested(i) {
 				v, left = r.elsewhere.claim(a.Points, i, v)
 			}
@@ -104,6 +110,7 @@ func (r *register) book(s *shares, until int64) {
 			}
 		}
 	}
+	r.afterGuess = r.booked == guessed || r.booked+1 < len(times) && a.verdict(r.booked).estimated
 	if fresh && r.outage.before {
 		r.doubtOutage(s, a.Points, false)
 	}
@@ -137,7 +144,7 @@ type storedRegister struct {
 func (r *storedRegister) reset(spec *Spec) {
 	r.dropBlocks()
 	r.readings.Reset()
-	if r.booked, r.work, r.elsewhere, r.outage = 0, 0, nil, (outage{}); spec.Absences {
+	if r.register = (register{readings: r.readings}); spec.Absences {
 		r.elsewhere = &unknownWhereabouts
 	}
 }

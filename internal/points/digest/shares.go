@@ -21,6 +21,8 @@ type Share struct {
 	Reported bool
 	// Doubtful says that a step of the register in the bucket could mean another growth, or that a load could be of several meters.
 	Doubtful bool
+	// Estimated says that the figure rests on a guess, as a doubtful one does whether or not this is set.
+	Estimated bool
 }
 
 // counts reports whether the series is in its bucket's count.
@@ -82,10 +84,11 @@ func (s *shares) begun(b *bucket) *Share {
 	return share
 }
 
-// add takes a reading that holds from its time until end.
-func (s *shares) add(time, end int64, value float64, doubtful bool) {
+// add takes a reading of a load.
+func (s *shares) add(time int64, value float64, h hold) {
 	w := &s.spec.Window
-	if end = min(end, w.To); time < w.Now {
+	end := min(h.end, w.To)
+	if time < w.Now {
 		end = min(end, w.Now)
 	}
 	for t := max(time, w.From); t < end && len(s.list) <= MaxRows; {
@@ -93,7 +96,8 @@ func (s *shares) add(time, end int64, value float64, doubtful bool) {
 		if held := float64(min(end, b.to) - t); held > 0 {
 			share := s.of(b)
 			share.Area, share.Covered = share.Area+value*held, share.Covered+held
-			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || doubtful
+			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.doubtful
+			share.Estimated = share.Estimated || h.estimated
 		}
 		t = b.end
 	}
@@ -108,6 +112,7 @@ func (s *shares) spread(time, next int64, v verdict, silent bool) {
 		inside := float64(min(end, b.end) - t)
 		share.Area, share.Covered = share.Area+v.growth*(inside/length), share.Covered+inside
 		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.doubtful
+		share.Estimated = share.Estimated || v.estimated || v.growth != 0 && inside < length && (silent || b.isShortBeside(length))
 		if v.growth != 0 && b.guesses(inside, length, silent) {
 			share.guessed += inside
 		}
@@ -118,15 +123,17 @@ func (s *shares) spread(time, next int64, v verdict, silent bool) {
 // guesses reports whether a step says little about the part of it that is inside the bucket. It says enough if that is nearly
 // all of it, or if the meter is read about once a bucket, or if it is a silence that is brief beside the bucket.
 func (b *bucket) guesses(inside, length float64, silent bool) bool {
-	return inside < length*7/8 && (length > 1.5*between(b.start, b.end) || silent && length > between(b.from, b.to)/2)
+	return inside < length*7/8 && (b.isShortBeside(length) || silent && length > between(b.from, b.to)/2)
 }
+
+func (b *bucket) isShortBeside(step float64) bool { return step > 1.5*between(b.start, b.end) }
 
 // join appends the shares of a later part of the series.
 func (s *shares) join(later []Share) {
 	if n := len(s.list); n > 0 && len(later) > 0 && s.list[n-1].Start == later[0].Start {
 		last, next := &s.list[n-1], &later[0]
 		last.Area, last.Covered, last.Reported = last.Area+next.Area, last.Covered+next.Covered, last.Reported || next.Reported
-		last.Doubtful = last.Doubtful || next.Doubtful
+		last.Estimated = last.Estimated || next.Estimated
 		later = later[1:]
 	}
 	s.list = append(s.list, later...)

@@ -10,8 +10,8 @@ import (
 // Load is a channel's total in one bucket. For an increase, the series' growth takes the place of their means, and each counts as held.
 type Load struct {
 	Start int64
-	// Count is how many series reported.
-	Count int
+	// Count is how many series reported, and Estimated how many have a figure that rests on a guess.
+	Count, Estimated int
 	// Min and Max are of the series' means, each over the time for which it held.
 	Min, Max float64
 	// Sum is the mean of the series' sum, and Held is the mean number of series that held.
@@ -52,6 +52,9 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		if s.counts() {
 			load.Count = 1
 		}
+		if s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
+			load.Estimated = 1
+		}
 		c.loads[at].include(&load)
 	}
 }
@@ -66,7 +69,7 @@ func (t *Total) AddLoads(channel []byte, loads []Load) {
 }
 
 func (l *Load) include(other *Load) {
-	l.Count, l.Sum, l.Held = l.Count+other.Count, l.Sum+other.Sum, l.Held+other.Held
+	l.Count, l.Estimated, l.Sum, l.Held = l.Count+other.Count, l.Estimated+other.Estimated, l.Sum+other.Sum, l.Held+other.Held
 	if other.Min < l.Min {
 		l.Min = other.Min
 	}

@@ -13,7 +13,9 @@ import (
 
 // A record of a total has no rows. Its payload is loads or a Part, as 64-bit words.
 const (
-	loadWords, shareWords, pointWords, clipWords = 6, 5, 2, 2
+	loadWords, shareWords, pointWords, clipWords = 7, 5, 2, 2
+	// The bits of a share's second word.
+	reportedBit, estimatedBit = 1, 2
 	// totalTag begins the key of some loads. The rest is a series key, in which the ids that are added over are empty.
 	totalTag = 0xff
 )
@@ -38,7 +40,7 @@ func (w words) float(i int) float64 { return math.Float64frombits(uint64(w.integ
 
 func appendLoads(dst []byte, loads []Load) []byte {
 	for _, l := range loads {
-		dst = appendWords(dst, []int64{l.Start, int64(l.Count)}, l.Min, l.Max, l.Sum, l.Held)
+		dst = appendWords(dst, []int64{l.Start, int64(l.Count), int64(l.Estimated)}, l.Min, l.Max, l.Sum, l.Held)
 	}
 	return dst
 }
@@ -46,7 +48,7 @@ func appendLoads(dst []byte, loads []Load) []byte {
 // AppendLoads appends those of the current record, which must be a channel's totals.
 func (r *Reader) AppendLoads(dst []Load) []Load {
 	for w := words(r.payload); len(w) >= 8*loadWords; w = w[8*loadWords:] {
-		dst = append(dst, Load{w.integer(0), int(w.integer(1)), w.float(2), w.float(3), w.float(4), w.float(5)})
+		dst = append(dst, Load{w.integer(0), int(w.integer(1)), int(w.integer(2)), w.float(3), w.float(4), w.float(5), w.float(6)})
 	}
 	return dst
 }
@@ -60,11 +62,14 @@ func appendPart(dst []byte, p *Part) []byte {
 		dst = append(appendWords(dst, []int64{b.from, b.to}), b.Block...)
 	}
 	for _, s := range p.Shares {
-		var reported int64
+		var bits int64
 		if s.Reported {
-			reported = 1
+			bits |= reportedBit
 		}
-		dst = appendWords(dst, []int64{s.Start, reported}, s.Area, s.Covered, s.Length)
+		if s.Estimated {
+			bits |= estimatedBit
+		}
+		dst = appendWords(dst, []int64{s.Start, bits}, s.Area, s.Covered, s.Length)
 	}
 	return dst
 }
@@ -86,7 +91,8 @@ func (r *Reader) ReadPart(p *Part) bool {
 	rest, ok := p.readBlocks(rest)
 	p.Shares = p.Shares[:0]
 	for w := words(rest); len(w) >= 8*shareWords; w = w[8*shareWords:] {
-		p.Shares = append(p.Shares, Share{Start: w.integer(0), Reported: w.integer(1) != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
+		bits := w.integer(1)
+		p.Shares = append(p.Shares, Share{Start: w.integer(0), Reported: bits&reportedBit != 0, Estimated: bits&estimatedBit != 0, Area: w.float(2), Covered: w.float(3), Length: w.float(4)})
 	}
 	return ok && len(rest)%(8*shareWords) == 0 && ascends(p.Shares, func(s Share) int64 { return s.Start })
 }

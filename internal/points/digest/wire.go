@@ -17,7 +17,7 @@ import (
 // some rows or a payload, which in summaries is a block's stored hours.
 // docs/guide/summaries.md gives every byte.
 const (
-	version      = 3
+	version      = 4
 	rowBytes     = 7 * 8
 	checksumSize = 4
 )

@@ -29,8 +29,8 @@ func sampleBody(t testing.TB) []byte {
 	return slices.Clone(body)
 }
 
-func TestVersion3(t *testing.T) {
-	const want = "030620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400005ff200000770030005847f80d0000000100000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f7e7a96f0"
+func TestVersion4(t *testing.T) {
+	const want = "040620020e010277002300020022e2330e00000000ec7c6f0e000000000000000000f03f00000000000000400005ff200000770038005847f80d00000001000000000000000000000000000000dbb66ddbb66dfb3fdbb66ddbb66dfb3f9a9999999999b93fdeddddddddddad3f21173631"
 	body := sampleBody(t)
 	if got := hex.EncodeToString(body); got != want {
 		t.Errorf("the body is %s", got)
