@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -118,7 +117,7 @@ func (w *world) pointsWrittenOff() error {
 }
 
 func TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
 		held := func() int {
 			r := w.settled(pointsRange)
 			frames, _ := r.leader.openScan(r)
@@ -137,10 +136,9 @@ func TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory(t *testing.T) {
 		w.ledger.writeOff()
 		w.sayResent()
 		if after := held(); after < before {
-			return fmt.Errorf("%d of %d points are left", after, before)
+			w.failf("%d of %d points are left", after, before)
 		}
-		return nil
-	}))
+	})
 }
 
 // replaceKeepersAfterADemotion has new machines take the seats of all three keepers, while a witness still has all its files.

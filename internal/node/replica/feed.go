@@ -158,8 +158,9 @@ func (s *seat) attachStore() bool {
 func (s *seat) openStore() {
 	stores := s.host.Stores
 	if s.meta.FedAs != s.id {
-		if s.known().Epoch > s.meta.FedIn && stores.Store(s.rangeID) != nil {
-			stores.Drop(s.rangeID) // it may hold entries that the range has since written off
+		// An earlier release recorded no forks, so nothing shows which entries its losses wrote off.
+		if len(s.state.Forks) == 0 && s.state.Salvaged == 0 && s.state.Descriptor.Epoch > s.meta.FedIn {
+			stores.Drop(s.rangeID)
 		}
 		s.meta.FedAs, s.meta.FedIn = s.id, s.known().Epoch
 		s.saveMeta()
