@@ -30,7 +30,16 @@ func (c *cluster) keepsEventfulRetention() error {
 	return expect(err == nil && period.Period == eventfulRetention, "the retention is %v, %v", period, err)
 }
 
-func (c *cluster) verifyEventful() {
+// keepsRetentionAfterLoss wants the setting as a release left it. Only the first archive's believed a period after a loss.
+func (c *cluster) keepsRetentionAfterLoss(archive string) error {
+	if filepath.Base(archive) == "5a2adf5.zip" {
+		return c.keepsEventfulRetention()
+	}
+	period, err := c.db.Retention(c.t.Context())
+	return expect(err == nil && period.Lost, "the retention is %v, %v", period, err)
+}
+
+func (c *cluster) verifyEventful(archive string) {
 	c.t.Helper()
 	c.verifyAged(-1, 0, agedSlots)
 	c.verifyAged(7, 0, agedSlots)
@@ -38,13 +47,16 @@ func (c *cluster) verifyEventful() {
 		answer := c.nodes[0].get("/v1/points?" + selection)
 		check(c.t, expect(answer.code == http.StatusOK && answer.text == eventfulAnswer, "%s gives %v", selection, answer))
 	}
-	check(c.t, c.keepsEventfulRetention())
-	c.verifyEventfulBuckets()
+	c.verifyEventfulBuckets(archive)
 }
 
-func (c *cluster) verifyEventfulBuckets() {
+func (c *cluster) verifyEventfulBuckets(archive string) {
 	c.t.Helper()
-	for source, status := range map[string]int{"raw&org=any": http.StatusNoContent, "": http.StatusNoContent, "staging": http.StatusServiceUnavailable} {
+	unnamed := http.StatusServiceUnavailable
+	if filepath.Base(archive) == "5a2adf5.zip" { // its lists also took writes with no name
+		unnamed = http.StatusNoContent
+	}
+	for source, status := range map[string]int{"raw&org=any": http.StatusNoContent, "": unnamed, "staging": http.StatusServiceUnavailable} {
 		eventually(c.t, "the buckets", func() error { return c.nodes[0].postTo(source, "p,feeder=3,meter=30 kw=1 1767225600").is(status) })
 	}
 }
@@ -68,10 +80,11 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			c := newCluster(t, setup{nodes: 6, prepare: unzip(path)})
 			c.verifyAndLiftEventfulMark()
 			// The folders have been down for over an hour, after which the manual has the period confirmed.
-			eventually(t, "the retention", c.keepsEventfulRetention)
+			eventually(t, "the retention", func() error { return c.keepsRetentionAfterLoss(path) })
 			check(t, c.db.SetRetention(t.Context(), eventfulRetention))
 			c.awaitHealthy()
-			c.verifyEventful()
+			c.verifyEventful(path)
+			check(t, c.keepsEventfulRetention())
 			c.keepersByOrder()
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			c.mustHaveCopiedOnlyForBalance()
@@ -79,11 +92,13 @@ func TestEventfulFoldersAndBackupsOfEveryReleaseOpenWhole(t *testing.T) {
 			backups := filepath.Join(c.dir, "backups")
 			whole, partial := newCluster(t, setup{}).found(), newCluster(t, setup{}).found()
 			check(t, whole.command("restore", backups, "--number", "1").is(0))
-			whole.verifyEventful()
+			whole.verifyEventful(path)
+			check(t, whole.keepsEventfulRetention())
 			check(t, partial.command("restore", backups, "--partial").is(3))
 			partial.verifyAndLiftEventfulMark()
 			partial.awaitHealthy()
-			partial.verifyEventful()
+			partial.verifyEventful(path)
+			check(t, partial.keepsRetentionAfterLoss(path))
 		})
 	}
 }
@@ -92,7 +107,7 @@ func TestAnEarlierReleasesMarksStopNoCollector(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, setup{nodes: 6, prepare: unzip(filepath.Join("testdata", "eventful", "5a2adf5.zip"))})
 	c.awaitProblem("PARTIAL")
-	c.verifyEventfulBuckets()
+	c.verifyEventfulBuckets("5a2adf5.zip")
 	eventually(t, "the retention", c.keepsEventfulRetention)
 }
 

@@ -156,11 +156,7 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 		n.terminate()
 		noteKinds(t, written, os.DirFS(n.dir))
 	}
-	archived := map[string]bool{
-		"ballast": true, // only zeros
-		// These are empty, and TestStoredNamesOfOwnersAreRead holds their names until a release has them.
-		"log/cluster-0": true, "points/cluster-0": true,
-	}
+	archived := map[string]bool{"ballast": true} // only zeros
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {
 		for i := range archivedNodes {
@@ -177,6 +173,9 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 	check(t, expect(written["points/0.seg"] && written["hints"], "the cluster wrote only %v", written))
 }
 
+// A cluster keeps the rule that it was founded with: any name, the first name, or the first where none counts as one.
+var refusedSources = map[string][]string{"5a2adf5.zip": {"another"}, "abbebab.zip": {"one", "one&org=any", "another"}}
+
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
@@ -191,10 +190,9 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, expect(c.logged("damaged")+c.logged("without the stored hints") == 0, "a node could not read its folder"))
 			c.mustHaveCopiedOnlyForBalance()
 			check(t, c.nodes[0].post("power,feeder=1,meter=new kw=1 1767225600").is(http.StatusNoContent))
-			sources := []string{"one", "one&org=any", "", "another"}
-			for _, source := range sources {
+			for _, source := range []string{"one", "one&org=any", "", "another"} {
 				want := http.StatusNoContent
-				if source == "another" && filepath.Base(path) != "0.1.0.zip" { // later releases take only the first name
+				if slices.Contains(refusedSources[filepath.Base(path)], source) {
 					want = http.StatusServiceUnavailable
 				}
 				check(t, c.nodes[0].postTo(source, "power,feeder=1,meter=new kw=1 1767225600").is(want))
