@@ -9,6 +9,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+//stage:deadlines
 func TestNewerBlockIsAnErrorAndNeverAnAnswer(t *testing.T) {
 	f := newFake(t, 5, plain)
 	c := f.client(t, client.Config{Patience: 300 * time.Millisecond})

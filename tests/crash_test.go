@@ -115,6 +115,7 @@ func trios(nodes []*node) func(func([]*node) bool) {
 	}
 }
 
+//stage:deadlines
 func TestThreeOfFiveSeatsDown(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct{ do, undo func(*node) }{

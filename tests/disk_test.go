@@ -25,6 +25,8 @@ func (f *fleet) mustNotAnswer(via ...*node) {
 }
 
 // Three nodes acknowledge a write. One of them loses it, and meets the two that never had it.
+//
+//stage:deadlines
 func TestOldOrEmptyDiskNeitherVotesNorAnswersUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	for name, restored := range map[string]bool{"old": true, "empty": false} {
@@ -184,8 +186,10 @@ func TestCorruptLogMakesAnOldDisk(t *testing.T) {
 	f.live(1).verifyCopy(rotten)
 }
 
+//stage:deadlines
 func TestFailedSyncTakesTheNodeOut(t *testing.T) { failSyncs(t, syncFails) }
 
+//stage:deadlines
 func TestFailedSyncOfTheLogAloneTakesTheNodeOut(t *testing.T) { failSyncs(t, logSyncFails) }
 
 func failSyncs(t *testing.T, fault diskState) {
@@ -223,6 +227,7 @@ func TestStalledDiskGivesUpLeadership(t *testing.T) {
 	f.finish()
 }
 
+//stage:deadlines
 func TestNothingIsAcknowledgedBeforeThreeDisksHaveSynced(t *testing.T) {
 	c := startCluster(t, setup{faultyDisks: true})
 	line := func(value string) string { return "power,feeder=1,meter=1 kw=" + value + " 1767225600" }
@@ -272,6 +277,7 @@ func fillDisk(n *node) {
 	}
 }
 
+//stage:deadlines
 func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 	fullDisks(t, 5, func(c *cluster, fill, free func(*node)) {
 		t := c.t

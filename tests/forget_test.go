@@ -43,6 +43,7 @@ func TestBlackoutWaitsForAMissingNodeUntilItIsForgotten(t *testing.T) {
 	f.finish()
 }
 
+//stage:deadlines
 func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 	t.Parallel()
 	for name, emptied := range map[string]bool{"gone for good": false, "back with empty disks": true} {

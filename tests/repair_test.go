@@ -154,6 +154,7 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 	f.finish()
 }
 
+//stage:deadlines
 func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges}) // it would wait ten minutes
 	f := c.fill(4)

@@ -239,6 +239,7 @@ func (n *node) flushedFiles(old map[string]int64) (files map[string]int64) {
 	return files
 }
 
+//stage:deadlines
 func TestScatteredCorrectionsDoNotRewriteHistory(t *testing.T) {
 	c := startCluster(t, setup{})
 	// With a keeper down the range neither splits nor moves, either of which would write files too.

@@ -60,6 +60,8 @@ func (m *mock) survey(t *testing.T, centre, level int) map[int]client.RangeRepor
 }
 
 // It runs alone, since a survey takes a seat for silent after a second, and all thousand nodes share this process.
+//
+//stage:deadlines
 func TestAtFullSize(t *testing.T) {
 	m := newMock(t)
 

@@ -14,6 +14,8 @@ import (
 )
 
 // TestShortFaultRun takes about a minute and a half. It cuts the network where a sandbox can be made, and kills two nodes otherwise.
+//
+//stage:deadlines
 func TestShortFaultRun(t *testing.T) {
 	faults := []string{"cut-minority", "kill-all-destroy-two"}
 	if !testbed.Sandboxed() {
@@ -86,6 +88,7 @@ func requireLossIsNoticed(t *testing.T, dir string) {
 	}
 }
 
+//stage:deadlines
 func TestShortRunWithErasures(t *testing.T) {
 	run := localRun{
 		cluster: testbed.Config{Dir: t.TempDir(), Nodes: 6, Args: []string{"--split-bytes", "64KiB", "--repair-after", "10s"}},

@@ -37,6 +37,7 @@ func TestAFlushFreesTheNamesOfManySeries(t *testing.T) {
 	runtime.KeepAlive(r)
 }
 
+//stage:deadlines
 func TestALongListOfChannelsCostsAScanNoMoreThanAShortOne(t *testing.T) {
 	r := newRig(t, Options{ShareAfter: 1000})
 	name := func(channel int) string { return fmt.Sprint(strings.Repeat("c", 100), 1000+channel) }

@@ -76,6 +76,7 @@ func TestAnswerThatLostAPieceNeverLooksWhole(t *testing.T) {
 	})
 }
 
+//stage:deadlines
 func TestClosingDoesNotWaitForAStalledReader(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		n, _ := get(t, security, func(w http.ResponseWriter, _ *http.Request) { writeUntilFailure(w, time.Hour) })

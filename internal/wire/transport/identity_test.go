@@ -85,6 +85,7 @@ func TestAPoolKeepsToTheClusterOfMostOfItsSeeds(t *testing.T) {
 	mustBeRefused(t, poolFor(stranger, first), first, "lead to different clusters")
 }
 
+//stage:deadlines
 func TestAPollThatIsDecidedWaitsForNoSilentSeed(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -30,6 +30,8 @@ func deafen(t *testing.T, n *node, deaf bool) {
 
 // TCP by itself retransmits about 0.2, 0.6, 1.4, 3, 6.5 and 13 s after a loss.
 // So after a partition of 7 s it would stay silent for 6 s more.
+//
+//stage:deadlines
 func TestMeshRecoversSoonAfterAPartition(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		config, messages := inbox(t, security)
@@ -119,6 +121,8 @@ func TestPooledConnectionsSurviveAPowerLoss(t *testing.T) {
 }
 
 // Otherwise the node would seem well, and be given leads, though it could send no entry.
+//
+//stage:deadlines
 func TestDatagramsStopWhenTheirConnectionDoes(t *testing.T) {
 	t.Parallel()
 	p, mesh := newDatagramPath(t, Security{}), newMesh(t, Security{}, nil)
