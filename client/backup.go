@@ -212,6 +212,9 @@ func (c *Client) newManifest(ctx context.Context) (*backup.Manifest, error) {
 	if m.Settings, err = c.settings(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.backUpDeclarations(ctx, m.Settings); err != nil {
+		return nil, err
+	}
 	buckets, err := c.bucketsToBackUp(ctx)
 	if buckets != "" {
 		m.Settings[bucketsSetting] = buckets

@@ -216,6 +216,9 @@ func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
 	}
 	q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
 	f.beforeScans(func(scan *protocol.ScanRequest) {
+		if keys.Space(keys.SpaceSettings).Covers(scan.Selection.Span) {
+			return
+		}
 		if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
 			t.Errorf("a scan of %+v, for %+v", scan.Selection, scan.Digest)
 		}

@@ -52,6 +52,9 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 			}
 		}
 	}
+	if err := c.doubtDeclarations(ctx); err != nil {
+		return err
+	}
 	retention, err := c.retention(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {
 		return setting.Get(ctx, c.markedSetting(retentionSetting))
 	})

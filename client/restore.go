@@ -395,6 +395,9 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 
 // giveSettings gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveSettings(ctx context.Context) error {
+	if err := r.giveDeclarations(ctx); err != nil {
+		return err
+	}
 	if buckets, ok := r.manifest.Settings[bucketsSetting]; ok {
 		if err := r.giveBuckets(ctx, buckets); err != nil {
 			return err
@@ -436,13 +439,24 @@ func (r *restore) giveBuckets(ctx context.Context, value string) error {
 	return r.giveSetting(ctx, log, value)
 }
 
-// giveSetting makes sure of its marks between its claim and its value. Whoever lifts them after that shuts out the claim.
 func (r *restore) giveSetting(ctx context.Context, log setting.Log, value string) error {
+	return r.changeSetting(ctx, log, func(read setting.State) (string, error) {
+		if read.IsChosen() {
+			return "", nil
+		}
+		return value, nil
+	})
+}
+
+// changeSetting adds the value that next gives, unless that is empty. It makes sure of its marks
+// between its claim and its value. Whoever lifts them after that shuts out the claim.
+func (r *restore) changeSetting(ctx context.Context, log setting.Log, next func(setting.State) (string, error)) error {
 	ctx, cancel := r.client.bounded(ctx)
 	defer cancel()
 	return setting.Change(ctx, log, func(read setting.State) error {
-		if read.IsChosen() {
-			return nil
+		value, err := next(read)
+		if err != nil || value == "" {
+			return err
 		}
 		version, err := setting.Claim(ctx, log, read)
 		if err == nil {

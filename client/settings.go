@@ -44,7 +44,7 @@ func (l markedLog) Read(ctx context.Context) ([]setting.Entry, error) {
 }
 
 func (l settingLog) readPastMark(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
-	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime, Partial: true})
+	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime, Partial: true, Nested: true})
 	defer rows.Close()
 	for rows.Next() {
 		for _, version := range rows.Columns().Times {
@@ -84,7 +84,7 @@ func settled(ctx context.Context, log setting.Log) (setting.State, error) {
 func (c *Client) shutOutChanges(ctx context.Context) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	for _, name := range append(slices.Clone(backedUpSettings), firstOrgSetting) {
+	for _, name := range append(slices.Clone(backedUpSettings), firstOrgSetting, declarationsSetting) {
 		if _, err := setting.Settle(ctx, c.markedSetting(name)); err != nil {
 			return err
 		}

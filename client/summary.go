@@ -124,6 +124,8 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if request.Digest.Kind != digest.Totals {
 		return &Summaries{rows: c.readCurrent(ctx, request)}
 	}
+	facts := c.declarations(ctx)
+	request.Digest.IDs, request.Digest.Unsure = facts.IDs, facts.Unsure
 	search := c.findFar
 	if q.Increase {
 		search = c.findOutages

@@ -106,6 +106,7 @@ func newAPI(config Config, l limits) *API {
 	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.whileSenderWaits(a.putBuckets))
 	a.route("/v1/retention", "GET, PUT", auth.Read, a.getRetention)
 	a.route("PUT /v1/retention", "PUT", auth.Admin, a.whileSenderWaits(a.putRetention))
+	a.routeDeclarations()
 	a.route("/v1/purge", "GET", auth.Admin, a.purge)
 	a.route("/v1/backup", "POST", auth.Admin, a.whileSenderWaits(withStorage(a.backup)))
 	a.route("/v1/backup/list", "POST", auth.Admin, withStorage(listBackups))
@@ -179,5 +180,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

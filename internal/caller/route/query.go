@@ -31,6 +31,8 @@ type Request struct {
 	From, To int64
 	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
 	Vast bool
+	// Nested keeps a small read out of that line too, since queries that have their places may be waiting for it.
+	Nested bool
 	// Short is a hint that one meter has few points between those times.
 	Short bool
 	// Recent is a hint that few points are later than the window, so that it may be worth following.
@@ -98,7 +100,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast, near: request.Near},
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),

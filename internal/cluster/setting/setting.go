@@ -34,6 +34,8 @@ type State struct {
 	// Value is the current value, if IsSet.
 	Value string
 	IsSet bool
+	// History is every value that it has had, in order.
+	History []string
 	// Proposals are the values that were offered as the first.
 	Proposals []string
 	// Version rises with each Set.
@@ -65,6 +67,7 @@ func StateOf(entries []Entry) State {
 			state.Proposals = append(state.Proposals, e.Value)
 		} else if !e.isClaim() {
 			state.Value, state.IsSet, state.Version = e.Value, true, e.Version
+			state.History = append(state.History, e.Value)
 		}
 	}
 	state.Changing = state.Version < state.Claimed && slices.ContainsFunc(entries, func(e Entry) bool { return e.Version == -state.Claimed && e.Value != noChange })

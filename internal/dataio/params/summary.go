@@ -19,19 +19,26 @@ type Summary struct {
 // Query checks the summary of q's points. Each error names the parameter at fault.
 func (s Summary) Query(q client.Query, zone *time.Location) (summary client.SummaryQuery, err error) {
 	summary = client.SummaryQuery{Query: q, Zone: zone, Total: s.Total, ByFeeder: s.ByFeeder, Increase: s.Increase}
-	count, inMonths := strings.CutSuffix(s.Every, "mo")
-	switch {
-	case s.Every == "":
+	if s.Every == "" {
 		return summary, errors.New("every: give the length of a bucket, such as 15m, 1h, 1d or 1mo")
-	case inMonths:
-		summary.Months, err = strconv.Atoi(count)
-	default:
-		summary.Every, err = Duration(s.Every)
 	}
-	if err != nil {
-		return summary, fmt.Errorf("every: %.64q is not a length such as 15m, 1h, 1d or 1mo", s.Every)
+	if summary.Every, summary.Months, err = period("every", s.Every); err != nil {
+		return summary, err
 	}
 	return summary, summary.Validate()
+}
+
+// period reads a length of time, or a number of months.
+func period(name, text string) (length time.Duration, months int, err error) {
+	if count, inMonths := strings.CutSuffix(text, "mo"); inMonths {
+		months, err = strconv.Atoi(count)
+	} else {
+		length, err = Duration(text)
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("%s: %.64q is not a length such as 15m, 1h, 1d or 1mo", name, text)
+	}
+	return length, months, nil
 }
 
 // List checks a listing that is narrowed by the selection's meters and feeders.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 	_ "time/tzdata" // zones must work where the system has no zone files
+
+	"meterline/internal/points/declared"
 )
 
 // Time reads RFC 3339, a date or a local time in zone, or now with an optional
@@ -116,14 +118,4 @@ func Duration(text string) (time.Duration, error) {
 }
 
 // Zone reads a name such as Europe/Berlin, or a fixed offset such as +01:00.
-func Zone(text string) (*time.Location, error) {
-	if t, err := time.Parse("-07:00", text); err == nil {
-		_, offset := t.Zone()
-		return time.FixedZone(text, offset), nil
-	}
-	zone, err := time.LoadLocation(text)
-	if err != nil {
-		return nil, fmt.Errorf("%.64q is not a time zone such as Europe/Berlin, UTC or +01:00", text)
-	}
-	return zone, nil
-}
+func Zone(text string) (*time.Location, error) { return declared.LoadZone(text) }

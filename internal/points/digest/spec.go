@@ -9,11 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Spec Window Buckets Shift Outages SeriesSet
+//msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
 
 // Kind says what a scan's points are reduced to.
@@ -62,6 +64,9 @@ type Spec struct {
 	// Listed has a total leave out all but Meters.
 	Listed  bool
 	Outages Outages
+	// IDs is as declared. Unsure says that declarations may be missing, so that every figure is an estimate.
+	IDs    declared.IDs
+	Unsure bool
 }
 
 // Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.

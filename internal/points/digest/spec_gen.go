@@ -3,6 +3,8 @@
 package digest
 
 import (
+	"meterline/internal/points/declared"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -436,8 +438,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -462,6 +464,8 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outages")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendBool(o, z.Unsure)
 	return
 }
 
@@ -473,8 +477,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -567,6 +571,20 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outages")
 		return
 	}
+	{
+		var zb0006 uint8
+		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		z.IDs = declared.IDs(zb0006)
+	}
+	z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsure")
+		return
+	}
 	o = bts
 	return
 }
@@ -577,7 +595,7 @@ func (z *Spec) Msgsize() (s int) {
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
-	s += msgp.BoolSize + z.Outages.Msgsize()
+	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

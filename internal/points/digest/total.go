@@ -52,7 +52,7 @@ func (t *Total) AddShares(spec *Spec, channel []byte, shares []Share) {
 		if s.counts() {
 			load.Count = 1
 		}
-		if s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
+		if spec.Unsure || s.Estimated || s.Doubtful || spec.Increase && !s.Reported {
 			load.Estimated = 1
 		}
 		c.loads[at].include(&load)

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
+)
+
+// declarationsSetting has an entry for each declared.Change. All of them count, where another setting has only its last.
+const declarationsSetting = "declarations"
+
+type (
+	// Declarations is what admins have stated about a cluster's ids and channels.
+	Declarations = declared.Facts
+	// IDs says what one meter id on several feeders is.
+	IDs = declared.IDs
+	// Channel declares what the series of one name hold.
+	Channel = declared.Channel
+	// Kind says what a channel's values are.
+	Kind = declared.Kind
+	// Reset says when a counter returns to zero.
+	Reset = declared.Reset
+)
+
+// What ids, and channels, can be declared to be.
+const (
+	IDsUndeclared = declared.IDsUndeclared
+	IDsUnique     = declared.IDsUnique
+	IDsPerFeeder  = declared.IDsPerFeeder
+
+	KindLoad     = declared.Load
+	KindRegister = declared.Register
+	KindCounter  = declared.Counter
+	KindNet      = declared.Net
+)
+
+// Declarations returns those in force. With the admin right, no change that had failed by then takes effect afterwards.
+func (c *Client) Declarations(ctx context.Context) (Declarations, error) {
+	return c.declarationsBy(ctx, settled)
+}
+
+func (c *Client) declarationsBy(ctx context.Context, read settingReader) (Declarations, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	state, err := read(ctx, settingLog{c, declarationsSetting})
+	if err != nil {
+		return Declarations{}, err
+	}
+	facts, err := declared.Fold(state.History)
+	facts.Version = state.Version
+	return facts, err
+}
+
+// DeclareIDs says whether an id on several feeders is one meter. IDsUndeclared withdraws that.
+// Like every declaration it needs the admin right, and holds for all queries that begin once it has returned.
+func (c *Client) DeclareIDs(ctx context.Context, ids IDs) error {
+	if err := new(IDs).UnmarshalText([]byte(ids.String())); err != nil {
+		return invalid(err)
+	}
+	return c.declare(ctx, declared.Change{IDs: &ids})
+}
+
+// DeclareChannel replaces whatever was declared for the same name and meters. It changes no point, and bears on all times.
+func (c *Client) DeclareChannel(ctx context.Context, channel Channel) error {
+	if err := channel.Check(); err != nil {
+		return invalid(err)
+	}
+	return c.declare(ctx, declared.Change{Channel: &channel})
+}
+
+// WithdrawChannel ends the declaration that has channel's name and meters. It fails with ErrInvalid if there is none.
+func (c *Client) WithdrawChannel(ctx context.Context, channel Channel) error {
+	return c.declare(ctx, channel.Withdrawal())
+}
+
+// ConfirmDeclarations says that none is missing. Until then, an accepted loss of the settings leaves every total and increase estimated.
+func (c *Client) ConfirmDeclarations(ctx context.Context) error {
+	return c.declare(ctx, declared.Change{Unsure: new(false)})
+}
+
+func (c *Client) declare(ctx context.Context, change declared.Change) error {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	return setting.Change(ctx, settingLog{c, declarationsSetting}, func(read setting.State) error {
+		return c.declareAfter(ctx, read, change, setting.Replace)
+	})
+}
+
+// PrepareDeclaration is for nodes, and no part of the public interface. It takes a checked change, and changes nothing.
+func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change) (Prepared, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	read, err := setting.Get(ctx, settingLog{c, declarationsSetting})
+	if err != nil {
+		return Prepared{}, err
+	}
+	value, err := entryAfter(read, change)
+	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), do: func(ctx context.Context) error {
+		ctx, cancel := c.bounded(ctx)
+		defer cancel()
+		return c.declareAfter(ctx, read, change, replaceOnce)
+	}}, err
+}
+
+// declareAfter makes every admin's change, unless another has begun since a state was read.
+func (c *Client) declareAfter(ctx context.Context, read setting.State, change declared.Change, replace func(context.Context, setting.Log, setting.State, string) error) error {
+	value, err := entryAfter(read, change)
+	if err != nil {
+		return err
+	}
+	return replace(ctx, settingLog{c, declarationsSetting}, read, value)
+}
+
+// entryAfter encodes a change, if it goes with those before it.
+func entryAfter(read setting.State, change declared.Change) (string, error) {
+	facts, err := declared.Fold(read.History)
+	if err != nil {
+		return "", err
+	}
+	if err := facts.Admit(change); err != nil {
+		return "", invalid(err)
+	}
+	value, err := json.Marshal(change)
+	return string(value), err
+}
+
+// doubtDeclarations records that an accepted loss may have taken some.
+func (c *Client) doubtDeclarations(ctx context.Context) error {
+	value, err := entryAfter(setting.State{}, declared.Change{Unsure: new(true)})
+	if err != nil {
+		return err
+	}
+	return setting.Set(ctx, c.markedSetting(declarationsSetting), value)
+}
+
+// backUpDeclarations adds those in force, if any, to a backup's settings.
+func (c *Client) backUpDeclarations(ctx context.Context, settings map[string]string) error {
+	facts, err := c.declarationsBy(ctx, setting.Get)
+	if err != nil || len(Declarations{}.Lacking(facts)) == 0 {
+		return err
+	}
+	value, err := json.Marshal(facts)
+	settings[declarationsSetting] = string(value)
+	return err
+}
+
+// giveDeclarations gives the cluster those of the backup that no admin has given it.
+func (r *restore) giveDeclarations(ctx context.Context) error {
+	value, held := r.manifest.Settings[declarationsSetting]
+	if !held {
+		return nil
+	}
+	var saved Declarations
+	err := json.Unmarshal([]byte(value), &saved)
+	for more := true; more && err == nil; {
+		err = r.changeSetting(ctx, settingLog{r.client, declarationsSetting}, func(read setting.State) (string, error) {
+			own, err := declared.Fold(read.History)
+			lacking := own.Lacking(saved)
+			if more = len(lacking) > 0; err != nil || !more {
+				return "", err
+			}
+			return entryAfter(read, lacking[0])
+		})
+	}
+	return err
+}

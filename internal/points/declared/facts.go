@@ -1,0 +1,130 @@
+// Package declared holds the facts about a fleet that its readings cannot show, and that an admin therefore states:
+// whether an id is one meter, what a channel measures, and when a meter was exchanged.
+package declared
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// IDs says what one meter id on several feeders is.
+type IDs uint8
+
+const (
+	// IDsUndeclared leaves that open.
+	IDsUndeclared IDs = iota
+	// IDsUnique makes it one meter, wherever its readings are filed.
+	IDsUnique
+	// IDsPerFeeder makes it another meter on each.
+	IDsPerFeeder
+)
+
+var idsWords = []string{"undeclared", "unique", "per-feeder"}
+
+func (ids IDs) String() string {
+	if ids > IDsPerFeeder {
+		return fmt.Sprint(uint8(ids))
+	}
+	return idsWords[ids]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (ids IDs) MarshalText() ([]byte, error) { return []byte(ids.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (ids *IDs) UnmarshalText(text []byte) error {
+	at := slices.Index(idsWords, string(text))
+	if at < 0 {
+		return fmt.Errorf("ids are unique, per-feeder or undeclared, and not %.32q", text)
+	}
+	*ids = IDs(at)
+	return nil
+}
+
+// MaxChannels bounds the declarations of channels, since they travel with a total.
+const MaxChannels = 1000
+
+// Facts is all that is declared of a whole cluster. The zero value declares nothing.
+type Facts struct {
+	IDs IDs `json:"ids"`
+	// Channels ascend by name, and then by meter. The one for all of a channel's meters comes first.
+	Channels []Channel `json:"channels,omitempty"`
+	// Unsure says that later declarations may be missing: they cannot be read now, or an accepted loss may have taken them.
+	Unsure bool `json:"unsure,omitzero"`
+	// Version rises with every change.
+	Version int64 `json:"-"`
+}
+
+// Change is one entry in the log of declarations. Just one of its fields is set.
+type Change struct {
+	IDs *IDs `json:"ids,omitempty"`
+	// Channel replaces the declaration that has its name and meters. With no kind, it withdraws that.
+	Channel *Channel `json:"channel,omitempty"`
+	Unsure  *bool    `json:"unsure,omitempty"`
+}
+
+// Fold returns what some encoded changes amount to, in the order given.
+func Fold(changes []string) (f Facts, err error) {
+	for _, text := range changes {
+		var c Change
+		if err := json.Unmarshal([]byte(text), &c); err != nil {
+			return Facts{}, fmt.Errorf("the declaration %q cannot be read: %w", text, err)
+		}
+		f.apply(c)
+	}
+	return f, nil
+}
+
+func (f *Facts) apply(c Change) {
+	switch {
+	case c.IDs != nil:
+		f.IDs = *c.IDs
+	case c.Unsure != nil:
+		f.Unsure = *c.Unsure
+	case c.Channel != nil:
+		at, found := slices.BinarySearchFunc(f.Channels, *c.Channel, compareChannels)
+		if found {
+			f.Channels = slices.Delete(f.Channels, at, at+1)
+		}
+		if c.Channel.Kind != "" {
+			f.Channels = slices.Insert(f.Channels, at, *c.Channel)
+		}
+	}
+}
+
+// Admit says why a sound change does not go with the facts.
+func (f Facts) Admit(change Change) error {
+	c := change.Channel
+	if c == nil {
+		return nil
+	}
+	switch _, found := slices.BinarySearchFunc(f.Channels, *c, compareChannels); {
+	case found:
+		return nil
+	case c.Kind == "":
+		return fmt.Errorf("%s is not declared", c.Subject())
+	case len(f.Channels) >= MaxChannels:
+		return fmt.Errorf("the limit is %d declarations of channels", MaxChannels)
+	}
+	if at := slices.IndexFunc(f.Channels, c.overlaps); at >= 0 {
+		return fmt.Errorf("some of those meters are in the declaration of %s; withdraw that first", f.Channels[at].Subject())
+	}
+	return nil
+}
+
+// Lacking returns the changes that give f what only other declares. Where the two differ, f stands.
+func (f Facts) Lacking(other Facts) (changes []Change) {
+	if other.Unsure && !f.Unsure {
+		changes = append(changes, Change{Unsure: &other.Unsure})
+	}
+	if f.IDs == IDsUndeclared && other.IDs != IDsUndeclared {
+		changes = append(changes, Change{IDs: &other.IDs})
+	}
+	for _, c := range other.Channels {
+		if _, found := slices.BinarySearchFunc(f.Channels, c, compareChannels); !found && f.Admit(Change{Channel: &c}) == nil {
+			changes = append(changes, Change{Channel: &c})
+		}
+	}
+	return changes
+}
