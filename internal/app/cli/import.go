@@ -44,12 +44,14 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.StringSliceVar(&o.TimeColumns, "time-column", nil, "the time's `column`, or two as DATE,TIME or DATE,PERIOD")
 	parsed(cmd, &o.Period, "period", "the `length` of a day's numbered periods, such as 30m", params.Duration)
 	flags.BoolVar(&o.PeriodsFromZero, "periods-from-zero", false, "a day's first period has the number 0, not 1")
+	flags.BoolVar(&o.PeriodsElapsed, "periods-elapsed", false, "periods count the time since midnight, also on a day when the clocks change")
 	choice(cmd, &o.PeriodEdge, "period-edge", "when a period's reading is saved, or none if the file has no periods", csvimport.PeriodStart, csvimport.PeriodEnd, csvimport.NoPeriods)
 	choice(cmd, &o.Midnight, "midnight", "which end of its date 00:00 is", csvimport.DayStart, csvimport.DayEnd)
 	parsed(cmd, &o.Zone, "tz", "the `zone` of times written without one, such as Europe/Berlin (default UTC)", params.Zone)
 	choice(cmd, &o.TimeFormat, "time-format", "the unit of numeric times, or the order of dates", csvimport.TimeFormats...)
 	choice(cmd, &o.RepeatedHour, "repeated-hour", "which pass is meant, where a series has the hour that comes twice only once; paired if its passes alternate",
 		csvimport.FirstPass, csvimport.SecondPass, csvimport.PairedPasses)
+	choice(cmd, &o.DoubledRows, "doubled-rows", "what two like rows are in the hour that comes twice", csvimport.BothPasses, csvimport.Copies)
 	parsed(cmd, &o.Separator, "separator", "the `character` between cells, or tab or space", parseSeparator)
 	parsed(cmd, &o.Decimal, "decimal", "the decimal `mark`: . or ,", parseDecimalMark)
 	flags.StringVar(&o.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default UTF-8, or by its byte-order mark)")
@@ -59,6 +61,8 @@ message names the flag that settles it. It is safe to import a file again.`,
 	flags.BoolVar(&o.SkipBadRows, "skip-bad-rows", false, "leave out rows that cannot be read, and go on")
 	flags.BoolVar(&o.LastWins, "last-wins", false, "of two values for one channel and time, save the later in the file")
 	flags.BoolVar(&o.IDsAsWritten, "ids-as-written", false, "believe ids such as 8812.0, and empty cells that look like merged ones")
+	flags.BoolVar(&o.NoBlankCells, "no-blank-cells", false, "between spaces, every row has all its cells")
+	flags.BoolVar(&o.WholeFile, "whole-file", false, "the file is not cut short, though its last row has no line end")
 	dryRun := flags.Bool("dry-run", false, "read the whole file and print its points as CSV, but save nothing")
 	strict(flags)
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, args []string) error {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -164,8 +164,10 @@ func TestShortYears(t *testing.T) {
 		{"t,w\n26.01.13,1\n26.01.14,2\n", Options{}, "!which part is the year"},
 		{"t,w\n26-Jan-13,1\n26-Jan-14,2\n", Options{}, "!which part is the year"},
 		{"t,w\n26-Jan-13,1\n", Options{TimeFormat: yearFirst}, "/1/w 2026-01-13T00:00:00 1"},
-		{"t,w\n13.01.26,1\n14.01.26,2\n", Options{}, "/1/w 2026-01-13T00:00:00 1; /1/w 2026-01-14T00:00:00 2"},
-		{"t,w\n13-Jan-26,1\n14-Jan-26,2\n", Options{}, "/1/w 2026-01-13T00:00:00 1; /1/w 2026-01-14T00:00:00 2"},
+		{"t,w\n13.01.26,1\n14.01.26,2\n", Options{}, "!--time-format dmy"},
+		{"t,w\n13.01.26,1\n14.01.26,2\n", Options{TimeFormat: dayFirst}, "/1/w 2026-01-13T00:00:00 1; /1/w 2026-01-14T00:00:00 2"},
+		{"t,w\n13-Jan-26,1\n14-Jan-26,2\n", Options{}, "!--time-format dmy"},
+		{"t,w\n13-Jan-26,1\n14-Jan-26,2\n", Options{TimeFormat: dayFirst}, "/1/w 2026-01-13T00:00:00 1; /1/w 2026-01-14T00:00:00 2"},
 	})
 }
 
@@ -295,8 +297,90 @@ func TestALastValueThatIsOnlySmallerIsSaved(t *testing.T) {
 	}
 }
 
-// It is also a whole file whose last value is 12. See journal/bugs/import-saves-a-cut-last-value.md.
+// It is also a whole file whose last value is 12, so a flag decides.
 func TestACutLastValueAmongUnevenOnesIsNotSaved(t *testing.T) {
-	_, err := readText(strings.NewReader("t,w\n"+numbered("176722560%[1]d,12%[1]d\n", 0, 8)+"1767225609,95\n1767225610,12"), Options{Meter: "1"})
-	knownbug.Shows(t, imported(err))
+	text := "t,w\n" + numbered("176722560%[1]d,12%[1]d\n", 0, 8) + "1767225609,95\n1767225610,12"
+	if got, err := readText(strings.NewReader(text), Options{Meter: "1"}); err == nil || !strings.Contains(err.Error(), "--whole-file") || strings.HasSuffix(got, " 12") {
+		t.Errorf("got %s, %v", got, err)
+	}
+	if got, err := readText(strings.NewReader(text), Options{Meter: "1", WholeFile: true}); err != nil || !strings.HasSuffix(got, " 12") {
+		t.Errorf("with the flag: %s, %v", got, err)
+	}
+}
+
+func TestALastRowNeedsNoLineEndIfItsCellIsClosedOrFillsItsColumn(t *testing.T) {
+	const two = "/1/w 2026-01-01T00:00:00 1.25; /1/w 2026-01-02T00:00:00 "
+	checkFiles(t, []fileCase{
+		{"t,w\n2026-01-01,1.25\n2026-01-02,1.75", Options{}, two + "1.75"},
+		{"t,w\n2026-01-01,1.25\n2026-01-02,\"1\"", Options{}, two + "1"},
+		{"t,w,note\n2026-01-01,1.25,checked\n2026-01-02,1,ch", Options{}, two + "1"},
+		{"t,w\n2026-01-01,1.25\n2026-01-02,1.7", Options{}, "!--whole-file"},
+		{"t,w\n2026-01-01,1.25", Options{}, "!--whole-file"},
+		{"t,w\n" + pastTheHead("99") + "1806706000,100\n1806706001,10", Options{}, "!--whole-file"},
+	})
+}
+
+// The manual states this limit: the file is, byte for byte, a whole one of even values.
+func TestAValueThatIsCutToTheLengthOfAllAboveIsSavedWithANote(t *testing.T) {
+	var notes string
+	got, err := readText(strings.NewReader("t,w\n1767225600,99\n1767225601,10"), Options{Meter: "1", Note: func(note string) { notes += note }})
+	if err != nil || !strings.HasSuffix(got, " 10") || !strings.Contains(notes, `no line end; "10"`) {
+		t.Errorf("got %s and %v, with the notes %q", got, err, notes)
+	}
+}
+
+func TestAWordThatSpellsAZoneIsNone(t *testing.T) {
+	const rows = ";w\n2026-01-01 13:00;1\n"
+	for _, name := range []string{"Date et heure", "DATE ET HEURE", "date_et_heure", "DateEtHeure", "Date et heure (UTC)", "Heure de cet index", "Ist-Zeit", "Est. read time", "Date de localisation"} {
+		checkFiles(t, []fileCase{{name + rows, Options{}, "/1/w 2026-01-01T13:00:00 1"}})
+	}
+	for _, name := range []string{"Date et heure (ET)", "Date et heure CET", "time_et", "Time (et) of read", "Time ET start", "est_time", "EST TIME", "IstTime", "time_cet_start", "TIME EST START", "Heure locale"} {
+		checkFiles(t, []fileCase{{name + rows, Options{}, "!name the zone with --tz"}})
+	}
+	berlin := Options{Zone: zone(t, "Europe/Berlin")}
+	checkFiles(t, []fileCase{{"outcome_time" + rows, berlin, "/1/w 2026-01-01T12:00:00 1"}, {"readAtUtc" + rows, berlin, "!is in UTC"}})
+}
+
+func TestJoinedDownloadsThatShareADayAreRead(t *testing.T) {
+	for _, perDay := range []int{2, 4, 24, 96} {
+		for _, layout := range []string{"2006-01-02 15:04", "2006-01-02,15:04"} {
+			for _, newestFirst := range []bool{false, true} {
+				for _, midnight := range []Midnight{DayStart, DayEnd} {
+					days := func(from, to int) string {
+						var rows []string
+						for n := from * perDay; n < to*perDay; n++ {
+							at := time.Date(2026, 1, 1+n/perDay, 0, 0, 0, 0, time.UTC)
+							if midnight == DayEnd {
+								at = at.Add(time.Duration((n+1)%perDay) * 24 * time.Hour / time.Duration(perDay))
+							} else {
+								at = at.Add(time.Duration(n%perDay) * 24 * time.Hour / time.Duration(perDay))
+							}
+							rows = append(rows, fmt.Sprintf("%s,%d\n", at.Format(layout), n))
+						}
+						if newestFirst {
+							slices.Reverse(rows)
+						}
+						return strings.Join(rows, "")
+					}
+					want, _ := readText(strings.NewReader(days(0, 3)), Options{Meter: "1", Midnight: midnight})
+					shared, _ := readText(strings.NewReader(days(1, 2)), Options{Meter: "1", Midnight: midnight})
+					joined, want := days(0, 2)+days(1, 3), want+"; "+shared
+					checkFiles(t, []fileCase{{joined, Options{Midnight: midnight}, want}})
+					if midnight == DayEnd {
+						want = "!--midnight"
+					}
+					checkFiles(t, []fileCase{{joined, Options{}, want}})
+				}
+			}
+		}
+	}
+}
+
+func TestAPointBeforeThreeDigitsIsAskedAboutUnlessCommasPartTheCells(t *testing.T) {
+	const text, want = "t,w\n2026-01-01,1.234\n", "/1/w 2026-01-01T00:00:00 1.234"
+	checkFiles(t, []fileCase{{text, Options{}, want}})
+	for _, separator := range []string{";", "\t", "|", " "} {
+		other := strings.ReplaceAll(text, ",", separator)
+		checkFiles(t, []fileCase{{other, Options{}, "!--decimal"}, {other, Options{Decimal: '.'}, want}})
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/dataio/export"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -75,14 +74,18 @@ func TestACutExportIsRefused(t *testing.T) {
 			}
 		}
 	}
-	checkFiles(t, []fileCase{{exportHeader + "\n14,7,kw,2026-01-01 00:00,1", Options{}, "14/7/kw 2026-01-01T00:00:00 1"}})
+	checkFiles(t, []fileCase{{exportHeader + "\n14,7,kw,2026-01-01 00:00,1", Options{WholeFile: true}, "14/7/kw 2026-01-01T00:00:00 1"}})
 }
 
-// What is left is, byte for byte, the whole export of fewer readings. See journal/bugs/killed-export-reads-as-whole.md.
-func TestAnExportThatIsCutAtALineEndIsRefused(t *testing.T) {
-	whole := exported(t, export.CSV, 2, finish, keys.Series{Feeder: "14", Meter: "7", Channel: "kw"})
-	_, err := readText(strings.NewReader(whole[:strings.LastIndexByte(whole[:len(whole)-1], '\n')+1]), Options{})
-	knownbug.Shows(t, imported(err))
+// The manual states this limit: what is left is, byte for byte, the whole export of fewer readings.
+func TestAnExportThatIsCutAtALineEndIsAShorterExport(t *testing.T) {
+	series := keys.Series{Feeder: "14", Meter: "7", Channel: "kw"}
+	whole := exported(t, export.CSV, 2, finish, series)
+	cut := whole[:strings.LastIndexByte(whole[:len(whole)-1], '\n')+1]
+	if shorter := exported(t, export.CSV, 1, finish, series); cut != shorter {
+		t.Errorf("%q can be told from %q", cut, shorter)
+	}
+	checkFiles(t, []fileCase{{cut, Options{}, "14/7/kw 2026-01-01T00:00:00 12345.678"}})
 }
 
 func TestAnExportWhoseFeedersWereMergedIsRefused(t *testing.T) {
@@ -117,13 +120,6 @@ func TestEmptyFeedersInAnyOrderComeBackFromAnExport(t *testing.T) {
 			}
 		}
 	}
-}
-
-func imported(refusal error) error {
-	if refusal == nil {
-		return errors.New("it was imported")
-	}
-	return nil
 }
 
 func TestAnExportWhoseIDsWereSpoiltIsRefused(t *testing.T) {
@@ -177,9 +173,9 @@ func TestAnExportOfAnyStoredPointImports(t *testing.T) {
 
 func TestACutLastIDOrTimeReplacesNoOtherReading(t *testing.T) {
 	checkFiles(t, []fileCase{
-		{"time,kw,meter\n1767225600,1,8812\n1767225601,2,88", Options{}, "!seems cut short"},
-		{"time,kw,meter\n1767225600,1,7\n1767225600,1,8812\n1767225601,1,7\n1767225601,2,88", Options{}, "!seems cut short"},
-		{"meter,kw,time\n1,1,2026-01-30 13:00:00\n1,2,2026-01-3", Options{SkipBadRows: true}, "!seems cut short"},
+		{"time,kw,meter\n1767225600,1,8812\n1767225601,2,88", Options{}, "!may be cut short"},
+		{"time,kw,meter\n1767225600,1,7\n1767225600,1,8812\n1767225601,1,7\n1767225601,2,88", Options{}, "!may be cut short"},
+		{"meter,kw,time\n1,1,2026-01-30 13:00:00\n1,2,2026-01-3", Options{SkipBadRows: true}, "!may be cut short"},
 		{"time,kw,meter\n1767225600,1,8812\n1767225600,2,8813", Options{}, "/8812/kw 2026-01-01T00:00:00 1; /8813/kw 2026-01-01T00:00:00 2"},
 		{"meter,kw,time\n1,1,2026-01-30\n1,2,2026-01-31", Options{}, "/1/kw 2026-01-30T00:00:00 1; /1/kw 2026-01-31T00:00:00 2"},
 	})

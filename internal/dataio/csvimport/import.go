@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -38,12 +39,19 @@ type Options struct {
 	// Zone is that of times written without one.
 	Zone         *time.Location
 	RepeatedHour RepeatedHour
+	DoubledRows  DoubledRows
 	// Period is the length of a day's numbered periods, which count from one unless PeriodsFromZero.
 	Period          time.Duration
 	PeriodsFromZero bool
 	PeriodEdge      PeriodEdge
 	Midnight        Midnight
 	SkipBadRows     bool
+	// PeriodsElapsed says that periods are numbered by the time since midnight, also on a day when the clocks change.
+	PeriodsElapsed bool
+	// NoBlankCells says that every row between spaces has all its cells.
+	NoBlankCells bool
+	// WholeFile says that a last row with no line end was not cut.
+	WholeFile bool
 	// LastWins lets a later value for a key replace an earlier one.
 	LastWins bool
 	// IDsAsWritten believes ids that look as if a spreadsheet had changed them, or left them out.
@@ -67,6 +75,10 @@ func (o *Options) check() error {
 		return errors.New("--period needs --period-edge start or end, to say when a period's reading is saved")
 	case o.PeriodsFromZero && o.Period == 0:
 		return errors.New("--periods-from-zero needs --period")
+	case o.PeriodsElapsed && o.Period == 0:
+		return errors.New("--periods-elapsed needs --period")
+	case o.DoubledRows != "" && (o.Zone == nil || o.Period != 0 || o.RepeatedHour == PairedPasses):
+		return errors.New("--doubled-rows needs --tz, and is not for numbered periods or --repeated-hour paired")
 	case o.Midnight == DayEnd && o.PeriodEdge.chosen():
 		return errors.New("--midnight end is not for periods, which begin on their own date")
 	case o.RepeatedHour != "" && o.Zone == nil:
@@ -148,6 +160,8 @@ type reader struct {
 	report    Report
 	midnights midnightWatch
 	ids       idWatch
+	// longest is the most that the rows' last cells have had.
+	longest cellSize
 	// skipped means that the last row was a bad one, and no title seen before.
 	skipped bool
 	// newHeader is a skipped line that could head another table.
@@ -187,6 +201,10 @@ type reading struct {
 
 func (r reading) of(source *keys.Series) keys.Series {
 	return keys.Series{Feeder: source.Feeder, Meter: source.Meter, Channel: r.channel}
+}
+
+func (r reading) equal(other reading) bool {
+	return r.channel == other.channel && math.Float64bits(r.value) == math.Float64bits(other.value)
 }
 
 // timedReadings is those of a row's readings that share a time.
@@ -306,7 +324,7 @@ func (r *reader) parse(record row) error {
 	if len(cells) < r.minWidth || len(cells) > len(r.names) && !(row{cells: cells[len(r.names):]}).blank() {
 		return fmt.Errorf("the table has %d columns, but this row has %d", len(r.names), len(cells))
 	}
-	if !r.isTable { // which has no blank cell, and may change its widths
+	if r.separator == ' ' && !r.options.NoBlankCells && !r.isTable { // ours has none
 		if err := r.checkSpacing(record); err != nil {
 			return err
 		}
@@ -325,7 +343,7 @@ func (r *reader) parse(record row) error {
 		return err
 	}
 	if r.local && !r.slotted {
-		if err := r.checkWallClock(at, cells); err != nil {
+		if err := r.checkWallClock(record.line, at, cells); err != nil {
 			return err
 		}
 	}
@@ -352,14 +370,11 @@ func (r *reader) parse(record row) error {
 			return ambiguity{fmt.Errorf("%s %w", r.describe(side.index), err)}
 		}
 	}
-	if record.unended {
-		return r.doubtLastValue(cells)
-	}
-	return nil
+	return r.checkLastCell(record)
 }
 
 // checkWallClock holds a row's time to what was assumed of the way that times are written.
-func (r *reader) checkWallClock(at moment, cells []string) error {
+func (r *reader) checkWallClock(line int, at moment, cells []string) error {
 	for _, other := range r.copies {
 		if at.local && other < len(cells) && !r.agrees(at, cells[other]) {
 			return r.disagreement(other)
@@ -372,7 +387,7 @@ func (r *reader) checkWallClock(at moment, cells []string) error {
 		w, _ := scanWritten(r.timeText(cells))
 		at.wall += int64(w.offset)
 	}
-	return r.midnights.check(at.wall, r.source, r.clockColumn != none)
+	return r.midnights.add(line, at.wall, r.source)
 }
 
 func (r *reader) parseValue(cell, channel string) error {

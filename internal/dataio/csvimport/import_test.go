@@ -29,11 +29,11 @@ func readText(in io.Reader, o Options) (string, error) {
 func TestOneTableSavedManyWays(t *testing.T) {
 	const want = "/1/kw 2024-01-31T13:00:00 1.5; /1/kw 2024-02-01T00:00:00 -1234"
 	for _, text := range []string{
-		"time,kw\n2024-01-31T13:00:00Z,1.5\n2024-02-01T01:00:00+01:00,-1234",
+		"time,kw\n2024-01-31T13:00:00Z,1.5\n2024-02-01T01:00:00+01:00,-1234.0",
 		"\ufeffkw;Zeit;\r\n1,5;31.01.2024 13:00;\r\n;;\r\n-1.234;31.01.2024 24:00;\r\n",
 		"time\tkw\r1/31/2024 1:00 PM\t1.5e0\r2/1/2024 12:00:00 AM\t-1,234\r",
 		"sep=;\nDate;Time;kw\n31/01/2024;13:00;1,5\n01/02/2024;00:00;\u22121 234\nTotal;;-1232,5\n",
-		"time kw\n2024-01-31 13:00:00   1.5\n  \n2024-02-01 00:00:00 -1234 \n",
+		"date time kw\n2024-01-31 13:00:00   1.5\n  \n2024-02-01 00:00:00 -1234 \n",
 		"Site report,\nExported,2024-03-01\n\ntime,kw\n(UTC),(kW)\n31 Jan 2024 13:00,1.5\n\"Feb 1, 2024\",-1234\n",
 		",kw,note\n1706706000,1.5,ok\n1706706001,n/a,\n,kw,note\n1706745600.000,-1234,late\n",
 		"\"timestamp_ms\", \"kw\"\n\"1706706000000\", \"1,5\"\n\"1706745600000\", \"-1234\"\n",

@@ -14,6 +14,16 @@ import (
 // none stands for a column or row that the file does not have.
 const none = -1
 
+// role is what a column gives to a point.
+type role int
+
+const (
+	leftOut role = iota
+	holdsTime
+	holdsName
+	holdsValue
+)
+
 // layout is what each column of a table means.
 type layout struct {
 	table
@@ -23,10 +33,8 @@ type layout struct {
 	taken []bool
 	// minWidth is the fewest cells that a row may have.
 	minWidth int
-	// spacings are those of some rows of the sample. evenGap is what parts the cells, if they seem to have no padding.
-	spacings     []spacing
-	evenGap      int
-	paddedHeader bool
+	// roles has one entry for each name, once all are known.
+	roles []role
 
 	feederColumn, meterColumn int
 	feeder, meter             string
@@ -70,8 +78,10 @@ func findLayout(f *file, o *Options) (*layout, error) {
 	if err := l.findTimes(f, o); err != nil {
 		return nil, err
 	}
-	if err := l.checkClockName(o); err != nil {
-		return nil, err
+	if l.separator == ' ' && l.header != nil && o.ColumnNames == nil {
+		if err := l.checkTimeNames(); err != nil {
+			return nil, err
+		}
 	}
 	if err := l.findValues(o); err != nil {
 		return nil, err
@@ -83,9 +93,27 @@ func findLayout(f *file, o *Options) (*layout, error) {
 		if l.header == nil {
 			l.minWidth = max(l.minWidth, l.sample[0].width())
 		}
-		l.findSpacings()
 	}
+	l.roles = l.findRoles()
 	return l, nil
+}
+
+func (l *layout) findRoles() []role {
+	roles := make([]role, len(l.names))
+	give := func(r role, columns ...int) {
+		for _, column := range columns {
+			if column != none {
+				roles[column] = r
+			}
+		}
+	}
+	give(holdsTime, l.timeColumn, l.clockColumn, l.suffixColumn)
+	give(holdsName, l.feederColumn, l.meterColumn)
+	give(holdsName, l.channelColumns...)
+	for _, v := range l.values {
+		give(holdsValue, v.index)
+	}
+	return roles
 }
 
 func (l *layout) nameColumns(o *Options) error {
@@ -95,8 +123,8 @@ func (l *layout) nameColumns(o *Options) error {
 		l.names = slices.Clone(o.ColumnNames)
 	case l.header != nil:
 		l.names = slices.Clone(l.header[:row{cells: l.header}.width()])
-		if clock := slices.IndexFunc(first, isClock); l.separator == ' ' && clock > 0 && len(l.names) == l.sample[0].width()-1 {
-			if err := l.placeMissingName(clock); err != nil {
+		if l.separator == ' ' {
+			if err := l.checkNameCount(); err != nil {
 				return err
 			}
 		}

@@ -25,6 +25,15 @@ const (
 
 func (r RepeatedHour) namesAPass() bool { return r == FirstPass || r == SecondPass }
 
+// DoubledRows says what two rows together are that have one time of the repeated hour, and the same values.
+type DoubledRows string
+
+// The zero value asks.
+const (
+	BothPasses DoubledRows = "passes"
+	Copies     DoubledRows = "copies"
+)
+
 // maxHeld bounds the points that wait for their series to enter its second pass.
 const maxHeld = 2 << 20
 
@@ -63,9 +72,9 @@ type pass struct {
 	line        int
 	first, last int64
 	turned      bool
-	// doubled means that it turned at a row that repeats the time and the values of its first.
-	doubled bool
-	held    []heldPoint
+	// row is the readings at last.
+	row  []reading
+	held []heldPoint
 	// unordered, if set, is why its rows cannot tell the passes apart.
 	unordered error
 }
@@ -125,11 +134,6 @@ func (c *localClock) isNewestFirst(key passKey) (bool, error) {
 	return direction < 0, err
 }
 
-func (c *localClock) isAmidDoubles(key passKey) bool {
-	order, _ := c.order() // isNewestFirst has met any error
-	return order != nil && c.options.RepeatedHour != PairedPasses && order.hours[key].amidDoubles
-}
-
 func (c *localClock) follow(line int, at moment, source *keys.Series, readings []reading) error {
 	key := passKey{series: *source, change: clockChange(at, c.options.Zone)}
 	newestFirst, unordered := c.isNewestFirst(key)
@@ -152,17 +156,20 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 		key.row = line
 	}
 	p := c.passes[key]
+	// Other values make it another reading, unless later rows may correct earlier ones.
+	doubled := p != nil && position == p.last && !c.rowIsADay && (c.options.LastWins || slices.EqualFunc(p.row, readings, reading.equal))
 	switch {
 	case p == nil:
 		p = &pass{line: line, first: position, unordered: unordered}
 		c.passes[passKey{detached(*source), key.change, key.row}] = p
 	case p.unordered != nil:
-	case p.turned && position != p.first && (position == p.last || p.doubled):
-		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or else remove the doubled row or write each time with its offset", line)
+	case doubled && c.options.DoubledRows == Copies:
+	case p.turned && position != p.first && position == p.last:
+		return fmt.Errorf("line %d: a time of the repeated hour comes twice in a row; if the passes alternate, with the first on top, pass --repeated-hour paired, or if it is a copy --doubled-rows copies", line)
 	case p.turned && position <= p.last:
 		return fmt.Errorf("line %d: the rows go through the repeated hour more than twice; sort them by time, or write each time with its offset", line)
-	case !p.turned && position == p.last && position == p.first && c.isAmidDoubles(key):
-		return c.cannotTell(line, errors.New("rows next to it are doubled, so its second row may be no second pass; remove the doubled rows, or write each time with its offset"))
+	case doubled && position == p.first && c.options.DoubledRows == "" && c.options.RepeatedHour != PairedPasses:
+		return c.cannotTell(line, errors.New("this row may be its second pass or repeat the first; pass --doubled-rows passes or --doubled-rows copies"))
 	case !p.turned && (position < p.last || position == p.last && position == p.first):
 		for _, point := range p.held {
 			if err := c.sink(point.line, point.series, point.at, point.value); err != nil {
@@ -170,10 +177,12 @@ func (c *localClock) follow(line int, at moment, source *keys.Series, readings [
 			}
 		}
 		c.held -= len(p.held)
-		p.doubled = position == p.last && slices.EqualFunc(p.held, readings, func(h heldPoint, r reading) bool { return h.value == r.value })
 		p.turned, p.held = true, nil
 	}
-	p.last = position
+	p.last, p.row = position, p.row[:0]
+	for _, r := range readings {
+		p.row = append(p.row, reading{strings.Clone(r.channel), r.value})
+	}
 	if p.turned {
 		return c.emit(line, later, source, readings)
 	}

@@ -1,18 +1,15 @@
 package csvimport
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"meterline/internal/lab/knownbug"
 )
 
 func TestRepeatedHourIsOnlyForSeriesThatHaveItOnce(t *testing.T) {
-	first := Options{Zone: zone(t, "Europe/Berlin"), RepeatedHour: FirstPass}
-	second := Options{Zone: first.Zone, RepeatedHour: SecondPass}
+	first := Options{Zone: zone(t, "Europe/Berlin"), RepeatedHour: FirstPass, DoubledRows: BothPasses}
+	second := Options{Zone: first.Zone, RepeatedHour: SecondPass, DoubledRows: BothPasses}
 	dated := strings.NewReplacer("@", "2026-10-25 ").Replace
 	const both = "/1/w 2026-10-25T00:00:00 0; /1/w 2026-10-25T01:00:00 0; "
 	var cases []fileCase
@@ -61,8 +58,8 @@ func TestOnePairOfRowsDoesNotPutTheDayFirst(t *testing.T) {
 		}
 		return string(text)
 	}
-	checkFiles(t, []fileCase{{year("06.01.02"), Options{}, "!which part is the year"}})
-	if got, err := readText(strings.NewReader(year("02.01.06")), Options{}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
+	checkFiles(t, []fileCase{{year("06.01.02"), Options{}, "!which part is the year"}, {year("02.01.06"), Options{}, "!which part is the year"}})
+	if got, err := readText(strings.NewReader(year("02.01.06")), Options{TimeFormat: dayFirst}); err != nil || !strings.Contains(got, "/1/w 2025-01-02T") {
 		t.Errorf("day first: %.100s, %v", got, err)
 	}
 }
@@ -72,8 +69,8 @@ func TestARowThatComesAgainIsNoSecondPass(t *testing.T) {
 	days := "date,01:00,02:00,03:00\n2026-10-25,1,2,3\n2026-10-25,1,7,3\n"
 	const doubled = "t,w\n2026-10-25 01:45,1\n2026-10-25 02:00,2\n2026-10-25 02:00,2\n2026-10-25 02:15,3\n2026-10-25 03:00,4\n"
 	checkFiles(t, []fileCase{
-		{doubled, Options{Zone: berlin}, "!twice in a row"},
-		{doubled, Options{Zone: berlin, RepeatedHour: FirstPass}, "!twice in a row"},
+		{doubled, Options{Zone: berlin}, "!--doubled-rows"},
+		{doubled, Options{Zone: berlin, RepeatedHour: FirstPass}, "!--doubled-rows"},
 		{strings.Replace(doubled, "02:00,2", "02:00,9", 1), Options{Zone: berlin},
 			"/1/w 2026-10-24T23:45:00 1; /1/w 2026-10-25T00:00:00 9; /1/w 2026-10-25T01:00:00 2; /1/w 2026-10-25T01:15:00 3; /1/w 2026-10-25T02:00:00 4"},
 		{days, Options{Zone: berlin, Channel: "w"}, "!the file has it once"},
@@ -109,9 +106,10 @@ func TestHourlyRowsThatAreDoubledAreNoSecondPass(t *testing.T) {
 	var cases []fileCase
 	for _, pass := range []RepeatedHour{"", FirstPass, SecondPass} {
 		options := Options{Meter: "1", Zone: zone(t, "Europe/Berlin"), RepeatedHour: pass}
-		for _, hours := range []string{"112233", "332211", "11223", "12233", "2233"} {
-			cases = append(cases, fileCase{hourly(hours), options, "!rows next to it are doubled"})
+		for _, hours := range []string{"112233", "332211", "11223", "12233", "2233", "1223455"} {
+			cases = append(cases, fileCase{hourly(hours), options, "!--doubled-rows"})
 		}
+		options.DoubledRows = BothPasses
 		if got, err := readText(strings.NewReader(hourly("1223455")), options); err != nil || !strings.Contains(got, "T00:00:00 2; /1/w 2026-10-25T01:00:00 2") {
 			t.Errorf("a doubled row at another time: %s, %v", got, err)
 		}
@@ -121,12 +119,16 @@ func TestHourlyRowsThatAreDoubledAreNoSecondPass(t *testing.T) {
 
 func TestALoneDoubledRowOfTheRepeatedHourIsNoSecondPass(t *testing.T) {
 	const text = "t,w\n2026-10-25 01:00,1\n2026-10-25 02:00,2\n2026-10-25 02:00,2\n2026-10-25 03:00,3\n"
-	got, _ := readText(strings.NewReader(text), Options{Meter: "1", Zone: zone(t, "Europe/Berlin"), RepeatedHour: FirstPass})
-	var symptom error
-	if strings.Contains(got, "2026-10-25T01:00:00") {
-		symptom = errors.New("the copy is saved an hour later")
-	}
-	knownbug.Shows(t, symptom)
+	const around, first, second = "/1/w 2026-10-24T23:00:00 1; /1/w 2026-10-25T02:00:00 3", "; /1/w 2026-10-25T00:00:00 2", "; /1/w 2026-10-25T01:00:00 2"
+	berlin := zone(t, "Europe/Berlin")
+	checkFiles(t, []fileCase{
+		{text, Options{Zone: berlin}, "!--doubled-rows"},
+		{text, Options{Zone: berlin, RepeatedHour: FirstPass}, "!--doubled-rows"},
+		{strings.Replace(text, ",2", ",9", 1), Options{Zone: berlin, LastWins: true}, "!--doubled-rows"},
+		{text, Options{Zone: berlin, DoubledRows: Copies}, "!--repeated-hour first"},
+		{text, Options{Zone: berlin, DoubledRows: Copies, RepeatedHour: FirstPass}, around + first + first},
+		{text, Options{Zone: berlin, DoubledRows: BothPasses}, around + first + second},
+	})
 }
 
 func TestAColumnOfAMAndPMIsNotTakenForAZone(t *testing.T) {
@@ -178,36 +180,34 @@ func TestOneMetersLongDayVouchesForNoOther(t *testing.T) {
 	checkFiles(t, []fileCase{{text, Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart}, "!is a long day"}})
 }
 
-// secondMetersLastHour imports a long day on which one of two meters has no 25th value, and returns the time of its 24th.
-func secondMetersLastHour(t *testing.T) string {
-	text := "meter,date" + numbered(",%d", 1, 25) + "\n1,2026-10-25" + strings.Repeat(",1", 25) + "\n2,2026-10-25" + strings.Repeat(",1", 23) + ",24,NA\n"
-	got, err := readText(strings.NewReader(text), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart})
-	before, _, found := strings.Cut(got, ":00 24")
-	if err != nil || !found {
-		t.Fatalf("got %q and %v", got, err)
-	}
-	return before[strings.LastIndex(before, "T")+1:]
-}
+// paddedLongDay has two meters, of which the second has no 25th value.
+var paddedLongDay = "meter,date" + numbered(",%d", 1, 25) + "\n1,2026-10-25" + strings.Repeat(",1", 25) + "\n2,2026-10-25" + strings.Repeat(",1", 23) + ",24,NA\n"
 
 func TestAMeterThatMissesTheLastHourOfALongDayStopsNoFleet(t *testing.T) {
-	if at := secondMetersLastHour(t); at != "22:00" {
-		t.Errorf("its 24th hour begins at %s", at)
+	got, err := readText(strings.NewReader(paddedLongDay), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart, PeriodsElapsed: true})
+	if err != nil || !strings.HasSuffix(got, "/2/value 2026-10-25T22:00:00 24") {
+		t.Errorf("got %s, %v", got, err)
 	}
 }
 
 func TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced(t *testing.T) {
-	var symptom error
-	if at := secondMetersLastHour(t); at != "23:00" {
-		symptom = errors.New("its last hour begins at " + at)
+	for _, text := range []string{
+		paddedLongDay,
+		"meter,date,period,w\n" + numbered("1,2026-10-25,%d,1\n", 1, 12),
+		"meter,date,period,w\n1,2026-03-29,1,1\n" + numbered("1,2026-03-29,%d,1\n", 3, 12),
+	} {
+		got, err := readText(strings.NewReader(text), Options{Zone: zone(t, "Europe/London"), Period: time.Hour, PeriodEdge: PeriodStart})
+		if got != "" || err == nil || !strings.Contains(err.Error(), "--periods-elapsed") {
+			t.Errorf("%q: saved %s, and %v", text, got, err)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestANegativeValueIsNotTakenForAnOffset(t *testing.T) {
 	const text = "time kw\n2026-01-30 00:00 -1,25\n"
 	checkFiles(t, []fileCase{
 		{text, Options{}, "!--separator"},
-		{text, Options{Separator: ' '}, "/1/kw 2026-01-30T00:00:00 -1.25"},
+		{text, Options{Separator: ' ', ColumnNames: []string{"date", "time", "kw"}}, "/1/kw 2026-01-30T00:00:00 -1.25"},
 		{strings.Replace(text, " ", ",", 1), Options{}, "/1/kw 2026-01-30T01:00:00 25"},
 		{"2026-01-30 00:00 -0100,25\n", Options{}, "/1/value 2026-01-30T01:00:00 25"},
 	})

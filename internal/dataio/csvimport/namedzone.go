@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 )
 
 const (
@@ -29,18 +31,39 @@ var (
 	utcInTitle = regexp.MustCompile(`(?i)\b(time[ _-]?zone|zeitzone|tz|times|timestamps|zeiten)\W+((are|in|is|sind|given) )*(utc|gmt|z|coordinated universal time)` +
 		`(?P<more>[\pL\pN_]|[ (]*[+\p{Pd}−] ?\d)?`)
 	zoneWord  = regexp.MustCompile(`^(?i:` + zoneAbbreviations + `|[cemp]t|eastern|central|mountain|pacific|standard|daylight|prevailing|dst|summer|winter|(sommer|winter|normal)zeit)$`)
-	saysLocal = regexp.MustCompile(`(?i)local|lokal|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
-	saysUTC   = regexp.MustCompile(`(?i)utc|gmt`)
+	saysLocal = regexp.MustCompile(`(?i)lo[ck]al($|[^i]|iso|in)|ortszeit|` + zoneOffset + `|\+\d\d?(:?\d\d)?\b|[ (]-\d\d:\d\d|(` + zoneRegions + `|US)/`)
+	saysUTC   = regexp.MustCompile(`(?i:(^|[^a-z]|time|stamp|date|zeit)(utc|gmt))|\p{Ll}(UTC|Utc|GMT|Gmt)`)
+	// everydayWord matches the zones that are also words of English, French, German or Dutch.
+	everydayWord = regexp.MustCompile(`^(?i:et|est|cet|ist|wat|eat|wet|act|north|south|west)$`)
 )
 
 // namesZone reports whether the name of a column of times has a zone in it, other than UTC.
 func namesZone(name string) bool {
-	return saysLocal.MatchString(name) || slices.ContainsFunc(wordsOf(name), func(word string) bool {
-		return zoneWord.MatchString(word) || slices.ContainsFunc(strings.Split(zoneRegions, "|"), func(region string) bool {
-			_, err := time.LoadLocation(region + "/" + strings.ToUpper(word[:1]) + word[1:])
-			return err == nil
-		})
+	return saysLocal.MatchString(name) || slices.ContainsFunc(wordInName.FindAllStringIndex(name, -1), func(at []int) bool {
+		word := name[at[0]:at[1]]
+		return isZoneWord(strings.ToLower(word)) && !isProse(name[:at[0]], word, name[at[1]:])
 	})
+}
+
+func isZoneWord(word string) bool {
+	return zoneWord.MatchString(word) || slices.ContainsFunc(strings.Split(zoneRegions, "|"), func(region string) bool {
+		_, err := time.LoadLocation(region + "/" + strings.ToUpper(word[:1]) + word[1:])
+		return err == nil
+	})
+}
+
+// isProse reports whether a word is written as part of a phrase, as in "Date et heure" and "Ist-Zeit". A zone is
+// set apart: at the end, in brackets, in capitals among small letters, or as a part of an identifier.
+func isProse(before, word, after string) bool {
+	next, _ := utf8.DecodeRuneInString(strings.TrimLeft(after, " _-."))
+	capitals := word == strings.ToUpper(word)
+	switch {
+	case !everydayWord.MatchString(word) || !unicode.IsLetter(next) || capitals && strings.ContainsFunc(before+after, unicode.IsLower):
+		return false
+	case before == "":
+		return !capitals && word != strings.ToLower(word) && strings.IndexAny(after, " -.") == 0
+	}
+	return strings.EqualFold(word, "et") || strings.HasSuffix(before, " ") && !capitals
 }
 
 // endsInZoneName matches 2026-01-31 13:00 CET, which is a time, though not one that is read.

@@ -18,8 +18,8 @@ type numberParser struct {
 	mark byte
 	// given means that the user chose the mark, so a number with the other is only a bad one.
 	given bool
-	// pointIsLikely reads 1.234 as a fraction while the mark is unknown.
-	pointIsLikely bool
+	// pointIsMark reads 1.234 as a fraction while the mark is unknown, since the comma parts the cells or we wrote the file.
+	pointIsMark bool
 	// keepsNaN is for the long form, where a missing reading needs no filler.
 	keepsNaN bool
 }
@@ -105,7 +105,7 @@ func (p *numberParser) learnMark(cell string) (byte, error) {
 	if !isNumber(cell) {
 		return '.', nil
 	}
-	if p.pointIsLikely && !strings.Contains(cell, ",") {
+	if p.pointIsMark && !strings.Contains(cell, ",") {
 		p.mark = '.'
 		return p.mark, nil
 	}

@@ -61,6 +61,9 @@ func (s steps) against() int { return int(min(s.forward, s.backward)) }
 
 func (s steps) mixed() bool { return s.forward > 0 && s.backward > 0 }
 
+// unordered allows for the few steps back that joined downloads and the clocks make. It only ever decides whether to ask.
+func (s steps) unordered() bool { return 10*s.against() > int(s.forward+s.backward) }
+
 // order is how each series runs through each hour that comes twice.
 type order struct {
 	series bySeries[run]
@@ -74,10 +77,8 @@ type run struct {
 	steps
 	begun bool
 	last  int64
-	// in is set while the series is in an hour that comes twice, and left while it is at the next time.
-	in, left *crossing
-	// doubled means that its last two rows have one time, outside such an hour.
-	doubled bool
+	// in is set while the series is in an hour that comes twice.
+	in *crossing
 }
 
 // crossing is the steps of a series into and out of an hour that comes twice, and those within it.
@@ -86,8 +87,6 @@ type crossing struct {
 	rows          int
 	// broken means that rows of other hours lie among its own.
 	broken bool
-	// amidDoubles means that the time before it, or the one after, has two rows.
-	amidDoubles bool
 }
 
 // surveyOrder reads the whole file, since the head of a fleet's has only one row of each meter.
@@ -135,20 +134,8 @@ func (o *order) add(source keys.Series, at moment, zone *time.Location) error {
 			}
 		}
 	}
-	s.noteDoubles(at.early, in)
 	s.begun, s.last, s.in = true, at.early, in
 	return nil
-}
-
-func (s *run) noteDoubles(at int64, in *crossing) {
-	if in != nil && s.doubled {
-		in.amidDoubles = true
-	}
-	if s.doubled = s.begun && in == nil && at == s.last; !s.doubled {
-		s.left = s.in
-	} else if s.left != nil {
-		s.left.amidDoubles = true
-	}
 }
 
 // clockChange is when the clocks went back, in Unix seconds.
@@ -166,7 +153,7 @@ func (o *order) direction(key passKey) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case c == nil || c.broken || c.edges.mixed() || 10*s.against() > int(s.forward+s.backward):
+	case c == nil || c.broken || c.edges.mixed() || s.unordered():
 		return 0, errNoOrder
 	case o.all.mixed():
 		return cmp.Or(c.edges.direction(), c.within.direction()), nil

@@ -92,15 +92,13 @@ type timeReader struct {
 	zone    zoneTable
 	// offsets means that 04:45-05:00 is a time with its offset.
 	offsets bool
-	// longDays has the highest periods of each day on which the clocks go back.
-	longDays map[longDay]lastPeriods
+	// oddDays has the days on which the clocks change, where a series has a reading after that. It is true if the series
+	// also has one under a number that the wall clock does not give that day, which shows that it counts elapsed time.
+	oddDays map[oddDay]bool
 }
 
-// lastPeriods are the highest that a file lists, and the highest that has a value.
-type lastPeriods struct{ listed, filled int }
-
-// longDay is the start of such a day, and the hash of a series.
-type longDay struct {
+// oddDay is the start of such a day, and the hash of a series.
+type oddDay struct {
 	from   int64
 	series uint64
 }
@@ -217,14 +215,9 @@ func (t *timeReader) numbered(source keys.Series, date, number string, filled fu
 	if periods := int((to - from) / int64(o.Period)); n >= periods {
 		return moment{}, ambiguity{fmt.Errorf("%.40s has only %d periods of %s, and no number %s; check --period and --tz", date, periods, o.Period, number)}
 	}
-	if to-from > day {
-		key := longDay{from, maphash.Comparable(seriesSeed, source)}
-		last := t.longDays[key]
-		if last.listed = max(last.listed, n); filled() {
-			last.filled = max(last.filled, n)
-		}
-		if t.longDays[key] = last; len(t.longDays) > maxFollowed {
-			return moment{}, errTooManySeries
+	if to-from != day && !o.PeriodsElapsed && filled() {
+		if err := t.noteOddDay(source, from, to, int64(n)*int64(o.Period)); err != nil {
+			return moment{}, err
 		}
 	}
 	if o.PeriodEdge == PeriodEnd {
@@ -234,20 +227,37 @@ func (t *timeReader) numbered(source keys.Series, date, number string, filled fu
 	return moment{early: at, late: at, local: midnight.local}, nil
 }
 
-// finish catches periods that follow the clock on the wall, and so were misplaced after it went back.
-func (t *timeReader) finish() error {
-	// One series may lack its last hour. If all do, the cells for it are padding.
-	filled := map[int64]int{}
-	for long, last := range t.longDays {
-		filled[long.from] = max(filled[long.from], last.filled)
+// noteOddDay takes a reading whose period begins at so much time into the day [from, to).
+func (t *timeReader) noteOddDay(source keys.Series, from, to, into int64) error {
+	changed, _ := time.Unix(0, to-1).In(t.options.Zone).ZoneBounds()
+	change, skipped := changed.UnixNano()-from, day-(to-from)
+	if into < change || change < 0 {
+		return nil
 	}
-	for long, last := range t.longDays {
-		if usual := int(day / int64(t.options.Period)); last.listed+1 == usual || filled[long.from]+1 == usual {
-			return fmt.Errorf("%s is a long day in %s, but has the usual %d periods; if the meter keeps standard time, pass its offset, as in --tz +01:00",
-				time.Unix(0, long.from).In(t.options.Zone).Format(time.DateOnly), t.options.Zone, usual)
-		}
+	key := oddDay{from, maphash.Comparable(seriesSeed, source)}
+	if t.oddDays[key] = t.oddDays[key] || into >= day || into < change+skipped; len(t.oddDays) > maxFollowed {
+		return errTooManySeries
 	}
 	return nil
+}
+
+// finish asks about periods that could follow the clock on the wall, and would then be misplaced after it changed.
+func (t *timeReader) finish() error {
+	first := int64(keys.MaxTime)
+	for odd, elapsed := range t.oddDays {
+		if !elapsed {
+			first = min(first, odd.from)
+		}
+	}
+	if first == keys.MaxTime {
+		return nil
+	}
+	date, length := time.Unix(0, first).In(t.options.Zone), "short"
+	if date.AddDate(0, 0, 1).Sub(date) > 24*time.Hour {
+		length = "long"
+	}
+	return fmt.Errorf("%s is a %s day in %s, but some series has only periods that fit the wall clock too; if they count the time since midnight, pass --periods-elapsed; "+
+		"if the meter keeps standard time, pass its offset, as in --tz +01:00", date.Format(time.DateOnly), length, t.options.Zone)
 }
 
 // minNumberedSlots is the hours of the shortest day.
@@ -324,8 +334,9 @@ func (l *layout) checkUnnamedSlots(slots []valueColumn, o *Options) error {
 	if int64(len(slots))*int64(o.Period) >= day {
 		return nil
 	}
+	roles := l.findRoles()
 	for column := min(l.timeColumn, slots[0].index); column < slots[len(slots)-1].index; column++ {
-		if l.names[column] == "" && !l.isValue(column) && !l.isName(column) && !l.isTime(column) {
+		if l.names[column] == "" && roles[column] == leftOut {
 			return fmt.Errorf("%s is left out, but may be one of the day's periods; give each period's column its number with --columns, as in date,1,2,3", l.describe(column))
 		}
 	}

@@ -149,7 +149,7 @@ func TestPeriods(t *testing.T) {
 		{"date,period,w\n2026-01-01,3,1\n", Options{}, "!--period 30m --time-column 1,2"},
 		{"2026-01-01,1,5\n2026-01-01,2,6\n", Options{}, "!lines 1 and 2"},
 		{"date,period,w\n2026-01-01,3,1\n", Options{Period: time.Hour}, "!--period-edge"},
-		{"date,Settlement Period,w\n2026-07-01,1,1\n2026-10-25,50,2\n2026-03-29,46,3\n", halfHours, "/1/w 2026-06-30T23:00:00 1; /1/w 2026-10-25T23:30:00 2; /1/w 2026-03-29T22:30:00 3"},
+		{"date,Settlement Period,w\n2026-07-01,1,1\n2026-10-25,50,2\n2026-03-29,3,4\n2026-03-29,46,3\n", halfHours, "/1/w 2026-03-29T01:00:00 4; /1/w 2026-06-30T23:00:00 1; /1/w 2026-10-25T23:30:00 2; /1/w 2026-03-29T22:30:00 3"},
 		{"date,period,w\n2026-03-29,47,1\n", halfHours, "!only 46 periods"},
 		{"date,period,w\n2026-10-25,48,1\n", halfHours, "!is a long day"},
 		{"date,hour,w\n2026-01-01,0,1\n", hours, "!--periods-from-zero"},
@@ -189,7 +189,7 @@ func TestADayThatEndsAtMidnightUnderItsOwnDate(t *testing.T) {
 	evening := numbered("2026-01-01,%d:00,\n", 10, 22)
 	text := "date,time,w\n" + evening + "2026-01-01,23:00,1\n2026-01-01,00:00,2\n"
 	checkFiles(t, []fileCase{
-		{text, Options{}, "!line 16: 00:00 is next to the late evening"},
+		{text, Options{}, "!line 16: 00:00 is next to the latest time"},
 		{text, Options{Midnight: DayEnd}, "/1/w 2026-01-01T23:00:00 1; /1/w 2026-01-02T00:00:00 2"},
 		{text, Options{Midnight: DayStart}, "/1/w 2026-01-01T23:00:00 1; /1/w 2026-01-01T00:00:00 2"},
 		{"date,time,w\n2026-01-01,23:45,1\n2026-01-01,00:00,2\n2026-01-02,00:15,3\n", Options{}, "!--midnight end"},

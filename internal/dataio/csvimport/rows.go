@@ -27,10 +27,10 @@ type row struct {
 	cells []string
 	// idsQuoted means that it is under an export's header, and has its first two cells in quotes.
 	idsQuoted bool
-	// unended means that it is the last, and has no line end.
+	// unended means that it is the last, and neither a line end nor a quotation mark closes it.
 	unended bool
-	// spacing is set if it is one line that is parted by spaces.
-	spacing spacing
+	// gaps is set if it is one line that is parted by spaces.
+	gaps []gap
 }
 
 func (r row) blank() bool { return r.width() == 0 }
@@ -138,14 +138,14 @@ func (r *rows) next() (row, error) {
 		}
 		cells[i] = cell
 	}
-	read := row{line: r.passed + first, cells: cells, idsQuoted: idsQuoted, unended: r.end.inMidLine() && r.text.Buffered() == 0}
+	read := row{line: r.passed + first, cells: cells, idsQuoted: idsQuoted, unended: r.end.inMidLine() && r.end.last != '"' && r.text.Buffered() == 0}
 	if line != "" && r.line == read.line {
-		starts := make([]int, read.width(), len(cells)+1)
+		starts := make([]int, read.width())
 		for i := range starts {
 			_, column := r.csv.FieldPos(i)
 			starts[i] = min(column-1, len(line))
 		}
-		read.spacing = spacingOf(line, starts)
+		read.gaps = gapsOf(line, starts)
 	}
 	return read, nil
 }

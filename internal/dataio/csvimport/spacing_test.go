@@ -1,14 +1,12 @@
 package csvimport
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
-
-	"meterline/internal/lab/knownbug"
 )
 
 // spaced puts a time before each of the rows, and above them the header. Their cells are given between commas.
@@ -34,9 +32,9 @@ var spacings = []string{
 func TestANoteOfTwoWordsHidesNoBlankCell(t *testing.T) {
 	cases := []fileCase{{
 		"time  kw  volts  note\n" + numbered("2026-01-01T00:%02d:00Z  1.5  230.1  ok\n", 1, 9) + "2026-01-01T00:10:00Z       230.1  - none\n",
-		Options{}, `!line 11: by its spacing, column "kw" may be blank and "- none" one cell`,
+		Options{}, `!line 11: by its spacing, a column may be blank and "- none" one cell`,
 	}}
-	ignored := Options{IgnoreColumns: []string{"note"}}
+	ignored := Options{Meter: "1", IgnoreColumns: []string{"note"}}
 	for _, format := range spacings {
 		for _, c := range [][3]string{
 			{"kw,volts,note", "1.5,230.1,ok", ",230.1,- none"},
@@ -48,20 +46,50 @@ func TestANoteOfTwoWordsHidesNoBlankCell(t *testing.T) {
 			{"note,kw,volts", "7,1.5,230.1", "3 4,1.5,"},
 			{"kw,note,volts", "1.5,ok,230.1", "1.5,für 4,"},
 		} {
-			cases = append(cases,
-				fileCase{spaced(format, c[0], c[1], c[1], c[2]), ignored, "!line 4: by its spacing"},
-				fileCase{spaced(format, c[0], c[2], c[2], c[1]), ignored, "!line 2: by its spacing"})
+			// A sound row may have the same spacing, and be asked about first.
+			for minute, text := range map[string]string{"03": spaced(format, c[0], c[1], c[1], c[2]), "01": spaced(format, c[0], c[2], c[2], c[1])} {
+				if got, err := readText(strings.NewReader(text), ignored); !asksAboutBlanks(err) || strings.Contains(got, "T00:"+minute) {
+					t.Errorf("got %s and %v from\n%s", got, err, text)
+				}
+			}
 		}
 	}
 	checkFiles(t, append(cases,
 		fileCase{spaced(spacings[0], "kw,volts,note", ",230.1,- none"), Options{}, "!line 2: by its spacing"},
 		fileCase{spaced(spacings[2], "kw,volts,wh", "1.5,230,999", ",230,1 000"), Options{}, "!line 3: by its spacing"},
-		fileCase{"time              kw   note\n2026-01-01 00:00       3 kids\n", Options{}, "!line 2: by its spacing"},
+		fileCase{"date       time   kw   note\n2026-01-01 00:00       3 kids\n", Options{}, "!line 2: by its spacing"},
 		fileCase{"time        note    kw\n1767225600  ok      1.5\n1767225601  see 4\n", Options{}, "!line 3: by its spacing"},
 	))
 }
 
-func TestSoundRowsBetweenSpacesAreNotDoubted(t *testing.T) {
+func asksAboutBlanks(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "--no-blank-cells")
+}
+
+// checkSound requires the points of the same cells between commas: with the flag, and without it unless that is asked for.
+func checkSound(t *testing.T, text string, o Options) (asked bool) {
+	t.Helper()
+	var commas strings.Builder
+	for line := range strings.Lines(text) {
+		commas.WriteString(strings.Join(strings.Fields(line), ",") + "\n")
+	}
+	o.Meter, o.Decimal = "1", '.'
+	want, err := readText(strings.NewReader(commas.String()), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, o.NoBlankCells = range []bool{false, true} {
+		got, err := readText(strings.NewReader(text), o)
+		if asksAboutBlanks(err) && !o.NoBlankCells {
+			asked = true
+		} else if err != nil || got != want {
+			t.Fatalf("got %s and %v from\n%s", got, err, text)
+		}
+	}
+	return asked
+}
+
+func TestSoundRowsBetweenSpacesAreReadAsBetweenCommas(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	values := []string{"0", "-", "NA", "7", "42", "230", "1.5", "-12.25", "230.125"}
 	notes := []string{"-", "ok", "4", "checked", "geprüft", `"a b"`}
@@ -74,8 +102,9 @@ func TestSoundRowsBetweenSpacesAreNotDoubted(t *testing.T) {
 					rows[i] = strings.NewReplacer("kw", pick(values), "volts", pick(values[3:]), "note", pick(notes)).Replace(header)
 				}
 				text := spaced(format, header, rows...)
-				if _, err := readText(strings.NewReader(text), Options{Meter: "1", IgnoreColumns: []string{"note"}}); err != nil {
-					t.Fatalf("%v in\n%s", err, text)
+				plain := strings.Count(format, "  ") == 3 || format == "%s %s %s %s" && strings.HasSuffix(header, "note")
+				if checkSound(t, text, Options{IgnoreColumns: []string{"note"}}) && plain {
+					t.Fatalf("no row has a second reading in\n%s", text)
 				}
 			}
 		}
@@ -89,29 +118,31 @@ func TestABlankCellThatLooksLikePaddingShiftsNoValue(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			got, err := readText(strings.NewReader(text), Options{Meter: "1"})
-			var symptom error
-			if err == nil && strings.Contains(got, "/1/volts 2026-01-01T00:02:00 50") {
-				symptom = errors.New("hertz are saved as volts")
+			if !asksAboutBlanks(err) || strings.Contains(got, "T00:02") {
+				t.Errorf("got %s, %v", got, err)
 			}
-			knownbug.Shows(t, symptom)
 		})
 	}
 }
 
 func TestPaddingThatLooksLikeABlankCellIsRead(t *testing.T) {
-	_, err := readText(strings.NewReader(spaced("%s %s %2s %s", "kw,amps,note", "1.5,230.1,7", "1.5,230.1,7", "1.5,3,4")), Options{Meter: "1", IgnoreColumns: []string{"note"}})
-	knownbug.Shows(t, err)
+	checkSound(t, spaced("%s %s %2s %s", "kw,amps,note", "1.5,230.1,7", "1.5,230.1,7", "1.5,3,4"), Options{IgnoreColumns: []string{"note"}})
 }
 
 func TestOneNameOverADateAndATimeShiftsNoChannel(t *testing.T) {
 	const want = "/1/kw 2026-01-31T13:00:00 1.5; /1/volts 2026-01-31T13:00:00 230"
 	const row = "2026-01-31 13:00 1.5 230 ok"
 	checkFiles(t, []fileCase{
-		{"time kw volts note \n" + row + " \n", Options{}, want},
-		{"time kw volts note \n" + row + "\n", Options{}, want},
+		{"time kw volts note \n" + row + " \n", Options{}, "!--columns"},
+		{"time kw volts note \n" + row + "\n", Options{}, "!--columns"},
 		{"time (UTC) kw volts note\n" + row + "\n", Options{}, want},
 		{"Time Stamp kw volts note\n" + row + "\n", Options{}, want},
 		{"Date Heure kw volts note\n" + row + "\n", Options{}, want},
+		{"date kw volts quality flag\n" + row + "\n", Options{}, "!--columns"},
+		{"date kw volts quality flag\n" + row + "\n", Options{TimeColumns: []string{"1", "2"}}, "!--columns"},
+		{"when interval_kw volts my note\n" + row + "\n", Options{}, "!--columns"},
+		{"date time kw volts my note\n2026-01-31 1:00 PM 1.5 230 ok\n", Options{}, "!--columns"},
+		{"date time kw volts my note\n2026-01-31 13:00 UTC 1.5 230 ok\n", Options{}, "!--columns"},
 		{"time kw volts my note\n" + row + "\n", Options{}, "!may be one column too far left"},
 		{"time kw volts my note\n" + row + "\n", Options{ColumnNames: []string{"time", "at", "kw", "volts", "note"}}, want},
 	})
@@ -121,21 +152,22 @@ func TestAnUnnamedLastCellMovesNoNameRight(t *testing.T) {
 	const want = "/1/kw 2026-01-31T13:00:00 1.5; /1/volts 2026-01-31T13:00:00 230"
 	const row = "2026-01-31 13:00 1.5 230 ok \n"
 	checkFiles(t, []fileCase{
-		{"Datum Uhrzeit kw volts \n" + row, Options{}, want},
-		{"Date HH:MM kw volts \n" + row, Options{}, want},
-		{"day hour kw volts \n" + row, Options{}, want},
-		{"Time Stamp kw volts \n" + row, Options{}, want},
-		{"date time kw volts \n" + row, Options{}, want},
-		{"date time kw volts \n" + row, Options{TimeColumns: []string{"1", "2"}}, want},
+		{"Datum Uhrzeit kw volts \n" + row, Options{}, "!--columns"},
+		{"Date HH:MM kw volts \n" + row, Options{}, "!--columns"},
+		{"day hour kw volts \n" + row, Options{}, "!--columns"},
+		{"Time Stamp kw volts \n" + row, Options{}, "!--columns"},
+		{"date time kw volts \n" + row, Options{}, "!--columns"},
+		{"date time kw volts \n" + row, Options{TimeColumns: []string{"1", "2"}}, "!--columns"},
 		{"Datum Uhrzeit kw volts\n" + row, Options{}, "!--columns"},
 		{"read_at hour kw\n2026-01-31 13:00 13 1.5\n", Options{ValueColumns: []string{"kw"}}, "!--columns"},
 		{"read_at hour kw note \n2026-01-31 13:00 13 1.5 ok \n", Options{}, "!--columns"},
 		{"date_utc kw volts quality flag\n" + row, Options{}, "!--columns"},
 		{"Date(UTC) Hours kw volts \n" + row, Options{}, "!--columns"},
-		{"Date_UTC Time_UTC kw volts \n" + row, Options{}, want},
+		{"Date_UTC Time_UTC kw volts \n" + row, Options{}, "!--columns"},
 		{"Data Godzina kw volts \n" + row, Options{}, "!--columns"},
 		{"ReadDate ReadTime kw volts \n2026-01-31 13:00 1.5 230 0 \n", Options{}, "!--columns"},
-		{"date kw volts note\n" + row, Options{}, want},
+		{"date time kw volts \n" + row, Options{ColumnNames: []string{"date", "time", "kw", "volts", "note"}, NoBlankCells: true}, want},
+		{"date kw volts note\n" + row, Options{}, "!--columns"},
 		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{}, "!--columns"},
 		{"date kw volts \n2026-01-31 13:00 1.5 230 \n", Options{ColumnNames: []string{"date", "time", "kw", "volts"}}, want},
 		{"Date Hours kw volts \n2026-01-31 13:00 1.5 230 0 \n", Options{}, "!--columns"},
@@ -144,24 +176,14 @@ func TestAnUnnamedLastCellMovesNoNameRight(t *testing.T) {
 }
 
 func TestAnUnknownNameForTheTimeOfDayMovesNoNameRight(t *testing.T) {
-	got, err := readText(strings.NewReader("Data Godzina kw volts\n2026-01-31 13:00 1.5 230 0\n"), Options{Meter: "1"})
-	var symptom error
-	if err == nil && strings.Contains(got, "/1/kw 2026-01-31T13:00:00 230") {
-		symptom = errors.New("volts are saved as kilowatts")
-	}
-	knownbug.Shows(t, symptom)
+	checkFiles(t, []fileCase{{"Data Godzina kw volts\n2026-01-31 13:00 1.5 230 0\n", Options{}, "!--columns"}})
 }
 
 func TestAColumnOfHoursAfterTheDateMovesNoNameLeft(t *testing.T) {
-	got, err := readText(strings.NewReader("date hour kw note \n2026-01-31 13:00 13 1.5 ok \n"), Options{Meter: "1"})
-	var symptom error
-	if err == nil && strings.Contains(got, "/1/kw 2026-01-31T13:00:00 13") {
-		symptom = errors.New("hours are saved as kilowatts")
-	}
-	knownbug.Shows(t, symptom)
+	checkFiles(t, []fileCase{{"date hour kw note \n2026-01-31 13:00 13 1.5 ok \n", Options{}, "!--columns"}})
 }
 
-func TestRowsThatOneFormatHasPrintedAreNotDoubted(t *testing.T) {
+func TestRowsThatOneFormatHasPrintedAreReadAsBetweenCommas(t *testing.T) {
 	dice := rand.New(rand.NewPCG(3, 4))
 	value := func() float64 { return (dice.Float64() - 0.2) * []float64{1, 100, 1e4}[dice.IntN(3)] }
 	for _, f := range []struct{ header, format string }{
@@ -176,10 +198,7 @@ func TestRowsThatOneFormatHasPrintedAreNotDoubted(t *testing.T) {
 			for i := range size + 1 {
 				text += fmt.Sprintf(f.format, 1767225600+900*i, value(), value(), []string{"ok", "x", "checked"}[dice.IntN(3)])
 			}
-			if _, err := readText(strings.NewReader(text), Options{Meter: "1"}); err != nil {
-				t.Errorf("%v in\n%s", err, text)
-				break
-			}
+			checkSound(t, text, Options{})
 		}
 	}
 }
@@ -196,16 +215,27 @@ func TestWidePaddedRowsAreReadInTimeInProportion(t *testing.T) {
 		}
 		text.WriteString(",ok\n")
 	}
+	// Processor time leaves out what else the machine does. Two spaces set the text apart, so every row is checked and none asked about.
 	took := func(separator string) time.Duration {
-		began := time.Now()
-		if _, err := readText(strings.NewReader(strings.ReplaceAll(text.String(), ",", separator)), Options{Meter: "1", PeriodEdge: "none"}); err != nil {
-			t.Fatal(err)
+		best, file := time.Hour, strings.NewReplacer(",ok", separator+" ok", ",", separator).Replace(text.String())
+		for range 5 {
+			began := processorTime(t)
+			if _, err := readText(strings.NewReader(file), Options{Meter: "1", PeriodEdge: "none"}); err != nil {
+				t.Fatal(err)
+			}
+			best = min(best, processorTime(t)-began)
 		}
-		return time.Since(began)
+		return best
 	}
-	var symptom error
 	if commas, spaces := took(","), took(" "); spaces > 5*commas {
-		symptom = fmt.Errorf("%v between spaces, against %v between commas", spaces, commas)
+		t.Errorf("%v between spaces, against %v between commas", spaces, commas)
 	}
-	knownbug.MayShow(t, symptom)
+}
+
+func processorTime(t *testing.T) time.Duration {
+	var used syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &used); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }

@@ -14,7 +14,6 @@ type table struct {
 	separator rune
 	// header is nil if there is none.
 	header                []string
-	headerSpacing         spacing
 	headerLine, firstLine int
 	// titles is the rows above the table that were left out.
 	titles [][]string
@@ -55,7 +54,7 @@ func findTable(f *file, o *Options) (table, error) {
 	for i, r := range above {
 		switch {
 		case i == header && !badFirstRow:
-			t.header, t.headerSpacing, t.headerLine = r.cells, r.spacing, r.line
+			t.header, t.headerLine = r.cells, r.line
 		case i == header || header != none && i > header && slices.ContainsFunc(r.cells, isNumber):
 			// A first row with a bad time is an error to report, not a title to drop.
 			t.firstLine = min(t.firstLine, r.line)

@@ -73,7 +73,7 @@ func hasOddMinutes(offset string) bool {
 }
 
 func (l *layout) findTimes(f *file, o *Options) (err error) {
-	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, longDays: map[longDay]lastPeriods{}}
+	l.times = timeReader{options: o, zone: zoneTable{zone: o.Zone}, oddDays: map[oddDay]bool{}}
 	var others []int
 	if l.timeColumn == none {
 		if others, err = l.chooseTimeColumns(o); err != nil {
@@ -110,7 +110,7 @@ func (l *layout) findTimes(f *file, o *Options) (err error) {
 	return nil
 }
 
-// chooseTimeColumns sets the likeliest column, and returns others that could serve.
+// chooseTimeColumns sets one column that could serve, and returns the others, which must agree with it.
 func (l *layout) chooseTimeColumns(o *Options) (others []int, err error) {
 	var named, written, unnamed []int
 	for _, i := range l.free() {
@@ -156,43 +156,6 @@ func (l *layout) findClockColumn(o *Options) error {
 		l.use(l.clockColumn)
 	}
 	return nil
-}
-
-func namesDateAndClock(name string) bool {
-	return isTimeName(name) && !dateName.MatchString(plainName(name))
-}
-
-var dateName = regexp.MustCompile(`^(date|datum|day)(utc|local)?$`)
-
-var clockName = regexp.MustCompile(`^(utc|local)?(time|timeofday|clock|hour|hhmm|hhmmss|zeit|uhrzeit|heure|hora|ora|tijd|tid)(utc|local)?$`)
-
-// placeMissingName is for a header between spaces that is one name short. Either they have cut one column,
-// headed "time", into a date and a time of day, or the last column has no name.
-func (l *layout) placeMissingName(clock int) error {
-	last := len(l.names)
-	if clock < last {
-		date, next, endsInSpace := l.names[clock-1], l.names[clock], len(l.header) > last
-		switch headsBoth, headsClock := namesDateAndClock(date), clockName.MatchString(plainName(next)); {
-		case headsClock && dateName.MatchString(plainName(date)) && endsInSpace || plainName(date+next) == "timestamp" && plainName(next) != "":
-			clock = last
-		case headsClock || !headsBoth && endsInSpace:
-			return fmt.Errorf("the header is one name short, and %.40q may head the time of day or the next column; name every column with --columns, the date and the time of day apart", next)
-		}
-	}
-	l.names = slices.Insert(l.names, clock, "")
-	return nil
-}
-
-// checkClockName refuses a header between spaces that may have as many names as the rows have cells only since one is of two words.
-func (l *layout) checkClockName(o *Options) error {
-	if l.separator != ' ' || o.ColumnNames != nil || len(o.TimeColumns) == 2 || l.clockColumn != l.timeColumn+1 {
-		return nil
-	}
-	date, clock := l.names[l.timeColumn], l.names[l.clockColumn]
-	if !isTimeName(date) || slices.Contains([]string{"date", "datum"}, plainName(date)) || isTimeName(date+clock) || mentionsTime(clock) || partName.MatchString(plainName(clock)) || namesZone(clock) {
-		return nil
-	}
-	return fmt.Errorf("%s holds the time of day, so the names may be one column too far left; name every column with --columns, the date and the time of day apart", l.describe(l.clockColumn))
 }
 
 // checkAgreement lets a file give its times twice, if they are the same times.

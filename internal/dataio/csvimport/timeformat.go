@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// dayFirstOdds is how many steps between rows must speak for the day being first, for each that speaks against it.
-const dayFirstOdds = 10
-
 // findTimeFormat settles what no single cell can: the unit of a number, and the order of a date's parts.
 func (l *layout) findTimeFormat(f *file, o *Options) error {
 	p := &l.times.parser
@@ -39,26 +36,8 @@ func (l *layout) findTimeFormat(f *file, o *Options) error {
 	if err := l.checkIsUnix(first); err != nil {
 		return err
 	}
-	switch p.format = numericFormat(first); {
-	case p.format != "" || !isWritten || w.order != "":
-	case !w.shortYear:
+	if p.format = numericFormat(first); p.format == "" && isWritten && w.order == "" && !w.shortYear {
 		someDate(func(date written) bool { p.format = date.provenOrder(); return p.format != "" })
-	case w.dotted || w.namedMonth:
-		// Where one series ends and the next begins, the year alone may change.
-		firsts, others := 0, 0
-		someDate(func(date written) bool {
-			if date.isOtherDayOf(w) {
-				firsts++
-			} else if date.isOtherMonthOrYearOf(w) {
-				others++
-			}
-			w = date
-			return false
-		})
-		if firsts > dayFirstOdds*others {
-			p.format = dayFirst
-			o.notef("%.40q was read with the day first, as that part changes from day to day (--time-format gives another order)", first)
-		}
 	}
 	return nil
 }

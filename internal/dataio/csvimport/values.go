@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"meterline/internal/base/safetext"
 	"meterline/internal/points/keys"
@@ -126,7 +125,7 @@ func joinChannel(a, b string) string {
 // findDecimalMark looks for a number that can be read in only one way, unless
 // the head has no number that could be read in two.
 func (l *layout) findDecimalMark(f *file, o *Options) {
-	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsLikely: l.separator != ';', keepsNaN: l.namedByRow && !l.slotted}
+	l.numbers = numberParser{mark: o.Decimal, given: o.Decimal != 0, pointIsMark: l.separator == ',' || f.isTable, keepsNaN: l.namedByRow && !l.slotted}
 	inDoubt := false
 	lastSampled := l.sample[len(l.sample)-1].line
 	f.lookAhead(l.separator, func(r row) bool {
@@ -134,63 +133,9 @@ func (l *layout) findDecimalMark(f *file, o *Options) {
 			if l.numbers.mark == 0 && r.line >= l.firstLine && v.index < len(r.cells) && isNumber(r.cells[v.index]) {
 				cell := r.cells[v.index]
 				l.numbers.mark = provenMark(cell)
-				inDoubt = inDoubt || strings.Contains(cell, ",") || l.separator == ';' && strings.Contains(cell, ".")
+				inDoubt = inDoubt || strings.Contains(cell, ",") || !l.numbers.pointIsMark && strings.Contains(cell, ".")
 			}
 		}
 		return l.numbers.mark == 0 && (inDoubt || r.line < lastSampled)
 	})
-}
-
-// enoughValues is how many it takes to show that a last one is oddly short.
-const enoughValues = 8
-
-// doubtLastValue is for a last row with no line end, which is common, but is also what a cut leaves.
-func (r *reader) doubtLastValue(cells []string) error {
-	column := len(cells) - 1
-	if r.isName(column) || r.isTime(column) {
-		return r.doubtLastKey(column, cells[column])
-	}
-	if !r.isValue(column) {
-		return nil
-	}
-	isWord := !strings.ContainsFunc(cells[column], unicode.IsDigit) && strings.ContainsFunc(cells[column], unicode.IsLetter) // such as NaN, which no cut leaves of a number
-	var decimals, lengths []int
-	for _, above := range r.sample {
-		if !above.unended && column < len(above.cells) && isNumber(above.cells[column]) {
-			decimals, lengths = append(decimals, r.numbers.decimalsOf(above.cells[column])), append(lengths, len(strings.TrimLeft(above.cells[column], "+-")))
-		}
-	}
-	// A cut takes the decimals first, so a value that has some has all its other digits.
-	own := r.numbers.decimalsOf(cells[column])
-	if !isWord && len(decimals) >= enoughValues && (own < slices.Min(decimals) || own == 0 && len(strings.TrimLeft(cells[column], "+-")) < slices.Min(lengths)) {
-		return ambiguity{fmt.Errorf("the file ends in %.40q, with fewer digits than the values above and no line end, so it seems cut short; if it is whole, add a line end", cells[column])}
-	}
-	r.options.notef("the last row has no line end; if the file was cut short, its value %.40q may be wrong", cells[column])
-	return nil
-}
-
-// doubtLastKey is doubtLastValue for an id or a time, which if cut would put the value in another reading's place.
-func (r *reader) doubtLastKey(column int, cell string) error {
-	var others, longer int
-	begins := false
-	for _, above := range r.sample {
-		if above.unended || column >= len(above.cells) {
-			continue
-		}
-		if others++; len(above.cells[column]) > len(cell) {
-			longer++
-			begins = begins || strings.HasPrefix(above.cells[column], cell)
-		}
-	}
-	if begins || others > 0 && longer == others {
-		return ambiguity{fmt.Errorf("the file ends in %.40q, with no line end, and %s is longer above, so it seems cut short; if it is whole, add a line end", cell, r.describe(column))}
-	}
-	r.options.notef("the last row has no line end; if the file was cut short, %.40q in %s may be wrong", cell, r.describe(column))
-	return nil
-}
-
-// decimalsOf counts no group of thousands. While the mark is unknown, no number has shown a comma.
-func (p *numberParser) decimalsOf(number string) int {
-	_, decimals, _ := strings.Cut(number, string(rune(cmp.Or(p.mark, '.'))))
-	return len(decimals)
 }

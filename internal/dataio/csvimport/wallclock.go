@@ -2,7 +2,6 @@ package csvimport
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,79 +11,101 @@ import (
 // Midnight says which end of its date 00:00 is.
 type Midnight string
 
-// The zero value is DayStart, unless the rows suggest otherwise.
+// The zero value is DayStart, unless the order of the rows contradicts it.
 const (
 	DayStart Midnight = "start"
 	DayEnd   Midnight = "end"
 )
 
-const midnightAdvice = "; pass --midnight end if it ends that day, or else --midnight start"
-
-var (
-	errMidnight      = ambiguity{errors.New("00:00 is next to the late evening of the same date" + midnightAdvice)}
-	errMidnightOrder = ambiguity{errors.New("the rows are in order only if 00:00 comes after the other times of its date" + midnightAdvice)}
-)
-
 // midnightWatch catches a file whose days run from 00:15 to 00:00 under one date, oldest or newest first.
 type midnightWatch struct{ series bySeries[midnights] }
 
+// standing is where a midnight is among the adjoining rows of its date.
+type standing int
+
+const (
+	alone standing = iota
+	onTop
+	atBottom
+	// amid is where two downloads that share a day are joined. That midnight could belong to either.
+	amid
+)
+
 // midnights follows one series.
 type midnights struct {
-	// last has its last two times, as they were written.
-	last [2]int64
-	// asStart and asEnd are its steps, by each meaning of 00:00.
-	asStart, asEnd steps
-	// suspect means that some midnight has stood where it would if it ended its day.
-	suspect bool
+	// line and last are those of its latest row, and belowItsDate means that the one before has the same date.
+	line         int
+	last         int64
+	belowItsDate bool
+	// clocks are the steps between times other than midnight, of which lastClock is the latest.
+	clocks, dates steps
+	lastClock     int64
+	// lines has the first midnight of each standing.
+	lines [amid + 1]int
 }
 
-// check needs less to go on where the date stands apart from the time of day, since such files often count so.
-func (m *midnightWatch) check(wall int64, source keys.Series, dateStandsApart bool) error {
+func (m *midnightWatch) add(line int, wall int64, source keys.Series) error {
 	s, err := m.series.of(source)
-	if err != nil || wall == s.last[1] {
+	if err != nil || s.line != 0 && wall == s.last {
 		return err
 	}
-	a, b, c := s.last[0], s.last[1], wall
-	if s.last = [2]int64{b, c}; b != 0 {
-		s.asStart.add(b, c)
-		s.asEnd.add(asDayEnd(b), asDayEnd(c))
+	if s.line != 0 {
+		sameDate := dateOf(wall) == dateOf(s.last)
+		s.placeLast(sameDate)
+		s.dates.add(dateOf(s.last), dateOf(wall))
+		s.belowItsDate = sameDate
 	}
-	// Each is a midnight, the row next to it, and the one beyond that.
-	for _, times := range [][3]int64{{c, b, a}, {a, b, c}, {b, c, 0}} {
-		midnight, near, beyond := times[0], times[1]-times[0], times[2]-times[0]
-		if midnight == 0 || midnight%day != 0 || near <= 0 || near >= day {
-			continue
-		}
-		late, leadsUp := near >= 22*int64(time.Hour), beyond > 0 && beyond < near
-		s.suspect = s.suspect || late && leadsUp || dateStandsApart && (late || leadsUp)
-	}
-	if s.suspect && s.asStart.mixed() {
-		return errMidnight
+	if s.line, s.last = line, wall; wall%day != 0 {
+		s.clocks.add(cmp.Or(s.lastClock, wall), wall)
+		s.lastClock = wall
 	}
 	return nil
 }
 
-func asDayEnd(wall int64) int64 {
-	if wall%day == 0 {
-		return wall + day
+func dateOf(wall int64) int64 { return wall - (wall%day+day)%day }
+
+func (s *midnights) placeLast(aboveItsDate bool) {
+	at := alone
+	switch {
+	case s.last%day != 0:
+		return
+	case aboveItsDate && s.belowItsDate:
+		at = amid
+	case aboveItsDate:
+		at = onTop
+	case s.belowItsDate:
+		at = atBottom
 	}
-	return wall
+	s.lines[at] = cmp.Or(s.lines[at], s.line)
 }
 
-// finish goes by which meaning puts the rows in order. That also tells for readings that are many hours apart.
+// dayEnd returns the line of a midnight that stands where its day ends, or zero.
+func (s *midnights) dayEnd() int {
+	starts, ends := s.lines[onTop], s.lines[atBottom]
+	if cmp.Or(s.clocks.direction(), s.dates.direction()) < 0 {
+		starts, ends = ends, starts
+	}
+	switch {
+	case s.clocks.unordered() && cmp.Or(starts, s.lines[alone], s.lines[amid]) != 0:
+		return 0 // its midnights stand anywhere
+	case starts == 0:
+		return cmp.Or(ends, s.lines[amid])
+	}
+	return ends
+}
+
 func (m *midnightWatch) finish() error {
-	var asStart, asEnd int
+	first := 0
 	for _, s := range m.series.all {
-		if s.suspect && !s.asEnd.mixed() {
-			return errMidnight
+		s.placeLast(false)
+		if line := s.dayEnd(); line != 0 {
+			first = min(cmp.Or(first, line), line)
 		}
-		asStart, asEnd = asStart+s.asStart.against(), asEnd+s.asEnd.against()
 	}
-	// Rows in no order are about as bad by either.
-	if asStart > 3*asEnd {
-		return errMidnightOrder
+	if first == 0 {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("line %d: 00:00 is next to the latest time of the same date; pass --midnight end if it ends that day, or else --midnight start", first)
 }
 
 // autumnWatch catches local times given without --tz, where the second pass through an hour would be mixed with the first.

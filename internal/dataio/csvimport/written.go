@@ -3,7 +3,6 @@ package csvimport
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -71,17 +70,6 @@ func (w written) provenOrder() TimeFormat {
 		return monthFirst
 	}
 	return ""
-}
-
-// isOtherDayOf reports whether two dates differ in their first part alone, and have a month in the middle.
-// If they end in a month's first or last day, they may as well be yearly readings with the year first.
-func (w written) isOtherDayOf(other written) bool {
-	return w.parts[0] != other.parts[0] && w.parts[1] == other.parts[1] && w.parts[2] == other.parts[2] && w.parts[1] <= 12 && !slices.Contains([]int64{1, 30, 31}, w.parts[2])
-}
-
-// isOtherMonthOrYearOf reports whether two dates differ in their last part, or in the middle one alone. Days in a row seldom do if the day is first.
-func (w written) isOtherMonthOrYearOf(other written) bool {
-	return w.parts[2] != other.parts[2] || w.parts[0] == other.parts[0] && w.parts[1] != other.parts[1]
 }
 
 func (w written) stamp(text string, order TimeFormat) (stamp, error) {

@@ -1,0 +1,57 @@
+package csvimport
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+// CSV needs no line end after its last row, and many programs write none. But a file that was cut
+// within a row's last cell ends so too. That cell must therefore be as long as any in its column.
+
+// cellSize counts a cell's characters, less a sign, and those after its decimal mark.
+type cellSize struct{ length, decimals int }
+
+func (r *reader) sizeOf(column int, cell string) cellSize {
+	if r.roles[column] != holdsValue {
+		return cellSize{length: len(cell)}
+	}
+	if cell != "" && (cell[0] == '-' || cell[0] == '+') {
+		cell = cell[1:]
+	}
+	// While the mark is unknown, no number has shown a comma.
+	if mark := strings.IndexByte(cell, cmp.Or(r.numbers.mark, '.')); mark >= 0 {
+		return cellSize{len(cell), len(cell) - mark}
+	}
+	return cellSize{length: len(cell)}
+}
+
+// fills reports whether no cell so far goes on where this one ends. A cut takes the decimals first, so a value that has some has all its other digits.
+func (s cellSize) fills(longest cellSize) bool {
+	if longest.decimals > 0 {
+		return s.decimals == longest.decimals
+	}
+	return s == longest
+}
+
+// checkLastCell is for every row, as each shows how long its last cell can be.
+func (r *reader) checkLastCell(record row) error {
+	column := len(record.cells) - 1
+	if column >= len(r.roles) || r.roles[column] == leftOut || r.options.WholeFile {
+		return nil
+	}
+	cell := record.cells[column]
+	size := r.sizeOf(column, cell)
+	isWord := r.roles[column] == holdsValue && size.decimals == 0 && !isDigits(cell) && !hasDigit(cell) && strings.ContainsFunc(cell, unicode.IsLetter)
+	switch {
+	case isWord: // such as NaN, which no cut leaves of a number
+	case !record.unended:
+		r.longest = cellSize{max(r.longest.length, size.length), max(r.longest.decimals, size.decimals)}
+	case size.fills(r.longest):
+		r.options.notef("the last row has no line end; %.40q is as long as any cell above it, and was taken as whole", cell)
+	default:
+		return ambiguity{fmt.Errorf("the file ends in %.40q with no line end, so it may be cut short; if it is whole, pass --whole-file or add a line end", cell)}
+	}
+	return nil
+}
