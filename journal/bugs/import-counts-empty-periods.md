@@ -12,4 +12,6 @@
 
 **Tests.** `TestEmptyPeriodsVouchForNoLongDay`, `TestAMeterThatMissesTheLastHourOfALongDayStopsNoFleet`.
 
-**Still open.** A meter that follows the wall clock, padded beside one that does not, has that same text. `TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced` is expected to fail.
+**What that left.** A meter that follows the wall clock, padded beside one that does not, has that same text.
+
+**Closed** by [asking](../import-asks.md). A short series needs `--periods-elapsed`. `TestAPaddedMeterThatFollowsTheWallClockIsNotMisplaced`.

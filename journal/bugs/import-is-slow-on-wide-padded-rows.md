@@ -4,4 +4,4 @@
 
 **Cause.** The check for a blank cell beside one of two words tries each pair of cells with each column as the blank, against up to 32 other rows.
 
-**Not fixed,** and no fix was tried. The check stays, since without it values are shifted. `TestWidePaddedRowsAreReadInTimeInProportion` reports it.
+**Fix.** The check no longer weighs shifts. It [asks](../import-asks.md) if there is any, which takes one pass over the row. `TestWidePaddedRowsAreReadInTimeInProportion`.

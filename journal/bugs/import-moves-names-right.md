@@ -13,5 +13,6 @@ Otherwise a known name is refused, as it may head a column of its own.
 
 **Test.** `TestAnUnnamedLastCellMovesNoNameRight`.
 
-**Still open.** `Data Godzina kw` has the shape of `date volts kw`, and only the words tell them apart. `TestAnUnknownNameForTheTimeOfDayMovesNoNameRight` is expected to fail.
-So is `TestAColumnOfHoursAfterTheDateMovesNoNameLeft`, for the mirror case.
+**What that left.** `Data Godzina kw` has the shape of `date volts kw`, and only the words tell them apart.
+
+**Closed** by [asking](../import-asks.md). A header without a word for each cell needs `--columns`. `TestAnUnknownNameForTheTimeOfDayMovesNoNameRight`, `TestAColumnOfHoursAfterTheDateMovesNoNameLeft`.

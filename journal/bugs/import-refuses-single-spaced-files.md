@@ -8,6 +8,8 @@
 
 **Fix.** A row passes if one format, with widths and a sign's space, could have printed its doubtful gaps and those of the other rows. The header counts only if the rows line up with it.
 
-**Test.** `TestRowsThatOneFormatHasPrintedAreNotDoubted`.
+**Test.** `TestRowsThatOneFormatHasPrintedAreReadAsBetweenCommas`.
 
-**Still open.** Trying every width let blanks between single spaces through, so one under five must show in other rows. Some sound files are therefore refused. `TestPaddingThatLooksLikeABlankCellIsRead` is expected to fail.
+**What that left.** Trying every width let blanks between single spaces through, so one under five must show in other rows. Some sound files are therefore refused.
+
+**Closed** by [asking](../import-asks.md). `--no-blank-cells` reads any such file. `TestPaddingThatLooksLikeABlankCellIsRead`.

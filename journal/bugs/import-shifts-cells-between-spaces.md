@@ -14,6 +14,8 @@
 
 **A third time.** Another model made up the count of cells with a note of two words, such as `- none`, `NA 42` or `3 4`. The row then has the very cells of a sound one, and only its spacing differs.
 So that is now compared with the header's and with 32 rows'. A row is refused if it has two cells that could be one, a gap that could be a blank, and so other values.
-Going by any one row refused sound files in which a cell was too wide for its column, so most must agree where that could be the cause. `TestANoteOfTwoWordsHidesNoBlankCell`, `TestSoundRowsBetweenSpacesAreNotDoubted`.
+Going by any one row refused sound files in which a cell was too wide for its column, so most must agree where that could be the cause. `TestANoteOfTwoWordsHidesNoBlankCell`, `TestSoundRowsBetweenSpacesAreReadAsBetweenCommas`.
 
-**Still open.** Between single spaces, a blank leaves one space more, and so does padding a shorter number. To refuse that would refuse every file that `%5.1f` has written beside a note. `TestABlankCellThatLooksLikePaddingShiftsNoValue` is expected to fail.
+**What that left.** Between single spaces, a blank leaves one space more, and so does padding a shorter number. To refuse that would refuse every file that `%5.1f` has written beside a note.
+
+**Closed** by [asking](../import-asks.md). Any row with a second reading needs `--no-blank-cells`. `TestABlankCellThatLooksLikePaddingShiftsNoValue`.

@@ -10,4 +10,6 @@
 
 **Test.** `TestHourlyRowsThatAreDoubledAreNoSecondPass`.
 
-**Still open.** If that row alone is doubled, the file is that of a meter which read the same in both hours. No fix exists. `TestALoneDoubledRowOfTheRepeatedHourIsNoSecondPass` is expected to fail.
+**What that left.** If that row alone is doubled, the file is that of a meter which read the same in both hours. No fix exists.
+
+**Closed** by [asking](../import-asks.md). Any such pair needs `--doubled-rows`. `TestALoneDoubledRowOfTheRepeatedHourIsNoSecondPass`.

@@ -15,4 +15,4 @@ A file is marked during each write. Extending it with zeros first was tried, and
 So a whole export would have to differ from a cut one at its end, and also at its start, to tell it from earlier exports and hand-written files. Both marks must be bytes of the CSV. A comment or a closing row is a bad row
 to pandas, DuckDB and spreadsheets. Quotes round a cell, or another line end, are not, but they break every script that splits the documented rows at commas or counts lines, and `import` would refuse any export that was filtered.
 
-**Test.** `TestThePiecesOfAnUnfinishedAnswerStopInMidRow`, `TestAnExportThatStopsWithinAWriteIsRefused`. `TestAnExportThatIsCutAtALineEndIsRefused` is expected to fail.
+**Test.** `TestThePiecesOfAnUnfinishedAnswerStopInMidRow`, `TestAnExportThatStopsWithinAWriteIsRefused`. A cut at a line end is a limit in the manual: `TestAnExportThatIsCutAtALineEndIsAShorterExport`.
