@@ -71,6 +71,7 @@ func TestAKeeperWhoseDiskStaysStalledIsReplacedBeforeTheLogFills(t *testing.T) {
 // Three other seats elect it, though it cannot sync what it recovered, and so has no report of its own.
 func TestASeatThatIsElectedBeforeItHasSyncedItsRecoveryPassesTheLeadOn(t *testing.T) {
 	script(t, func(w *world) {
+		w.runFor(3 * w.shape.tuning.CheckpointAge) // a seat that misses the last checkpoint's entries cannot be elected
 		r := w.settled(pointsRange)
 		full := r.witnesses[0]
 		full.stop(false)

@@ -19,7 +19,10 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-var traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
+var (
+	traceLines = flag.Int("trace-lines", 300, "how much of a failed story's trace to print")
+	storySeeds = flag.Uint64("story-seeds", 8, "seeds for each story")
+)
 
 // pointsRange is the founding range that holds the leftmost points.
 const pointsRange = cluster.RootRange + 1
@@ -63,7 +66,7 @@ func tellShaped(t *testing.T, reshape, story func(*world)) {
 
 func playSeeds(t *testing.T, whole func(*world)) {
 	t.Helper()
-	for seed := uint64(1); seed <= 8; seed++ {
+	for seed := uint64(1); seed <= *storySeeds; seed++ {
 		playSeed(t, seed, whole)
 	}
 }
