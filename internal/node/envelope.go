@@ -32,6 +32,7 @@ type Envelope struct {
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting
+	Count    replica.Count
 }
 
 // Greeting is how nodes meet, join a cluster and found one.

@@ -135,8 +135,8 @@ func (z *Charter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -179,6 +179,11 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Count.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
 	return
 }
 
@@ -190,8 +195,8 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Header.UnmarshalMsg(bts)
@@ -294,6 +299,11 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Count.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
 	o = bts
 	return
 }
@@ -317,6 +327,7 @@ func (z *Envelope) Msgsize() (s int) {
 	} else {
 		s += z.Greeting.Msgsize()
 	}
+	s += z.Count.Msgsize()
 	return
 }
 

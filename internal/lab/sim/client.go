@@ -247,7 +247,7 @@ func (c *client) drawPoints() []point {
 		if w.chance(0.05) {
 			feeder = w.rand.IntN(feeders)
 		}
-		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(w, "kw", "kw", "v")}, at * int64(10*time.Minute)}
+		points[i] = point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: pick(w, "kw", "kw", "v")}, at * int64(w.shape.interval)}
 	}
 	if w.chance(0.2) {
 		meter, feeder := w.roamer()
@@ -296,7 +296,7 @@ func (c *client) drawQuery() route.Request {
 	w := c.w
 	request := route.Request{From: keys.MinTime, To: keys.MaxTime, Partial: w.chance(0.2)}
 	if w.chance(0.3) {
-		request.From = w.rand.Int64N(c.latest+1) * int64(10*time.Minute)
+		request.From = w.rand.Int64N(c.latest+1) * int64(w.shape.interval)
 	}
 	if w.chance(0.5) {
 		meter, _ := pick(w, w.clients...).meter(w.rand.IntN(metersEach))

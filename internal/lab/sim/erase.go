@@ -12,7 +12,6 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
-	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -28,18 +27,15 @@ const (
 	purgeLimit = 5 * time.Minute
 )
 
-// unlimitedClocks is for a time of day that runs far faster than the machines can count.
-var unlimitedClocks = replica.ClockLimits{Slack: forever, Outage: forever, Late: forever}
-
-const forever = 250 * 365 * 24 * time.Hour
-
 // admin corrects and deletes points and changes the retention, one act after another, and repeats each until it succeeds.
 type admin struct {
 	*client
 	idle bool
 	// skews are the errors of at most two machines' clocks.
-	skews     map[*machine]int64
-	retention protocol.Retention
+	skews map[*machine]int64
+	// gain is the error that all clocks share, and leeway how early it has let points go.
+	gain, leeway time.Duration
+	retention    protocol.Retention
 	// expiry is the erasure that retention amounts to, from its first setting until it is off everywhere.
 	expiry *erasure
 	// shortest is the least period that any range may go by.
@@ -65,6 +61,10 @@ type secret struct {
 // RunErasing is Run with an admin at work, who deletes points and changes the retention.
 func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
 	return play(seed, trace, func(w *world) {
+		realTime := seed%4 >= 2
+		if realTime {
+			w.keepRealTime()
+		}
 		w.scaleIndexLife()
 		w.found()
 		a := w.hireAdmin()
@@ -72,7 +72,12 @@ func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
 			a.skews[pick(w, w.machines...)] = pick[int64](w, 0, 1, 1, -1) * int64(pick(w, time.Hour, 100*365*24*time.Hour))
 		}
 		a.active = true
-		a.work()
+		if realTime {
+			a.idle = false
+			a.retain(6*w.shape.interval, func(error) { a.work() })
+		} else {
+			a.work()
+		}
 		w.storm()
 		a.active = false
 		w.heal()
@@ -80,7 +85,11 @@ func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
 			w.failf("the admin's last act never ended")
 		}
 		w.requirePurge(purgeLimit, true)
-		a.requireExpiry()
+		if realTime {
+			a.requireCountedExpiry()
+		} else {
+			a.requireExpiry()
+		}
 		w.requireService("after healing")
 		w.loseTwo()
 	})
@@ -89,23 +98,6 @@ func RunErasing(seed uint64, trace io.Writer) (Counts, error) {
 func (w *world) hireAdmin() *admin {
 	w.admin = &admin{client: w.newClient(), idle: true, skews: map[*machine]int64{}, horizons: horizons{lowest: keys.MinTime, highest: keys.MinTime}}
 	return w.admin
-}
-
-// timeOfDay runs about as fast as the times of the clients' readings.
-func (w *world) timeOfDay(at time.Duration) int64 {
-	return int64(at) * int64(5*time.Minute/w.shape.think)
-}
-
-func (m *machine) wallClock() int64 {
-	now := m.w.timeOfDay(m.w.now)
-	if a := m.w.admin; a != nil {
-		if a.expiry != nil {
-			a.horizons.highest = max(a.horizons.highest, now-int64(a.shortest))
-			a.expiry.To = max(a.expiry.To, now-int64(a.shortest))
-		}
-		now += a.skews[m]
-	}
-	return now
 }
 
 // followRetention does as package server does. The admin's memory stands in for the stored setting.
@@ -149,7 +141,7 @@ func (a *admin) work() {
 	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
 	switch w.rand.IntN(12) {
 	case 0:
-		a.retain(pick(w, 0, 0, time.Hour, 3*time.Hour), next)
+		a.retain(pick[time.Duration](w, 0, 0, 6, 18)*w.shape.interval, next)
 	case 1, 2, 3:
 		a.confide(next)
 	case 4, 5:
@@ -166,8 +158,8 @@ func (a *admin) drawDelete() route.Request {
 	owner := pick(w, w.clients...)
 	request := owner.drawQuery()
 	if request.From, request.Partial = keys.MinTime, false; w.chance(0.4) {
-		request.From = w.rand.Int64N(owner.latest+1) * int64(10*time.Minute)
-		request.To = request.From + int64(pick(w, 10*time.Minute, 2*time.Hour))
+		request.From = w.rand.Int64N(owner.latest+1) * int64(w.shape.interval)
+		request.To = request.From + int64(pick[time.Duration](w, 1, 12)*w.shape.interval)
 	}
 	if w.chance(0.2) {
 		request.Channels = []string{pick(w, "kw", "v")}
@@ -204,7 +196,7 @@ func (a *admin) correct(then func(error)) {
 	w := a.w
 	owner := pick(w, w.clients...)
 	meter, feeder := owner.meter(w.rand.IntN(metersEach))
-	points := []point{{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "corrected"}, owner.latest * int64(10*time.Minute)}}
+	points := []point{{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "corrected"}, owner.latest * int64(w.shape.interval)}}
 	w.writeHastily(points, func() { a.write(points, then) })
 }
 
@@ -303,8 +295,7 @@ func (a *admin) retain(period time.Duration, then func(error)) {
 		a.shortest = min(a.shortest, period)
 	}
 	if a.expiry != nil {
-		a.expiry.To = max(a.expiry.To, w.timeOfDay(w.now)-int64(a.shortest))
-		a.horizons.highest = max(a.horizons.highest, a.expiry.To)
+		a.allowExpiry()
 	}
 	var try func()
 	try = func() {

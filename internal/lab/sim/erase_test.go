@@ -11,7 +11,7 @@ import (
 )
 
 func TestErasingSeeds(t *testing.T) {
-	for seed := uint64(1); seed <= 30; seed++ {
+	for seed := uint64(1); seed <= erasingSeeds.count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := RunErasing(seed, nil); err != nil {

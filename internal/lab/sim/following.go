@@ -53,7 +53,7 @@ func (w *world) alertWatchers(points []point) {
 			}
 			request := route.Request{From: keys.MinTime, To: keys.MaxTime, Recent: true, Short: true, Partial: w.chance(0.1)}
 			if w.chance(0.3) {
-				request.From = p.time - w.rand.Int64N(50)*int64(10*time.Minute)
+				request.From = p.time - w.rand.Int64N(50)*int64(w.shape.interval)
 			}
 			if w.chance(0.2) {
 				request.To = p.time + w.rand.Int64N(2)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/wire/protocol"
 )
@@ -124,10 +123,7 @@ func TestClocksThatJumpTogetherRemoveNothingEarly(t *testing.T) {
 				retain()
 				at := w.writeNow()
 				w.runFor(5 * time.Second)
-				for _, m := range w.machines {
-					a.skews[m] = int64(c.jump)
-				}
-				if c.blackout {
+				if a.setClocks(c.jump); c.blackout {
 					w.blackout()
 					w.startAll()
 				}
@@ -165,29 +161,56 @@ func TestASeatThatMovesInAddsNoThirdFastClock(t *testing.T) {
 	})
 }
 
+func (a *admin) setClocks(ahead time.Duration) {
+	for _, m := range a.w.machines {
+		a.skews[m] = int64(ahead)
+	}
+}
+
 func TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly(t *testing.T) {
-	var symptom error
-	_, err := play(1, nil, func(w *world) {
-		calm(w)
-		w.shape.zones, w.shape.tuning.Clocks, w.shape.think = 0, usualClocks, 5*time.Minute
-		w.found()
-		w.runFor(2 * time.Minute)
-		a := w.hireAdmin()
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
 		w.complain(w.await(func(then func(error)) { a.retain(time.Minute, then) }))
 		at := w.writeNow()
 		w.blackout()
-		for _, m := range w.machines {
-			a.skews[m] = int64(20 * time.Minute)
-		}
+		a.setClocks(20 * time.Minute)
 		w.startAll()
 		w.runFor(15 * time.Second)
-		r := w.settled(pointsRange)
-		if points, answered := r.leader.held(r, at); answered && points < metersEach {
-			symptom = fmt.Errorf("%d of %d points are left", points, metersEach)
+		w.requireHeld(at, metersEach)
+	})
+}
+
+func TestClocksThatCreepAheadRemoveNothingEarly(t *testing.T) {
+	for name, blackouts := range map[string]bool{"running": false, "in many blackouts": true} {
+		t.Run(name, func(t *testing.T) {
+			inRealTime(t, usualClocks, func(w *world, a *admin) {
+				w.complain(w.await(func(then func(error)) { a.retain(2*time.Minute, then) }))
+				at := w.writeNow()
+				for gains := range time.Duration(8) {
+					if a.setClocks(gains * usualClocks.Slack / 3); blackouts {
+						w.blackout()
+						w.startAll()
+					}
+					w.runFor(5 * time.Second)
+				}
+				w.requireHeld(at, metersEach)
+			})
+		})
+	}
+}
+
+// No step falls in this story, so the count can only have come from the other machines.
+func TestARollingRestartLosesNoCountedTime(t *testing.T) {
+	inRealTime(t, usualClocks, func(w *world, a *admin) {
+		w.complain(w.await(func(then func(error)) { a.retain(1000*time.Hour, then) }))
+		for _, m := range w.machines {
+			m.stop(true)
+			m.start()
+			w.runFor(5 * time.Second)
+		}
+		for _, m := range w.machines {
+			if lost := time.Duration(w.timeOfDay(w.now) - m.node.Seats.Count(m.clock()).At); lost < 0 || lost > 3*time.Second {
+				w.failf("%s has lost %v", m, lost)
+			}
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, symptom)
 }

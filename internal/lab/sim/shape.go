@@ -22,8 +22,10 @@ type shape struct {
 	// slowDisk bounds the usual delay of a sync, and slowFlush that of a flush or a copied frame.
 	slowDisk, slowFlush time.Duration
 	// leastSync is added to every sync of the log.
-	leastSync           time.Duration
-	think               time.Duration
+	leastSync time.Duration
+	think     time.Duration
+	// interval parts the times of a client's readings.
+	interval            time.Duration
 	faultGap, faultsFor time.Duration
 	// faults has each kind of fault as often as its weight in this run.
 	faults []func(*world)
@@ -49,10 +51,11 @@ func drawShape(w *world) shape {
 		},
 		log:    wal.Options{SegmentBytes: 4096, CacheBytes: 4096, RelogBytes: 16384, PadBytes: -1, BlockBytes: 32},
 		store:  store.Options{BlockPoints: pick(w, 4, 64), PageBytes: 128, PieceBytes: pick(w, 100, 4096), FillBytes: pick[int64](w, 200, 1<<20)},
-		prices: usualPrices, clockRates: []float64{1, 1, 0.8, 1.3},
+		prices: usualPrices, clockRates: []float64{1, 1, slowestRate, 1.3},
 		slowDisk:  pick(w, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		slowFlush: pick(w, 5*time.Millisecond, 100*time.Millisecond, 500*time.Millisecond),
 		think:     pick(w, 300*time.Millisecond, 2*time.Second),
+		interval:  10 * time.Minute,
 		faultGap:  pick(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		faultsFor: pick(w, 5*time.Second, 15*time.Second),
 	}

@@ -3,11 +3,20 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"testing"
 )
 
+// seedSet is a kind of random run, and how many of its seeds every test run takes.
+type seedSet struct {
+	run   func(uint64, io.Writer) (Counts, error)
+	count uint64
+}
+
+var plainSeeds, erasingSeeds = &seedSet{Run, 150}, &seedSet{RunErasing, 60}
+
 func TestSeeds(t *testing.T) {
-	for seed := uint64(1); seed <= 150; seed++ {
+	for seed := uint64(1); seed <= plainSeeds.count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := Run(seed, nil); err != nil {

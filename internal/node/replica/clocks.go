@@ -8,25 +8,44 @@ import (
 	"meterline/internal/cluster"
 )
 
-// Retention is the one use of the time of day. It takes the word of a majority of the seats' clocks, and as those can be
-// wrong together, only as far as it agrees with the time that has been counted since a time that was believed before.
+// Retention is the one use of the time of day. It takes the word of a majority of the seats' clocks. As those can be wrong
+// together, the machines also count, on their monotonic clocks, from the moment that an admin set the period.
+// No time of day ever moves that count, so clocks that jump or creep cannot drag it along. It is passed
+// from machine to machine and stored with each step, so it misses only the time in which no machine ran.
 
 // ClockLimits are lengths of the time of day.
 type ClockLimits struct {
-	// Slack is how far the clocks may run ahead of the count.
+	// Slack is how far the clocks may be ahead of the count, in all.
 	Slack time.Duration
-	// Outage is the same for when no seat has been counting, as after a blackout.
-	Outage time.Duration
 	// Late is how long a step may be overdue before reads wait for it.
 	Late time.Duration
 }
 
-// reckoner is a machine's Reckoning under the latest version of the setting. A new one that disagrees with it starts it afresh.
-type reckoner struct {
+// counter is a machine's Count under the latest version of the setting that it has heard of.
+type counter struct {
 	version int64
-	// offset is the Reckoning less the machine's own time.
-	offset  int64
-	counted bool
+	// offset is the count less the machine's own time.
+	offset int64
+}
+
+// NoteCount takes a count that has been reached. One of a new version that disagrees starts the counting afresh.
+func (h *Host) NoteCount(now time.Duration, count Count) {
+	c, offset := &h.counter, count.At-int64(now)
+	switch {
+	case count.Version == 0 || count.Version < c.version:
+	case count.Version > c.version && (c.version == 0 || time.Duration(offset-c.offset).Abs() > h.Tuning.Clocks.Slack):
+		*c = counter{count.Version, offset}
+	default:
+		*c = counter{count.Version, max(c.offset, offset)}
+	}
+}
+
+// Count is what to tell other machines. It stops at the time of day, so that one machine which counts too fast misleads no other.
+func (h *Host) Count(now time.Duration) Count {
+	if h.counter.version == 0 {
+		return Count{}
+	}
+	return Count{h.counter.version, min(h.counter.offset+int64(now), h.WallClock())}
 }
 
 // believedTime is the time of day by which the horizon was last set.
@@ -35,18 +54,22 @@ func (s *seat) believedTime() int64 {
 	return held.Horizon + held.Period
 }
 
-func (s *seat) reckon(clock int64) Reckoning {
-	h, r, held := s.host, &s.host.reckoner, s.state.Erased.Retention
-	if held.Period == 0 || held.Version < r.version {
-		return Reckoning{}
+// countedTime returns the count under the range's retention, which it needs. The machine counts on from there.
+func (s *seat) countedTime() int64 {
+	h, held := s.host, s.state.Erased.Retention
+	stored := s.believedTime() - held.Uncounted
+	if h.NoteCount(h.now, Count{held.Version, stored}); h.counter.version != held.Version {
+		return stored
 	}
-	offset := s.believedTime() - int64(h.now)
-	if r.version == 0 || held.Version > r.version && time.Duration(offset-r.offset).Abs() > h.Tuning.Clocks.Slack {
-		*r = reckoner{offset: offset}
+	return h.counter.offset + int64(h.now)
+}
+
+// believe returns a clock's time, or the count if the clock is too far ahead of that.
+func (s *seat) believe(clock int64) int64 {
+	if counted := s.countedTime(); time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack {
+		return counted
 	}
-	r.version, r.offset = held.Version, max(r.offset, offset)
-	r.counted = r.counted || time.Duration(clock-s.believedTime()).Abs() < h.Tuning.Clocks.Slack/2
-	return Reckoning{At: r.offset + int64(h.now), Counted: r.counted}
+	return clock
 }
 
 // agreedClock returns a time that the clocks of a majority have reached. A seat that is moving in adds no vote.
@@ -69,38 +92,23 @@ func (s *seat) agreedClock() (now int64, ok bool) {
 	return 0, false
 }
 
-// reckoned returns the seats' latest Reckoning, and by how much the clocks may differ from it.
-func (s *seat) reckoned() (now int64, allowed time.Duration) {
-	limits := &s.host.Tuning.Clocks
-	now, allowed = s.believedTime(), limits.Outage+retentionStep(time.Duration(s.state.Erased.Retention.Period))
-	for _, other := range s.state.Descriptor.Seats {
-		if report := s.reportOf(other); report != nil {
-			if now = max(now, report.Reckoning.At); report.Reckoning.Counted {
-				allowed = limits.Slack
-			}
-		}
-	}
-	return now, allowed
-}
-
-// trustedClock is the agreed clock, or the count if that clock has jumped ahead. It needs a retention.
+// trustedClock is as much of the agreed clock as is believed. It needs a retention.
 func (s *seat) trustedClock() (now int64, ok bool) {
 	now, ok = s.agreedClock()
-	if reckoned, allowed := s.reckoned(); time.Duration(now-reckoned) > allowed {
-		now = reckoned
-	}
-	return now, ok
+	return s.believe(now), ok
 }
 
 func (s *seat) clockProblem() string {
-	if s.state.Erased.Retention.Period == 0 {
+	period := time.Duration(s.state.Erased.Retention.Period)
+	if period == 0 {
 		return ""
 	}
+	// Even the briefest blackout loses the count since the last step. A second step is too little to call an admin for.
+	allowed := s.host.Tuning.Clocks.Slack + 2*retentionStep(period)
 	clock, ok := s.agreedClock()
-	reckoned, allowed := s.reckoned()
-	if off := time.Duration(clock - reckoned); ok && off.Abs() > allowed {
+	if counted := s.countedTime(); ok && time.Duration(clock-counted).Abs() > allowed {
 		return fmt.Sprintf("its nodes' clocks say %s, but retention has counted to %s; put the clocks right, or if they are, set the same period again with `meterline retention`",
-			minuteText(clock), minuteText(reckoned))
+			minuteText(clock), minuteText(counted))
 	}
 	return ""
 }

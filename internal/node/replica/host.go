@@ -93,7 +93,7 @@ type Host struct {
 	recent    recentTable
 	logReads  logReads
 	expunging expunging
-	reckoner  reckoner
+	counter   counter
 
 	maintainAt time.Duration
 	counts     Counts

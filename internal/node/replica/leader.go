@@ -266,7 +266,6 @@ func (s *seat) reportIfDue(age time.Duration) {
 	}
 	report.Blank = s.consent() > 0 && s.isBlank()
 	report.Clock = s.host.WallClock()
-	report.Reckoning = s.reckon(report.Clock)
 	report.WideShare, report.Middle = s.usage.wideLoad/max(s.usage.readLoad, 1e-9), s.readMiddle()
 	s.reported, s.reportedAt = report, now
 	if s.leader != nil {

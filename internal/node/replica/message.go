@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Message Report Reckoning Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
+//msgp:tuple Message Report Count Lack Farewell Standing Condition Holding Excerpt Entry Rank SeatRank
 //msgp:ignore Outgoing
 //msgp:limit arrays:16777216
 
@@ -126,18 +126,13 @@ type Report struct {
 	// Lacks covers the holes of a keeper that is not whole.
 	Lacks *Lack
 	// Clock is the machine's time of day, in nanoseconds.
-	Clock     int64
-	Reckoning Reckoning
+	Clock int64
 	// Blank means that the machine has none of the range's history from before its log. It is set only while a loss may be accepted.
 	Blank bool
 }
 
-// Reckoning is a time of day that has surely come, whatever the clocks say.
-type Reckoning struct {
-	At int64
-	// Counted means that it is also close to the present, since the machine has run without a break from when it was.
-	Counted bool
-}
+// Count is a time of day that has surely come, whatever the clocks say, if the admin's was right who set that Version of the retention.
+type Count struct{ Version, At int64 }
 
 // Lack says that a keeper may be without any write in Span after log index Since.
 type Lack struct {

@@ -31,6 +31,13 @@ func retain(setting protocol.Retention, now int64) *rangestate.Change {
 	return &rangestate.Change{Action: rangestate.Retain, Retention: &rangestate.Retention{Version: setting.Version, Period: period, Horizon: max(now, 0) - period}}
 }
 
+// stepTo moves the horizon under the setting that the range holds.
+func (s *seat) stepTo(setting protocol.Retention, now int64) *rangestate.Change {
+	change := retain(setting, now)
+	change.Retention.Uncounted = max(now-s.countedTime(), 0)
+	return change
+}
+
 // judgeRetention settles a request that the range has followed. If that is its setting, it says how far it has come.
 func (s *seat) judgeRetention(setting protocol.Retention) (result protocol.WriteResult, settled bool) {
 	held := s.state.Erased.Retention
@@ -52,7 +59,7 @@ func (s *seat) retentionChange(setting protocol.Retention) *rangestate.Change {
 		return retain(setting, setting.Within(min(now, setting.Version)))
 	}
 	now, _ = s.trustedClock()
-	return retain(setting, setting.Within(now))
+	return s.stepTo(setting, setting.Within(now))
 }
 
 // DueSteps has the time to step to, for each range led here whose horizon is to move.
@@ -120,7 +127,7 @@ func (h *Host) NoteRetention(now time.Duration, setting protocol.Retention, due 
 				continue
 			}
 			// As the range's one change at a time, frequent steps would keep out its moves.
-			s.propose(retain(setting, step.to))
+			s.propose(s.stepTo(setting, step.to))
 			s.leader.erasing.expireAt = now + leastRetentionStep
 		}
 	}
@@ -131,7 +138,7 @@ const expiryPatience = 5 * time.Second
 
 func (s *seat) stepIsOverdue() bool {
 	period := time.Duration(s.state.Erased.Retention.Period)
-	return period != 0 && time.Duration(s.host.WallClock()-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
+	return period != 0 && time.Duration(s.believe(s.host.WallClock())-s.believedTime())-retentionStep(period) > s.host.Tuning.Clocks.Late
 }
 
 // wasJustOnTime reports whether the range was running, with no step overdue, too lately for an outage to lie between.
@@ -154,6 +161,9 @@ func (s *seat) awaitsExpiry() bool {
 }
 
 func (s *seat) tickExpiryWait() {
+	if s.state != nil && s.state.Erased.Retention.Period != 0 {
+		s.countedTime() // also while the range is out of service
+	}
 	switch r := &s.reads; {
 	case s.recovery != nil || !s.hasLiveMajority():
 		r.heldUntil = 0

@@ -30,7 +30,7 @@ func DefaultTuning() Tuning {
 		MaxLogBytes:      512 << 20,
 		MaxHeadBytes:     2 << 30,
 		MaxUnsyncedBytes: 64 << 20,
-		Clocks:           ClockLimits{Slack: time.Minute, Outage: time.Hour, Late: 5 * time.Second},
+		Clocks:           ClockLimits{Slack: time.Minute, Late: 5 * time.Second},
 		MessageBytes:     512 << 10,
 		RetryWriters:     8192,
 		RecentSeries:     200_000,

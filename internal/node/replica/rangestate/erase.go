@@ -22,6 +22,8 @@ type Retention struct {
 	Period int64
 	// Horizon is the earliest time that is kept, if there is a Period.
 	Horizon int64
+	// Uncounted is how far the clocks that set Horizon were ahead of the time that the machines had counted. It is absent before format 4.
+	Uncounted int64
 }
 
 // Oldest returns the earliest time that the range keeps.

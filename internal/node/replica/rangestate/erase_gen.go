@@ -12,11 +12,11 @@ func (z *Erased) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Deleted)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Retention.Version)
-	o = msgp.AppendInt64(o, z.Retention.Period)
-	o = msgp.AppendInt64(o, z.Retention.Horizon)
+	o, err = z.Retention.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Retention")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Expired)
 	return
 }
@@ -38,44 +38,10 @@ func (z *Erased) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Retention.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Retention")
 			return
-		}
-		for zb0002 > 0 {
-			z.Retention.Version, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Retention", "Version")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Retention.Period, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Retention", "Period")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Retention.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Retention", "Horizon")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -102,18 +68,19 @@ func (z *Erased) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Erased) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Retention.Msgsize() + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Retention) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.Version)
 	o = msgp.AppendInt64(o, z.Period)
 	o = msgp.AppendInt64(o, z.Horizon)
+	o = msgp.AppendInt64(o, z.Uncounted)
 	return
 }
 
@@ -150,6 +117,14 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Uncounted, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncounted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -163,7 +138,7 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Retention) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+func (z *Retention) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

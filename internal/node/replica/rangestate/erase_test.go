@@ -14,7 +14,7 @@ func deleteOf(feeder string, since uint64) Command {
 }
 
 func retainOf(version, period, horizon int64) Command {
-	return Command{Change: &Change{Action: Retain, Retention: &Retention{version, period, horizon}}}
+	return Command{Change: &Change{Action: Retain, Retention: &Retention{Version: version, Period: period, Horizon: horizon}}}
 }
 
 // These bytes are in folders, so every later build must read them alike.
@@ -29,7 +29,7 @@ func TestStoredDeletesAndRetentionsAreRead(t *testing.T) {
 	s.next(deleteOf("1", 1))
 	s.next(retainOf(7, 60, 1000))
 	data, _ := hex.DecodeString("029f92010397029292a0d3800000000000000092a1ffd38000000000000000009201010095950193a0a0a000c300950293a0a0a000c300950393a0a0a000c300950493a0a0a000c200950593a0a0a000c200900103000000000000930190009292a00092a0009095909292a00092a0000303c2930293073cd103e803")
-	if got, err := Restore(data); err != nil || got.Erased != (Erased{Deleted: 2, Retention: Retention{7, 60, 1000}, Expired: 3}) {
+	if got, err := Restore(data); err != nil || got.Erased != (Erased{Deleted: 2, Retention: Retention{Version: 7, Period: 60, Horizon: 1000}, Expired: 3}) {
 		t.Errorf("the snapshot is read as %+v, %v; it is now written as %x", got, err, s.Snapshot())
 	}
 }

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"time"
+
+	"meterline/internal/node/replica"
+)
+
+// In most runs the time of day goes far faster than the machines can count, so that a few seconds
+// fill hours of history. The rest keep real time, meet the limits on clocks, and have all clocks go wrong together.
+
+const (
+	forever     = 250 * 365 * 24 * time.Hour
+	slowestRate = 0.8
+)
+
+var unlimitedClocks = replica.ClockLimits{Slack: forever, Late: forever}
+
+// timeOfDay runs about as fast as the times of the clients' readings.
+func (w *world) timeOfDay(at time.Duration) int64 {
+	return int64(at) * int64(w.shape.interval/2/w.shape.think)
+}
+
+func (m *machine) wallClock() int64 {
+	now := m.w.timeOfDay(m.w.now)
+	if a := m.w.admin; a != nil {
+		if a.expiry != nil {
+			a.allowExpiry()
+		}
+		now += a.skews[m] + int64(a.gain)
+	}
+	return now
+}
+
+// allowExpiry gives up the claim to the points whose time has come.
+func (a *admin) allowExpiry() {
+	limit := a.w.timeOfDay(a.w.now) + int64(a.leeway-a.shortest)
+	a.expiry.To, a.horizons.highest = max(a.expiry.To, limit), max(a.horizons.highest, limit)
+}
+
+func (w *world) keepRealTime() {
+	s := &w.shape
+	s.interval, s.tuning.Clocks = 2*s.think, replica.ClockLimits{Slack: time.Second, Late: replica.DefaultTuning().Clocks.Late}
+	s.clockRates = []float64{1, 1, slowestRate} // nothing can check a clock by a count that is fast too
+	for range 1 + len(s.faults)/8 {
+		s.faults = append(s.faults, misleadClocks)
+	}
+}
+
+func misleadClocks(w *world) {
+	a, slack := w.admin, w.shape.tuning.Clocks.Slack
+	kind, jump := pick(w, "clocks jump", "clocks jump in a blackout", "clocks creep", "clocks put right"), pick(w, slack/2, 10*slack, time.Hour)
+	a.leeway = slack
+	switch w.note(kind); kind {
+	case "clocks jump in a blackout":
+		for _, m := range w.running() {
+			w.crash(m, nil)
+		}
+		a.gain += jump
+	case "clocks jump":
+		a.gain += jump
+	case "clocks creep":
+		w.briefly(w.shape.faultsFor, func(bool) { a.gain += slack / 30 })
+	default:
+		a.gain = 0
+	}
+}
+
+// requireCountedExpiry has the horizons move unasked by the time since healing, and by the whole time once the period is set again.
+func (a *admin) requireCountedExpiry() {
+	const wait = 2 * clockLag
+	w := a.w
+	if a.retention.Period == 0 {
+		return
+	}
+	w.runFor(wait)
+	a.noteExpired(time.Duration(a.retention.Version)+time.Duration(slowestRate*float64(wait)), w.ledger.tick())
+	w.requireService("after healing")
+	a.gain = 0
+	w.complain(w.await(func(then func(error)) { a.retain(a.retention.Period, then) }))
+}
