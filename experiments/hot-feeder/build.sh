@@ -1,8 +1,9 @@
 #!/bin/bash
 # build.sh OUT DESIGN... builds meterline and meterlab into OUT/DESIGN, from the module in the
-# working directory. A design is "shipped", or names of patches joined by "+".
+# working directory, which must be a checkout of the commit that the patches name.
+# A design is "shipped", or names of patches joined by "+".
 set -eu
-out=$1 patches=$PWD/experiments/hot-feeder
+out=$1 patches=$(realpath "$(dirname "$0")")
 shift
 for design; do
 	copy=$(mktemp -d)

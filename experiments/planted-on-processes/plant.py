@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Shows that the tests on real processes can fail.
 
-Copies the module, plants every bug below behind $BUG, and runs each bug's test
-with that bug alone switched on. Run it from the module's root, with names to pick bugs.
+Copies the module and plants every bug below behind $BUG. Each bug's test must fail with that bug
+alone switched on, and pass with none. Run it from the module's root, with names to pick bugs.
+With --check it only says whether every bug's text and test still exist. $JOBS tests run at once.
 """
 import concurrent.futures
 import os
@@ -17,16 +18,16 @@ import tempfile
 BUGS = [
     ("admit-foreigners", "node/joining.go", "case e.Cluster == ours:", 'case BUG && e.Cluster != "" && ours != "":\nreturn true\nOLD', "NodeOfAnotherCluster"),
     ("found-twice", "node/joining.go", 'case n.settings.ID != "":\n\t\tdone(', 'case !BUG && n.settings.ID != "":\ndone(', "SecondInit"),
-    ("never-move", "node/balance/spread.go", "if b.now-r.since < reportsIn {", "if BUG || b.now-r.since < reportsIn {", "NewNodeTakesItsShare"),
-    ("leave-at-once", "node/housekeeping.go", "reply.Done = ", "reply.Done = BUG || ", "LeaveHandsOverEverySeat"),
-    ("no-handover", "app/server/runner.go", "func (r *runner) handOver() {", "OLD\nif BUG {\nreturn\n}", "SIGTERM"),
-    ("repair-at-once", "node/balance/repair.go", "return m.Silence > b.policy.RepairAfter", "return BUG || m.Silence > b.policy.RepairAfter", "ShortAbsence/reboot"),
-    ("never-repair", "node/balance/repair.go", "return m.Silence > b.policy.RepairAfter", "return !BUG && m.Silence > b.policy.RepairAfter", "LostNodeIsReplaced"),
+    ("never-move", "node/balance/spread.go", "func (b *Balancer) spread(r *Range) bool {", "OLD\nif BUG {\nreturn false\n}", "NewNodeTakesItsShare"),
+    ("leave-at-once", "node/leave.go", "reply.Done = ", "OLDBUG || ", "LeaveHandsOverEverySeat"),
+    ("no-handover", "app/server/stop.go", "func (r *runner) handOver() {", "OLD\nif BUG {\nreturn\n}", "SIGTERMHandsOver"),
+    ("repair-at-once", "node/balance/repair.go", "r.awayFor(m) >= b.policy.RepairAfter", "(BUG || OLD)", "ShortAbsence/reboot"),
+    ("never-repair", "node/balance/repair.go", "r.awayFor(m) >= b.policy.RepairAfter", "(!BUG && OLD)", "LostNodeIsReplaced"),
     ("never-urgent", "node/balance/repair.go", "r.urgent = live", "r.urgent = !BUG && live", "LastCopyIsRepaired"),
-    ("no-throttle", "app/server/repair.go", "owed > 0; owed", "owed > 0 && !BUG; owed", "RepairIsThrottled"),
+    ("no-throttle", "app/server/repair.go", "bytes > 0 && err == nil", "!BUG && OLD", "RepairIsThrottled"),
     ("no-watchdog", "app/server/repair.go", "time.AfterFunc(copyPatience, cancel)", "time.AfterFunc(copyPatience, func() {\nif !BUG {\ncancel()\n}\n})", "RepairOutlivesASourceThatSeemsAlive"),
     ("ignore-forget", "node/balance/repair.go", "case m.Forgotten:", "case m.Forgotten && !BUG:", "ForgetReplaces"),
-    ("never-hot", "node/balance/split.go", "if b.now < r.probeAt {", "if BUG || b.now < r.probeAt {", "HotRangeIsSplit"),
+    ("never-hot", "node/balance/split.go", "func (b *Balancer) relieveHot(r *Range) bool {", "OLD\nif BUG {\nreturn false\n}", "HotRangeIsSplit"),
     ("ignore-zones", "node/balance/layout.go", "e := exposure{copies: cluster.Copies}", "if BUG {\nreturn exposure{}\n}\nOLD", "LosingAWholeZone"),
     ("ignore-disk-sizes", "node/balance/cost.go", "\tcase bytesHeld:\n", "OLDif BUG {\nreturn level\n}\n", "LargerDisksKeepMore"),
     ("vote-at-once", "node/replica/recovery.go", "func (s *seat) tickRecovery() {", "OLD\nif BUG && s.state != nil {\ns.run()\nreturn\n}", "OldOrEmptyDisk/old"),
@@ -42,39 +43,54 @@ BUGS = [
     ("admin-is-peer", "wire/auth/rights.go", "r == Admin && needed != Peer,", "r == Admin && (BUG || needed != Peer),", "OnlyNodeCredentials"),
     ("any-origin", "wire/auth/guard.go", "if fromOtherOrigin(r) {", "if !BUG && fromOtherOrigin(r) {", "PageFromAnotherOrigin"),
     ("large-bodies", "app/httpapi/limits.go", "bodyBytes: 32 << 20,", "bodyBytes: map[bool]int{false: 32 << 20, true: 64 << 20}[BUG],", "OversizedRequests"),
-    ("keep-slow-readers", "app/httpapi/limits.go", "slowPeer:   30 * time.Second,", "slowPeer: map[bool]time.Duration{false: 30 * time.Second, true: time.Hour}[BUG],", "SlowAndVanished"),
-    ("many-connections", "wire/transport/server.go", "config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)", "OLD\nif BUG {\nconfig.MaxConnections *= 2\n}", "ConnectionsBeyond"),
+    ("keep-slow-readers", "app/httpapi/limits.go", "slowPeer: 30 * time.Second,", "slowPeer: map[bool]time.Duration{false: 30 * time.Second, true: time.Hour}[BUG],", "SlowAndVanished"),
+    ("many-connections", "wire/transport/server.go", "config.MaxConnections = ", "OLDmap[bool]int{false: 1, true: 2}[BUG] * ", "IdleConnectionsMakeRoom"),
 ]
 
 
+def problems():
+    tests = "".join(path.read_text() for path in pathlib.Path("tests").glob("*_test.go"))
+    for name, file, old, _, test in BUGS:
+        path = pathlib.Path("internal", file)
+        if not path.exists() or path.read_text().count(old) != 1:
+            yield f"{name}: {path} must have {old!r} exactly once"
+        if not re.search(rf"func Test\w*{test.split('/')[0]}", tests):
+            yield f"{name}: no test matches {test}"
+
+
 def plant(root):
-    edits = {}
     for name, file, old, new, _ in BUGS:
         path = root / "internal" / file
-        if old not in path.read_text():
-            sys.exit(f"{name}: its text has gone from {file}")
-        # Two bugs may share a line, so each replaces what the last has left of it.
-        text = edits.get(path) or path.read_text()
-        if old not in text:
-            old, new = old.removeprefix("return "), new.removeprefix("return ")
-        edits[path] = text.replace(old, new.replace("OLD", old).replace("BUG", f'(plantedBug == "{name}")'), 1)
-    for path, text in edits.items():
-        path.write_text(text)
+        text = path.read_text()
+        assert old in text, f"{name}: an earlier bug has changed its text"
+        path.write_text(text.replace(old, new.replace("BUG", f'(plantedBug == "{name}")').replace("OLD", old), 1))
         (path.parent / "planted.go").write_text(f'package {path.parent.name}\nimport "os"\nvar plantedBug = os.Getenv("BUG")\n')
 
 
 def hunt(tests, bug):
     name, test = bug[0], bug[-1]
-    run = subprocess.run(["./tests.test", "-test.run", test], cwd=tests, env={**os.environ, "BUG": name}, capture_output=True, text=True)
-    why = re.search(r"_test\.go:\d+: (?!it held|of \d)(.{0,110})", run.stdout)
-    print(f"{'caught' if run.returncode else 'MISSED'}  {name}  {test}  {why[1] if why else ''}", flush=True)
-    return run.returncode != 0
+
+    def run(switch):
+        return subprocess.run(["./tests.test", "-test.run", test], cwd=tests, env={**os.environ, "BUG": switch}, capture_output=True, text=True)
+
+    if (outcome := run("")).returncode:
+        verdict = "FAILS WITHOUT IT"
+    else:
+        verdict = "caught" if (outcome := run(name)).returncode else "MISSED"
+    why = re.search(r"_test\.go:\d+: (?!it held|of \d)(.{0,110})", outcome.stdout)
+    print(f"{verdict}  {name}  {test}  {why[1] if why else ''}", flush=True)
+    return verdict == "caught"
 
 
+picked = set(sys.argv[1:]) - {"--check"}
+if wrong := [*problems(), *(f"no bug is called {name}" for name in picked - {bug[0] for bug in BUGS})]:
+    sys.exit("\n".join(wrong))
+if "--check" in sys.argv:
+    sys.exit()
 with tempfile.TemporaryDirectory() as scratch:
     copy = pathlib.Path(shutil.copytree(".", scratch + "/module", ignore=shutil.ignore_patterns(".git")))
     plant(copy)
     subprocess.run(["go", "test", "-c", "."], cwd=copy / "tests", check=True)
-    with concurrent.futures.ThreadPoolExecutor(5) as pool:
-        caught = list(pool.map(lambda bug: hunt(copy / "tests", bug), [b for b in BUGS if b[0] in sys.argv[1:] or not sys.argv[1:]]))
+    with concurrent.futures.ThreadPoolExecutor(int(os.environ.get("JOBS", 5))) as pool:
+        caught = list(pool.map(lambda bug: hunt(copy / "tests", bug), [b for b in BUGS if b[0] in picked or not picked]))
 sys.exit(not all(caught))
