@@ -33,7 +33,7 @@ func totalRows(t *testing.T, c *client.Client, q client.SummaryQuery) (rows []ro
 		for _, s := range run.Summaries {
 			rows = append(rows, routetest.Summary{
 				Series: keys.Series{Feeder: run.Feeder, Channel: run.Channel}, Time: s.Time, Count: s.Count,
-				Min: s.Min, Max: s.Max, Sum: s.Sum, Held: s.Held, Size: 1e4,
+				Min: s.Min, Max: s.Max, Sum: s.Sum, Held: s.Held, Estimated: s.Estimated, Size: 1e4,
 			})
 		}
 	}
@@ -229,15 +229,16 @@ func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
 }
 
 // Only the directory could show that the one reading on the new feeder is of a daily meter.
-func TestADailyMeterCountsOnItsNewFeederAtOnce(t *testing.T) {
+func TestADailyMetersFirstReadingOnItsNewFeederIsEstimated(t *testing.T) {
 	f, c := start(t, 5)
 	f.putHours("1", 0, 24, 48)
 	f.putHours("2", 72)
-	var symptom error
-	if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}}, 72); got[0] != "6 by 1" {
-		symptom = fmt.Errorf("the hour of its reading has %q", got[0])
+	for _, alone := range []bool{true, false} {
+		q := inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}}, 72, alone)
+		if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Estimated != 1 {
+			t.Errorf("the hour of its reading has %+v", rows)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // By its own feeder's readings, each series fits the margins.
@@ -463,7 +464,7 @@ func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
 }
 
 // Its nine readings near the minute show no beat, but those of a week before do.
-func TestAWanderingMeterHasTheSameTotalInAShortWindow(t *testing.T) {
+func TestAWanderingMeterIsEstimatedInEveryWindow(t *testing.T) {
 	f, c := start(t, 5)
 	const week = 7 * 24 * 60
 	put := func(feeder string, second int, load float64) {
@@ -476,18 +477,11 @@ func TestAWanderingMeterHasTheSameTotalInAShortWindow(t *testing.T) {
 	for k, second := range []int{382, 460, 476, 497, 513, 520, 567, 574, 648} {
 		put("313132133"[k:k+1], 60*week+second, 5+float64(second%7)/10)
 	}
-	lastMinute := func(from int) string {
+	for _, from := range []int{0, week + 9} {
 		q := client.Query{Meters: []string{"1"}, From: minute(from), To: minute(week + 10)}
 		rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Minute, Total: true})
-		return fmt.Sprintf("%.0f by %d", rows[len(rows)-1].Sum, rows[len(rows)-1].Count)
+		if last := rows[len(rows)-1]; last.Estimated < max(last.Count, 1) || from == 0 && (math.Round(last.Sum) != 5 || last.Count != 1) {
+			t.Errorf("from minute %d, the last one has %+v", from, last)
+		}
 	}
-	const want = "5 by 1"
-	if got := lastMinute(0); got != want {
-		t.Fatalf("among all, the minute has %s", got)
-	}
-	var symptom error
-	if got := lastMinute(week + 9); got != want {
-		symptom = fmt.Errorf("alone, the minute has %s", got)
-	}
-	knownbug.Shows(t, symptom)
 }

@@ -150,6 +150,9 @@ func (s *Summaries) Next() bool {
 	for i := range d.Rows {
 		r := &d.Rows[i]
 		s.run.Summaries = append(s.run.Summaries, Summary{r.Start, int64(r.Count), r.Min, r.Max, r.Sum, r.First, r.Last, 0, 0})
+		if r.Estimated {
+			s.run.Summaries[i].Estimated = 1
+		}
 	}
 	for _, l := range d.Loads {
 		s.run.Summaries = append(s.run.Summaries, Summary{l.Start, int64(l.Count), l.Min, l.Max, l.Sum, math.NaN(), math.NaN(), l.Held, int64(l.Estimated)})

@@ -457,11 +457,9 @@ func TestACopyThatLagsByDaysIsNotSurelyASecondMeter(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadHours("14", "1", -216, 49, func(h int64) float64 { return steadily(h - 48) })
 	w.loadHours("15", "1", 0, 216, steadily)
-	var symptom error
-	if got := w.daysIncrease(digest.AllTogether, "14", "15"); strings.Contains(got, " by 2") {
-		symptom = fmt.Errorf("one meter used 24, and the total is %s", got)
+	if rows, err := w.feedersIncrease(digest.AllTogether, 1, nil, "14", "15"); err != nil || len(rows) != 1 || rows[0].Estimated != 2 {
+		t.Errorf("one meter used 24, and the total is %+v, with %v", rows, err)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // A total reads ten readings of each, so all are within a few of an end.

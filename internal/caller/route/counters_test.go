@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 )
@@ -27,8 +28,8 @@ func (w *world) loadCounter(days int, use func(day, hour int) float64) (used []f
 	return used
 }
 
-// wrongAndSure asks for some days together, and for each alone.
-func (w *world) wrongAndSure(used []float64, first, end int64) error {
+// daysTogetherAndAlone has two rows for each.
+func (w *world) daysTogetherAndAlone(first, end int64) []routetest.Summary {
 	rows := w.increase(digest.EachMeter, dayLength, first*dayLength, end*dayLength)
 	for day := first; day < end; day++ {
 		rows = append(rows, w.increase(digest.EachMeter, dayLength, day*dayLength, (day+1)*dayLength)...)
@@ -36,7 +37,20 @@ func (w *world) wrongAndSure(used []float64, first, end int64) error {
 	if len(rows) != 2*int(end-first) {
 		w.t.Fatalf("got %+v", rows)
 	}
-	for _, row := range rows {
+	return rows
+}
+
+func (w *world) expectRightOrEstimated(used []float64, first, end int64) {
+	w.t.Helper()
+	for _, row := range w.daysTogetherAndAlone(first, end) {
+		if day := row.Time / second / dayLength; row.Estimated == 0 && math.Abs(row.Sum-used[day]) > 1e-6 {
+			w.t.Errorf("day %d has %v as measured, and %v was used", day, row.Sum, used[day])
+		}
+	}
+}
+
+func (w *world) wrongAndSure(used []float64, first, end int64) error {
+	for _, row := range w.daysTogetherAndAlone(first, end) {
 		if day := row.Time / second / dayLength; row.Count > 0 && math.Abs(row.Sum-used[day]) > 1e-6 {
 			return fmt.Errorf("day %d has %v as sure, and %v was used", day, row.Sum, used[day])
 		}
@@ -122,18 +136,20 @@ func TestALowReadingOfASmallRegisterIsNotSurelyAReset(t *testing.T) {
 // The meters are read four times a day or less, so one that is fitted may pass the old one's last reading within a few of its own.
 func TestASwapOfASlowMeterForALowerOneIsInDoubt(t *testing.T) {
 	for seed := range uint64(600) {
-		if err := swapOfASlowMeter(t, seed); err != nil {
+		if err := swapOfASlowMeter(t, seed, func(row routetest.Summary) bool { return row.Count > 0 }); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 // A sound register with one reading that is a tenth too low gives the same: 116, 116, 104, 116, 127.
-func TestASwapThatIsMadeUpForAtOnceIsInDoubt(t *testing.T) {
-	knownbug.Shows(t, swapOfASlowMeter(t, 9196))
+func TestASwapThatIsMadeUpForAtOnceIsEstimated(t *testing.T) {
+	if err := swapOfASlowMeter(t, 9196, func(row routetest.Summary) bool { return row.Estimated == 0 }); err != nil {
+		t.Error(err)
+	}
 }
 
-func swapOfASlowMeter(t *testing.T, seed uint64) error {
+func swapOfASlowMeter(t *testing.T, seed uint64, sure func(routetest.Summary) bool) error {
 	s := newSite(seed, slices.Sorted(maps.Keys(loads))[int(seed)%len(loads)], mishaps["a lower meter"])
 	if s.minutes <= 60 || s.shown[s.at] >= s.shown[s.at-1] {
 		return nil
@@ -141,7 +157,7 @@ func swapOfASlowMeter(t *testing.T, seed uint64) error {
 	w, day := newWorld(t, seed, 5), s.at/s.perDay()
 	w.loadRegister(int64(s.minutes)*60, s.shown)
 	for _, row := range w.increase(digest.EachMeter, dayLength, int64(day-1)*dayLength, int64(day+1)*dayLength) {
-		if least, most := s.owed(int(row.Time / second / dayLength)); row.Count > 0 && (row.Sum < least || row.Sum > most) {
+		if least, most := s.owed(int(row.Time / second / dayLength)); sure(row) && (row.Sum < least || row.Sum > most) {
 			return fmt.Errorf("seed %d: %v is called sure, and %v to %v were used", seed, row.Sum, least, most)
 		}
 	}

@@ -36,16 +36,14 @@ func TestAReadingThatIsCorrectedUnderAnotherFeederComesOnce(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestASummaryHasACorrectionUnderAnotherFeeder(t *testing.T) {
-	w, request := correctedOnAnotherFeeder(t)
-	request.Digest = spec(digest.Summaries, hour)
-	rows := w.digested(request)
-	if len(rows) != 1 {
-		t.Fatalf("got %+v", rows)
+func TestACorrectionUnderAnotherFeederIsEstimated(t *testing.T) {
+	for _, kind := range []digest.Kind{digest.Summaries, digest.Totals} {
+		w, request := correctedOnAnotherFeeder(t)
+		w.loadHours("1", "1", -9, 9, func(int64) float64 { return 5 })
+		request.Digest, request.From, request.To = spec(kind, hour), -hour*second, 2*hour*second
+		request.Digest.Window.From, request.Digest.Window.To = request.From, request.To
+		if rows := w.digested(request); len(rows) != 3 || !rows[0].Measured() || rows[1].Max != 5 || rows[1].Estimated != 1 || !rows[2].Measured() {
+			t.Errorf("kind %d: got %+v", kind, rows)
+		}
 	}
-	var symptom error
-	if rows[0].Max != 7 {
-		symptom = fmt.Errorf("the summary is %+v", rows[0])
-	}
-	knownbug.Shows(t, symptom)
 }

@@ -83,18 +83,16 @@ func TestMetersThatKeepASlightDistanceAreNotSurelyOne(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadHours("14", "1", -216, 216, func(h int64) float64 { return steadily(h) + 0.01 })
 	w.loadHours("15", "1", -216, 216, func(h int64) float64 { return steadily(h) + 0.04 })
-	var symptom error
-	if row := w.increase(digest.AllTogether, dayLength, 0, dayLength)[0]; row.Count == 1 {
-		symptom = fmt.Errorf("two meters used 24 each, and the total is %v by 1", row.Sum)
+	if row := w.increase(digest.AllTogether, dayLength, 0, dayLength)[0]; row.Estimated != 1 {
+		t.Errorf("two meters used 24 each, and the total is %+v", row)
 	}
-	knownbug.Shows(t, symptom)
 }
 
 // A sound register with two uneven days gives the same readings.
-func TestAFalseReadingBesideARolloverIsInDoubt(t *testing.T) {
+func TestAFalseReadingBesideARolloverIsEstimated(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadRegister(dayLength, []float64{99920, 99929, 99944, 99953, 99968, 99976, 99999, 5, 21, 30, 42, 52, 60, 70, 83})
-	knownbug.Shows(t, w.wrongAndSure([]float64{9, 15, 9, 15, 8, 13, 16, 16, 9, 12, 10, 8, 10, 13}, 0, 14))
+	w.expectRightOrEstimated([]float64{9, 15, 9, 15, 8, 13, 16, 16, 9, 12, 10, 8, 10, 13}, 0, 14)
 }
 
 // compareNamesakes asks for the increase of one id on many feeders, and is interrupted after so many comparisons.

@@ -49,6 +49,8 @@ type reduction struct {
 	held, fresh part
 	out         Digested
 	listed      bool
+	// merging is set for a plain summary by meter in which a reading has one value.
+	merging *merging
 	// totals is set for a total.
 	totals *totals
 }
@@ -66,6 +68,9 @@ func (q *Query) reduce(request *Request) {
 		return
 	}
 	q.reduction = &reduction{query: q, byMeter: byMeter, folder: digest.Folder{Buckets: &q.digest.Buckets}}
+	if q.digest.Kind == digest.Summaries && byMeter && !request.EveryValue {
+		q.copies, q.reduction.merging = everyFeeder, &merging{query: q}
+	}
 	if q.digest.Kind == digest.Totals {
 		q.copies = everyFeeder
 		q.selection.From, q.selection.To = q.digest.Margins()
@@ -115,7 +120,7 @@ func (r *reduction) nextName(kind digest.Kind) progress {
 
 func (r *reduction) nextRows() progress {
 	for {
-		switch state := r.query.nextPart(&r.fresh); {
+		switch state := r.nextPart(&r.fresh); {
 		case state == waiting || state == finished && len(r.held.Rows) == 0:
 			return state
 		case state == finished:
@@ -133,6 +138,13 @@ func (r *reduction) nextRows() progress {
 			return ready
 		}
 	}
+}
+
+func (r *reduction) nextPart(out *part) progress {
+	if r.merging != nil {
+		return r.merging.nextPart(out)
+	}
+	return r.query.nextPart(out)
 }
 
 func (r *reduction) continues() bool {

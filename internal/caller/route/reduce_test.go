@@ -34,10 +34,11 @@ func (w *world) startDigest(request route.Request, got *[]routetest.Summary) *ta
 			for _, r := range d.Rows {
 				*got = append(*got, routetest.Summary{
 					Series: d.Series, Time: r.Start, Count: int64(r.Count), Min: r.Min, Max: r.Max, Sum: r.Sum, First: r.First, Last: r.Last,
+					Estimated: int64(when(r.Estimated, 1)),
 				})
 			}
 			for _, l := range d.Loads {
-				*got = append(*got, routetest.Summary{Series: d.Series, Time: l.Start, Count: int64(l.Count), Min: l.Min, Max: l.Max, Sum: l.Sum, Held: l.Held})
+				*got = append(*got, routetest.Summary{Series: d.Series, Time: l.Start, Count: int64(l.Count), Min: l.Min, Max: l.Max, Sum: l.Sum, Held: l.Held, Estimated: int64(l.Estimated)})
 			}
 		}
 		return true

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 )
 
@@ -61,7 +60,7 @@ func TestAFalseReadingMakesNoSureRestartOfARollover(t *testing.T) {
 func TestAWeeklyResetBelowATopIsNoSureRollover(t *testing.T) {
 	w := newWorld(t, 1, 5)
 	w.loadRegister(hour, readingsOf(21*24, func(h int) float64 { return 59.375 * float64((h+167)%168+1) }))
-	knownbug.Shows(t, w.wrongAndSure(readingsOf(21, func(int) float64 { return 59.375 * 24 }), 7, 8))
+	w.expectRightOrEstimated(readingsOf(21, func(int) float64 { return 59.375 * 24 }), 7, 8)
 }
 
 // Its last reading but one of each day is just below 10,000, and its last is above.
@@ -91,6 +90,5 @@ func TestFalseZerosDaysLaterMakeNoHourlyRestartSure(t *testing.T) {
 	readings := readingsOf(16*24, func(h int) float64 { return float64((100000 + 10 + 24*(h-rollover)) % 100000) })
 	readings[rollover-1], readings[rollover+48], readings[rollover+49] = 100010, 0, 0
 	w.loadRegister(hour, readings)
-	symptom := w.wrongAndSure(readingsOf(16, func(int) float64 { return 24 * 24 }), 5, 9)
-	knownbug.Shows(t, symptom)
+	w.expectRightOrEstimated(readingsOf(16, func(int) float64 { return 24 * 24 }), 5, 9)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 )
 
@@ -66,7 +65,11 @@ func TestAMisfiledReadingAmongMissedOnesHoldsAsAnyOther(t *testing.T) {
 }
 
 // Two meters with uneven clocks give the same readings.
-func TestAMeterThatWandersInItsOnlyFewReadingsCountsOnce(t *testing.T) {
+func TestAMeterThatWandersInItsOnlyFewReadingsIsEstimated(t *testing.T) {
 	rows, _ := totalOfFiling(t, 1, "21 2 1 2")
-	knownbug.Shows(t, countsOnce(rows))
+	for _, row := range rows {
+		if len(rows) != 8 || row.Estimated < max(row.Count, 1) {
+			t.Errorf("one of %d rows is %+v", len(rows), row)
+		}
+	}
 }

@@ -91,12 +91,16 @@ func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left 
 			return unknownGrowth, true
 		}
 		switch n := fitting(other.Between(from.time+1, to.time), from, to, v); {
-		case n == 0, !silent && e.named && strays(other, from, to):
+		case n == 0:
+		case !silent && e.named && strays(other, from, to):
+			v.estimated = true
 		case !runsAlongside(other, near):
 			away += n
 		case silent && !keepsReporting(other.Times, own.Times, i):
 			// It may be a stay whose changeovers overlap.
 			return unknownGrowth, true
+		case silent || !copies(other, from, to):
+			v.estimated = true
 		}
 	}
 	if away == 0 {
@@ -126,6 +130,12 @@ func spans(other run.Points, from, to reading) bool {
 func mirrors(other run.Points, from, to reading) bool {
 	times := other.Between(from.time, to.time+1).Times
 	return len(times) > 1 && times[0] == from.time && times[len(times)-1] == to.time
+}
+
+// copies reports whether a feeder has the very readings of both ends of a step.
+func copies(other run.Points, from, to reading) bool {
+	p := other.Between(from.time, to.time+1)
+	return len(p.Times) > 1 && readingAt(p, 0) == from && readingAt(p, len(p.Times)-1) == to
 }
 
 // fitting counts the readings that a register could have had within a step.

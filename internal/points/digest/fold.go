@@ -11,6 +11,8 @@ import (
 type Row struct {
 	Start int64
 	block.Summary
+	// Estimated says that its meter's feeders overlap. Only a client can see that, so it is not sent.
+	Estimated bool
 }
 
 // Folder sorts points into buckets. Set Buckets before use, and do not change them.
@@ -109,5 +111,5 @@ func extend(rows []Row, start int64, summary *block.Summary) []Row {
 		rows[n-1].Merge(*summary)
 		return rows
 	}
-	return append(rows, Row{start, *summary})
+	return append(rows, Row{Start: start, Summary: *summary})
 }

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -124,6 +125,21 @@ func (g *Integrator) settle(from, to int64) error {
 }
 
 func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
+
+// finiteRuns gives the stretches of some points that have only finite values.
+func finiteRuns(times []int64, values []float64) iter.Seq[run.Points] {
+	return func(yield func(run.Points) bool) {
+		for end := 0; end < len(times); end++ {
+			first := end
+			for end < len(times) && finite(values[end]) {
+				end++
+			}
+			if end > first && !yield(run.Points{Times: times[first:end], Values: values[first:end]}) {
+				return
+			}
+		}
+	}
+}
 
 // lastFinite returns where the last n finite values begin, or 0 if there are fewer.
 func lastFinite(values []float64, n int) (at int) {

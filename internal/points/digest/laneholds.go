@@ -38,7 +38,9 @@ func (l *Lanes) holdOf(i int) hold {
 	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
 	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
 	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
-		whole = hold{end: l.sharedHoldEnd(i), estimated: whole.estimated}
+		shared := l.sharedHoldEnd(i)
+		borrowed := shared != whole.end && (n == len(later) || later[n].time > min(shared, whole.end))
+		whole = hold{end: shared, estimated: whole.estimated || borrowed}
 	} else if lone {
 		whole.end = max(whole.end, l.inheritedEnd(i))
 	}

@@ -29,7 +29,10 @@ type Lanes struct {
 	// added counts the readings since some were last given out, with copies.
 	added int
 	stays []Stay
+	// latest is the meter that was given the last step.
+	latest *meter
 
+	overlaps  overlaps
 	elsewhere elsewhere
 	outage    outage
 
@@ -56,17 +59,14 @@ type Stay struct {
 
 type lane struct {
 	feeder string
-	// times is the lane's latest readings, with copies. Before them came spent others.
-	times []int64
-	spent int
+	// track has copies too.
+	track
 	// meter has its latest reading.
 	meter *meter
 	// In an increase, unlike has the counters that are plainly other meters.
 	unlike map[*lane]bool
 	scale
 }
-
-func (l *lane) count() int { return l.spent + len(l.times) }
 
 type laneReading struct {
 	reading
@@ -89,7 +89,7 @@ type meter struct {
 
 // NewLanes returns Lanes for one series after another.
 func NewLanes(spec *Spec, total *Total, byMeter bool) *Lanes {
-	return &Lanes{shares: shares{spec: spec}, total: total, oneValue: byMeter, lanes: map[string]*lane{}}
+	return &Lanes{shares: shares{spec: spec}, total: total, oneValue: byMeter, lanes: map[string]*lane{}, overlaps: newOverlaps(spec)}
 }
 
 // Add takes the id's next points, which come in time order.
@@ -102,9 +102,10 @@ func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
 		l.outage.note(&l.spec.Outages, series.Key())
 	}
 	l.elsewhere.named = l.elsewhere.named || feeder != ""
-	for i, t := range times {
-		if finite(values[i]) {
-			l.add(own, reading{t, values[i]})
+	for p := range finiteRuns(times, values) {
+		l.overlaps.add(feeder, p.Times, p.Values)
+		for i := range p.Times {
+			l.add(own, readingAt(p, i))
 		}
 	}
 	if l.added > 2*laneSight {
@@ -153,6 +154,9 @@ func (l *Lanes) add(own *lane, r reading) {
 
 // giveOut gives the readings before limit to their meters.
 func (l *Lanes) giveOut(limit int) {
+	if limit > 0 {
+		l.overlaps.settle(l.readings[limit-1].time)
+	}
 	if l.spec.Increase {
 		l.identify(limit)
 	}
@@ -171,9 +175,7 @@ func (l *Lanes) forget() {
 	l.readings, l.done = slices.Delete(l.readings, 0, spent), l.done-spent
 	l.added = min(len(l.readings), laneSight)
 	for _, own := range l.lanes {
-		n, _ := slices.BinarySearch(own.times, l.readings[0].time)
-		n = max(n-reach, 0)
-		own.times, own.spent = slices.Clone(own.times[n:]), own.spent+n
+		own.forgetBefore(l.readings[0].time)
 	}
 }
 
@@ -190,10 +192,15 @@ func (l *Lanes) lend(m *meter, add func(*shares)) {
 	add(&l.shares)
 	closed := max(len(l.list)-1, 0)
 	if closed > 0 {
-		l.markDoubts(m, l.list[:closed])
-		l.total.AddShares(l.spec, l.channel, l.list[:closed])
+		l.passOn(m, l.list[:closed])
 	}
 	m.open = append(m.open[:0], l.list[closed:]...)
+}
+
+func (l *Lanes) passOn(m *meter, list []Share) {
+	l.markDoubts(m, list)
+	l.overlaps.markShares(list)
+	l.total.AddShares(l.spec, l.channel, list)
 }
 
 // noteStay keeps the feeder of each bucket's last reading.
@@ -211,16 +218,17 @@ func (l *Lanes) noteStay(r *laneReading) {
 
 // Finish ends the series. For an increase, it returns the feeders on which the id stayed.
 func (l *Lanes) Finish() (stays []Stay) {
+	l.overlaps.finish()
 	l.giveOut(len(l.readings))
 	for _, m := range l.meters {
 		if l.total.Len() <= MaxRows {
 			l.lend(m, func(s *shares) { m.book(s, keys.MaxTime) })
-			l.markDoubts(m, m.open)
-			l.total.AddShares(l.spec, l.channel, m.open)
+			l.passOn(m, m.open)
 		}
 	}
 	clear(l.lanes)
-	stays, l.outage = l.stays, outage{}
+	l.overlaps.reset()
+	stays, l.outage, l.latest = l.stays, outage{}, nil
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
 	return stays
 }

@@ -46,7 +46,13 @@ func (l *Lanes) identify(limit int) {
 			counted[r.lane] = append(counted[r.lane], counts)
 		}
 	}
-	l.assign(fresh, counted, meters)
+	if l.overlaps.found {
+		l.assign(fresh, counted, meters)
+	} else {
+		for _, own := range fresh {
+			own.meter = l.nearestMeter(0) // there is only one
+		}
+	}
 	if len(all) > 1 {
 		traces := map[*lane]*trace{}
 		for _, own := range all {
@@ -172,27 +178,49 @@ func (l *Lanes) giveStep(i int) {
 		m = l.nearestMeter(r.value)
 	}
 	l.noteStay(r)
-	m.take(r)
+	if l.latest != nil && l.latest != m && i > 0 {
+		// That they are two meters is a guess, even where they do not overlap.
+		since := l.readings[i-1].time
+		if n := len(m.readings.Times); n > 0 {
+			since = m.readings.Times[n-1]
+		}
+		l.overlaps.mark(period{since, r.time})
+	}
+	if l.latest = m; m.take(r) {
+		l.overlaps.mark(l.stepsAround(i))
+	}
 	l.lend(m, func(s *shares) { m.bookSome(s, max(registerSight/len(l.meters), 8*context)) })
 }
 
-// take adds a reading. Of those at one time the first counts, unless it is zero. A copy's rounding, or a slight correction, makes no fall.
-func (m *meter) take(r *laneReading) {
+// stepsAround returns the times of the step to reading i, and of the one on each side.
+func (l *Lanes) stepsAround(i int) period {
+	first := i
+	for range 2 {
+		first, _ = slices.BinarySearchFunc(l.readings, l.readings[first].time, compareTime)
+		first = max(first-1, 0)
+	}
+	next, _ := slices.BinarySearchFunc(l.readings, l.readings[i].time+1, compareTime)
+	return period{l.readings[first].time, l.readings[min(next, len(l.readings)-1)].time}
+}
+
+// take adds a reading. Of those at one time the first counts, unless it is zero.
+// A copy's rounding, or a slight correction, makes no fall. It reports whether it has raised the reading for that.
+func (m *meter) take(r *laneReading) (raised bool) {
 	if n := len(m.readings.Times); n > 0 {
 		switch last := readingAt(m.readings, n-1); {
 		case last.time == r.time && (last.value != 0 || r.value == 0):
-			return
+			return false
 		case last.time == r.time:
 			m.readings = cut(m.readings, 0, n-1)
-			m.take(r)
-			return
+			return m.take(r)
 		case r.value <= last.value && r.lane.copies(m.source.scale, last.value-r.value):
 			m.add(r.time, last.value)
-			return
+			return r.value < last.value
 		}
 	}
 	m.add(r.time, r.value)
 	m.source = r.lane
+	return false
 }
 
 // nearestMeter takes a reading with no feeder, which is never of a meter of its own.

@@ -101,7 +101,7 @@ func (r *Reader) AppendRows(dst []Row) []Row {
 		hours, start := block.Hours(r.payload).Append(make([]block.Summary, 0, usualHours))
 		for i, hour := range hours {
 			if hour.Count > 0 {
-				dst = append(dst, Row{start + int64(i)*block.Hour, hour})
+				dst = append(dst, Row{Start: start + int64(i)*block.Hour, Summary: hour})
 			}
 		}
 		return dst
@@ -110,7 +110,7 @@ func (r *Reader) AppendRows(dst []Row) []Row {
 	for rest := r.rows; len(rest) > 0; rest = rest[rowBytes:] {
 		in := (*[rowBytes]byte)(rest)
 		float := func(at int) float64 { return math.Float64frombits(binary.LittleEndian.Uint64(in[at:])) }
-		dst = append(dst, Row{int64(binary.LittleEndian.Uint64(in[0:])), block.Summary{
+		dst = append(dst, Row{Start: int64(binary.LittleEndian.Uint64(in[0:])), Summary: block.Summary{
 			Count: int(binary.LittleEndian.Uint64(in[8:])),
 			Min:   float(16), Max: float(24), Sum: float(32), First: float(40), Last: float(48),
 		}})

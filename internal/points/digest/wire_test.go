@@ -111,7 +111,7 @@ func sampleHours() block.Hours {
 func TestCheckOfStoredHours(t *testing.T) {
 	hours := appendPayloadRecord(nil, sampleSeries, sampleHours())
 	row := func(hour int64) []byte {
-		return appendRecord(nil, sampleSeries, []Row{{hour * block.Hour, block.Summary{Count: 1}}})
+		return appendRecord(nil, sampleSeries, []Row{{Start: hour * block.Hour, Summary: block.Summary{Count: 1}}})
 	}
 	for name, c := range map[string]struct {
 		kind    Kind

@@ -45,9 +45,13 @@ type Summary struct {
 	Time, Count                int64
 	Min, Max, Sum, First, Last float64
 	Held                       float64
+	Estimated                  int64
 	// Size is the sum of the values' sizes, by which the error in Sum is judged.
 	Size float64
 }
+
+// Measured reports whether the row has meters, and no figure of theirs rests on a guess.
+func (s Summary) Measured() bool { return s.Count > 0 && s.Estimated == 0 }
 
 func (s *Summary) add(value, size float64) {
 	if s.Count == 0 {

@@ -1,0 +1,216 @@
+package digest
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"meterline/internal/points/keys"
+)
+
+// overlaps finds the buckets in which an id's feeders overlap, so that only a guess can say whether it is one meter.
+// It goes by times and by equal values alone. There are two kinds of overlap:
+//
+//   - A clash: two feeders have different values at one time.
+//   - A turn: the id's next reading is on none of the feeders of its last, though one of those goes on reporting.
+//
+// A reading with no feeder is never of a meter of its own, so it makes neither.
+type overlaps struct {
+	spec   *Spec
+	tracks map[string]*track
+	// newest has the readings at the latest time, and last those at the time before. Before both came one at earlier.
+	newest, last []sighted
+	earlier      int64
+	// value is that of the first of newest. clash says that another differs, and stays that one is on a feeder of last.
+	value        float64
+	clash, stays bool
+	// open are waiting for later readings, which show whether a feeder goes on.
+	open []crossing
+	// marked are whole buckets, in order and apart.
+	marked []period
+	// found says that there has been an overlap, if only outside the window.
+	found bool
+}
+
+// track is the times of a feeder's latest readings. Before them came spent others.
+type track struct {
+	times []int64
+	spent int
+}
+
+func (t *track) count() int { return t.spent + len(t.times) }
+
+// forgetBefore keeps what decides the holds of the readings from a time on.
+func (t *track) forgetBefore(time int64) {
+	n, _ := slices.BinarySearch(t.times, time)
+	n = max(n-reach, 0)
+	t.times, t.spent = slices.Clone(t.times[n:]), t.spent+n
+}
+
+// sighted is a reading, which has so many before it on its track.
+type sighted struct {
+	*track
+	place int
+	time  int64
+}
+
+// crossing is a clash among the readings of to, or a change of feeder that leads to them.
+type crossing struct {
+	from, to []sighted
+	clash    bool
+	// steps reaches to the id's readings before and after all those.
+	steps period
+}
+
+func newOverlaps(spec *Spec) overlaps { return overlaps{spec: spec, tracks: map[string]*track{}} }
+
+func (o *overlaps) reset() {
+	clear(o.tracks)
+	*o = overlaps{spec: o.spec, tracks: o.tracks}
+}
+
+// add takes the id's next readings, which come in time order. There is at least one.
+func (o *overlaps) add(feeder string, times []int64, values []float64) {
+	if feeder == "" {
+		return
+	}
+	own := o.tracks[feeder]
+	if own == nil {
+		own = new(track)
+		o.tracks[feeder] = own
+	}
+	place := own.count()
+	own.times = append(own.times, times...)
+	for i := 0; i < len(times); i++ {
+		if i == 2 {
+			i = max(i, len(times)-3) // no feeder changes between
+		}
+		o.take(sighted{own, place + i, times[i]}, values[i])
+		o.stays = o.stays || i > 0 || place > 0 && own.times[place-1-own.spent] == o.last[0].time
+	}
+}
+
+func (o *overlaps) take(r sighted, value float64) {
+	if len(o.newest) > 0 && o.newest[0].time == r.time {
+		o.newest, o.clash = append(o.newest, r), o.clash || math.Float64bits(value) != math.Float64bits(o.value)
+		return
+	}
+	switch o.endTime(r.time); {
+	case len(o.last) > 0:
+		o.earlier = o.last[0].time
+	case len(o.newest) == 0:
+		o.earlier = r.time
+	}
+	o.last, o.newest, o.value, o.clash, o.stays = o.newest, append(o.last[:0], r), value, false, false
+}
+
+// endTime is called once all the newest readings have come, with the time of the next.
+func (o *overlaps) endTime(next int64) {
+	if len(o.last) > 0 && !o.stays {
+		o.open = append(o.open, crossing{from: slices.Clone(o.last), to: slices.Clone(o.newest), steps: period{o.earlier, next}})
+	}
+	if o.clash {
+		steps := period{o.newest[0].time, next}
+		if len(o.last) > 0 {
+			steps.from = o.last[0].time
+		}
+		o.open = append(o.open, crossing{to: slices.Clone(o.newest), clash: true, steps: steps})
+	}
+}
+
+// settle makes the marks before a time final, by the readings so far.
+func (o *overlaps) settle(until int64) {
+	if len(o.last) == 0 {
+		return
+	}
+	n := sort.Search(len(o.open), func(i int) bool { return o.open[i].steps.from > until })
+	o.judge(o.open[:n], period{keys.MinTime, o.newest[0].time})
+	o.open = slices.Delete(o.open, 0, n)
+	for _, own := range o.tracks {
+		own.forgetBefore(min(until, o.last[0].time))
+	}
+}
+
+// finish ends the readings.
+func (o *overlaps) finish() {
+	if len(o.newest) > 0 {
+		o.endTime(o.newest[0].time)
+	}
+	o.judge(o.open, period{keys.MinTime, keys.MaxTime})
+	o.open, o.newest, o.last, o.clash = nil, nil, nil, false
+}
+
+// judge takes the times whose readings have been seen, as far as they matter.
+func (o *overlaps) judge(crossings []crossing, seen period) {
+	if w := o.spec.Window; o.spec.Kind == Summaries {
+		seen = period{max(seen.from, w.From), min(seen.to, w.To)} // it has no margins
+	}
+	for _, c := range crossings {
+		// mixed has the readings that lie among another feeder's, and held their holds.
+		mixed := period{c.to[0].time, c.to[0].time + 1}
+		overlap, held := c.clash, mixed
+		for _, r := range c.from {
+			h := o.holdOf(r)
+			// A feeder whose interval is not known may go on after any time.
+			overlap = overlap || h.followed || h.estimated && r.place+1 < r.count() || after(r.time, h.longest(r.time)) > seen.to
+			if mixed.from, held = r.time, held.with(period{r.time, h.end}); h.followed {
+				mixed.to = max(mixed.to, h.end+1)
+			}
+		}
+		for _, r := range c.to {
+			h := o.holdOf(r)
+			overlap = overlap || r.place == 0 && before(r.time, h.longest(r.time)) < seen.from
+			held.to = max(held.to, h.end)
+		}
+		switch o.found = o.found || overlap; {
+		case !overlap:
+		case o.spec.Increase:
+			o.mark(held.with(c.steps))
+		case o.spec.Kind == Summaries:
+			o.mark(mixed)
+		default:
+			o.mark(held)
+		}
+	}
+}
+
+func (o *overlaps) holdOf(r sighted) hold { return holdOf(r.times, r.place-r.spent) }
+
+// longest returns how far from a reading with this hold its neighbour may be, with no silence between them.
+func (h hold) longest(time int64) uint64 {
+	switch {
+	case h.followed:
+		return holdFor(uint64(h.end - time))
+	case h.estimated:
+		return longestHold
+	}
+	return uint64(h.end-time) + 1
+}
+
+// mark adds the buckets that have any of some times.
+func (o *overlaps) mark(p period) {
+	p = period{max(p.from, o.spec.Window.From), min(p.to, o.spec.Window.To)}
+	first := sort.Search(len(o.marked), func(i int) bool { return o.marked[i].to >= p.from })
+	if p.from >= p.to || first < len(o.marked) && o.marked[first].with(p) == o.marked[first] {
+		return
+	}
+	p.from, _ = o.spec.Buckets.Around(p.from)
+	_, p.to = o.spec.Buckets.Around(p.to - 1)
+	end := first
+	for ; end < len(o.marked) && o.marked[end].from <= p.to; end++ {
+		p = p.with(o.marked[end])
+	}
+	o.marked = slices.Replace(o.marked, first, end, p)
+}
+
+// has reports whether the bucket with this start is marked.
+func (o *overlaps) has(start int64) bool {
+	at := sort.Search(len(o.marked), func(i int) bool { return o.marked[i].to > start })
+	return at < len(o.marked) && o.marked[at].from <= start
+}
+
+func (o *overlaps) markShares(list []Share) {
+	for i := range list {
+		list[i].Estimated = list[i].Estimated || o.has(list[i].Start)
+	}
+}
