@@ -71,13 +71,13 @@ func (s *farSearch) hold(list []keys.Series, series keys.Series) []keys.Series {
 
 // misfits returns the series that may not fit the margins, by their readings in some times.
 func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.Span, times stretch) (far route.Far, err error) {
-	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window}
+	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Rules: s.total.Digest.Rules}
 	var series keys.Series
 	var edges digest.Edges
 	// adjoins says that little lies between the series and the last misfit, and inRun that a run ends with that.
 	adjoins, inRun := false, false
 	endSeries := func() (misfit bool) {
-		if edges.FitMargins(spec, times.from, times.to) {
+		if edges.FitMargins(spec, series.Key(), times.from, times.to) {
 			return false
 		}
 		if adjoins && inRun {
@@ -145,7 +145,7 @@ func idOf(series keys.Series) keys.Series {
 
 // misfitsTogether takes series in key order, and returns the ids whose readings on all of them may not fit the margins.
 func (s *farSearch) misfitsTogether(ctx context.Context, lanes []keys.Series, times stretch) (ids map[keys.Series]bool, err error) {
-	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder}
+	spec := &digest.Spec{Kind: digest.Fringes, Window: s.total.Digest.Window, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
 	edges := map[keys.Series]digest.Edges{}
 	err = s.readSeries(ctx, lanes, times, *spec, func(lane keys.Series, part *route.Digested) {
 		all := append(edges[idOf(lane)], part.Edges...)
@@ -154,7 +154,7 @@ func (s *farSearch) misfitsTogether(ctx context.Context, lanes []keys.Series, ti
 	})
 	ids = map[keys.Series]bool{}
 	for id, all := range edges {
-		ids[id] = !all.FitMargins(spec, times.from, times.to)
+		ids[id] = !all.FitMargins(spec, id.Key(), times.from, times.to)
 	}
 	return ids, err
 }

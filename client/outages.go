@@ -70,7 +70,10 @@ func (c *Client) findOutages(ctx context.Context, increase *route.Request) (Expl
 	}
 	s.earlier, s.later = append(s.earlier, stretch{all.from, from}), append(s.later, stretch{to, all.to})
 	began := c.now()
-	err := s.run(ctx)
+	err := s.findExchanges(ctx)
+	if err == nil {
+		err = s.run(ctx)
+	}
 	s.spent.Elapsed = c.now() - began
 	for set := range s.bytes {
 		slices.Sort(set.Keys)

@@ -160,7 +160,7 @@ func newExpiredError(expired *route.ExpiredError, written int) *ExpiredError {
 	}
 	for _, key := range expired.Points {
 		name, _ := keys.ParseSeries(key.Series) // checked when it was added
-		e.Points = append(e.Points, Point{Feeder: name.Feeder, Meter: name.Meter, Channel: name.Channel, Time: key.Time})
+		e.Points = append(e.Points, Point{Feeder: name.Feeder, Meter: name.Meter, Channel: keys.Exchanged(name.Channel), Time: key.Time})
 	}
 	return e
 }

@@ -124,8 +124,7 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 	if request.Digest.Kind != digest.Totals {
 		return &Summaries{rows: c.readCurrent(ctx, request)}
 	}
-	facts := c.declarations(ctx)
-	request.Digest.IDs, request.Digest.Unsure = facts.IDs, facts.Unsure
+	request.Digest.Declare(c.declarations(ctx), q.Channels)
 	search := c.findFar
 	if q.Increase {
 		search = c.findOutages

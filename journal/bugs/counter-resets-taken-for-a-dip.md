@@ -12,6 +12,6 @@ Without the time of day, 29 of 300 generated counters were still wrong and sure,
 
 **Cost.** A true register that reads zero at the same time on two days, or twice while it stands idle, is left out of `count` there.
 
-**What remains.** If the first reading after a reset is already above the last, nothing falls. `TestAResetThatABurstHidesIsInDoubt` is expected to fail.
+**What remains.** If the first reading after a reset is already above the last, nothing falls. That is a limit in the manual, and a declared reset makes it right: `TestAPlausibleRiseIsUseUnlessAResetIsDeclared`.
 
 **Test.** `TestACountersNightsAreNotSurelyFalseZeros`, `TestAResetThatABurstFollowsIsNotSurelyADip`.

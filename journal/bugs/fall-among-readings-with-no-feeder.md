@@ -10,4 +10,4 @@
 
 **Test.** `TestAFallAmongReadingsWithNoFeederIsBilledOnceOrInDoubt`.
 
-**What failed.** A model testing this fix found that it put an inverter's daily yield in doubt every day. Making a counter sure if it had all but stopped, and came back at zero, was undone: a charger whose evening had no feeder then gave 7 of 35 kWh as sure. `TestACounterThatSleepsOverItsResetIsSure` is expected to fail, and `TestACounterThatOnlySeemsToSleepIsNotSurelyShort` has the charger.
+**What failed.** A model testing this fix found that it put an inverter's daily yield in doubt every day. Making a counter sure if it had all but stopped, and came back at zero, was undone: a charger whose evening had no feeder then gave 7 of 35 kWh as sure. Such a counter is sure once its reset is declared (`TestADeclaredCounterThatSleepsOverItsResetIsSure`), and `TestACounterThatOnlySeemsToSleepIsNotSurelyShort` has the charger.

@@ -25,7 +25,7 @@ measured, where it would otherwise be a guess and be marked as estimated.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.AddCommand(declareIDsCommand(), declareChannelCommand(), confirmDeclarationsCommand())
+	cmd.AddCommand(declareIDsCommand(), declareChannelCommand(), declareExchangeCommand(), listExchangesCommand(), confirmDeclarationsCommand())
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		all, err := c.Declarations(cmd.Context())
 		if err != nil {

@@ -54,11 +54,30 @@ func Load(ctx context.Context, c *client.Client, dir string) (*District, error) 
 	if d.next, err = d.progress(ctx); err != nil {
 		return nil, err
 	}
+	if d.next == 0 {
+		if err := d.declare(ctx); err != nil {
+			return nil, err
+		}
+	}
 	d.next = max(d.next, meters.SlotOf(time.Now().UnixNano())-longHistory)
 	if err := d.noteProgress(); err != nil {
 		return nil, err
 	}
 	return d, d.catchUp(ctx)
+}
+
+// declare says what the channels are. Some of the homes have solar panels, so the register runs both ways.
+func (d *District) declare(ctx context.Context) (err error) {
+	for _, channel := range []client.Channel{
+		{Name: meters.Power.String(), Kind: client.KindLoad},
+		{Name: meters.Voltage.String(), Kind: client.KindLoad},
+		{Name: meters.Energy.String(), Kind: client.KindNet, MaxRate: 25},
+	} {
+		if channel.Interval = 10 * time.Second; err == nil {
+			err = d.client.DeclareChannel(ctx, channel)
+		}
+	}
+	return err
 }
 
 // progress goes by the newest reading in a folder that has no note.

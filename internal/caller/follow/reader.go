@@ -84,7 +84,7 @@ func (r *Reader) fetch() {
 			}
 		}
 		s, n := &rest[i], len(times)
-		if len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
+		if keys.IsExchangeChannel(s.channel) || len(sel.Channels) > 0 && !slices.Contains(sel.Channels, s.channel) {
 			continue
 		}
 		for times, values = s.appendPoints(times, values, sel.From, sel.To); n < len(times); n += block.MaxPoints {

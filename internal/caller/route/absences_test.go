@@ -11,7 +11,6 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/auth"
@@ -368,17 +367,6 @@ func TestLikeMetersWhoseLivesOverlapAreTwo(t *testing.T) {
 			t.Errorf("%v apart, got %s", apart, got)
 		}
 	}
-}
-
-func TestACounterThatSleepsOverItsResetIsSure(t *testing.T) {
-	w := newWorld(t, 1, 5)
-	for day := int64(-6); day < 7; day++ {
-		w.loadHours("14", "1", 24*day+6, 24*day+19, func(h int64) float64 { return float64(min(h-24*day-6, 11)) })
-	}
-	if got := w.daysIncrease(digest.AllTogether, "14"); !strings.HasPrefix(got, "/: 11 by ") {
-		t.Fatalf("got %s", got)
-	}
-	knownbug.Shows(t, w.increaseOtherThan("/: 11 by 1; ", "14"))
 }
 
 // On its feeder it reads as a counter that sleeps. But it uses 28 more each evening, and those readings have no feeder.

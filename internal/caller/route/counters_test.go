@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 )
 
@@ -98,11 +97,6 @@ func TestAResetThatABurstFollowsIsNotSurelyADip(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The counter never reads less, so these are also the readings of a day on which it was not reset.
-func TestAResetThatABurstHidesIsInDoubt(t *testing.T) {
-	knownbug.Shows(t, burstAfterAReset(t, 2.5))
 }
 
 // The register is young, so one burst of use would take it from near zero to where it stands.

@@ -44,6 +44,8 @@ type blocks struct {
 	reader      chunk.Reader
 	selection   keys.Selection
 	tight, even bool
+	// exchanges says that the points which store those are wanted too.
+	exchanges bool
 	clipped
 }
 
@@ -77,7 +79,7 @@ func (b *blocks) next() bool {
 		if b.tight {
 			return true
 		}
-		if _, _, selected := b.times(); selected {
+		if _, _, selected := b.times(); selected && (b.exchanges || !keys.HoldsExchanges(b.series)) {
 			return true
 		}
 	}
@@ -120,9 +122,11 @@ func (f *frame) checkBlocks() (firstSeries, series []byte, err error) {
 		case order < 0:
 			return nil, nil, errors.New("series are out of order")
 		case order > 0:
-			if _, _, _, ok := keys.Cut(b.series); !ok {
+			_, _, channel, ok := keys.Cut(b.series)
+			if !ok {
 				return nil, nil, keys.ErrMalformed
 			}
+			f.tight = f.tight && !keys.IsExchangeChannel(channel)
 			if series == nil {
 				firstSeries = b.series
 			}

@@ -27,6 +27,8 @@ type Request struct {
 	// Doubted are gaps too, but their keys are read.
 	Doubted  []Gap
 	Channels []string
+	// Exchanges adds the points that store them to a raw answer.
+	Exchanges bool
 	// From and To bound the times, From <= t < To.
 	From, To int64
 	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
@@ -67,6 +69,7 @@ type Query struct {
 	holes     []keys.Span
 	short     bool
 	partial   bool
+	exchanges bool
 	digest    *digest.Spec
 	// unsurveyed is set for an increase whose meters' other feeders matter. It is the digest for those that are on too many to read.
 	unsurveyed *digest.Spec
@@ -107,6 +110,7 @@ func (r *Router) Query(net Network, request Request) *Query {
 		gaps:      request.gaps(),
 		short:     request.Short,
 		partial:   request.Partial,
+		exchanges: request.Exchanges,
 		digest:    request.Digest,
 		done:      request.From >= request.To,
 		followed:  newFollowed(r, net, &request),

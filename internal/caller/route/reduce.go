@@ -58,7 +58,7 @@ type reduction struct {
 // reduce prepares a query for its digest.
 func (q *Query) reduce(request *Request) {
 	byMeter := len(request.Meters) > 0
-	if q.digest.Kind.Lists() || q.digest.Kind == digest.Fringes {
+	if q.digest.Kind.Lists() || q.digest.Kind == digest.Fringes || q.digest.Kind == digest.ExchangePoints {
 		q.copies = everyName
 	} else if !request.EveryValue {
 		q.copies = firstFeeder
@@ -90,7 +90,7 @@ func (r *reduction) next() progress {
 		return r.nextName(kind)
 	case kind == digest.Totals:
 		return r.totals.next(&r.out)
-	case kind == digest.Fringes:
+	case kind == digest.Fringes, kind == digest.ExchangePoints:
 		state := r.query.nextPart(&r.fresh)
 		r.out = r.fresh.Digested
 		return state

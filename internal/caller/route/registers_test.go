@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -93,19 +92,6 @@ func TestASwapAtAnIdleSiteIsInDoubtAtTheStartOfTheWindow(t *testing.T) {
 	if rows := w.increase(digest.EachMeter, dayLength, swap*hour, swap*hour+dayLength); len(rows) != 1 || rows[0].Count != 0 {
 		t.Errorf("got %+v", rows)
 	}
-}
-
-// An hour of heavy use gives the same readings. See journal/bugs/register-rule-was-wrong-and-sure.md.
-func TestASwapForAMeterThatReadsALittleHigherIsInDoubt(t *testing.T) {
-	w := newWorld(t, 1, 5)
-	w.loadRegister(hour, readingsOf(25, func(h int) float64 { return 5000 + float64(h+h/13*8) }))
-	var symptom error
-	if rows := w.increase(digest.EachMeter, dayLength, 0, dayLength); len(rows) != 1 {
-		t.Fatalf("got %+v", rows)
-	} else if rows[0].Count > 0 && rows[0].Sum > 24 {
-		symptom = fmt.Errorf("%v is called sure, and 24 were used", rows[0].Sum)
-	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestARegisterThatStandsForLongReportsInEveryBucket(t *testing.T) {

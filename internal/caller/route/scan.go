@@ -144,6 +144,7 @@ func (s *scan) open(f *frame) {
 		s.records = digest.NewReader(f.body)
 	} else {
 		s.blocks = f.blocks()
+		s.blocks.exchanges = s.query.exchanges
 	}
 }
 

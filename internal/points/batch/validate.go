@@ -14,14 +14,20 @@ import (
 // Validate checks all that a batch from outside could get wrong: its framing,
 // the order and spelling of its keys, its times, and its trailer.
 func (b Batch) Validate() error {
-	err := b.CheckVersion()
-	if err == nil {
-		err = b.validate()
+	_, err := b.Inspect()
+	return err
+}
+
+// Inspect is Validate, and also reports whether any of the points store exchanges.
+func (b Batch) Inspect() (exchanges bool, err error) {
+	var names nameChecker
+	if err = b.CheckVersion(); err == nil {
+		err = b.validate(&names)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+		return false, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return nil
+	return names.exchanges, nil
 }
 
 // CheckVersion is all that a batch needs if a node has validated it, which may have been a newer one.
@@ -32,14 +38,13 @@ func (b Batch) CheckVersion() error {
 	return format.Check("a batch", b[0], version)
 }
 
-func (b Batch) validate() error {
+func (b Batch) validate(names *nameChecker) error {
 	t, _ := b.trailer()
 	if t.count == 0 || uint64(len(b)) > math.MaxUint32 {
 		return fmt.Errorf("it must hold 1 to %d points", MaxPoints)
 	}
 	r := b.parser()
 	defer r.release()
-	var names nameChecker
 	for position := 1; r.next(); position++ {
 		err := names.check(r)
 		if err == nil {
@@ -69,6 +74,7 @@ type nameChecker struct {
 	// ascending has a bit for each channel in the table that comes after the one before it.
 	ascending uint
 	tail      uint64
+	exchanges bool
 }
 
 type numberField struct{ mask, greatest uint64 }
@@ -111,6 +117,7 @@ func (c *nameChecker) check(r *parser) error {
 	if len(channel) != r.keyEnd-r.pairEnd {
 		return keys.ErrMalformed
 	}
+	c.exchanges = c.exchanges || keys.IsExchangeChannel(channel)
 	c.first, c.second, c.tail = numberIn(first, len(second)), numberIn(second, 0), r.tail
 	return nil
 }

@@ -141,7 +141,7 @@ func copies(other run.Points, from, to reading) bool {
 // fitting counts the readings that a register could have had within a step.
 func fitting(p run.Points, from, to reading, v verdict) (n int) {
 	for _, value := range p.Values {
-		if from.value <= value && value-from.value <= v.growth || v.kind != used && value <= to.value {
+		if v.unordered || from.value <= value && value-from.value <= v.growth || v.kind != used && value <= to.value {
 			n++
 		}
 	}

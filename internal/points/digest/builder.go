@@ -80,6 +80,13 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.body = appendRecord(b.body, r.Series, nil)
 		return nil, nil
 	}
+	if b.kind == ExchangePoints {
+		return b.addExchangePoints(r)
+	}
+	begins := !bytes.Equal(r.Series, b.series)
+	if begins && keys.HoldsExchanges(r.Series) {
+		return nil, nil
+	}
 	if b.kind.Lists() {
 		b.body = appendRecord(b.body, r.Series, nil)
 		b.work += bytesPerName
@@ -90,7 +97,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		b.key = append(append(b.key[:0], Name(b.kind, r.Series)...), after)
 		return b.key, nil
 	}
-	if !bytes.Equal(r.Series, b.series) {
+	if begins {
 		if err := b.endSeries(true); err != nil {
 			return nil, err
 		}

@@ -44,11 +44,14 @@ func (e Edges) inside(w Window) (first, end int) {
 }
 
 // FitMargins reports whether the margins give the series its true holds in the window, whatever readings it has outside the times that were read.
-func (e Edges) FitMargins(s *Spec, from, to int64) bool {
+func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
 	w := s.Window
 	nearFrom, nearTo := s.Margins()
 	nearFirst, nearEnd := e.inside(Window{From: nearFrom, To: nearTo})
 	first, end := e.inside(w)
+	if rule := s.declarationOf(series); rule.Interval != 0 {
+		return first == 0 || first > nearFirst || rule.hold(e, first-1).end <= w.From
+	}
 	clip := func(h hold) int64 { return min(max(h.end, w.From), w.To) }
 	for i := max(first-1, 0); i < end; i++ {
 		if i >= first+reach && i < end-lead {
@@ -83,16 +86,17 @@ func (e Edges) AreFew(named bool) bool { return len(e) == 1 || !named && len(e) 
 // Where an id is on several feeders, only that reading shows that it has not moved.
 func (s *Spec) Sequels() (spec *Spec, from, to int64) {
 	from, _ = s.Margins()
-	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
+	return &Spec{Kind: Fringes, Window: s.Window, Group: EachMeter, Rules: s.Rules}, max(from, before(s.Window.To, longestHold+horizon)), after(s.Window.To, longestHold)
 }
 
-func (e Edges) hasSequel(s *Spec) bool {
+func (e Edges) hasSequel(s *Spec, series string) bool {
 	_, nearTo := s.Margins()
 	_, end := e.inside(s.Window)
 	if end == 0 || end == len(e) || e[end] < nearTo {
 		return false
 	}
-	return holdOf(e[:end], end-1).end >= s.Window.To
+	rule := s.declarationOf(series)
+	return rule.hold(e[:end], end-1).end >= s.Window.To
 }
 
 // edger finds a series' edges, and decodes only the runs that have them.
@@ -183,11 +187,11 @@ func (b *Builder) sendEdges(whole bool) error {
 		}
 		switch b.spec.Group {
 		case EachMeter:
-			return !edges.hasSequel(b.spec)
+			return !edges.hasSequel(b.spec, string(b.series))
 		case EachFeeder:
 			return false
 		default:
-			return edges.FitMargins(b.spec, sel.From, sel.To)
+			return edges.FitMargins(b.spec, string(b.series), sel.From, sel.To)
 		}
 	}
 	if len(edges) == 0 || whole && fits() {

@@ -36,6 +36,8 @@ const (
 	newMeter
 	// usedMeter is any step whose growth cannot be known.
 	usedMeter
+	// inLegs is a step with a declared exchange or reset in it, or at an end.
+	inLegs
 )
 
 // verdict is what a step counts as. A doubtful one could also mean another growth.
@@ -45,6 +47,8 @@ type verdict struct {
 	doubtful bool
 	// estimated says that the growth rests on a guess, however likely.
 	estimated bool
+	// unordered says that the register may have had any value meanwhile.
+	unordered bool
 }
 
 var unknownGrowth = verdict{kind: usedMeter, doubtful: true}

@@ -187,15 +187,15 @@ func (g *Integrator) addHolds(limit int) {
 	first := g.done
 	g.done = limit
 	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
-	followed := min(limit, len(times)-1)
+	followed, rule := min(limit, len(times)-1), &g.register.declared.Rule
 	for i := first; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
 		if reach <= i && i < followed && times[i] >= w.From {
-			if i += g.addSteady(times[i:followed+1], values[i:followed], steadyBand(times[i-reach:i+1])); i == limit {
+			if i += g.addSteady(times[i:followed+1], values[i:followed], rule.steadyBand(times[i-reach:i+1])); i == limit {
 				return
 			}
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
-			g.add(times[i], values[i], holdOf(times, i))
+			g.add(times[i], values[i], rule.hold(times, i))
 		}
 	}
 }
@@ -241,7 +241,10 @@ func (g *Integrator) part() Part {
 func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
 
 // NoteSeries takes the series' key.
-func (g *Integrator) NoteSeries(key string) { g.register.outage.note(&g.spec.Outages, key) }
+func (g *Integrator) NoteSeries(key string) {
+	g.register.outage.note(&g.spec.Outages, key)
+	g.register.declared = g.spec.declarationOf(key)
+}
 
 // AddPart takes the next stretch of the series.
 func (g *Integrator) AddPart(p *Part) {

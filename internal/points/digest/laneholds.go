@@ -69,10 +69,12 @@ func (l *Lanes) holdOf(i int) hold {
 }
 
 // hold goes by the reading's own lane.
-func (r *laneReading) hold() hold { return holdOf(r.lane.times, r.place-r.lane.spent) }
+func (r *laneReading) hold() hold { return r.lane.declared.hold(r.lane.times, r.place-r.lane.spent) }
 
-// isLone reports whether the reading's lane has no other within its horizon.
-func (r *laneReading) isLone() bool { return isLone(r.lane.times, r.place-r.lane.spent) }
+// isLone reports whether the reading's lane has no other within its horizon, nor a declared interval.
+func (r *laneReading) isLone() bool {
+	return r.lane.declared.Interval == 0 && isLone(r.lane.times, r.place-r.lane.spent)
+}
 
 func isLone(times []int64, i int) bool {
 	return (i == 0 || !inSight(times[i-1], times[i])) && (i+1 == len(times) || !inSight(times[i], times[i+1]))
@@ -161,7 +163,7 @@ func (l *Lanes) sharedHoldEnd(i int) int64 {
 		times = append(times, r.time)
 	}
 	times = slices.Compact(times)
-	return holdOf(times, slices.Index(times, l.readings[i].time)).end
+	return l.readings[i].lane.declared.hold(times, slices.Index(times, l.readings[i].time)).end
 }
 
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.

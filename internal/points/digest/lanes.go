@@ -64,7 +64,8 @@ type lane struct {
 	// meter has its latest reading.
 	meter *meter
 	// In an increase, unlike has the counters that are plainly other meters.
-	unlike map[*lane]bool
+	unlike   map[*lane]bool
+	declared declaration
 	scale
 }
 
@@ -97,8 +98,9 @@ func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
 	feeder := series.Feeder
 	own := l.lanes[feeder]
 	if own == nil {
-		own = &lane{feeder: feeder}
+		own = &lane{feeder: feeder, declared: l.spec.declarationOf(series.Key())}
 		l.lanes[feeder], l.channel = own, []byte(series.Channel)
+		l.overlaps.rule = own.declared.Rule
 		l.outage.note(&l.spec.Outages, series.Key())
 	}
 	l.elsewhere.named = l.elsewhere.named || feeder != ""

@@ -177,6 +177,9 @@ func (l *Lanes) giveStep(i int) {
 	if r.lane.feeder == "" {
 		m = l.nearestMeter(r.value)
 	}
+	if m.source != r.lane {
+		m.declared.join(&r.lane.declared)
+	}
 	l.noteStay(r)
 	if l.latest != nil && l.latest != m && i > 0 {
 		// That they are two meters is a guess, even where they do not overlap.
@@ -213,7 +216,7 @@ func (m *meter) take(r *laneReading) (raised bool) {
 		case last.time == r.time:
 			m.readings = cut(m.readings, 0, n-1)
 			return m.take(r)
-		case r.value <= last.value && r.lane.copies(m.source.scale, last.value-r.value):
+		case r.value <= last.value && !m.declared.isNet() && r.lane.copies(m.source.scale, last.value-r.value):
 			m.add(r.time, last.value)
 			return r.value < last.value
 		}

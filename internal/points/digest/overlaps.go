@@ -17,6 +17,7 @@ import (
 // A reading with no feeder is never of a meter of its own, so it makes neither.
 type overlaps struct {
 	spec   *Spec
+	rule   Rule
 	tracks map[string]*track
 	// newest has the readings at the latest time, and last those at the time before. Before both came one at earlier.
 	newest, last []sighted
@@ -174,7 +175,7 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 	}
 }
 
-func (o *overlaps) holdOf(r sighted) hold { return holdOf(r.times, r.place-r.spent) }
+func (o *overlaps) holdOf(r sighted) hold { return o.rule.hold(r.times, r.place-r.spent) }
 
 // longest returns how far from a reading with this hold its neighbour may be, with no silence between them.
 func (h hold) longest(time int64) uint64 {

@@ -15,6 +15,7 @@ const registerSight = 1 << 15
 // register turns one meter's readings into growth.
 type register struct {
 	readings run.Points
+	declared declaration
 	// booked is the first reading whose step is not yet in any shares.
 	booked int
 	// afterGuess says that its step is estimated, since the false readings that showed so may have been dropped.
@@ -43,7 +44,9 @@ func (r *register) addAll(p run.Points) {
 // bookSome bounds the register's memory, by booking the steps that have sight readings after them.
 func (r *register) bookSome(s *shares, sight int) {
 	if len(r.readings.Times) > 4*sight {
-		r.thinStandstills(s)
+		if r.declared.resets == nil && len(r.declared.exchanges) == 0 {
+			r.thinStandstills(s)
+		}
 		r.book(s, r.readings.Times[max(len(r.readings.Times)-1-sight, 0)])
 		spent := max(r.booked-sight, 0)
 		r.readings.Discard(spent)
@@ -78,7 +81,7 @@ func (r *register) book(s *shares, until int64) {
 	if len(r.readings.Times) == 0 {
 		return
 	}
-	a, w := accountOf(r.readings, r.booked, s.inOneBucket), &s.spec.Window
+	a, w := r.declared.account(r.readings, r.booked, s.inOneBucket), &s.spec.Window
 	times := a.Times
 	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
@@ -98,15 +101,16 @@ func (r *register) book(s *shares, until int64) {
 		if r.booked = max(end, i+1); end > i {
 			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i], doubtful: r.outage.around}, false)
 		} else if times[i+1] > w.From && times[i] < w.To {
-			v, left, silent := a.verdict(i), true, silenceAfter(times, i)
+			v, left, silent := a.verdict(i), true, r.declared.silenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
 			v.estimated = v.estimated || i == guessed
-			if v.growth > 0 && contested(i) {
+			if v.growth != 0 && contested(i) {
+				v.unordered = v.kind == inLegs || r.declared.isNet()
 				v, left = r.elsewhere.claim(a.Points, i, v)
 			}
 			if left {
-				s.spread(times[i], times[i+1], v, silent)
+				r.declared.spread(s, readingAt(a.Points, i), readingAt(a.Points, i+1), v, silent)
 			}
 		}
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Exchange
+//msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
 
@@ -40,6 +41,8 @@ const (
 	// Fringes gives the Edges of each series that a frame cuts, or that may not fit the margins of the Window. With the Group EachFeeder it gives those of all, and EachMeter is for Sequels.
 	// With Increase it gives those that may be among its Outages.
 	Fringes
+	// ExchangePoints gives a row for each point that stores an exchange. No other kind sees those.
+	ExchangePoints
 )
 
 // Lists reports whether the kind gives names alone.
@@ -67,6 +70,36 @@ type Spec struct {
 	// IDs is as declared. Unsure says that declarations may be missing, so that every figure is an estimate.
 	IDs    declared.IDs
 	Unsure bool
+	// Rules ascend as the declarations of channels do. Resets has the periods of their counters.
+	Rules     []Rule
+	Resets    []Buckets
+	Exchanges Exchanges
+}
+
+// Rule is a declared.Channel as it travels.
+type Rule struct {
+	// First and Last are encoded ids, or both empty.
+	Channel, First, Last string
+	Kind                 declared.Kind
+	Top, MaxRate         float64
+	Interval             uint64
+	// Reset is a counter's place in Resets.
+	Reset int
+}
+
+// Exchanges are those within the margins of an increase.
+type Exchanges struct {
+	// List ascends by series and time.
+	List []Exchange
+	// LeftOutFrom, if set, is the first series whose exchanges did not all fit the call. From there on, keepers leave the adding up to the client.
+	LeftOutFrom string
+}
+
+// Exchange is a declared.Exchange, with the key of the series that it is of.
+type Exchange struct {
+	Series         string
+	Time           int64
+	Final, Initial float64
 }
 
 // Outages names the series of an increase whose meters may have a step in the window that reaches beyond its margins.
@@ -137,8 +170,11 @@ const (
 
 // Check reports what a keeper cannot do with a spec.
 func (s *Spec) Check() error {
+	if err := s.checkRules(); err != nil {
+		return err
+	}
 	switch {
-	case s.Kind < Summaries || s.Kind > Fringes:
+	case s.Kind < Summaries || s.Kind > ExchangePoints:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")
@@ -152,7 +188,10 @@ func (s *Spec) Check() error {
 	return s.Buckets.check()
 }
 
-func (b *Buckets) check() error {
+func (b *Buckets) check() error { return b.checkBehind(0) }
+
+// checkBehind lets the clock be up to so many seconds behind that of any zone.
+func (b *Buckets) checkBehind(behind int64) error {
 	switch {
 	case min(b.Seconds, b.Months) != 0 || max(b.Seconds, b.Months) == 0:
 		return errors.New("a bucket needs one positive length, either a time or a number of months")
@@ -162,7 +201,7 @@ func (b *Buckets) check() error {
 		return errors.New("the time zone is missing")
 	}
 	for i, shift := range b.Zone {
-		if shift.Offset < -maxOffset || shift.Offset > maxOffset {
+		if shift.Offset < -maxOffset-behind || shift.Offset > maxOffset {
 			return errors.New("the time zone is more than two days from UTC")
 		}
 		if shift.At < -farSeconds || shift.At > farSeconds || i > 0 && shift.At <= b.Zone[i-1].At {

@@ -100,6 +100,130 @@ func (z *Buckets) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Exchange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Series)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendFloat64(o, z.Final)
+	o = msgp.AppendFloat64(o, z.Initial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Exchange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Series, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Series")
+		return
+	}
+	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	z.Final, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Final")
+		return
+	}
+	z.Initial, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Initial")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Exchange) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Series) + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Exchanges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		o, err = z.List[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.LeftOutFrom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Exchanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "List")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.List) >= int(zb0002) {
+		z.List = (z.List)[:zb0002]
+	} else {
+		z.List = make([]Exchange, zb0002)
+	}
+	for za0001 := range z.List {
+		bts, err = z.List[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001)
+			return
+		}
+	}
+	z.LeftOutFrom, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeftOutFrom")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Exchanges) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += z.List[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.LeftOutFrom)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -329,6 +453,88 @@ func (z *Outages) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendString(o, z.First)
+	o = msgp.AppendString(o, z.Last)
+	o = msgp.AppendString(o, string(z.Kind))
+	o = msgp.AppendFloat64(o, z.Top)
+	o = msgp.AppendFloat64(o, z.MaxRate)
+	o = msgp.AppendUint64(o, z.Interval)
+	o = msgp.AppendInt(o, z.Reset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Channel, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Channel")
+		return
+	}
+	z.First, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Last, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		z.Kind = declared.Kind(zb0002)
+	}
+	z.Top, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Top")
+		return
+	}
+	z.MaxRate, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxRate")
+		return
+	}
+	z.Interval, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Interval")
+		return
+	}
+	z.Reset, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reset")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rule) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Channel) + msgp.StringPrefixSize + len(z.First) + msgp.StringPrefixSize + len(z.Last) + msgp.StringPrefixSize + len(string(z.Kind)) + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SeriesSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -438,8 +644,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -466,6 +672,33 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.IDs))
 	o = msgp.AppendBool(o, z.Unsure)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+	for za0002 := range z.Rules {
+		o, err = z.Rules[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Resets)))
+	for za0003 := range z.Resets {
+		o, err = z.Resets[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Resets", za0003)
+			return
+		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exchanges.List)))
+	for za0004 := range z.Exchanges.List {
+		o, err = z.Exchanges.List[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exchanges", "List", za0004)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Exchanges.LeftOutFrom)
 	return
 }
 
@@ -477,8 +710,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	{
@@ -585,6 +818,87 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Unsure")
 		return
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rules")
+		return
+	}
+	if zb0007 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Rules) >= int(zb0007) {
+		z.Rules = (z.Rules)[:zb0007]
+	} else {
+		z.Rules = make([]Rule, zb0007)
+	}
+	for za0002 := range z.Rules {
+		bts, err = z.Rules[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0002)
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Resets")
+		return
+	}
+	if zb0008 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Resets) >= int(zb0008) {
+		z.Resets = (z.Resets)[:zb0008]
+	} else {
+		z.Resets = make([]Buckets, zb0008)
+	}
+	for za0003 := range z.Resets {
+		bts, err = z.Resets[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resets", za0003)
+			return
+		}
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exchanges")
+		return
+	}
+	if zb0009 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+		return
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exchanges", "List")
+		return
+	}
+	if zb0010 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Exchanges.List) >= int(zb0010) {
+		z.Exchanges.List = (z.Exchanges.List)[:zb0010]
+	} else {
+		z.Exchanges.List = make([]Exchange, zb0010)
+	}
+	for za0004 := range z.Exchanges.List {
+		bts, err = z.Exchanges.List[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exchanges", "List", za0004)
+			return
+		}
+	}
+	z.Exchanges.LeftOutFrom, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exchanges", "LeftOutFrom")
+		return
+	}
 	o = bts
 	return
 }
@@ -595,7 +909,19 @@ func (z *Spec) Msgsize() (s int) {
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
-	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Rules {
+		s += z.Rules[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Resets {
+		s += z.Resets[za0003].Msgsize()
+	}
+	s += 1 + msgp.ArrayHeaderSize
+	for za0004 := range z.Exchanges.List {
+		s += z.Exchanges.List[za0004].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom)
 	return
 }
 

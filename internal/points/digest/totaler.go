@@ -42,7 +42,7 @@ func (t *totaler) endSeries(body, series []byte, from, to int64, ended bool) ([]
 		body = t.sendLoads(body)
 		t.group, t.nextGroup = t.nextGroup, t.group
 	}
-	if ended && !g.cut {
+	if ended && !g.cut && g.spec.Exchanges.cover(series) {
 		t.total.AddShares(g.spec, channel, g.Finish())
 	} else {
 		part := g.part()

@@ -8,9 +8,9 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its Meters and Outages that may have keys in a span.
+// Within returns the spec with only those of its Meters, Outages and Exchanges that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || !s.Picks() && !s.Outages.namesAny() {
+	if s == nil || !s.Picks() && !s.Outages.namesAny() && len(s.Exchanges.List) == 0 {
 		return s
 	}
 	from, _ := slices.BinarySearch(s.Meters, span.Start.Series)
@@ -21,6 +21,7 @@ func (s *Spec) Within(span keys.Span) *Spec {
 	within := *s
 	within.Meters = s.Meters[from:max(from, to)]
 	within.Outages.cutTo(span)
+	within.Exchanges.cutTo(span)
 	return &within
 }
 

@@ -16,6 +16,9 @@ func CheckSeries(series []byte) error {
 	case series[0] == SpaceDirectory && len(channel) > 0:
 		return fmt.Errorf("%w: a directory entry has no channel", ErrMalformed)
 	}
+	if series[0] == SpacePoints && IsExchangeChannel(channel) && len(channel) <= MaxChannelLength {
+		channel = channel[len(exchangeMark):]
+	}
 	if err := CheckName("channel", channel, MaxChannelLength); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

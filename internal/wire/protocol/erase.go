@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -57,9 +58,9 @@ const MaxHold = time.Second
 // Deletes reports whether the request is a delete, or asks for a ticket for one.
 func (r *EraseRequest) Deletes() bool { return r.Retention == nil && r.Mark == nil }
 
-// Selection returns what the request selects in one of its spans.
+// Selection returns what the request selects in one of its spans. A channel's exchanges go with it.
 func (r *EraseRequest) Selection(span keys.Span) keys.Selection {
-	return keys.Selection{Span: span, From: r.From, To: r.To, Channels: r.Channels}
+	return keys.Selection{Span: span, From: r.From, To: r.To, Channels: slices.Concat(r.Channels, keys.ExchangeChannels(r.Channels))}
 }
 
 // Method returns the call that carries the request.

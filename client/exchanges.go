@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// Exchange says that a meter was replaced by another with the same id, and what each read then on one channel.
+type Exchange = declared.Exchange
+
+// MaxExchanges bounds those that one call declares or lists. An increase that meets more marks all its figures as estimated.
+const MaxExchanges = 1_000_000
+
+// DeclareExchanges stores exchanges beside their meters' readings, and needs the admin right. Each replaces any at the same time.
+// One with no Feeder goes to the only feeder that its meter has readings on, or to all of them if ids are unique.
+//
+// If any is invalid, none is stored. Otherwise it fails as WriteBatch does, and is as safe to repeat.
+func (c *Client) DeclareExchanges(ctx context.Context, exchanges []Exchange) error {
+	return c.writeExchanges(ctx, exchanges, false)
+}
+
+// WithdrawExchanges is DeclareExchanges, but ends those at the same times. Their readings may be left out. One that was never declared is invalid.
+func (c *Client) WithdrawExchanges(ctx context.Context, exchanges []Exchange) error {
+	return c.writeExchanges(ctx, exchanges, true)
+}
+
+func (c *Client) writeExchanges(ctx context.Context, exchanges []Exchange, withdraw bool) error {
+	placed, err := c.placeExchanges(ctx, exchanges)
+	if err == nil && withdraw && len(placed) > 0 {
+		placed, err = c.withdrawals(ctx, placed)
+	}
+	if err != nil {
+		return unfinished{ErrRefused, "no exchange was changed", err}
+	}
+	var b Batch
+	for _, e := range placed {
+		e.Points(b.points.Add)
+	}
+	return c.WriteBatch(ctx, &b)
+}
+
+// withdrawals returns what to store in place of some exchanges, on those of their feeders that have them.
+func (c *Client) withdrawals(ctx context.Context, placed []Exchange) (ended []Exchange, err error) {
+	type place struct {
+		series string
+		time   int64
+	}
+	placeOf := func(feeder string, e Exchange) place {
+		return place{keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), e.Time.UnixNano()}
+	}
+	request := route.Request{From: keys.MinTime, To: keys.MaxTime}
+	for _, e := range placed {
+		request.Meters = append(request.Meters, e.Meter)
+	}
+	stored, err := c.allExchanges(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	isStored, isAnywhere := map[place]bool{}, map[place]bool{}
+	for _, e := range stored {
+		isStored[place{e.Series, e.Time}] = true
+	}
+	for _, e := range placed {
+		if isStored[placeOf(e.Feeder, e)] {
+			ended, isAnywhere[placeOf("", e)] = append(ended, e.Withdrawn()), true
+		}
+	}
+	for _, e := range placed {
+		if !isAnywhere[placeOf("", e)] {
+			return nil, invalid(fmt.Errorf("meter %q has no exchange of %q at %s", e.Meter, e.Channel, keys.TimeText(e.Time.UnixNano())))
+		}
+	}
+	return ended, nil
+}
+
+// placeExchanges checks them, and gives a feeder to those that have none.
+func (c *Client) placeExchanges(ctx context.Context, exchanges []Exchange) (placed []Exchange, err error) {
+	if len(exchanges) > MaxExchanges {
+		return nil, invalid(fmt.Errorf("the limit is %d exchanges at a time", MaxExchanges))
+	}
+	feeders := map[string][]string{}
+	for i, e := range exchanges {
+		if err := e.Check(); err != nil {
+			return nil, invalid(fmt.Errorf("exchange %d: %w", i+1, err))
+		}
+		if e.Feeder == "" {
+			feeders[e.Meter] = nil
+		}
+	}
+	if len(feeders) == 0 {
+		return exchanges, nil
+	}
+	names := c.List(ctx, ListQuery{Level: Meters, Meters: slices.Collect(maps.Keys(feeders))})
+	for names.Next() {
+		feeders[names.Name().Meter] = append(feeders[names.Name().Meter], names.Name().Feeder)
+	}
+	facts, err := c.declarationsBy(ctx, setting.Get)
+	if err = errors.Join(names.Err(), err); err != nil {
+		return nil, err
+	}
+	for _, e := range exchanges {
+		on := []string{e.Feeder}
+		if e.Feeder == "" {
+			on = feeders[e.Meter]
+		}
+		switch named := slices.DeleteFunc(slices.Clone(on), func(feeder string) bool { return feeder == "" }); {
+		case len(on) == 0:
+			return nil, invalid(fmt.Errorf("meter %q has no readings, so name its feeder", e.Meter))
+		case len(named) > 1 && (facts.IDs != IDsUnique || facts.Unsure):
+			return nil, invalid(fmt.Errorf("meter %q has readings on the feeders %s, so name one, or declare that ids are unique", e.Meter, listFeeders(named)))
+		}
+		for _, e.Feeder = range on {
+			placed = append(placed, e)
+		}
+	}
+	return placed, nil
+}
+
+// Exchanges returns those that are declared for a query's series and times, in the order of a listing of channels.
+func (c *Client) Exchanges(ctx context.Context, q Query) ([]Exchange, error) {
+	if err := q.Validate(); err != nil {
+		return nil, err
+	}
+	if q.Latest || q.Partial {
+		return nil, invalid(errors.New("a list of exchanges cannot be partial, or of the latest readings"))
+	}
+	stored, err := c.allExchanges(ctx, q.request())
+	if err != nil {
+		return nil, err
+	}
+	list := []Exchange{}
+	for _, e := range stored {
+		name, _ := keys.ParseSeries(e.Series) // it was made by Series.Key
+		if each := (Exchange{Feeder: name.Feeder, Meter: name.Meter, Channel: name.Channel, Time: time.Unix(0, e.Time).UTC(), Final: e.Final, Initial: e.Initial}); each.Check() == nil {
+			list = append(list, each)
+		}
+	}
+	return list, nil
+}
+
+func (c *Client) allExchanges(ctx context.Context, of route.Request) ([]digest.Exchange, error) {
+	stored, rows := c.readExchanges(ctx, of)
+	if len(stored) > MaxExchanges {
+		return nil, invalid(fmt.Errorf("over %d exchanges are selected; choose fewer meters or a shorter window", MaxExchanges))
+	}
+	return stored, rows.Err()
+}
+
+// readExchanges returns those of a selection, up to one past the limit, and the read that has ended.
+func (c *Client) readExchanges(ctx context.Context, of route.Request) (list []digest.Exchange, rows *Rows) {
+	rows = c.read(ctx, route.Request{
+		Meters: of.Meters, Spans: of.Spans, Channels: keys.ExchangeChannels(of.Channels), From: of.From, To: of.To, Partial: of.Partial,
+		Digest: &digest.Spec{Kind: digest.ExchangePoints},
+	})
+	defer rows.Close()
+	for len(list) <= MaxExchanges && rows.Next() {
+		list = digest.AppendExchanges(list, rows.digested().Series, rows.digested().Rows)
+	}
+	return list, rows
+}
+
+// findExchanges sets those of an increase.
+func (s *outageSearch) findExchanges(ctx context.Context) error {
+	margins, spec := *s.increase, s.increase.Digest
+	margins.From, margins.To = spec.Margins()
+	list, rows := s.client.readExchanges(ctx, margins)
+	spec.Unsure = spec.Unsure || len(list) > MaxExchanges
+	spec.Exchanges.Set(list)
+	return s.endRead(rows)
+}

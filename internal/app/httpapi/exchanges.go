@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/dataio/params"
+)
+
+// maxExchangesBody has room for some 60,000.
+const maxExchangesBody = 4 << 20
+
+func (a *API) getExchanges(w http.ResponseWriter, r *http.Request) {
+	f, err := parseForm(r.URL.RawQuery, listParameters, "from", "to", "last", "tz")
+	var q client.Query
+	if selection := f.selection(); err == nil {
+		selection.All = len(selection.Meters)+len(selection.Feeders) == 0
+		q, err = selection.Query(time.Now())
+	}
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	exchanges, err := a.config.Client.Exchanges(r.Context(), q)
+	if err != nil {
+		failRead(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	_ = params.WriteExchanges(w, exchanges) // it fails only if the reader has gone
+}
+
+func (a *API) postExchanges(w http.ResponseWriter, r *http.Request) {
+	exchanges, withdraw, err := readExchanges(w, r)
+	if err != nil {
+		refuse(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	act := a.config.Client.DeclareExchanges
+	if withdraw {
+		act = a.config.Client.WithdrawExchanges
+	}
+	deadline, err := a.deadlineOf(r.Context())
+	if err != nil {
+		unavailable(w, err)
+		return
+	}
+	ctx, cancel := context.WithDeadline(r.Context(), deadline)
+	defer cancel()
+	if err := act(ctx, exchanges); err != nil {
+		failRead(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func readExchanges(w http.ResponseWriter, r *http.Request) (exchanges []client.Exchange, withdraw bool, err error) {
+	f, err := parseForm(r.URL.RawQuery, nil, "tz", "withdraw")
+	if err != nil {
+		return nil, false, err
+	}
+	var reader params.ExchangeReader
+	if reader.Zone, err = f.selection().Location(); err != nil {
+		return nil, false, err
+	}
+	if reader.Withdraw, err = f.flag("withdraw"); err != nil {
+		return nil, false, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxExchangesBody))
+	if err != nil {
+		return nil, false, err
+	}
+	exchanges, err = reader.File(bytes.NewReader(body))
+	return exchanges, reader.Withdraw, err
+}

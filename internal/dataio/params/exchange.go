@@ -1,0 +1,110 @@
+package params
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"meterline/client"
+	"meterline/internal/base/safetext"
+)
+
+// maxExchangeBytes bounds a file of exchanges.
+const maxExchangeBytes = 128 << 20
+
+// ExchangeColumns are those of a file of exchanges.
+var ExchangeColumns = []string{"feeder", "meter", "channel", "time", "final", "initial"}
+
+// Exchange is one as users type it.
+type Exchange struct{ Feeder, Meter, Channel, Time, Final, Initial string }
+
+// ExchangeReader reads exchanges to declare, or to withdraw, which needs no readings.
+type ExchangeReader struct {
+	// Zone is that of dates and local times.
+	Zone     *time.Location
+	Withdraw bool
+}
+
+// One reads and checks an exchange.
+func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
+	e = client.Exchange{Feeder: text.Feeder, Meter: text.Meter, Channel: text.Channel}
+	if e.Time, err = absolute(text.Time, r.Zone); err != nil {
+		return e, fmt.Errorf("time: %w", err)
+	}
+	if !r.Withdraw {
+		if e.Final, err = strconv.ParseFloat(text.Final, 64); err != nil {
+			return e, fmt.Errorf("final: %.32q is not a number", text.Final)
+		}
+		if e.Initial, err = strconv.ParseFloat(text.Initial, 64); err != nil {
+			return e, fmt.Errorf("initial: %.32q is not a number", text.Initial)
+		}
+	}
+	return e, e.Check()
+}
+
+// File reads CSV whose header names ExchangeColumns, in any order. The feeder may be left out.
+func (r ExchangeReader) File(file io.Reader) (all []client.Exchange, err error) {
+	limited := &io.LimitedReader{R: file, N: maxExchangeBytes + 1}
+	rows := csv.NewReader(limited)
+	rows.ReuseRecord = true
+	var text Exchange
+	cells, err := text.cellsOf(rows)
+	for err == nil {
+		var row []string
+		if row, err = rows.Read(); limited.N == 0 || err == nil && len(all) == client.MaxExchanges {
+			return nil, fmt.Errorf("the limit is %d exchanges, and %d MiB, at a time", client.MaxExchanges, maxExchangeBytes>>20)
+		} else if err != nil {
+			break
+		}
+		for i, cell := range row {
+			*cells[i] = safetext.FromCell(strings.TrimSpace(cell))
+		}
+		e, err := r.One(text)
+		if err != nil {
+			line, _ := rows.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		all = append(all, e)
+	}
+	if errors.Is(err, io.EOF) {
+		return all, nil
+	}
+	return nil, err
+}
+
+// cellsOf reads the header, and returns where each column goes.
+func (e *Exchange) cellsOf(rows *csv.Reader) (cells []*string, err error) {
+	wanted := "the first line names the columns, each once, from " + strings.Join(ExchangeColumns, ",")
+	header, err := rows.Read()
+	if err != nil {
+		return nil, errors.New(wanted)
+	}
+	targets := []*string{&e.Feeder, &e.Meter, &e.Channel, &e.Time, &e.Final, &e.Initial}
+	for _, name := range header {
+		at := slices.Index(ExchangeColumns, strings.ToLower(strings.Trim(name, " \ufeff")))
+		if at < 0 || slices.Contains(cells, targets[at]) {
+			return nil, fmt.Errorf("%s, and it has %.32q", wanted, name)
+		}
+		cells = append(cells, targets[at])
+	}
+	return cells, nil
+}
+
+// WriteExchanges writes what File reads.
+func WriteExchanges(file io.Writer, exchanges []client.Exchange) error {
+	rows := csv.NewWriter(file)
+	_ = rows.Write(ExchangeColumns) // Error has it
+	for _, e := range exchanges {
+		_ = rows.Write([]string{ // likewise
+			safetext.Cell(e.Feeder), safetext.Cell(e.Meter), safetext.Cell(e.Channel), e.Time.Format(time.RFC3339Nano),
+			strconv.FormatFloat(e.Final, 'f', -1, 64), strconv.FormatFloat(e.Initial, 'f', -1, 64),
+		})
+	}
+	rows.Flush()
+	return rows.Error()
+}

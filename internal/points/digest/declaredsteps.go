@@ -1,0 +1,94 @@
+package digest
+
+import (
+	"math"
+	"time"
+)
+
+// unreadShare says how much of a bucket may lie between a counter's last reading and its reset, before that makes the figure an estimate.
+const unreadShare = 100
+
+// leg is a step, or the part of one that lies between its exchanges and resets.
+type leg struct {
+	from, to int64
+	verdict
+	// unread says that it ends at a reset with no reading, so what it counted is lost.
+	unread bool
+}
+
+// legs gives the parts of a step, in time order. One that the declaration does not explain is unknownGrowth.
+func (d *declaration) legs(from, to reading, take func(leg)) {
+	for _, e := range d.exchangesIn(from.time, to.time) {
+		d.legsOfOneMeter(from, reading{e.Time, e.Final}, take)
+		from = reading{e.Time, e.Initial}
+	}
+	d.legsOfOneMeter(from, to, take)
+}
+
+// legsOfOneMeter takes a reading at the very time of a reset to close its period, unless it has fallen to zero.
+func (d *declaration) legsOfOneMeter(from, to reading, take func(leg)) {
+	if from.time == to.time {
+		return
+	}
+	if d.resets != nil {
+		began, next := d.resets.Around(from.time)
+		if began == from.time {
+			from.value = 0
+		}
+		reset, end := d.resets.Around(to.time - 1)
+		if end == to.time && to.value == 0 && from.value != 0 {
+			reset = end
+		}
+		if reset > from.time {
+			take(leg{from.time, reset, verdict{doubtful: next < reset}, true})
+			from = reading{reset, 0}
+		}
+	}
+	if from.time < to.time {
+		take(leg{from: from.time, to: to.time, verdict: d.subtract(from, to)})
+	}
+}
+
+// subtract goes the shorter way round a top.
+func (r *Rule) subtract(from, to reading) verdict {
+	growth := to.value - from.value
+	if r.Top > 0 && math.Abs(growth) > r.Top/2 {
+		growth -= math.Copysign(r.Top, growth)
+	}
+	switch most := r.MaxRate * max(between(from.time, to.time), shortestStep) / float64(time.Hour); {
+	case !finite(growth), growth < 0 && !r.isNet(), r.MaxRate > 0 && math.Abs(growth) > most*(1+1e-9):
+		return unknownGrowth
+	case r.Top > 0 && (math.Abs(growth) == r.Top/2 || !r.canRead(from.value) || !r.canRead(to.value)):
+		return unknownGrowth
+	}
+	return verdict{growth: growth}
+}
+
+func (r *Rule) canRead(value float64) bool { return r.Top == 0 || 0 <= value && value <= r.Top }
+
+// step adds up a step's legs.
+func (d *declaration) step(from, to reading) (v verdict) {
+	d.legs(from, to, func(l leg) {
+		if v.growth += l.growth; l.kind == usedMeter {
+			v.doubtful = true
+		}
+	})
+	v.kind = inLegs
+	return v
+}
+
+// spread is shares.spread for a step of any kind.
+func (d *declaration) spread(s *shares, from, to reading, v verdict, silent bool) {
+	if v.kind != inLegs {
+		s.spread(from.time, to.time, v, silent)
+		return
+	}
+	d.legs(from, to, func(l leg) {
+		l.doubtful, l.estimated = l.doubtful || v.doubtful, v.estimated
+		if w := &s.spec.Window; l.unread && l.from < w.To && l.to > w.From {
+			b := s.bucketOf(max(l.from, w.From))
+			l.estimated = l.estimated || between(l.from, l.to)*unreadShare > between(b.from, b.to)
+		}
+		s.spread(l.from, l.to, l.verdict, silent)
+	})
+}

@@ -1,0 +1,109 @@
+package digest
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"meterline/internal/points/block"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/run"
+)
+
+// A frame or a range may end between a series and its exchanges. So an increase reads those first, and its scans bring them along.
+
+// exchangesPerCall is about half a megabyte of them.
+const exchangesPerCall = 8192
+
+func compareExchanges(a, b Exchange) int {
+	return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Time, b.Time))
+}
+
+// AppendExchanges takes a series' next rows from a digest of the kind ExchangePoints. A reading that was withdrawn, or is missing, is NaN.
+func AppendExchanges(list []Exchange, beside keys.Series, rows []Row) []Exchange {
+	beside.Channel = keys.Exchanged(beside.Channel)
+	series := beside.Key()
+	for _, row := range rows {
+		at, initial := declared.TimeOfPoint(row.Start)
+		if n := len(list); n == 0 || list[n-1].Time != at || list[n-1].Series != series {
+			list = append(list, Exchange{Series: series, Time: at, Final: math.NaN(), Initial: math.NaN()})
+		}
+		if last := &list[len(list)-1]; initial {
+			last.Initial = row.First
+		} else {
+			last.Final = row.First
+		}
+	}
+	return list
+}
+
+// Withdrawn reports whether it has neither reading.
+func (e Exchange) Withdrawn() bool { return !finite(e.Final) && !finite(e.Initial) }
+
+// Set takes a list that AppendExchanges has made.
+func (e *Exchanges) Set(list []Exchange) {
+	e.List = slices.DeleteFunc(list, Exchange.Withdrawn)
+	slices.SortFunc(e.List, compareExchanges)
+}
+
+func exchangesOf(list []Exchange, series string) []Exchange {
+	list = list[sort.Search(len(list), func(i int) bool { return list[i].Series >= series }):]
+	return list[:sort.Search(len(list), func(i int) bool { return list[i].Series > series })]
+}
+
+// cutTo keeps those of the series that have keys in a span, as far as they fit a call.
+func (e *Exchanges) cutTo(span keys.Span) {
+	list := e.List[sort.Search(len(e.List), func(i int) bool { return e.List[i].Series >= span.Start.Series }):]
+	e.List = list[:sort.Search(len(list), func(i int) bool { return list[i].Series > span.End.Series })]
+	if len(e.List) > exchangesPerCall {
+		e.List, e.LeftOutFrom = e.List[:exchangesPerCall], e.List[exchangesPerCall].Series
+	}
+}
+
+func (e *Exchanges) cover(series []byte) bool {
+	return e.LeftOutFrom == "" || string(series) < e.LeftOutFrom
+}
+
+// addExchangePoints is Builder.Add for that kind.
+func (b *Builder) addExchangePoints(r *run.Run) (skipTo []byte, err error) {
+	if b.work += bytesPerRun; !keys.HoldsExchanges(r.Series) {
+		// A meter's exchanges come before its channels, but for one with no name.
+		b.key = append(append(b.key[:0], Name(Meters, r.Series)...), 0xff)
+		if len(b.key) > len(r.Series) {
+			b.key[len(b.key)-1] = 0
+		}
+		return b.key, nil
+	}
+	var points run.Points
+	if err := points.Append(r); err != nil {
+		return nil, err
+	}
+	points = points.Between(b.selection.Window(r.Series))
+	rows := make([]Row, len(points.Times))
+	for i, at := range points.Times {
+		rows[i] = Row{Start: at, Summary: block.Summary{Count: 1, First: points.Values[i]}}
+	}
+	if len(rows) > 0 {
+		b.body = appendRecord(b.body, r.Series, rows)
+	}
+	return nil, nil
+}
+
+// exchangesIn returns those with from <= time <= to.
+func (d *declaration) exchangesIn(from, to int64) []Exchange {
+	list := d.exchanges[sort.Search(len(d.exchanges), func(i int) bool { return d.exchanges[i].Time >= from }):]
+	return list[:sort.Search(len(list), func(i int) bool { return list[i].Time > to })]
+}
+
+// join takes in the declaration of the same meter on another feeder.
+func (d *declaration) join(other *declaration) {
+	all := d.exchanges
+	for _, e := range other.exchanges {
+		if at, known := slices.BinarySearchFunc(all, e, func(a, b Exchange) int { return cmp.Compare(a.Time, b.Time) }); !known {
+			all = slices.Insert(all, at, e)
+		}
+	}
+	*d = declaration{other.Rule, other.resets, all}
+}

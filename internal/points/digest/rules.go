@@ -1,0 +1,134 @@
+package digest
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// longestResetOffset is in seconds, and is that of a yearly reset.
+const longestResetOffset = 366 * day
+
+// Declare gives a total with a Window the facts that bear on some channels, or on all if none is listed.
+func (s *Spec) Declare(facts declared.Facts, channels []string) {
+	s.IDs, s.Unsure, s.Rules, s.Resets = facts.IDs, facts.Unsure, nil, nil
+	resets := map[declared.Reset]int{}
+	for _, c := range facts.Channels {
+		if len(channels) > 0 && !slices.Contains(channels, c.Name) {
+			continue
+		}
+		rule := Rule{Channel: c.Name, Kind: declared.Load, Interval: uint64(c.Interval)}
+		if c.FirstMeter != "" {
+			rule.First, rule.Last = string(keys.AppendID(nil, c.FirstMeter)), string(keys.AppendID(nil, c.LastMeter))
+		}
+		if s.Increase {
+			rule.Kind, rule.Top, rule.MaxRate = c.Kind, c.Top, c.MaxRate
+		}
+		if rule.Kind == declared.Counter {
+			if _, known := resets[c.Reset]; !known {
+				resets[c.Reset], s.Resets = len(s.Resets), append(s.Resets, s.periodsOf(c.Reset))
+			}
+			rule.Reset = resets[c.Reset]
+		}
+		s.Rules = append(s.Rules, rule)
+	}
+}
+
+// periodsOf returns the buckets that begin at a counter's resets. If this machine does not know their zone, they are a guess.
+func (s *Spec) periodsOf(r declared.Reset) Buckets {
+	zone, err := declared.LoadZone(r.Zone)
+	if err != nil {
+		zone, s.Unsure = time.UTC, true
+	}
+	const margin = 2*longestResetOffset + 2*maxOffset
+	from, to := s.Margins()
+	periods := Buckets{Seconds: int64(r.Every / time.Second), Months: int64(r.Months), Zone: shifts(zone, from/1e9-margin, to/1e9+margin)}
+	for i := range periods.Zone {
+		periods.Zone[i].Offset -= int64(r.Offset / time.Second)
+	}
+	return periods
+}
+
+func (s *Spec) checkRules() error {
+	for _, rule := range s.Rules {
+		if rule.Kind == declared.Counter && (rule.Reset < 0 || rule.Reset >= len(s.Resets)) {
+			return errors.New("a counter has no resets")
+		}
+	}
+	for _, periods := range s.Resets {
+		if err := periods.checkBehind(longestResetOffset); err != nil {
+			return err
+		}
+	}
+	if !slices.IsSortedFunc(s.Exchanges.List, compareExchanges) {
+		return errors.New("the exchanges are out of order")
+	}
+	return nil
+}
+
+// declaration is all that is declared of one series. The zero value declares nothing.
+type declaration struct {
+	Rule
+	resets    *Buckets
+	exchanges []Exchange
+}
+
+func (s *Spec) declarationOf(series string) (d declaration) {
+	if d.exchanges = exchangesOf(s.Exchanges.List, series); len(s.Rules) == 0 {
+		return d
+	}
+	_, meter, channel, _ := keys.Cut(series)
+	// last finds the channel's last rule that begins no later than an id.
+	last := func(id string) (Rule, bool) {
+		n := sort.Search(len(s.Rules), func(i int) bool {
+			return cmp.Or(cmp.Compare(s.Rules[i].Channel, channel), cmp.Compare(s.Rules[i].First, id)) > 0
+		})
+		if n == 0 || s.Rules[n-1].Channel != channel {
+			return Rule{}, false
+		}
+		return s.Rules[n-1], true
+	}
+	var found bool
+	if d.Rule, found = last(meter); found && d.Last < meter {
+		d.Rule, _ = last("")
+	}
+	if d.Kind == declared.Counter {
+		d.resets = &s.Resets[d.Reset]
+	}
+	return d
+}
+
+func (r *Rule) isNet() bool { return r.Kind == declared.Net }
+
+// hold is holdOf, unless an interval is declared.
+func (r *Rule) hold(times []int64, i int) hold {
+	if r.Interval == 0 {
+		return holdOf(times, i)
+	}
+	end := after(times[i], holdFor(r.Interval))
+	if i+1 < len(times) && times[i+1] <= end {
+		return hold{end: times[i+1], followed: true}
+	}
+	return hold{end: end}
+}
+
+// steadyBand is the function of that name, unless an interval is declared.
+func (r *Rule) steadyBand(times []int64) band {
+	if r.Interval == 0 {
+		return steadyBand(times)
+	}
+	return band{width: holdFor(r.Interval)}
+}
+
+// silenceAfter is the function of that name, unless an interval is declared.
+func (r *Rule) silenceAfter(times []int64, i int) bool {
+	if r.Interval == 0 {
+		return silenceAfter(times, i)
+	}
+	return !r.hold(times, i).followed
+}
