@@ -61,6 +61,7 @@ func (w *write) submit() error {
 	call := r.node.PrepareWrite(&w.request, w.deadline)
 	for _, setting := range call.Settings {
 		if err := auth.AdminAct(w.reply.Access(), "set", setting); err != nil {
+			w.reply.Deny(err)
 			return err
 		}
 	}

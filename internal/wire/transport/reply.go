@@ -82,6 +82,11 @@ func (r *Reply) End(err error) {
 	}
 }
 
+// Deny ends a call that nothing has been done for, since its caller lacks the right to what it asks.
+func (r *Reply) Deny(reason error) {
+	_ = r.add(kindDenied, []byte(reason.Error())) // it fails only if the caller has gone
+}
+
 // DropIfExpired ends a call that nothing has been done for, if its caller has given up by now.
 func (r *Reply) DropIfExpired() bool {
 	expired := r.deadline != noDeadline && r.deadline <= now()
