@@ -26,8 +26,8 @@ groups:
 
       - alert: MeterlineWritesFailing
         expr: |
-          sum(rate(meterline_http_requests_total{route=~".*/write", code="503"}[5m]))
-            / sum(rate(meterline_http_requests_total{route=~".*/write"}[5m])) > 0.05
+          sum(rate(meterline_http_writes_refused_total{reason="unavailable"}[5m]))
+            > 0.05 * (sum(rate(meterline_http_requests_total{route=~".*/write(_lp)?"}[5m])) or vector(0))
         for: 5m
         labels: {severity: page}
         annotations:
@@ -61,7 +61,7 @@ groups:
           summary: A collector sends lines that cannot be stored, and drops them. Its log has the reasons.
 
       - alert: MeterlineWritesRefused
-        expr: sum by (reason) (increase(meterline_http_writes_refused_total[5m])) > 0
+        expr: sum by (reason) (increase(meterline_http_writes_refused_total{reason!="unavailable"}[5m])) > 0
         labels: {severity: page}
         annotations:
           summary: "Whole writes are refused for their {{ $labels.reason }}, and collectors may be dropping them. Search the nodes' logs for `refusing writes`."

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 )
 
 var consentInAnswer = regexp.MustCompile(`"yes":"([^"]+)"`)
@@ -150,7 +149,7 @@ func TestAWriteThatLayAtAPausedNodeUndoesNoCorrection(t *testing.T) {
 }
 
 // Its bytes are those of a new write, which must win. See journal/bugs/late-http-write.md.
-func TestAWriteThatAProxyHeldUpUndoesNoCorrection(t *testing.T) {
+func TestAWriteThatAProxyHeldUpCountsFromItsArrival(t *testing.T) {
 	c := startCluster(t, setup{})
 	n := c.nodes[0]
 	held, deliver, delivered := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -174,9 +173,11 @@ func TestAWriteThatAProxyHeldUpUndoesNoCorrection(t *testing.T) {
 	close(deliver)
 	<-delivered
 	check(t, corrected.is(http.StatusNoContent))
-	read := n.get("/v1/points?feeder=1")
-	check(t, read.is(http.StatusOK))
-	knownbug.Shows(t, read.is(http.StatusOK, "2222"))
+	check(t, n.get("/v1/points?feeder=1").is(http.StatusOK, "1111"))
+
+	// With nothing more on its way, a correction stands.
+	check(t, n.post("p,feeder=1,meter=1 kw=2222 1767225600").is(http.StatusNoContent))
+	check(t, n.get("/v1/points?feeder=1").is(http.StatusOK, "2222"))
 }
 
 func TestAFarDeadlineIsNoLimit(t *testing.T) {

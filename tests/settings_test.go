@@ -119,15 +119,15 @@ func TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange(t *testing.T) {
 }
 
 // No node knows of the request when the setting is read. See journal/bugs/read-setting-changes-later.md.
-func TestARetentionThatWasReadIsSafeFromARequestInAProxy(t *testing.T) {
+func TestSettingAPeriodCancelsAChangeThatAProxyHolds(t *testing.T) {
 	c := startCluster(t, setup{})
 	c.settle()
 	n := c.nodes[0]
 	heldUp := n.agree(http.MethodPut, "/v1/retention?period=1h")
-	check(t, c.command("retention").is(0, "retention: off"))
-	n.send(http.MethodPut, heldUp, "")
-	// A change of leader voids the consent by chance.
-	knownbug.MayShow(t, n.get("/v1/retention").is(http.StatusOK, "off"))
+	check(t, c.command("retention", "off").is(0))
+	late, _ := n.send(http.MethodPut, heldUp, "")
+	check(t, late.is(http.StatusConflict, "nothing has changed"))
+	check(t, n.get("/v1/retention").is(http.StatusOK, "off"))
 }
 
 func TestAReaderThatMayNotWriteLeavesAChangeAlone(t *testing.T) {

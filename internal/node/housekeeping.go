@@ -39,6 +39,7 @@ type housekeeping struct {
 	gauges  Gauges
 	machine cluster.Machine
 	full    bool
+	cutOff  bool
 	// seatsKnownAt is when a node that started with no seat, or has missed a split, will have heard of all that it has.
 	seatsKnownAt  time.Duration
 	departure     departure
@@ -90,6 +91,7 @@ func (n *Node) keepHouse() {
 		n.describeAt = nextMultiple(n.now, describeEvery)
 		n.claimSpare()
 		n.describe()
+		n.noteCutOff()
 	}
 	if n.now >= n.balanceAt {
 		if late := n.now - n.balanceAt; n.balanceAt > 0 && late > balance.PlanEvery {

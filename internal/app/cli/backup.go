@@ -21,7 +21,7 @@ func storageFlags(cmd *cobra.Command) func(path string) client.Storage {
 	var s3 client.S3
 	flags := cmd.Flags()
 	flags.StringVar(&s3.Endpoint, "s3-endpoint", "", "for s3://, the storage's `URL`")
-	flags.StringVar(&s3.Region, "s3-region", "", "for s3://, the bucket's `region` (default us-east-1)")
+	flags.StringVar(&s3.Region, "s3-region", "", "for s3://, the bucket's `region` (default: the one in an Amazon endpoint's name, or us-east-1)")
 	flags.StringVar(&s3.AccessKey, "s3-access-key", "", "for s3://, the access `key`; its secret is read from $METERLINE_S3_SECRET_KEY")
 	fromEnvironment(flags, "s3-endpoint", "s3-region", "s3-access-key")
 	return func(path string) client.Storage {

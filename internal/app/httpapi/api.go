@@ -28,7 +28,7 @@ import (
 // Config connects the gateway to its node. Guard, Gate, Memory and Running may be left out.
 type Config struct {
 	Client *client.Client
-	// Ready reports whether the node can route requests, and Cleared whether all its seats vote too.
+	// Ready reports whether the node can route requests and hears its peers, and Cleared whether all its seats vote too.
 	Ready, Cleared func() bool
 	Metrics        *prometheus.Registry
 	Guard          *auth.Guard
@@ -88,8 +88,9 @@ func newAPI(config Config, l limits) *API {
 	}
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 
-	a.route("/api/v2/write", "POST", auth.Write, a.whileSenderWaits(a.write))
-	a.route("/write", "POST", auth.Write, a.whileSenderWaits(a.write))
+	for _, path := range []string{"/write", "/api/v2/write", "/api/v3/write_lp"} {
+		a.route(path, "POST", auth.Write, a.whileSenderWaits(a.write))
+	}
 	a.route("/query", "GET, POST", auth.Any, a.influxQuery)
 	a.route("/ping", "GET", auth.None, a.ping)
 	a.route("/health", "GET", auth.None, a.health)
@@ -135,9 +136,6 @@ func (a *API) route(path, methods string, right auth.Right, serve http.HandlerFu
 		refuse(w, http.StatusMethodNotAllowed, path+" takes "+methods)
 	})
 	handler = a.config.Guard.Require(right, handler)
-	if right == auth.Write {
-		handler = a.refusals.watchTokens(handler)
-	}
 	a.mux.Handle(path, a.metrics.observe(path, inLine(handler)))
 }
 
@@ -150,7 +148,7 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	timed := &timedWriter{ResponseWriter: w, slowPeer: a.limits.slowPeer}
-	a.mux.ServeHTTP(timed, r)
+	a.refusals.watch(timed, r, a.mux)
 	timed.renew() // for what net/http still holds
 }
 
@@ -180,5 +178,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /api/v2/write, /write, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

@@ -151,10 +151,6 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		// Closing on a sender in mid-body resets the connection, and it never sees the 413.
 		_, _ = io.CopyN(io.Discard, r.Body, drainedBodies*int64(a.limits.bodyBytes))
 	}
-	passing := errors.Is(err, errNotArrived) || errors.Is(err, errBusy)
-	if !passing {
-		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
-	}
 	switch {
 	case errors.Is(err, errTooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is over %d bytes, counted after decompression; nothing was saved, so send it in smaller batches", a.limits.bodyBytes))
@@ -162,7 +158,7 @@ func (a *API) refuseBody(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusUnsupportedMediaType, err.Error())
 	case errors.Is(err, errNoLength):
 		refuse(w, http.StatusLengthRequired, err.Error())
-	case passing:
+	case errors.Is(err, errNotArrived), errors.Is(err, errBusy):
 		unavailable(w, err)
 	default:
 		refuse(w, http.StatusBadRequest, fmt.Sprintf("the body is damaged or cut short, and nothing was saved: %v", err))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -25,10 +26,7 @@ func (a *API) admitSource(ctx context.Context, deadline time.Time, from source) 
 	if err != nil {
 		return fmt.Errorf("the list of buckets cannot be read: %w", err)
 	}
-	if err = from.check(accepted); err != nil {
-		a.refusals.note(refusedBucket, "error", err)
-	}
-	return err
+	return from.check(accepted)
 }
 
 // source is where a write says that it belongs. A name that it does not give is empty.
@@ -59,9 +57,11 @@ func errBucket(name string, accepted client.Buckets) error {
 	return errNotListed("bucket or db", name, accepted.Names, "NAME...")
 }
 
+var errNotAccepted = errors.New("not among those accepted")
+
 func errNotListed(kind, name string, accepted []string, arguments string) error {
-	return fmt.Errorf(`the %s %.64q is not among those accepted, %q, where "" is a write with none. All share one set of readings; `+
-		"an admin can change the list with `meterline buckets set %s`", kind, name, accepted, arguments)
+	return fmt.Errorf(`the %s %.64q is %w, %q, where "" is a write with none. All share one set of readings; `+
+		"an admin can change the list with `meterline buckets set %s`", kind, name, errNotAccepted, accepted, arguments)
 }
 
 // bucketsFor offers the source to a cluster that has yet to take one. Only a source whose bucket is accepted offers its org.

@@ -10,7 +10,7 @@ import (
 	"meterline/internal/dataio/lineproto"
 )
 
-// errorBody suits both versions of InfluxDB's clients: one reads Error, the other Code and Message.
+// errorBody suits all versions of InfluxDB's clients: the second reads Code and Message, the others Error.
 type errorBody struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`

@@ -16,7 +16,7 @@ func (a *API) health(w http.ResponseWriter, _ *http.Request) {
 	if a.config.Ready() {
 		sendJSON(w, http.StatusOK, health{"meterline", "pass", "ready for queries and writes"})
 	} else {
-		sendJSON(w, http.StatusServiceUnavailable, health{"meterline", "fail", "this node cannot route requests yet"})
+		sendJSON(w, http.StatusServiceUnavailable, health{"meterline", "fail", "this node cannot route requests: it has yet to join its cluster, or is cut off from its peers"})
 	}
 }
 

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 	"meterline/internal/dataio/lineproto"
 )
 
-// writeOptions are the parameters of a write, in either version of InfluxDB's API.
+// writeOptions are the parameters of a write, in any version of InfluxDB's API.
 type writeOptions struct {
 	precision lineproto.Precision
 	// stamp gives the node's time to lines that have none.
@@ -30,7 +31,7 @@ func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
 	}
 	// Collectors send the settings that they were not given as empty parameters.
 	maps.DeleteFunc(values, func(_ string, given []string) bool { return strings.Join(given, "") == "" })
-	f, err := checkForm(values, nil, "precision", "stamp", "bucket", "db", "org", "orgID", "rp", "consistency")
+	f, err := checkForm(values, nil, "precision", "stamp", "bucket", "db", "org", "orgID", "rp", "consistency", "no_sync", "accept_partial")
 	if err != nil {
 		return options, err
 	}
@@ -41,12 +42,22 @@ func parseWriteOptions(rawQuery string) (options writeOptions, err error) {
 	if level := f.Get("consistency"); !slices.Contains([]string{"", "any", "one", "quorum", "all"}, level) {
 		return options, fmt.Errorf("consistency: %.32q is not one of any, one, quorum and all", level)
 	}
+	// No write is answered before it is synced, so no_sync only has to be well spelt.
+	var acceptPartial bool
+	if err := f.flags(map[string]*bool{"stamp": &options.stamp, "no_sync": new(bool), "accept_partial": &acceptPartial}); err != nil {
+		return options, err
+	}
+	if f.Has("accept_partial") && !acceptPartial {
+		return options, errors.New("accept_partial: a body's good lines are always saved, so it cannot be false; leave it out")
+	}
 	options.source = sourceOf(f)
-	var stampErr error
-	options.stamp, stampErr = f.flag("stamp")
-	options.precision, err = lineproto.ParsePrecision(f.Get("precision"))
-	return options, cmp.Or(err, stampErr)
+	precision := f.Get("precision")
+	options.precision, err = lineproto.ParsePrecision(cmp.Or(version3Precisions[precision], precision))
+	return options, err
 }
+
+// version3Precisions guesses no unit for "auto". A timestamp in another is refused, and the answer names it.
+var version3Precisions = map[string]string{"auto": "ns", "nanosecond": "ns", "microsecond": "us", "millisecond": "ms", "second": "s"}
 
 var createDatabase = regexp.MustCompile(`(?i)^\s*CREATE\s+DATABASE\s+(?:(\w+)|"((?:[^"\\]|\\.)+)")\s*;?\s*$`)
 

@@ -35,7 +35,6 @@ var spareBatches = sync.Pool{New: func() any { return &client.Batch{TrustTimes: 
 func (a *API) write(w http.ResponseWriter, r *http.Request) {
 	options, err := parseWriteOptions(r.URL.RawQuery)
 	if err != nil {
-		a.refusals.note(refusedRequest, "from", r.RemoteAddr, "error", err)
 		refuse(w, http.StatusBadRequest, err.Error())
 		return
 	}
@@ -58,6 +57,9 @@ func (a *API) write(w http.ResponseWriter, r *http.Request) {
 		parser.Now = time.Now()
 	}
 	if err := a.saveLines(r.Context(), &parser, body, options, lease); err != nil {
+		if errors.Is(err, errNotAccepted) {
+			refusedBucket.give(w)
+		}
 		unavailable(w, fmt.Errorf("not all points are saved; %s: %w", parser.RetryAdvice(), err))
 		return
 	}
@@ -79,6 +81,7 @@ func refuseLines(w http.ResponseWriter, parser *lineproto.Parser) {
 	}
 	reply := newErrorBody(http.StatusBadRequest, message)
 	reply.RefusedLines, reply.Lines = refused.Count, refused.First
+	refusedLines.give(w)
 	sendJSON(w, http.StatusBadRequest, reply)
 }
 

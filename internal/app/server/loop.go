@@ -134,6 +134,7 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 	if at := r.node.TickedAt(); at != r.tickedAt {
 		r.tickedAt = at
 		r.ready.Store(r.node.Ready())
+		r.cutOff.Store(r.node.CutOff())
 		r.cleared.Store(r.node.Cleared())
 	}
 	if r.node.Log.ReadFailed() {

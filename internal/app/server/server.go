@@ -89,6 +89,7 @@ type server struct {
 	diskGate admission.Disk
 	port     *transport.Server
 	current  atomic.Pointer[runner]
+	cutOff   atomic.Bool
 	// upgrade is set while the folder is kept as an earlier release left it.
 	upgrade atomic.Pointer[upgrade]
 }
@@ -302,7 +303,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 func (s *server) ready() bool {
 	r := s.current.Load()
-	return r != nil && r.ready.Load()
+	return r != nil && r.ready.Load() && !s.cutOff.Load()
 }
 
 func (s *server) cleared() bool {

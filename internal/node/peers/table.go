@@ -73,6 +73,8 @@ type Table struct {
 	now         time.Duration
 	// ran is how long the node had run at the latest tick, at ticked.
 	ticked, ran time.Duration
+	// answeredAt is how long it had run when any peer last answered.
+	answeredAt time.Duration
 
 	machine      cluster.Machine
 	stalledUntil time.Duration
@@ -179,6 +181,7 @@ func (t *Table) Receive(now time.Duration, h *Header) bool {
 	}
 	if echoesUs && h.Echo > p.confirmed && !h.Bulk {
 		p.confirmed, p.answers, p.quiet, p.unheard = h.Echo, true, 0, 0
+		t.answeredAt = t.ran
 		p.trip = min(max(now-h.Echo-h.Held, 0), 2*t.patience()) // a longer one is a pause
 	}
 	if fresh {
@@ -343,6 +346,9 @@ func (t *Table) Silence(name string) time.Duration {
 	}
 	return 0
 }
+
+// Unanswered returns how long this node has run since any other answered it.
+func (t *Table) Unanswered() time.Duration { return t.ran - t.answeredAt }
 
 // Trip returns the latest round trip to a node, through the loops at both ends, or zero if there is none.
 func (t *Table) Trip(name string) time.Duration {

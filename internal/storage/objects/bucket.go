@@ -43,12 +43,21 @@ func openBucket(location string, s3 S3) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	region := s3utils.GetRegionFromURL(*endpoint)
+	if region != "" && s3.Region != "" && region != s3.Region {
+		return nil, fmt.Errorf("the S3 endpoint is in the region %s, not %s", region, s3.Region)
+	}
 	// With static keys and a region, the library asks nobody but the endpoint.
 	api, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s3.AccessKey, s3.SecretKey, s3.SessionToken), Region: cmp.Or(s3.Region, "us-east-1"),
+		Creds: credentials.NewStaticV4(s3.AccessKey, s3.SecretKey, s3.SessionToken), Region: cmp.Or(s3.Region, region, "us-east-1"),
 		Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: 4,
 	})
-	return &bucket{api: minio.Core{Client: api}, name: name, prefix: strings.Trim(prefix, "/")}, err
+	if err != nil {
+		return nil, err
+	}
+	// At Amazon it would dial the dual-stack twin of the endpoint, which a firewall may not let through.
+	api.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	return &bucket{api: minio.Core{Client: api}, name: name, prefix: strings.Trim(prefix, "/")}, nil
 }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }

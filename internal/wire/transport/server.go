@@ -120,18 +120,19 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) route(w http.ResponseWriter, r *http.Request) {
-	path := r.URL.Path
-	switch {
+	w = suitedTo(r, w)
+	switch path := r.URL.Path; {
 	case path == messagesPath && s.config.Messages != nil:
 		s.upgrade(w, r)
 	case s.connections.Load() > int64(s.config.MaxConnections):
 		w.Header().Set("Connection", "close")
-		Refuse(w, http.StatusServiceUnavailable, fmt.Sprintf("the node is at its limit of %d connections", s.config.MaxConnections))
+		s.putOff(w, r, fmt.Errorf("the node is at its limit of %d connections", s.config.MaxConnections))
 	case path == callsPath && s.config.Calls != nil:
 		s.upgrade(w, r)
 	case s.config.HTTP != nil:
 		if err := s.config.Security.Member.checkNamed(r.Header); err != nil {
-			Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
+			w.Header().Set(CauseHeader, CauseCluster)
+			s.putOff(w, r, err)
 			return
 		}
 		s.config.HTTP.ServeHTTP(&gatherer{w, r, s.ctx}, r)

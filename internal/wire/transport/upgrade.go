@@ -35,25 +35,6 @@ var errIncompatible = errors.New("incompatible server")
 // ErrOtherRelease marks a node that speaks another version of the protocol.
 var ErrOtherRelease = fmt.Errorf("%w", errIncompatible)
 
-// refusal is an HTTP error in the shapes that clients of InfluxDB 1 and 2 read.
-type refusal struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	Error   string `json:"error"`
-}
-
-// Refuse answers an HTTP request with an error that InfluxDB clients of either version understand.
-func Refuse(w http.ResponseWriter, status int, message string) {
-	code := strings.ToLower(http.StatusText(status))
-	if status == http.StatusServiceUnavailable {
-		code = "unavailable"
-		w.Header().Set("Retry-After", "1")
-	}
-	w.Header().Set("Content-Type", "application/json; charset=utf-8")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(refusal{code, message, message}) // the client may be gone
-}
-
 func upgradeHeader(self identity) http.Header {
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
 	self.addTo(header)
