@@ -246,3 +246,19 @@ At 6c38071, before a backup read its files back. Five nodes shared three cores o
 | A restore into seven nodes | 14 | 190 ns |
 
 With all five nodes on one saturated core, a first backup lowered the queries served by 1.8%, give or take 1.8. Its effect on the slowest queries is not established; where nodes share cores it is plain, so lower `--rate` there.
+
+## Server CPU beside an untuned peer
+
+The manual gave these margins until the peer was tried with `GOGC=400`, which cut them to 2 and 6. Five nodes of two threads and VictoriaMetrics 1.150 took turns on eight cores (72318e8, seeds 21 to 23).
+
+| measure | run | Meterline | peer | ratio | target | met |
+|---|---|---|---|---|---|---|
+| Server CPU, meter for 90 days, ms | A | 0.84 to 0.99 | 4.0 to 4.1 | 4.1 to 4.9 times less | 4 | yes |
+| Server CPU, feeder for a past hour, ms | A | 0.58 to 0.99 | 11 to 19 | 18 to 20 times less | 10 | yes |
+| Server CPU, meter for one hour, ms | A | 0.113 to 0.142 | 0.127 to 0.138 | 0.96 to 1.19 times less | 2 | [no](shared-scans.md#what-stands-in-the-way) |
+
+    meterlab bench --meters 30000 --long-meters 20 --settle 8s --saturate --duration 2s --warmup 500ms --workers 64 --check-share 0.1  # A
+
+- **A meter's hour has become dearer since that run:** 0.14 to 0.19 ms against the peer's 0.11 to 0.12, on a shared machine (1d21e44). In turn with 0.1.0 on a quiet one, it was 0.150 to 0.159 against 0.111 to 0.120 (5bb7f97; run A, three times, with no writes or following).
+  On the shared machine, with [the directory skipped](skipping-the-directory.md) it is 0.093 to 0.096.
+- The margin for a meter's 90 days is thin: it [gave 3.3 to 3.9](shared-scans.md#results) at 1c33a07.

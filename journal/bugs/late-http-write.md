@@ -14,4 +14,4 @@ In the other, the correction is acknowledged and a collector then sends B. Every
 That leaves exactly the requests whose sender has given up, but whose hang-up has not reached the node's kernel, and whose last byte came under 3.35 s ago. On macOS the kernel gives no age, so only the hang-up counts.
 Only something from the sender could tell the runs apart, such as an expiry or a fence, and InfluxDB's protocol has neither.
 
-**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. `TestAWriteThatAProxyHeldUpUndoesNoCorrection` shows the rest, and is expected to fail.
+**Test.** `TestAWriteThatLayAtAPausedNodeUndoesNoCorrection`. The rest is a limit in the manual, which `TestAWriteThatAProxyHeldUpCountsFromItsArrival` holds.

@@ -13,4 +13,4 @@ Writing the old value again was rejected: it could undo a change that had just b
 The argument was checked again. What the cluster sees is a question, a read and a `yes`, in that order, and so it is when the admin looks at the period before agreeing. No rule can refuse the one and take the other.
 Setting any period voids it, and so does a write of a point that it would remove at once.
 
-**Test.** `TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange`. `TestARetentionThatWasReadIsSafeFromARequestInAProxy` is expected to fail.
+**Test.** `TestASettingThatWasReadOrRepeatedIsSafeFromAStalledChange`. What remains is a limit in the manual, whose remedy `TestSettingAPeriodCancelsAChangeThatAProxyHolds` holds.
