@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	markdownLink    = regexp.MustCompile(`\]\(([^):\s]+)\)`) // a colon would make it another site's
+	markdownLink    = regexp.MustCompile(`\]\(([^():\s]+)\)`) // a colon would make it another site's
 	markdownHeading = regexp.MustCompile(`(?m)^#+ (.*)`)
 	notInAnchors    = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
