@@ -3,10 +3,12 @@ package tests
 import (
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // retire does as an operator would: waits for `node leave`, and throws the machine away.
@@ -65,7 +67,15 @@ func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
 	f.live(1)
 
 	// An election follows quickly on any exit, so catch the handover while the process still runs.
-	release := holdRequestOpen(t, leader)
+	leadersLost := func() (sum float64) {
+		for _, n := range c.nodes {
+			if n != leader {
+				sum += n.metric("meterline_leaders_lost_total")
+			}
+		}
+		return sum
+	}
+	held, lost := holdRequestOpen(t, leader), leadersLost()
 	leader.signal(syscall.SIGTERM)
 	eventually(t, "other nodes to lead", func() error {
 		check(t, leader.program.Failure())
@@ -73,7 +83,11 @@ func TestSIGTERMHandsOverLeadershipFirst(t *testing.T) {
 		return expect(!led, "%s still leads", leader)
 	})
 	check(t, leader.program.Failure())
-	release()
+	// It also runs for a moment after it has cut that request short and stopped its seats.
+	check(t, held.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+	_, err := held.Read(make([]byte, 1))
+	check(t, expect(errors.Is(err, os.ErrDeadlineExceeded) || leadersLost() == lost, "the lead passed only by an election"))
+	held.Close()
 	eventually(t, "a clean exit", func() error {
 		err := leader.program.Failure()
 		return expect(err != nil && strings.Contains(err.Error(), "exited with status 0"), "%v", err)

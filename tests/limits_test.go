@@ -31,10 +31,10 @@ func dial(t *testing.T, n *node, text string) net.Conn {
 func getRequest(path string) string { return "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n" }
 
 // holdRequestOpen starts a write whose body never comes.
-func holdRequestOpen(t *testing.T, n *node) (release func()) {
+func holdRequestOpen(t *testing.T, n *node) net.Conn {
 	conn := dial(t, n, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\n")
 	n.awaitMetric(`meterline_http_in_flight_requests{kind="write"}`, positive)
-	return func() { conn.Close() }
+	return conn
 }
 
 func zipped(text string) string {

@@ -52,6 +52,8 @@ type client struct {
 	timeout time.Duration
 	// straggles has half of its write calls arrive late, on a connection that has closed.
 	straggles bool
+	// carry, if set, takes its write calls in place of the network.
+	carry func(addr string, x *exchange)
 }
 
 func (w *world) newClient() *client {
@@ -150,7 +152,15 @@ func (s *stream) Send() {
 		s.SendAfter(10 * time.Millisecond)
 	} else if !s.withdrawn {
 		s.sent = true
-		s.w.call(s.call.Addr, s.exchange)
+		s.client.send(s.call.Addr, s.exchange)
+	}
+}
+
+func (c *client) send(addr string, x *exchange) {
+	if c.carry != nil && x.method == protocol.MethodWrite {
+		c.carry(addr, x)
+	} else {
+		c.w.call(addr, x)
 	}
 }
 

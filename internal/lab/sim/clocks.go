@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/node/replica"
+	"meterline/internal/node/replica/rangestate"
 )
 
 // In most runs the time of day goes far faster than the machines can count, so that a few seconds
@@ -49,7 +50,7 @@ func (w *world) keepRealTime() {
 
 func misleadClocks(w *world) {
 	a, slack := w.admin, w.shape.tuning.Clocks.Slack
-	kind, jump := pick(w, "clocks jump", "clocks jump in a blackout", "clocks creep", "clocks put right"), pick(w, slack/2, 10*slack, time.Hour)
+	kind, jump := pick(w, "clocks jump", "clocks jump in a blackout", "clocks creep", "clocks creep", "clocks put right"), pick(w, slack/2, 10*slack, time.Hour)
 	a.leeway = slack
 	switch w.note(kind); kind {
 	case "clocks jump in a blackout":
@@ -60,9 +61,31 @@ func misleadClocks(w *world) {
 	case "clocks jump":
 		a.gain += jump
 	case "clocks creep":
-		w.briefly(w.shape.faultsFor, func(bool) { a.gain += slack / 30 })
+		a.startCreeping()
 	default:
-		a.gain = 0
+		a.gain, a.creeping = 0, false
+	}
+}
+
+func (a *admin) startCreeping() {
+	if a.gain, a.leeway = 0, a.w.shape.tuning.Clocks.Slack; !a.creeping {
+		a.creeping = true
+		a.creep()
+	}
+}
+
+// creep gains far less than the slack in each step of retention.
+func (a *admin) creep() {
+	if a.creeping {
+		a.gain += a.w.shape.tuning.Clocks.Slack / 16
+		a.w.after(250*time.Millisecond, a.creep)
+	}
+}
+
+// checkHorizon sees a step that was early even if no point lay in its way.
+func (w *world) checkHorizon(state *rangestate.State) {
+	if a, horizon := w.admin, state.Erased.Retention.Oldest(); a != nil && a.leeway > 0 && horizon > a.horizons.highest {
+		w.failf("range %s has expired points %v too early", state.Descriptor.ID, time.Duration(horizon-a.horizons.highest))
 	}
 }
 
@@ -70,12 +93,13 @@ func misleadClocks(w *world) {
 func (a *admin) requireCountedExpiry() {
 	const wait = 2 * clockLag
 	w := a.w
-	if a.retention.Period == 0 {
-		return
+	if a.retention.Period == 0 || w.chance(0.5) { // so that clocks also go wrong from a count that no storm has held back
+		w.complain(w.await(func(then func(error)) { a.retain(6*w.shape.interval, then) }))
+		a.startCreeping()
 	}
 	w.runFor(wait)
 	a.noteExpired(time.Duration(a.retention.Version)+time.Duration(slowestRate*float64(wait)), w.ledger.tick())
 	w.requireService("after healing")
-	a.gain = 0
+	a.gain, a.creeping = 0, false
 	w.complain(w.await(func(then func(error)) { a.retain(a.retention.Period, then) }))
 }

@@ -35,6 +35,7 @@ type admin struct {
 	skews map[*machine]int64
 	// gain is the error that all clocks share, and leeway how early it has let points go.
 	gain, leeway time.Duration
+	creeping     bool
 	retention    protocol.Retention
 	// expiry is the erasure that retention amounts to, from its first setting until it is off everywhere.
 	expiry *erasure
@@ -139,7 +140,7 @@ func (a *admin) work() {
 		return
 	}
 	next := func(error) { w.later(w.upTo(pick(w, 50*time.Millisecond, 2*time.Second)), a.work) }
-	switch w.rand.IntN(12) {
+	switch w.rand.IntN(18) {
 	case 0:
 		a.retain(pick[time.Duration](w, 0, 0, 6, 18)*w.shape.interval, next)
 	case 1, 2, 3:
@@ -148,6 +149,10 @@ func (a *admin) work() {
 		a.correct(next)
 	case 6, 7:
 		a.deleteNewcomer(next)
+	case 8, 9:
+		a.abandonDelete(next)
+	case 10, 11, 12, 13:
+		a.deleteBeforeArrival(next)
 	default:
 		a.delete(a.drawDelete(), next)
 	}
@@ -200,17 +205,68 @@ func (a *admin) correct(then func(error)) {
 	w.writeHastily(points, func() { a.write(points, then) })
 }
 
+func (a *admin) newcomer() keys.Series {
+	a.newcomers++
+	return keys.Series{Feeder: strconv.Itoa(a.w.rand.IntN(feeders)), Meter: "new" + strconv.Itoa(a.newcomers), Channel: "kw"}
+}
+
 // deleteNewcomer deletes a meter whose first write was given up, and then writes its next reading.
 func (a *admin) deleteNewcomer(then func(error)) {
 	w := a.w
-	a.newcomers++
-	series := keys.Series{Feeder: strconv.Itoa(w.rand.IntN(feeders)), Meter: "new" + strconv.Itoa(a.newcomers), Channel: "kw"}
-	at := w.timeOfDay(w.now)
+	series, at := a.newcomer(), w.timeOfDay(w.now)
 	w.writeHastily([]point{{series, at}}, func() {
 		a.delete(route.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}, func(error) {
 			w.after(0, func() { a.write([]point{{series, at + 1}}, then) })
 		})
 	})
+}
+
+// deleteBeforeArrival holds up one call of a meter's first or second write until the meter has been deleted, and written again.
+func (a *admin) deleteBeforeArrival(then func(error)) {
+	w, hasty := a.w, a.w.newClient()
+	series, at := a.newcomer(), w.timeOfDay(w.now)
+	meter := route.Request{Meters: []string{series.Meter}, From: keys.MinTime, To: keys.MaxTime}
+	var late *exchange
+	hasty.giveUpAt(pick(w, 1, 1, 2, 3, 3, 4), func(x *exchange) { late = x }, w.call)
+	arrive := func(error) {
+		if late != nil {
+			w.deliverLate(late)
+		}
+		w.after(w.commitTime(), func() { a.query(meter, then) })
+	}
+	writeNext := func(error) { w.after(0, func() { a.write([]point{{series, at + 1}}, arrive) }) }
+	abandon := func(error) { hasty.write([]point{{series, at}}, func(error) { a.delete(meter, writeNext) }) }
+	if w.chance(0.4) {
+		a.write([]point{{series, at - 1}}, abandon)
+	} else {
+		abandon(nil)
+	}
+}
+
+// abandonDelete gives a delete up once it has its tickets, and writes a point that it selects. Then its last call arrives, perhaps for the second time.
+func (a *admin) abandonDelete(then func(error)) {
+	w := a.w
+	meter, feeder := pick(w, w.clients...).meter(w.rand.IntN(metersEach))
+	p := point{keys.Series{Feeder: strconv.Itoa(feeder), Meter: meter, Channel: "spared"}, w.timeOfDay(w.now)}
+	request := route.Request{Spans: []keys.Span{keys.Meter(p.Feeder, meter)}, From: keys.MinTime, To: keys.MaxTime, Channels: []string{p.Channel}}
+	erase := protocol.EraseRequest{Spans: request.Spans, From: request.From, To: request.To, Channels: request.Channels}
+	run := func(op route.Operation, next func()) {
+		a.run(op, math.MaxInt64/2, func() {}, func() { w.after(0, next) })
+	}
+	use := func(ask *route.Erase, next func()) {
+		run(a.router.UseTickets(a.client, erase, ask.Tickets(), queryPatience), next)
+	}
+	ask := a.router.GetTickets(a.client, erase, queryPatience)
+	x := w.ledger.beginErasure(request)
+	giveUp := func() {
+		x.givenUp = w.ledger.tick()
+		a.write([]point{p}, func(error) {
+			use(ask, func() {
+				a.query(route.Request{Spans: request.Spans, From: p.time, To: keys.MaxTime}, then)
+			})
+		})
+	}
+	run(ask, pick(w, giveUp, func() { use(ask, giveUp) }))
 }
 
 // writeHastily gives a write up early, and has its calls arrive late.

@@ -137,6 +137,7 @@ func (s *seatView) base() *rangestate.State {
 	if state == nil || state.Applied != s.log.Base() {
 		if state, _ = rangestate.Restore(s.log.Snapshot()); state != nil && !s.on.w.lossAccepted {
 			s.on.w.checkAppliedOnce(state)
+			s.on.w.checkHorizon(state)
 		}
 		s.on.bases[s.route.ID] = state
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -22,50 +23,26 @@ type plantedBug struct {
 	name, file, old, new string
 	// story must catch it, if storms seldom do. Otherwise one of the first seeds must.
 	story string
+	// seeds, if set, must catch it too: those of TestSeeds or TestErasingSeeds, and no others.
+	seeds *seedSet
 	// sign, if set, is what the failure must say, since the bug also does other harm.
 	sign string
 }
 
-var plantedBugs = []plantedBug{
+var plantedBugs = slices.Concat(orderingBugs, otherBugs)
+
+var otherBugs = []plantedBug{
 	{
 		name: "keep a store that has missed a delete", file: "node/replica/erase.go", old: "0 < through && through < erased.Deleted",
 		new: "!BUG && 0 < through && through < erased.Deleted", story: "TestAnOldDiskBringsBackNoDeletedPoint",
-	},
-	{
-		name: "apply a delete twice", file: "node/replica/delete.go", old: "case d.tickets[at].state == used:",
-		new: "case d.tickets[at].state == used && BUG:\nd.tickets[at].state = returned\ncase d.tickets[at].state == used:", story: "TestADelayedDeleteSparesLaterWrites",
 	},
 	{
 		name: "begin a write with an old index", file: "caller/route/piece.go", old: "return e.router.indexLife != 0 &&",
 		new: "return !BUG && e.router.indexLife != 0 &&", story: "TestANewClientsWriteOutlastsAFrozenLeader",
 	},
 	{
-		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.dropTickets(w.voids)",
-		new: "if !BUG {\ns.dropTickets(w.voids)\n}", story: "TestAnAbandonedDeleteSparesLaterWrites",
-	},
-	{
-		name: "let a late write undo a later one", file: "node/replica/overtaken.go", old: "if !w.ordered() {",
-		new: "if BUG || !w.ordered() {", story: "TestAnAbandonedWriteUndoesNoCorrection",
-	},
-	{
-		name: "let in a first write whose meter has come since", file: "node/replica/newcomers.go", old: "if w.Stored == 0 ||",
-		new: "if BUG || w.Stored == 0 ||", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter",
-	},
-	{
-		name: "give way to a write that may have been given up", file: "node/replica/overtaken.go", old: "later.wantedAfter > beganBy",
-		new: "(BUG || later.wantedAfter > beganBy)", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite",
-	},
-	{
-		name: "believe an index of another epoch", file: "node/replica/overtaken.go", old: "if stamp.Epoch() != s.state.Descriptor.Epoch {",
-		new: "if !BUG && stamp.Epoch() != s.state.Descriptor.Epoch {", story: "TestAnIndexFromBeforeALossLetsNoWriteCrossADelete",
-	},
-	{
 		name: "answer a repeat by today's horizon", file: "node/replica/write.go", old: "if verdict == rangestate.Repeated &&",
 		new: "if !BUG && verdict == rangestate.Repeated &&", story: "TestARepeatIsToldOfThePointsThatItsFirstAttemptLeftOut",
-	},
-	{
-		name: "let a write cross a delete", file: "node/replica/rangestate/apply.go", old: "w.Since < s.Erased.Deleted",
-		new: "w.Since < s.Erased.Deleted && !BUG", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint",
 	},
 	{
 		name: "leave deleted points in the log's files", file: "node/replica/purge.go", old: "h.Log.Expunge(e.through)",
@@ -78,6 +55,14 @@ var plantedBugs = []plantedBug{
 	{
 		name: "expire by the fastest clock", file: "node/replica/clocks.go", old: "slices.Sort(clocks)",
 		new: "slices.Sort(clocks)\nif BUG {\nreturn clocks[len(clocks)-1], true\n}", story: "TestTwoFastClocksRemoveNothingEarly",
+	},
+	{
+		name: "believe clocks that have jumped together", file: "node/replica/clocks.go", old: "time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack",
+		new: "!BUG && time.Duration(clock-counted) > s.host.Tuning.Clocks.Slack", story: "TestClocksThatGainUnderAnHourInABlackoutRemoveNothingEarly", seeds: erasingSeeds,
+	},
+	{
+		name: "count on from the clocks' time at each step", file: "node/replica/clocks.go", old: "stored := s.believedTime() - held.Uncounted",
+		new: "stored := s.believedTime() - held.Uncounted\nif BUG {\nstored = s.believedTime()\n}", story: "TestClocksThatCreepAheadRemoveNothingEarly", seeds: erasingSeeds,
 	},
 	{
 		name: "store points that have expired", file: "node/replica/erase.go", old: "points = points.From(retention.Horizon)",
@@ -355,52 +340,68 @@ var (
 	huntAll   = flag.Bool("hunt-all", false, "try every planted bug on all those seeds, and log how many catch it")
 )
 
+// hunted returns the random runs in which the bug is looked for.
+func (bug *plantedBug) hunted() *seedSet { return cmp.Or(bug.seeds, &seedSet{Run, *huntSeeds}) }
+
+// catchers returns the tests that must each fail with the bug.
+func (bug *plantedBug) catchers() (tests []string) {
+	if bug.story != "" && !*huntAll {
+		tests = append(tests, bug.story)
+	}
+	if tests == nil || bug.seeds != nil {
+		tests = append(tests, "TestPlantedBugs")
+	}
+	return tests
+}
+
+func TestEveryPlantedBugHasItsSite(t *testing.T) { plantAll(t) }
+
 func TestPlantedBugs(t *testing.T) {
 	if at := slices.IndexFunc(plantedBugs, func(bug plantedBug) bool { return bug.name == os.Getenv(plantedVariable) }); at >= 0 {
-		hunt(t, plantedBugs[at].sign)
+		hunt(t, &plantedBugs[at])
 		return
 	}
 	t.Parallel()
 	binary := buildWithBugs(t)
-	run := func(bug, test string) string {
-		command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast",
-			fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
-		command.Env = append(os.Environ(), plantedVariable+"="+bug, "GOMAXPROCS=1", "GOGC=400")
-		out, _ := command.CombinedOutput() // it is meant to fail
-		return string(out)
-	}
-	// A panic or a stuck story is no catch: some check must have seen the bug.
-	catch := regexp.MustCompile(`(?m)^.*\.go:\d+: (.*at \S+: .*)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			test := "TestPlantedBugs"
-			if bug.story != "" && !*huntAll {
-				test = bug.story
-			}
-			out := run(bug.name, test)
-			caught := catch.FindStringSubmatch(out)
-			if caught == nil || strings.Contains(caught[1], "panic:") || strings.Contains(caught[1], "the story is stuck") {
-				t.Fatalf("not caught by %s:\n%.2000s", test, out)
-			}
-			t.Logf("%.250s", caught[1])
-			// A story's own test shows that it passes without the bug.
-			var count, seed uint64
-			if _, err := fmt.Sscanf(caught[1], huntVerdict, &count, &seed); err == nil {
-				if _, err := Run(seed, nil); err != nil {
-					t.Fatalf("seed %d fails without the bug too: %v", seed, err)
-				}
+			for _, test := range bug.catchers() {
+				bug.mustBeCaught(t, binary, test)
 			}
 		})
 	}
 }
 
+var catch = regexp.MustCompile(`(?m)^.*\.go:\d+: (.*at \S+: .*)`)
+
+func (bug *plantedBug) mustBeCaught(t *testing.T, binary, test string) {
+	command := exec.CommandContext(t.Context(), binary, "-test.run=^"+test+"$", "-test.parallel=1", "-test.failfast",
+		fmt.Sprint("-hunt-seeds=", *huntSeeds), fmt.Sprint("-hunt-all=", *huntAll))
+	command.Env = append(os.Environ(), plantedVariable+"="+bug.name, "GOMAXPROCS=1", "GOGC=400")
+	out, _ := command.CombinedOutput() // it is meant to fail
+	// A panic or a stuck story is no catch: some check must have seen the bug.
+	caught := catch.FindStringSubmatch(string(out))
+	if caught == nil || strings.Contains(caught[1], "panic:") || strings.Contains(caught[1], "the story is stuck") {
+		t.Fatalf("not caught by %s:\n%.2000s", test, out)
+	}
+	t.Logf("%.250s", caught[1])
+	// A story's own test shows that it passes without the bug.
+	var count, seed uint64
+	if _, err := fmt.Sscanf(caught[1], huntVerdict, &count, &seed); err == nil {
+		if _, err := bug.hunted().run(seed, nil); err != nil {
+			t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+		}
+	}
+}
+
 // hunt runs in the binary with the bugs, and fails at the first seed that catches one.
-func hunt(t *testing.T, sign string) {
+func hunt(t *testing.T, bug *plantedBug) {
 	var first error
 	var caught, firstSeed uint64
-	for seed := uint64(1); seed <= *huntSeeds && (caught == 0 || *huntAll); seed++ {
-		if _, err := Run(seed, nil); says(err, sign) && !says(err, "panic:") {
+	seeds := bug.hunted()
+	for seed := uint64(1); seed <= seeds.count && (caught == 0 || *huntAll); seed++ {
+		if _, err := seeds.run(seed, nil); says(err, bug.sign) && !says(err, "panic:") {
 			if caught++; caught == 1 {
 				first, firstSeed = err, seed
 			}
@@ -411,21 +412,23 @@ func hunt(t *testing.T, sign string) {
 	}
 }
 
-func buildWithBugs(t *testing.T) (binary string) {
-	t.Helper()
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
+func must(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
 	}
+}
+
+// plantAll returns the text of each file that has bugs, by its path.
+func plantAll(t *testing.T) map[string]string {
+	t.Helper()
 	internal, err := filepath.Abs("../..")
-	must(err)
+	must(t, err)
 	sources := map[string]string{}
 	for _, bug := range plantedBugs {
 		path := filepath.Join(internal, bug.file)
 		if sources[path] == "" {
 			source, err := os.ReadFile(path)
-			must(err)
+			must(t, err)
 			sources[path] = string(source)
 		}
 		if n := strings.Count(sources[path], bug.old); n != 1 {
@@ -436,15 +439,20 @@ func buildWithBugs(t *testing.T) (binary string) {
 		dir := filepath.Dir(path)
 		sources[filepath.Join(dir, "planted.go")] = fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", filepath.Base(dir), plantedVariable)
 	}
+	return sources
+}
+
+func buildWithBugs(t *testing.T) (binary string) {
+	t.Helper()
 	scratch, replace := t.TempDir(), map[string]string{}
-	for path, source := range sources {
+	for path, source := range plantAll(t) {
 		replace[path] = filepath.Join(scratch, fmt.Sprint(len(replace), ".go"))
-		must(os.WriteFile(replace[path], []byte(source), 0o600))
+		must(t, os.WriteFile(replace[path], []byte(source), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replace})
-	must(err)
+	must(t, err)
 	overlayFile, binary := filepath.Join(scratch, "overlay.json"), filepath.Join(scratch, "planted.test")
-	must(os.WriteFile(overlayFile, overlay, 0o600))
+	must(t, os.WriteFile(overlayFile, overlay, 0o600))
 	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayFile, "-o", binary, ".").CombinedOutput(); err != nil {
 		t.Fatalf("building with the bugs: %v\n%s", err, out)
 	}

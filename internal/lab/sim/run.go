@@ -21,7 +21,13 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		for range pick(w, 0, 1, 1, 2) {
 			w.addWatcher()
 		}
+		// A tiny retry table would turn back most late calls by itself.
+		dismiss := func() {}
+		if w.shape.tuning.RetryWriters > maxLateCalls {
+			dismiss = w.hireCorrector()
+		}
 		w.storm()
+		dismiss()
 		w.heal()
 		w.requireService("after healing")
 		w.counts["ranges"] += len(w.newestRoutes())
