@@ -68,12 +68,25 @@ func (c *Client) awaitFacts(ctx context.Context, since time.Duration) *factsRead
 }
 
 func (c *Client) readFacts() *factsRead {
-	began := c.now()
-	facts, err := c.declarationsBy(c.closed, setting.Get)
-	if last := c.facts.last.Load(); err != nil && last != nil {
-		facts = last.facts
+	read := &factsRead{began: c.now()}
+	if last := c.facts.last.Load(); last != nil {
+		read.facts = last.facts
 	}
-	read := &factsRead{facts, err != nil, began, c.now()}
+	facts, err := c.renewed(c.closed, read.facts)
+	if read.failed, read.ended = err != nil, c.now(); !read.failed {
+		read.facts = facts
+	}
 	c.facts.last.Store(read)
 	return read
+}
+
+// renewed reads the whole log only if it no longer ends with the change that some facts end with.
+func (c *Client) renewed(ctx context.Context, known declared.Facts) (declared.Facts, error) {
+	if (setting.State{Version: known.Version}).IsChosen() {
+		rest, lossy, err := settingLog{c, declarationsSetting}.readFrom(ctx, known.Version)
+		if err != nil || !lossy && len(rest) == 1 && rest[0].Version == known.Version {
+			return known, err
+		}
+	}
+	return c.declarationsBy(ctx, setting.Get)
 }

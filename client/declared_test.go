@@ -338,3 +338,36 @@ func TestWhileDeclarationsCannotBeReadFiguresComeAsEstimated(t *testing.T) {
 		t.Errorf("for a new client, it is %+v", day)
 	}
 }
+
+// It rises on its own feeder, and reads lower only while it is on another, as a second register there would.
+func TestANetRegistersStayOnAnotherFeederIsNotSurelyCountedTwice(t *testing.T) {
+	f, c := start(t, 5)
+	must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet, MaxRate: 1000}))
+	for hour := range 25 {
+		series, value := keys.Series{Feeder: "14", Meter: "1", Channel: "kwh"}, 500+float64(hour)
+		if 6 < hour && hour < 18 {
+			series.Feeder, value = "15", value-100
+		}
+		f.Load(series, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{value})
+	}
+	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("14")}, From: fleetStart, To: fleetStart.Add(oneDay)}
+	rows := c.Summarize(t.Context(), client.SummaryQuery{Query: q, Every: oneDay, Total: true, Increase: true})
+	defer rows.Close()
+	if !rows.Next() || rows.Run().Summaries[0].Sum != 12 && rows.Run().Summaries[0].Estimated == 0 {
+		t.Errorf("got %+v, %v", rows.Run(), rows.Err())
+	}
+}
+
+func TestAnExchangeWithNoFeederGoesOnlyWhereItsMeterIsKnownToBe(t *testing.T) {
+	f, c := start(t, 5)
+	f.put("14", "1", "kwh", 0, 500)
+	f.put("15", "1", "kwh", 60, 1)
+	exchange := []client.Exchange{{Meter: "1", Channel: "kwh", Time: minute(30), Final: 501}}
+	wantError(t, c.DeclareExchanges(t.Context(), exchange), client.ErrInvalid, client.ErrRefused)
+	f.Load(keys.Series{Meter: "2", Channel: "kwh"}, []int64{minute(0).UnixNano()}, []float64{500})
+	exchange[0].Meter = "2"
+	must(t, c.DeclareExchanges(t.Context(), exchange))
+	if got, err := c.Exchanges(t.Context(), client.Query{All: true}); err != nil || len(got) != 1 || got[0].Feeder != "" || got[0].Final != 501 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -58,10 +58,12 @@ func (c *Client) withdrawals(ctx context.Context, placed []Exchange) (ended []Ex
 	placeOf := func(feeder string, e Exchange) place {
 		return place{keys.Series{Feeder: feeder, Meter: e.Meter, Channel: e.Channel}.Key(), e.Time.UnixNano()}
 	}
-	request := route.Request{From: keys.MinTime, To: keys.MaxTime}
+	request, hulls := route.Request{From: keys.MaxTime, To: keys.MinTime}, map[string]keys.Span{}
 	for _, e := range placed {
-		request.Meters = append(request.Meters, e.Meter)
+		hulls[e.Feeder] = hulls[e.Feeder].Hull(keys.Meter(e.Feeder, e.Meter))
+		request.From, request.To = min(request.From, e.Time.UnixNano()), max(request.To, e.Time.UnixNano()+1)
 	}
+	request.Spans = slices.Collect(maps.Values(hulls))
 	stored, err := c.allExchanges(ctx, request)
 	if err != nil {
 		return nil, err
@@ -88,24 +90,24 @@ func (c *Client) placeExchanges(ctx context.Context, exchanges []Exchange) (plac
 	if len(exchanges) > MaxExchanges {
 		return nil, invalid(fmt.Errorf("the limit is %d exchanges at a time", MaxExchanges))
 	}
-	feeders := map[string][]string{}
+	var unplaced []string
 	for i, e := range exchanges {
 		if err := e.Check(); err != nil {
 			return nil, invalid(fmt.Errorf("exchange %d: %w", i+1, err))
 		}
 		if e.Feeder == "" {
-			feeders[e.Meter] = nil
+			unplaced = append(unplaced, e.Meter)
 		}
 	}
-	if len(feeders) == 0 {
+	if len(unplaced) == 0 {
 		return exchanges, nil
 	}
-	names := c.List(ctx, ListQuery{Level: Meters, Meters: slices.Collect(maps.Keys(feeders))})
-	for names.Next() {
-		feeders[names.Name().Meter] = append(feeders[names.Name().Meter], names.Name().Feeder)
+	feeders, err := c.feedersWithReadings(ctx, sortedIDs(unplaced))
+	if err != nil {
+		return nil, err
 	}
 	facts, err := c.declarationsBy(ctx, setting.Get)
-	if err = errors.Join(names.Err(), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for _, e := range exchanges {
@@ -124,6 +126,32 @@ func (c *Client) placeExchanges(ctx context.Context, exchanges []Exchange) (plac
 		}
 	}
 	return placed, nil
+}
+
+// feedersWithReadings takes ascending meters. The directory outlasts deletes, so a meter that it has on several feeders is listed, which is far slower.
+func (c *Client) feedersWithReadings(ctx context.Context, meters []string) (map[string][]string, error) {
+	feeders, moved := map[string][]string{}, []string{}
+	for some := range slices.Chunk(meters, metersPerLook) {
+		entries, err := (&lookUp{client: c}).feedersOfMeters(ctx, allTimesOf(some))
+		if err != nil {
+			return nil, err
+		}
+		for meter, on := range entries {
+			if len(on) > 1 {
+				moved = append(moved, meter)
+			} else {
+				feeders[meter] = on
+			}
+		}
+	}
+	if len(moved) == 0 {
+		return feeders, nil
+	}
+	names := c.List(ctx, ListQuery{Level: Meters, Meters: moved})
+	for names.Next() {
+		feeders[names.Name().Meter] = append(feeders[names.Name().Meter], names.Name().Feeder)
+	}
+	return feeders, names.Err()
 }
 
 // Exchanges returns those that are declared for a query's series and times, in the order of a listing of channels.

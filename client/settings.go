@@ -44,7 +44,12 @@ func (l markedLog) Read(ctx context.Context) ([]setting.Entry, error) {
 }
 
 func (l settingLog) readPastMark(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
-	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: keys.MinTime, To: keys.MaxTime, Partial: true, Nested: true})
+	return l.readFrom(ctx, keys.MinTime)
+}
+
+// readFrom is readPastMark for the entries from a version on.
+func (l settingLog) readFrom(ctx context.Context, first int64) (entries []setting.Entry, lossy bool, err error) {
+	rows := l.client.read(ctx, route.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
 	defer rows.Close()
 	for rows.Next() {
 		for _, version := range rows.Columns().Times {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,4 +149,61 @@ func TestAfterALossOfTheSettingsFiguresAreEstimatedUntilDeclarationsAreConfirmed
 	c.wantIncrease(8, 2)
 	check(t, c.say("declare confirm").is(0))
 	c.wantIncrease(8, 0)
+}
+
+func TestAGatewayThatFollowsAFeederShowsNoExchange(t *testing.T) {
+	c := startCluster(t, setup{})
+	n, now := c.nodes[0], time.Now().Truncate(time.Second)
+	check(t, n.post(fmt.Sprintf("e,feeder=7,meter=1 kwh=1 %d", now.Unix()-10)).is(http.StatusNoContent))
+	const recent, crowd = "/v1/points?feeder=7&last=5m", 100
+	before := n.get(recent).text
+	scans := func() float64 { return c.total(func(n *node) float64 { return n.metric("meterline_scans_total") }) }
+	// The first is in the copy when that is fetched, and the second comes as a write.
+	for _, meter := range []string{"1", "2"} {
+		check(t, c.db.DeclareExchanges(t.Context(), []client.Exchange{{Feeder: "7", Meter: meter, Channel: "e.kwh", Time: now.Add(-5 * time.Second)}}))
+		eventually(t, "a crowd that needs few scans", func() error {
+			made, answers := -scans(), make([]outcome, crowd)
+			var readers sync.WaitGroup
+			for i := range answers {
+				readers.Go(func() { answers[i] = n.get(recent) })
+			}
+			readers.Wait()
+			for _, answer := range answers {
+				check(t, expect(answer.code != http.StatusOK || answer.text == before, "the answer is %q", answer.text))
+			}
+			made += scans()
+			return expect(made < crowd/4, "%d queries made %v scans", crowd, made)
+		})
+	}
+}
+
+// Each round moves the sum by a declaration and by an exchange, with one keeper of the settings dead or paused, under a stream of writes.
+func TestEveryNodeUsesADeclarationAtOnceWhileOthersFail(t *testing.T) {
+	c := startCluster(t, setup{})
+	fleet := c.fill(1).live(1)
+	check(t, c.nodes[0].post(strings.ReplaceAll(solarAndExchanged, "feeder=14,meter=", "feeder=x,meter=x")).is(http.StatusNoContent))
+	net := client.Channel{Name: "e.kwh", Kind: client.KindNet}
+	for round := range 4 {
+		victim := c.directory()[0].keepers[round%3]
+		fail, mend, exported := victim.pause, victim.resume, "-24"
+		if net.Kind = client.KindNet; round%2 == 1 {
+			fail, mend, exported, net.Kind = func() { kill(victim) }, victim.start, "0", client.KindRegister
+		}
+		fail()
+		exchange := client.Exchange{Meter: "x2", Channel: "e.kwh", Time: time.Unix(epoch+45000, 0), Final: 5012.5 + float64(round), Initial: 5020.5}
+		eventually(t, "the declarations", func() error {
+			return errors.Join(c.db.DeclareChannel(t.Context(), net), c.db.DeclareExchanges(t.Context(), []client.Exchange{exchange}))
+		})
+		for _, n := range c.running() {
+			var answer outcome
+			eventually(t, "an answer", func() error {
+				answer = n.get("/v1/summary?meter=x1,x2&from=2026-01-01&to=2026-01-02&every=1d&increase=true&format=json")
+				return answer.is(http.StatusOK)
+			})
+			check(t, answer.is(http.StatusOK, `"sum":`+exported+",", fmt.Sprintf(`"sum":%d,`, 24+round)))
+		}
+		mend()
+		c.awaitHealthy()
+	}
+	fleet.finish()
 }

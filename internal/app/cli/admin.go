@@ -99,6 +99,7 @@ func forgetCommand() *cobra.Command {
 			losses, err := c.Losses(ctx)
 			if err == nil {
 				err = show(cmd.OutOrStdout(), losses, false, printLosses)
+				warnOfLostDeclarations(ctx, cmd.OutOrStdout(), c)
 			}
 			return "any loss is accepted, and the meter directory is rebuilt; `meterline status` shows the repair", err
 		case len(names) == 0:

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -108,6 +109,13 @@ func confirmDeclarationsCommand() *cobra.Command {
 	return connected(cmd, client.DefaultTimeout, func(c *client.Client, _ []string) error {
 		return sayIfDone(cmd, c.ConfirmDeclarations(cmd.Context()), "the declarations are confirmed")
 	})
+}
+
+// warnOfLostDeclarations is silent if they cannot be read, since a listing of them says it too.
+func warnOfLostDeclarations(ctx context.Context, out io.Writer, c *client.Client) {
+	if all, err := c.Declarations(ctx); err == nil && all.Unsure {
+		sayf(out, "%s", lostDeclarations)
+	}
 }
 
 func sayIfDone(cmd *cobra.Command, err error, format string, args ...any) error {

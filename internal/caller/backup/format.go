@@ -168,7 +168,7 @@ const (
 	indexSuffix, pieceSuffix     = ".index", ".points"
 
 	magic   = "meterline backup"
-	version = 1
+	version = 2
 	// maxDocumentBytes has room for a million parts.
 	maxDocumentBytes = 512 << 20
 )
@@ -199,7 +199,7 @@ func decode[D document](data []byte, into D) error {
 	if _, err := fmt.Sscanf(string(head), magic+" %d", &stored); err != nil {
 		return errors.New("it is not of a backup")
 	}
-	if err := format.Check("it", stored, version); err != nil {
+	if err := format.CheckUpTo("it", stored, version); err != nil {
 		return err
 	}
 	if err := json.Unmarshal(body, into); err != nil {

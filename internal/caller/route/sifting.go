@@ -69,7 +69,9 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 		return len(others) == 0
 	}
 	for channel, course := range s.courses[own] {
-		if !course.ClearOf(others[channel], s.scan.query.digest.Window) {
+		other, beside := others[channel]
+		spec, series := s.scan.query.digest, keys.Series{Feeder: own.Feeder, Meter: own.Meter, Channel: channel}
+		if beside && spec.MayFall(series) || !course.ClearOf(other, spec.Window) {
 			return false
 		}
 	}

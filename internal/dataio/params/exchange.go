@@ -51,7 +51,7 @@ func (r ExchangeReader) One(text Exchange) (e client.Exchange, err error) {
 func (r ExchangeReader) File(file io.Reader) (all []client.Exchange, err error) {
 	limited := &io.LimitedReader{R: file, N: maxExchangeBytes + 1}
 	rows := csv.NewReader(limited)
-	rows.ReuseRecord = true
+	rows.ReuseRecord, rows.TrimLeadingSpace = true, true
 	var text Exchange
 	cells, err := text.cellsOf(rows)
 	for err == nil {
@@ -62,7 +62,7 @@ func (r ExchangeReader) File(file io.Reader) (all []client.Exchange, err error) 
 			break
 		}
 		for i, cell := range row {
-			*cells[i] = safetext.FromCell(strings.TrimSpace(cell))
+			*cells[i] = safetext.FromCell(cell)
 		}
 		e, err := r.One(text)
 		if err != nil {

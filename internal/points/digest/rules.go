@@ -103,6 +103,12 @@ func (s *Spec) declarationOf(series string) (d declaration) {
 	return d
 }
 
+// MayFall reports whether a series is declared to, so that no values can tell its meter from another.
+func (s *Spec) MayFall(series keys.Series) bool {
+	d := s.declarationOf(series.Key())
+	return d.isNet() || d.resets != nil || len(d.exchanges) > 0
+}
+
 func (r *Rule) isNet() bool { return r.Kind == declared.Net }
 
 // hold is holdOf, unless an interval is declared.

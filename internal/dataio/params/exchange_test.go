@@ -1,0 +1,46 @@
+package params
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+func TestAFileOfExchangesReadsBackAsItWasWritten(t *testing.T) {
+	want := []client.Exchange{
+		{Feeder: "=1+1", Meter: "007", Channel: `e.kwh,phase="a"`, Time: time.UnixMilli(1767225600123).UTC(), Final: 48211.6, Initial: -0.4},
+		{Meter: " 8 ", Channel: "e", Time: time.Unix(1767225600, 0).UTC()},
+	}
+	var file strings.Builder
+	if err := WriteExchanges(&file, want); err != nil || strings.Contains(file.String(), "\n=") {
+		t.Fatalf("wrote %q, %v", file.String(), err)
+	}
+	for _, text := range []string{file.String(), "\ufeff" + strings.ReplaceAll(file.String(), "\n", "\r\n")} {
+		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q gives %+v, %v", text, got, err)
+		}
+	}
+}
+
+func TestABadFileOfExchangesIsRefused(t *testing.T) {
+	const header = "meter,channel,time,final,initial\n"
+	for text, complaint := range map[string]string{
+		"":                              "names the columns",
+		"1,e,2026-01-01,5,0\n":          "names the columns",
+		"meter,meter\n":                 "each once",
+		header + "1,e,2026-01-01,5\n":   "line 2",
+		header + "1,e,now,5,0\n":        "line 2: time",
+		header + "1,e,1767225600,5,0\n": "line 2: time",
+		header + "1,e,2026-01-01T00:00:00.0001Z,5,0\n": "whole milliseconds",
+		header + "1,e,2026-01-01,NaN,0\n":              "finite",
+		header + ",e,2026-01-01,5,0\n":                 "needs a meter",
+		"meter,channel,time,final\n1,e,2026-01-01,5\n": "initial",
+	} {
+		if got, err := (ExchangeReader{Zone: time.UTC}).File(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("%q gives %+v, %v", text, got, err)
+		}
+	}
+}
