@@ -55,7 +55,9 @@ type RangeReport struct {
 
 	UnderReplicated bool `json:"under_replicated"`
 	// Unavailable is also set if the range is Silent.
-	Unavailable bool     `json:"unavailable"`
+	Unavailable bool `json:"unavailable"`
+	// Partial means that it may lack points, after an accepted loss or during a restore.
+	Partial     bool     `json:"partial"`
 	SilentNodes []string `json:"silent_nodes"`
 	Problem     string   `json:"problem"`
 	// FormerKeepers name the nodes whose files it may still need.
@@ -322,7 +324,7 @@ func newRangeReport(hearsay *cluster.Route, reply *protocol.InspectReply) RangeR
 	stats := reply.Stats
 	report := RangeReport{
 		PlacedRange:     placedRange(&reply.Route, false),
-		UnderReplicated: stats.UnderReplicated, Unavailable: stats.Unavailable,
+		UnderReplicated: stats.UnderReplicated, Unavailable: stats.Unavailable, Partial: stats.Partial,
 		SilentNodes: append([]string{}, stats.Silent...), Problem: stats.Problem,
 	}
 	for _, node := range reply.Route.Former {

@@ -25,7 +25,7 @@ const markup = `<img src=x>,"a"..b\`
 
 // load gives meter 8812 a reading each five minutes for 80 days, going round from 0 to 99.
 func load(t *testing.T, c *client.Client) {
-	now := time.Now().Truncate(time.Hour)
+	now := time.Now().Truncate(time.Minute)
 	var points []client.Point
 	for i := range 80 * 288 {
 		at := now.Add(time.Duration(-i) * 5 * time.Minute).UnixNano()
@@ -283,6 +283,15 @@ func TestBrowserAtFullSize(t *testing.T) {
 	}
 	m.stopSeats(3, 1)
 	b.see("#range-"+m.routes[3].ID.String()+" text", "no leader")
+
+	// The tree goes on past its screen. The buttons are made anew at each survey, so they are found and pressed in one step.
+	turn := func(button int) { b.evaluate(`document.querySelector("#pages button:nth-child(%d)").click()`, button) }
+	columns, _ := strconv.Atoi(b.count("#tree .column"))
+	turn(3)
+	chosen(columns - 1)
+	b.until("the next range", func() bool { return b.count("#range-"+m.routes[columns].ID.String()) == "1" })
+	turn(1)
+	chosen(0)
 
 	b.do(chromedp.SetValue("#trace select", "feeder"), chromedp.SendKeys("#trace input", "41234"+kb.Enter))
 	b.see("#path", "points to")

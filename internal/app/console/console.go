@@ -46,6 +46,7 @@ func Register(cluster Cluster, route func(pattern, methods string, right auth.Ri
 	route("/{$}", http.MethodGet, auth.Read, func(w http.ResponseWriter, _ *http.Request) { serveAsset(w, "index.html") })
 	route("/console/assets/{name...}", http.MethodGet, auth.Read, func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r.PathValue("name")) })
 	route("/console/window", http.MethodGet, auth.Read, serveWindow)
+	route("/console/feeders", http.MethodGet, auth.Read, serveFeederTerms)
 	route("/console/ranges", http.MethodGet, auth.Read, handler(e, e.ranges))
 	route("/console/search", http.MethodGet, auth.Read, handler(e, e.search))
 }

@@ -257,4 +257,7 @@ func TestBrowserMarksWhatAnAcceptedLossMayHaveTaken(t *testing.T) {
 	b.see("#figures", "Mean total (partial) 2")
 	b.seeNo("#downloads a")
 	b.see("#health", "partial")
+	b.visit("#cluster?feeder=a")
+	b.see("#range .pill.warn", "may lack points")
+	b.seeNo("#tree .column.good[aria-selected=true]")
 }

@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -222,7 +221,11 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 			"feeder=slow&from=2025-03-03&to=2025-03-04&tz=UTC", "feeder=slow&from=2025-03-03T14:00:03&to=2025-03-03T15:00:03&tz=UTC",
 		} {
 			visit(b, view)
-			b.see("#figures", "Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")
+			if strings.Contains(view, "stopped") || strings.Contains(view, "T22:00") {
+				b.see("#figures", "Latest total 20 stale Lowest total 20 Mean total 20 Highest total 20 Meters reporting 0 to 20")
+			} else {
+				b.see("#figures", "Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")
+			}
 			if drawn := b.drawnRange(); drawn != "20 to 20" {
 				b.t.Errorf("%s draws %s", view, drawn)
 			}
@@ -230,11 +233,15 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	})
 
 	b.run("meters that go dark do show", func(b tab) {
-		for _, to := range []string{"14:06", "14:30", "18:00"} {
-			visit(b, fmt.Sprintf("feeder=half&from=2025-03-03T13:00&to=2025-03-03T%s&tz=UTC", to))
+		const until = "feeder=half&tz=UTC&from=2025-03-03T13:00&to=2025-03-03T"
+		for _, to := range []string{"14:06", "14:30"} {
+			visit(b, until+to)
 			b.see("#figures", "Latest total 10 Lowest total 10")
 			b.see("#caution", "10 of 20 meters")
 		}
+		visit(b, until+"18:00")
+		b.see("#figures", "Latest total 10 stale Lowest total 10")
+		b.see("#caution", "At times 0 of 20 meters")
 		b.see("#caution", "The readings stop at about 2025-03-03 15:0")
 	})
 

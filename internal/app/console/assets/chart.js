@@ -19,6 +19,28 @@ function withGaps({ rows, bucket = 0 }) {
   return rows.flatMap((row, i) => (i > 0 && row.time - rows[i - 1].time > GAP * usual ? [{ time: row.time - usual }, row] : [row]));
 }
 
+// unitOf is what values are divided by, since uPlot finds no ticks for vast or tiny ones.
+function unitOf(rows) {
+  const largest = Math.max(0, ...rows.flatMap((row) => [row.value, row.min, row.max]).filter(drawable).map(Math.abs));
+  return largest >= 1e12 || (largest < 1e-6 && largest > 1e-300) ? 10 ** Math.floor(Math.log10(largest)) : 1;
+}
+
+// shade marks the spans that lack meters, the darker the more. None is too short to be seen.
+function shade({ ctx, bbox, valToPos }, spans, color) {
+  ctx.save();
+  ctx.fillStyle = color;
+  for (const [tenths, alike] of Map.groupBy(spans, (span) => Math.ceil(10 - (10 * span.reporting) / span.expected))) {
+    ctx.globalAlpha = 0.07 + 0.025 * tenths;
+    ctx.beginPath();
+    for (const { from, to } of alike) {
+      const left = valToPos(from, "x", true);
+      ctx.rect(left, bbox.top, Math.max(valToPos(to, "x", true) - left, 2 * devicePixelRatio), bbox.height);
+    }
+    ctx.fill();
+  }
+  ctx.restore();
+}
+
 export class Chart {
   #element;
   #select;
@@ -72,7 +94,7 @@ export class Chart {
     const rows = withGaps({ ...series, rows: series.rows.filter((row) => row.drawn !== false) });
     let ticks = [];
     const tickTimes = (u) => (ticks = window.clock.ticks(window, u.width / TICK_WIDTH)).map((tick) => tick.time);
-    const column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] : null));
+    const unit = unitOf(rows), column = (name) => rows.map((row) => (drawable(row[name]) ? row[name] / unit : null));
     // A bucket is drawn at its middle, or as near as the window allows.
     const times = rows.map((row) => Math.min(Math.max(row.time + (series.bucket ?? 0) / 2, window.from), window.to));
     const values = column("value");
@@ -88,13 +110,14 @@ export class Chart {
       scales: { x: { time: false, range: [window.from, window.to] } },
       axes: [
         { ...axis, size: 42, splits: tickTimes, values: () => ticks.map((tick) => tick.label) },
-        { ...axis, space: 44, values: (_, levels) => levels.map(rounded), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
+        { ...axis, space: 44, values: (_, levels) => levels.map((level) => rounded(level * unit)), size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((l) => l.length)) },
       ],
       series: [
         {},
         { stroke: color("--accent"), width: 1.5, points: { size: 6, space: 9, fill: color("--accent"), filter: (_, __, all) => (all ? null : alone) } },
         edge,
         edge,
+        { width: 0, points: { show: true, size: 6, width: 0, fill: color("--warn-mark") } },
       ],
       bands: [{ series: [2, 3], fill: color("--band") }],
       cursor: {
@@ -104,10 +127,11 @@ export class Chart {
         points: { size: (_, i) => (i === 1 ? 9 : 0), fill: color("--accent") },
       },
       hooks: {
+        drawAxes: [(u) => shade(u, series.short ?? [], color("--warn-mark"))],
         setSelect: [(u) => u.select.width > 0 && this.#select(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x"))],
         setCursor: [(u) => this.#describe(u, rows[u.cursor.idx], series.headings, window.clock)],
       },
-    }, [times, values, column("max"), column("min")], this.#element);
+    }, [times, values, column("max"), column("min"), values.map((value, i) => (rows[i].estimated > 0 ? value : null))], this.#element);
     this.#tooltip.hidden = true;
     this.#plot.over.append(this.#tooltip);
   }

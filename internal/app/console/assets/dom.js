@@ -20,10 +20,12 @@ export const svg = (tag, attributes = {}, ...children) =>
 
 const FOCUSABLE = "a[href], button, summary";
 
-// fill replaces an element's children, and keeps the keyboard's place among them.
+// fill replaces an element's children. It keeps the keyboard's place among them, and keeps open the details that have a key.
 export function fill(element, ...children) {
   const place = [...element.querySelectorAll(FOCUSABLE)].indexOf(document.activeElement);
+  const open = new Set([...element.querySelectorAll("details[data-key][open]")].map((details) => details.dataset.key));
   element.replaceChildren(...present(children));
+  for (const details of element.querySelectorAll("details[data-key]")) details.open = open.has(details.dataset.key);
   element.querySelectorAll(FOCUSABLE)[place]?.focus({ preventScroll: true });
 }
 
@@ -44,7 +46,9 @@ export function choices(group, options, chosen, choose) {
 export const action = (label, onclick, enabled = true) =>
   html("button", { type: "button", "aria-disabled": !enabled, onclick: enabled ? onclick : null }, label);
 
-export const figure = (label, value, tone) => html("div", { class: tone }, html("dt", {}, label), html("dd", {}, value));
+export const figure = (label, value, tone, mark) => html("div", { class: tone }, html("dt", {}, label), html("dd", {}, value, mark && [" ", html("small", {}, mark)]));
+
+export const folded = (key, summary, content) => html("details", { "data-key": key }, html("summary", {}, summary), content);
 
 export const notice = (tone, title, ...details) => html("div", { class: `notice ${tone}` }, html("strong", {}, title), details);
 

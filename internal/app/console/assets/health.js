@@ -1,7 +1,7 @@
 // Polls the cluster's status, for the pill on every page and the top of the cluster page.
 
 import { get } from "./api.js";
-import { byId, figure, html, notice, prose, update } from "./dom.js";
+import { byId, figure, folded, html, notice, prose, update } from "./dom.js";
 import { boundText, bytes, compact, counted, whole } from "./format.js";
 import { link } from "./location.js";
 
@@ -39,7 +39,7 @@ function showStatus(s) {
   else if (s.ranges_partial > 0) showVerdict("warn", `${counted(s.ranges_partial, "range")} partial`, `${whole(s.ranges_partial)} of ${counted(s.ranges, "range")} may lack points; see meterline loss list`);
   else if (short > 0) showVerdict("warn", "Degraded", `${whole(short)} of ${counted(s.ranges, "range")} short of copies; all are available`);
   else if (s.problems.length + s.silent_nodes.length > 0) showVerdict("warn", "Needs attention", "All ranges are available, but the cluster needs attention");
-  else showVerdict("good", "Healthy", "All ranges are available and fully replicated");
+  else showVerdict("good", "Healthy cluster", "All ranges are available and fully replicated");
   update(byId("status-notice"));
   update(byId("cluster-id"), `Cluster ${s.cluster}`);
   update(byId("totals"),
@@ -61,12 +61,6 @@ function showStatus(s) {
     list(groups.slice(0, PROBLEMS_IN_VIEW)),
     rest.length > 0 && folded("more", `${whole(rest.length)} more`, list(rest)),
     short > s.problems.length && html("p", { class: "muted" }, "These are a sample of the problems.")));
-}
-
-// folded stays open from one status to the next.
-function folded(key, summary, content) {
-  const open = [...byId("problems").querySelectorAll("details[open]")].some((details) => details.dataset.key === key);
-  return html("details", { "data-key": key, open: open ? "" : null }, html("summary", {}, summary), content);
 }
 
 function problemItem([advice, texts]) {

@@ -5,6 +5,8 @@ import { action, byId, figure, fill, html, notice, prose, table, update } from "
 import { counted, idText, LOCAL_ZONE, whole } from "./format.js";
 import { gapsView } from "./gaps.js";
 import { change, checkAddress, extend, link } from "./location.js";
+import { followMeters, staysOf } from "./moves.js";
+import { DARK_AFTER, fetchPaceBefore, sampleOf } from "./pace.js";
 import { fetchWindow } from "./when.js";
 import { DAY, HOUR, MINUTE, SECOND } from "./window.js";
 
@@ -12,12 +14,12 @@ const FIELDS = ["feeder", "last", "to", "tz"];
 const USUAL_SILENCE = "5m";
 const MAX_ROWS = 2000;
 const REFRESH_MS = 10_000;
-// Proxies refuse an address of 8 KB, and one may have two lists.
-const LIST_BYTES = 3000;
 
 const form = byId("silence");
 const loading = new Latest();
 let refresh;
+// listFile is the address of the list that can be downloaded.
+let listFile;
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -59,43 +61,26 @@ function load(view) {
   });
 }
 
-// lastHeard gives each meter's last reading on any channel.
-function lastHeard(points) {
-  const meters = new Map();
-  for (const { feeder, meter, time } of points) {
-    const at = Date.parse(time);
-    if (!(meters.get(meter)?.at >= at)) meters.set(meter, { feeder, meter, at });
+// unmatched returns the feeders and spans of a list, as they were typed, that have none of the points.
+async function unmatched(list, points, question, signal) {
+  const { terms } = await get("/console/feeders", { feeder: list }, signal), found = new Set(points.map(({ feeder }) => literal(feeder)));
+  if (points.length === 0 || terms.length === 1) return points.length === 0 ? terms : [];
+  const empty = [];
+  for (const feeder of terms.filter((term) => !found.has(term))) {
+    const answer = await read("/v1/points", { ...question, feeder }, signal);
+    if (answer.points.length === 0 && !answer.partial) empty.push(feeder);
   }
-  return meters;
+  return empty;
 }
 
-// lists writes ids as parameters that are short enough for an address.
-function lists(ids) {
-  const all = [];
-  let bytes = Infinity;
-  for (const id of ids.map(literal)) {
-    const own = String(new URLSearchParams({ id })).length;
-    if (bytes + own > LIST_BYTES) {
-      all.push([]);
-      bytes = 0;
-    }
-    all.at(-1).push(id);
-    bytes += own;
-  }
-  return all.map((list) => list.join());
-}
-
-// lastPlaced asks for the last readings that these meters sent with a feeder.
-async function lastPlaced(meters, question, signal) {
-  const answers = [];
-  for (const meter of lists(meters)) {
-    const listed = await read("/v1/meters", { meter }, signal);
-    answers.push(listed);
-    for (const feeder of lists([...new Set(listed.meters.map(({ feeder }) => feeder))].filter((id) => id !== ""))) {
-      answers.push(await read("/v1/points", { ...question, feeder, meter }, signal));
-    }
-  }
-  return { points: answers.flatMap(({ points }) => points ?? []), missing: answers.flatMap(({ missing }) => missing ?? []) };
+// slowestPace goes by a few of the silent meters, and leaves out those that are dark by their own pace.
+async function slowestPace(silent, points, { to }, signal) {
+  const paces = await Promise.all(sampleOf(silent).map(async ({ feeder, meter, at }) => {
+    const last = points.find((p) => p.meter === meter && p.feeder === feeder && Date.parse(p.time) === at);
+    const pace = await fetchPaceBefore([last], signal);
+    return to - at < DARK_AFTER * pace ? pace : 0;
+  }));
+  return Math.max(0, ...paces);
 }
 
 async function findSilent(view, signal) {
@@ -103,23 +88,18 @@ async function findSilent(view, signal) {
   if (window.to > window.now) throw new Refusal(`to: ${window.clock.text(window.to)} is in the future, when every meter is silent`);
   const question = { latest: true, to: window.exact.to };
   const here = await read("/v1/points", { ...question, feeder: view.feeder }, signal);
-  const meters = lastHeard(here.points);
-  const quiet = [...meters.values()].filter(({ at }) => at < window.from);
-  // A meter that has moved is silent only on its old feeder. The heading lets a meter be named "meter".
-  const anywhere = quiet.length === 0 ? { points: [] } : await get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined,
-    ["meter", ...quiet.map(({ meter }) => literal(meter))].join("\n"));
-  // A reading with no feeder stands in front of the one that would show a move.
-  const unplaced = anywhere.points.filter(({ feeder, meter, time }) => feeder === "" && Date.parse(time) > meters.get(meter).at);
-  const behind = await lastPlaced([...lastHeard(unplaced).keys()], question, signal);
-  const heard = lastHeard(anywhere.points), placed = lastHeard([...anywhere.points, ...behind.points].filter(({ feeder }) => feeder !== ""));
-  // A later reading is no move if it names no feeder, or the same one, having come between the two requests.
-  const stayed = quiet.flatMap((here) => {
-    const later = placed.get(here.meter);
-    return later?.at > here.at && later.feeder !== here.feeder ? [] : [{ ...here, at: Math.max(here.at, heard.get(here.meter)?.at ?? here.at) }];
-  });
-  const silent = stayed.filter(({ at }) => at < window.from).sort((a, b) => b.at - a.at), moved = quiet.length - stayed.length;
-  const { clock } = silent.length === 0 ? window : await fetchWindow({ from: new Date(silent.at(-1).at).toISOString(), to: window.exact.to, tz: view.tz }, signal);
-  return { window, clock, question, silent, reporting: meters.size - silent.length - moved, moved, missing: [here, anywhere, behind].flatMap(({ missing }) => missing ?? []) };
+  const stays = staysOf(here.points), feeders = new Set(stays.map(({ feeder }) => feeder));
+  const followed = await followMeters(stays.filter(({ at }) => at < window.from), question, signal);
+  const silent = followed.stays.filter(({ moved, heard }) => !moved && heard < window.from).sort((a, b) => b.heard - a.heard);
+  const moved = followed.stays.filter((stay) => stay.moved), missing = [...(here.missing ?? []), ...followed.missing];
+  const [{ clock }, unknown, pace] = await Promise.all([
+    silent.length === 0 ? window : fetchWindow({ from: new Date(silent.at(-1).heard).toISOString(), to: window.exact.to, tz: view.tz }, signal),
+    missing.length > 0 ? [] : unmatched(view.feeder, here.points, question, signal),
+    slowestPace(silent, here.points, window, signal)]);
+  return {
+    window, clock, question, silent, unknown, pace, missing, reporting: stays.length - silent.length - moved.length,
+    moved: new Set(moved.filter(({ elsewhere }) => !feeders.has(elsewhere)).map(({ meter }) => meter)).size,
+  };
 }
 
 function lengthText(ms) {
@@ -127,22 +107,41 @@ function lengthText(ms) {
   return counted(Math.floor(ms / unit), name);
 }
 
-function showSilent(view, { window, clock, question, silent, reporting, moved, missing }) {
+// cell keeps an id from being read as a formula, as the node's own CSV does.
+const cell = (text) => `"${text.replace(/^(?='* *[-=+@\t\r\n])/, "'").replaceAll('"', '""')}"`;
+
+function listAddress(silent) {
+  URL.revokeObjectURL(listFile);
+  const rows = silent.map(({ feeder, meter, heard }) => `${cell(feeder)},${cell(meter)},${new Date(heard).toISOString()}\n`);
+  return (listFile = URL.createObjectURL(new Blob(["feeder,meter,last_reading\n", rows.join("")], { type: "text/csv" })));
+}
+
+function paceNotice(pace) {
+  const last = `${Math.ceil((DARK_AFTER * pace) / MINUTE)}m`;
+  return notice("warn", `Some of these meters report only every ${lengthText(pace)}`,
+    html("p", {}, "They may be between two readings, and not dark."), action(`List those silent for ${last}`, () => change({ last })));
+}
+
+function showSilent(view, { window, clock, question, silent, unknown, pace, reporting, moved, missing }) {
   const partial = missing.length > 0;
   const marked = (label, count, tone) => (partial ? figure(`${label} (partial)`, whole(count), "warn") : figure(label, whole(count), tone));
   fill(byId("silent-title"), partial && "Partial answer: ",
-    silent.length + reporting + moved === 0 ? "No meter was found on these feeders" : counted(silent.length, "silent meter"));
+    silent.length + reporting + moved === 0 ? "No meter was found on these feeders" : [counted(silent.length, "silent meter"), unknown.length > 0 && " on the feeders that were found"]);
   fill(byId("silent-window"), `No reading from ${clock.text(window.from)} to ${clock.text(window.to)} · ${clock.zone}`);
   update(byId("silent-notice"), partial && notice("warn", "Partial answer: some readings could not be read",
-    html("p", {}, "Silent meters may be missing from the list, and a listed meter may have a later reading."), gapsView(missing)));
+    html("p", {}, "Silent meters may be missing from the list, and a listed meter may have a later reading."), gapsView(missing)),
+    unknown.length > 0 && notice("warn", `No meter was found on ${unknown.join(", ")}`, html("p", {}, "Nothing was reported there before that time. Ids are text, so 007 is not 7.")),
+    pace > 0 && paceNotice(pace),
+    silent.some(({ elsewhere }) => elsewhere) && notice("warn", "Some of these ids go on reporting on another feeder",
+      html("p", {}, prose("They were on both side by side, so they count as two meters. If an id is always one meter, run `meterline declare ids unique`."))));
   update(byId("silent-figures"), marked("Silent", silent.length, silent.length > 0 ? "warn" : undefined), marked("Reporting", reporting),
     moved > 0 && marked("Moved to other feeders", moved));
-  fill(byId("silent-download"), !partial &&
-    html("a", { class: "button", href: address("/v1/points", { ...question, feeder: view.feeder }), download: "latest.csv" }, "Latest readings CSV"));
-  const row = ({ feeder, meter, at }) => [
+  fill(byId("silent-download"), !partial && silent.length > 0 && html("a", { class: "button", href: listAddress(silent), download: "silent.csv" }, "Silent meters CSV"),
+    !partial && html("a", { class: "button", href: address("/v1/points", { ...question, feeder: view.feeder }), download: "latest.csv" }, "Latest readings CSV"));
+  const row = ({ feeder, meter, heard: at, elsewhere }) => [
     html("td", {}, html("a", { href: link("readings", { meter, last: "1h", to: new Date(at + 10 * MINUTE).toISOString(), tz: view.tz }) }, meter)),
-    idText(feeder), clock.text(at), lengthText(window.to - at)];
+    idText(feeder) + (elsewhere ? ` (id also on ${elsewhere})` : ""), clock.text(at), lengthText(window.to - at)];
   update(byId("silent-table"), silent.length > 0 && table(
-    silent.length > MAX_ROWS ? `The ${whole(MAX_ROWS)} that fell silent last` : "The last to fall silent come first",
+    silent.length > MAX_ROWS ? `The ${whole(MAX_ROWS)} that fell silent last. The download has all ${whole(silent.length)}.` : "The last to fall silent come first",
     ["Meter", "Feeder", "Last reading", "Silent for"], silent.slice(0, MAX_ROWS).map(row)));
 }

@@ -3,7 +3,7 @@
 import { address, Latest, Refusal } from "./api.js";
 import { Chart, drawable } from "./chart.js";
 import { action, byId, choices, figure, fill, html, notice, prose, table, update } from "./dom.js";
-import { counted, idText, LOCAL_ZONE, subjectText, whole } from "./format.js";
+import { counted, idText, LOCAL_ZONE, subjectText } from "./format.js";
 import { change, checkAddress, current, extend, onSubject, redirect, showSubject, subjectOf } from "./location.js";
 import { gapsView } from "./gaps.js";
 import { quantityOf } from "./quantity.js";
@@ -89,17 +89,18 @@ export function show(view) {
     // Nothing of another subject may stand under the new title.
     related = null;
     byId("related").hidden = true;
-    for (const id of ["channels", "measures", "window", "answer-notice"]) fill(byId(id));
+    for (const id of ["channels", "measures", "answer-notice"]) fill(byId(id));
     showNothing(undefined, "Loading…");
   }
   fill(byId("subject"), subject && subjectText(subject));
+  fill(byId("window"), "Loading…");
   setBusy(true);
   load(view);
 }
 
 function setBusy(busy) {
   byId("answer").setAttribute("aria-busy", busy);
-  for (const id of ["chart", "figures", "downloads"]) byId(id).classList.toggle("busy", busy);
+  for (const id of ["chart", "figures", "caution", "downloads"]) byId(id).classList.toggle("busy", busy);
 }
 
 function load(view) {
@@ -109,6 +110,7 @@ function load(view) {
     checkAddress(PARAMETERS);
     const window = await fetchWindow(view, signal);
     showWindow(window);
+    showHeading(window);
     update(byId("welcome-notice"));
     const outcome = subject ? await answer(view, subject, window, of, signal) : { troubled: await showSuggestions(view, signal) };
     if (!outcome) return;
@@ -126,6 +128,8 @@ function load(view) {
     if (!refused) loadLater(view, RETRY_AFTER_MS);
   });
 }
+
+const showHeading = ({ from, to, clock }) => fill(byId("window"), `${from === null ? "The first reading" : clock.text(from)} to ${clock.text(to)} · ${clock.zone}`);
 
 function remedies({ bound, choices: times = [], mend }) {
   const which = (time, i) => action(`${i === 0 ? "First" : "Second"} ${time.slice(11, 16)} (UTC${time.match(/[+-][\d:]+$/) ?? ""})`, () => change({ [bound]: time }));
@@ -158,7 +162,7 @@ async function answer(view, subject, window, of, signal) {
   // Imported files are often years old. Unless a window was chosen, go to them.
   const found = series.rows.length + series.missing.length === 0 && !series.onlyUndrawable && !isChosen(view) && (await findReadings(question, signal));
   if (found) return redirect(windowView(fixed(found.from, found.to)));
-  fill(byId("window"), `${window.clock.text(window.from)} to ${window.clock.text(window.to)} · ${window.clock.zone}`);
+  showHeading(window);
   showSeries(question, series);
   return { troubled: series.missing.length + related.missing.length > 0 };
 }
@@ -220,16 +224,18 @@ function showSeries(question, series) {
   }
   stamp("warn", partial && "Partial answer");
   chart.show(series, question.window);
-  fill(byId("figures"), series.figures.map(([label, value]) => (partial ? figure(`${label} (partial)`, value, "warn") : figure(label, value))));
+  fill(byId("figures"), series.figures.map(([label, value, mark]) => figure(partial ? `${label} (partial)` : label, value, partial || mark ? "warn" : null, mark)));
   const undrawn = series.rows.reduce((total, row) => total + (row.undrawn ?? 0), 0);
   const unsifted = series.rows.filter((row) => row.undrawn === undefined && !drawable(row.value)).length;
+  const estimated = series.rows.filter((row) => row.estimated > 0 && row.drawn !== false).length;
   update(byId("resolution"), series.legend.map(([key, text]) => [html("i", { class: `key-${key}` }), text]),
+    estimated > 0 && [html("i", { class: "key-estimate" }), `${counted(estimated, "step")} estimated`],
     undrawn > 0 && html("b", {}, ` · ${counted(undrawn, "value")} cannot be drawn; see the table`),
     unsifted > 0 && html("b", {}, ` · ${counted(unsifted, "bucket")} cannot be drawn, for a value that is not finite; zoom in`));
   fill(byId("downloads"), partial ? html("span", { class: "muted" }, "Downloads are off while the answer is partial.") : downloads(question, series));
 
   byId("caution").hidden = partial || !series.cautions?.length;
-  fill(byId("caution"), series.cautions?.join(" "));
+  update(byId("caution"), series.cautions?.map((text) => html("p", {}, text)));
   byId("values").hidden = false;
   const { clock } = question.window;
   showTable = () => fill(byId("value-table"), byId("values").open && table(

@@ -1,21 +1,27 @@
 // Fetches one channel of a meter or a feeder at the resolution that suits a window.
 //
-// A series has rows of {time, value, min, max, cells}, where cells are the
-// words for the tooltip and the table, under the series' headings.
+// A series has rows of {time, value, min, max, estimated, cells}, where cells are the
+// words for the tooltip and the table, under the series' headings. Its figures are
+// [label, text, mark], and short has the spans in which meters were not reporting.
 
-import { get, literal, read } from "./api.js";
+import { get, read } from "./api.js";
 import { drawable } from "./chart.js";
-import { idText, rounded, whole } from "./format.js";
+import { counted, idText, rounded, whole } from "./format.js";
+import { darkOnTheWay, followMeters, staysOf } from "./moves.js";
+import { fetchPace, fetchPaceBefore, sampleOf } from "./pace.js";
 import { idsOf } from "./related.js";
+import { fetchSpans, shortfalls } from "./shortfall.js";
 import { judgeSteps, widened } from "./steps.js";
-import { ALL_TIME, bounds, bucketFor, DAY, lengthOf, lengthText, median } from "./window.js";
+import { ALL_TIME, bounds, bucketFor, lengthOf, lengthText } from "./window.js";
 
 const MAX_BUCKETS = 750;
 const MAX_POINTS = 1500;
 // Up to this many readings are fetched, to draw a bucket that has NaN among its values.
 const MAX_SIFTED = 200_000;
-const FULL_ENOUGH = 0.8;
-const PACE_SAMPLE = 3;
+// A longer reading is rounded among the figures. The table has it in full.
+const FIGURE_LETTERS = 12;
+// No reading counts in a total for as long as this.
+const HOLD_IN_PACES = 4;
 
 export const selection = (subject, channel, window) => ({ ...idsOf(subject), channel: `"${channel}"`, ...bounds(window) });
 
@@ -23,21 +29,57 @@ export const selection = (subject, channel, window) => ({ ...idsOf(subject), cha
 // points are few enough, whatever the meter's pace.
 export async function fetchSeries(question, signal) {
   const { subject, channel, window } = question;
-  const chosen = selection(subject, channel, window);
-  const every = bucketFor(window, MAX_BUCKETS);
-  const summary = { ...chosen, every, tz: window.clock.zone };
-  if (subject.kind === "feeder") return fetchFeederSeries(question, summary, signal);
-
-  const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
-  const count = sum(summaries, (s) => s.count);
-  // The figures are always the node's, so that no zoom changes what they mean.
-  const figures = meterFigures(summaries, count);
-  const few = count <= MAX_POINTS, spoilt = count <= MAX_SIFTED && summaries.some((s) => !drawable(s.mean));
-  const bucketed = (buckets) => ({ bucket: lengthOf(every), ...meterSeries(buckets, lengthText(every)) });
-  if (count === 0 || missing.length > 0 || !(few || spoilt)) return { summary, missing, figures, ...bucketed(summaries) };
-  const raw = await read("/v1/points", chosen, signal);
-  return { summary, missing: raw.missing ?? [], figures, ...(few ? pointSeries(raw.points) : bucketed(sifted(summaries, raw.points))) };
+  const summary = { ...selection(subject, channel, window), every: bucketFor(window, MAX_BUCKETS), tz: window.clock.zone };
+  return (subject.kind === "feeder" ? fetchFeederSeries : fetchMeterSeries)(question, summary, signal);
 }
+
+async function fetchMeterSeries(question, summary, signal) {
+  const { subject, channel, window } = question;
+  const { summaries, missing = [] } = await read("/v1/summary", summary, signal);
+  const count = sum(summaries, (s) => s.count), spoilt = summaries.some((s) => !drawable(s.mean));
+  const bucketed = (buckets) => ({ bucket: lengthOf(summary.every), ...meterSeries(buckets, lengthText(summary.every)) });
+  if (count === 0 || missing.length > 0) return { summary, missing, figures: meterFigures(summaries), ...bucketed(summaries) };
+
+  const total = { ...summary, total: true }, few = count <= MAX_POINTS;
+  const [raw, steps] = await Promise.all([
+    few || (spoilt && count <= MAX_SIFTED) ? read("/v1/points", selection(subject, channel, window), signal) : {}, read("/v1/summary", total, signal)]);
+  const outage = await fetchOutage(question, total, steps.summaries, [], signal);
+  // The figures are the node's wherever it has any, so that no zoom changes what they mean.
+  const buckets = raw.points ? sifted(summaries, raw.points) : summaries, series = few ? pointSeries(raw.points) : bucketed(buckets);
+  const oddValues = raw.points
+    ? `${whole(sum(buckets, (s) => s.undrawn ?? 0))} of ${counted(count, "reading")} are NaN, infinite or too large to draw. The chart, minimum, mean and maximum leave them out.`
+    : "Some readings are NaN or infinite, and so are the figures that include them. Zoom in to leave them out.";
+  const last = outage.stopped ? await fetchLatest(question, bounds(window).to, signal) : { points: [] };
+  return {
+    ...series, summary, missing: firstMissing(raw, steps, outage, last), short: outage.short, figures: meterFigures(buckets, outage.stopped),
+    cautions: [...outageCautions(outage, last.points, window), spoilt && oddValues, ...(series.cautions ?? [])].filter(Boolean),
+  };
+}
+
+const firstMissing = (...answers) => answers.find(({ missing }) => missing?.length > 0)?.missing ?? [];
+
+// fetchOutage finds when meters were not reporting, from the steps of a total. latest has the last readings of those that may have moved away.
+async function fetchOutage(question, total, steps, latest, signal) {
+  const { from, to } = bounds(question.window);
+  const [covered, earlier] = await Promise.all([fetchSpans(steps, total, question.window, signal), question.window.from > ALL_TIME.from ? fetchLatest(question, from, signal) : { points: [] }]);
+  const lastReadings = { latest: true, channel: total.channel, to };
+  const followed = await followMeters(shortfalls(covered.spans, earlier.points.length).length > 0 ? staysOf(latest) : [], lastReadings, signal);
+  const moved = followed.stays.filter((stay) => stay.moved), lately = moved.filter(({ at }) => at >= question.window.from), ids = new Set(moved.map(({ meter }) => meter));
+  const pace = await fetchPaceBefore(sampleOf(latest.filter(({ meter }) => ids.has(meter))), signal);
+  const short = shortfalls(covered.spans, earlier.points.length, moved.map(({ at }) => at), HOLD_IN_PACES * pace);
+  return {
+    short, missing: firstMissing(covered, earlier, followed), stopped: covered.spans.at(-1)?.count === 0 && covered.spans.some((span) => span.count > 0 || earlier.points.length > 0),
+    delayed: await darkOnTheWay(lately, pace, lastReadings, signal),
+    worst: short.reduce((worst, span) => (span.reporting / span.expected < worst.reporting / worst.expected ? span : worst), short[0]),
+  };
+}
+
+const outageCautions = ({ worst, delayed, stopped }, latest, { clock }) => [
+  worst && `At times ${worst.expected === 1 ? "the meter was not" : `${whole(worst.reporting)} of ${whole(worst.expected)} meters were`} reporting, as at about ${clock.text(worst.from)}. ` +
+    "Such times are shaded, and the figures count only what was reported.",
+  delayed.length > 0 && `${counted(delayed.length, "meter")} fell silent, the first at about ${clock.text(delayed[0].at)}, and only later reported on another feeder.`,
+  stopped && latest.length > 0 && `The readings stop at about ${clock.text(most(latest, (p) => Date.parse(p.time)))}.`,
+];
 
 // sifted describes each bucket by those of its points that can be drawn, and counts the others.
 function sifted(summaries, points) {
@@ -57,42 +99,21 @@ export const fetchLatest = ({ subject, channel }, to, signal) => read("/v1/point
 
 async function fetchFeederSeries(question, perMeter, signal) {
   const { window } = question, bucket = lengthOf(perMeter.every), summary = { ...perMeter, total: true };
-  const latest = await fetchLatest(question, bounds(window).to, signal), meters = latest.points.map((p) => p.meter);
-  const lastTime = most(latest.points, (p) => Date.parse(p.time));
+  // A total passes over NaN, which only each meter's own summary shows.
+  const [latest, byMeter] = await Promise.all([fetchLatest(question, bounds(window).to, signal), read("/v1/summary", { ...perMeter, every: "365d" }, signal)]);
+  const spoilt = new Set(byMeter.summaries.filter((s) => typeof s.min !== "number" || typeof s.max !== "number").map((s) => s.meter)).size;
   // A meter that is dark throughout the window tells nothing of the pace.
-  const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from), pool = heard.length > 0 ? heard : latest.points;
-  const sample = pool.filter((_, i) => i % Math.ceil(pool.length / PACE_SAMPLE) === 0);
-  const pace = Math.max(await fetchPace(perMeter, sample, signal), bucket);
-  const { summaries, missing } = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
-  const runs = judgeSteps(summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
-  const earlier = runs[0]?.[0].time > window.from + bucket ? await fetchLatest(question, bounds(window).from, signal) : { points: [] };
-  const known = { meters, lastTime, beginsDark: earlier.points.length > 0 };
+  const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from);
+  const pace = Math.max(await fetchPace(perMeter, sampleOf(heard.length > 0 ? heard : latest.points), signal), bucket);
+  const steps = await read("/v1/summary", { ...summary, ...bounds(widened(window, bucket, pace)) }, signal);
+  const runs = judgeSteps(steps.summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace);
+  const outage = await fetchOutage(question, summary, steps.summaries, latest.points, signal);
   return {
-    summary, missing: missing ?? latest.missing ?? earlier.missing ?? [], bucket, onlyUndrawable: runs.length === 0 && heard.length > 0,
-    ...feederSeries(runs, { ...question, ...known }, lengthText(perMeter.every), bucket + pace),
+    summary, missing: firstMissing(steps, latest, byMeter, outage), bucket, onlyUndrawable: runs.length === 0 && heard.length > 0, short: outage.short,
+    ...feederSeries(runs, question, outage, lengthText(perMeter.every), [
+      ...outageCautions(outage, latest.points, window),
+      spoilt > 0 && `Some readings of ${counted(spoilt, "meter")} are NaN or infinite, and count as missed.`]),
   };
-}
-
-// fetchPace gives the usual time from one of a meter's buckets to its next, or 0. sample has some meters' last readings.
-// Where the window holds no two readings of any, it goes by the ones before.
-async function fetchPace(perMeter, sample, signal) {
-  if (sample.length === 0) return 0;
-  const { summaries } = await read("/v1/summary", { ...perMeter, meter: sample.map((p) => literal(p.meter)).join(",") }, signal);
-  const pauses = summaries.slice(1).flatMap((s, i) => (s.meter === summaries[i].meter ? [Date.parse(s.time) - Date.parse(summaries[i].time)] : []));
-  if (pauses.length > 0) return median(pauses);
-  const earlier = await Promise.all(sample.map((last) => fetchPausesBefore(last, perMeter, signal)));
-  return Math.min(median(earlier.flat()) ?? 0, DAY);
-}
-
-async function fetchPausesBefore({ meter, time }, { feeder, channel }, signal) {
-  const pauses = [];
-  while (pauses.length < PACE_SAMPLE) {
-    const [before] = (await read("/v1/points", { feeder, meter: literal(meter), channel, to: time, latest: true }, signal)).points;
-    if (!before) break;
-    pauses.push(Date.parse(time) - Date.parse(before.time));
-    time = before.time;
-  }
-  return pauses;
 }
 
 // findEdge returns the ten seconds that hold a window's first reading (0) or its last (-1), or null if it has none.
@@ -127,10 +148,19 @@ const most = (rows, part) => rows.reduce((high, row) => Math.max(high, numberOf(
 // valueText leaves out the bits of a NaN.
 const valueText = (value) => String(value).replace(/^NaN.*/, "NaN");
 
-const meterFigures = (summaries, count) => [
-  ["Latest", valueText(summaries.at(-1)?.last)], ["Minimum", rounded(least(summaries, (s) => s.min))], ["Mean", rounded(sum(summaries, (s) => s.sum) / count)],
-  ["Maximum", rounded(most(summaries, (s) => s.max))], ["Readings", whole(count)],
-];
+const markOf = (...steps) => (steps.some((s) => s?.estimated > 0) ? "estimated" : undefined);
+
+function meterFigures(summaries, stopped) {
+  const sound = summaries.filter((s) => !(s.undrawn >= s.count)), last = summaries.at(-1)?.last, mark = markOf(...summaries);
+  const text = (value) => (sound.length === 0 ? "none" : rounded(value)), drawn = (s) => s.count - (s.undrawn ?? 0);
+  return [
+    ["Latest", valueText(last).length > FIGURE_LETTERS ? rounded(last) : valueText(last), stopped ? "stale" : markOf(summaries.at(-1))],
+    ["Minimum", text(least(sound, (s) => s.min)), mark],
+    ["Mean", text(sum(sound, (s) => s.mean * drawn(s)) / sum(sound, drawn)), mark],
+    ["Maximum", text(most(sound, (s) => s.max)), mark],
+    ["Readings", whole(sum(summaries, (s) => s.count))],
+  ];
+}
 
 function pointSeries(points) {
   const doubled = points.some((p, i) => p.time === points[i - 1]?.time);
@@ -145,42 +175,38 @@ function pointSeries(points) {
 function meterSeries(summaries, each) {
   return {
     legend: [["line", `${each} mean`], ["band", "minimum to maximum"]],
-    headings: ["Mean", "Minimum", "Maximum", "Readings"],
+    headings: ["Mean", "Minimum", "Maximum", "Readings", "Estimated"],
     rows: summaries.map((s) => ({
-      time: Date.parse(s.time), value: s.mean, min: s.min, max: s.max, undrawn: s.undrawn,
-      cells: [valueText(rounded(s.mean)), valueText(s.min), valueText(s.max), whole(s.count) + (s.undrawn ? `, of which ${whole(s.undrawn)} cannot be drawn` : "")],
+      time: Date.parse(s.time), value: s.mean, min: s.min, max: s.max, undrawn: s.undrawn, estimated: s.estimated,
+      cells: [valueText(rounded(s.mean)), valueText(s.min), valueText(s.max), whole(s.count) + (s.undrawn ? `, of which ${whole(s.undrawn)} cannot be drawn` : ""), s.estimated > 0 ? "yes" : "no"],
     })),
   };
 }
 
-// A feeder is dark if it has had no step for longer than slack.
-function feederSeries(runs, { window, measure, meters, lastTime, beginsDark }, each, slack) {
+function feederSeries(runs, { measure }, { short, stopped }, each, cautions) {
   const spread = measure === "spread", steps = runs.flat();
   const value = (s) => (spread ? s.mean : s.sum);
   const noun = spread ? "average" : "total";
-  const finished = steps.filter((s) => s.finished), rough = finished.length === 0, counted = rough ? steps : finished;
-  const fewest = runs.length > 1 || beginsDark ? 0 : least(counted, (s) => s.count), fullest = most(counted, (s) => s.count), expected = Math.max(fullest, meters.length);
+  const finished = steps.filter((s) => s.finished), rough = finished.length === 0, used = rough ? steps : finished;
+  const fewest = Math.min(least(used, (s) => s.count), least(short, (span) => span.reporting)), fullest = most(used, (s) => s.count);
+  const extreme = (label, level) => [label, rounded(level), markOf(used.find((s) => value(s) === level && !s.estimated) ?? used.find((s) => value(s) === level))];
   const figures = [
-    [`Latest ${noun}`, rounded(counted.map(value).at(-1))],
-    [`Lowest ${noun}`, rounded(least(counted, value))],
-    [spread ? "Overall average" : "Mean total", rounded(sum(counted, value) / counted.length)],
-    [`Highest ${noun}`, rounded(most(counted, value))],
-    ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`],
+    [`Latest ${noun}`, rounded(used.map(value).at(-1)), stopped ? "stale" : markOf(used.at(-1))],
+    extreme(`Lowest ${noun}`, least(used, value)),
+    [spread ? "Overall average" : "Mean total", rounded(sum(used, value) / used.length), markOf(...used)],
+    extreme(`Highest ${noun}`, most(used, value)),
+    ["Meters reporting", fewest === fullest ? whole(fewest) : `${whole(fewest)} to ${whole(fullest)}`, short.length > 0 ? "with gaps" : undefined],
   ];
   return {
-    cautions: [
-      rough && `The readings fill no ${each} step, so these figures may be too low. Zoom in, or wait for more.`,
-      !rough && fewest < FULL_ENOUGH * expected && `At times ${whole(fewest)} of ${whole(expected)} meters were reporting, and the figures count only those that were.`,
-      lastTime + 2 * slack < Math.min(window.to, window.now) && `The readings stop at about ${window.clock.text(lastTime)}.`,
-    ].filter(Boolean),
+    cautions: [...cautions, rough && `The readings fill no ${each} step, so these figures may be too low. Zoom in, or wait for more.`].filter(Boolean),
     legend: spread
       ? [["line", `average of the meters' ${each} means`], ["band", "lowest to highest meter"]]
       : [["line", `${each} mean of the meters' total`]],
-    headings: [...(spread ? [] : ["Total"]), "Average meter", "Lowest meter", "Highest meter", "Meters reporting"],
+    headings: [...(spread ? [] : ["Total"]), "Average meter", "Lowest meter", "Highest meter", "Meters reporting", "Meters estimated"],
     rows: steps.map((s) => ({
-      time: s.time, drawn: s.drawn, value: value(s), ...(spread && { min: s.min, max: s.max }),
-      cells: [...[...(spread ? [] : [s.sum]), s.mean, s.min, s.max].map(rounded), whole(s.count) + (s.finished ? "" : ", unfinished step")],
+      time: s.time, drawn: s.drawn, estimated: s.estimated, value: value(s), ...(spread && { min: s.min, max: s.max }),
+      cells: [...[...(spread ? [] : [s.sum]), s.mean, s.min, s.max].map(rounded), whole(s.count) + (s.finished ? "" : ", unfinished step"), whole(s.estimated)],
     })),
-    figures: rough ? figures.map(([label, text]) => [`${label} (unfinished)`, text]) : figures,
+    figures: rough ? figures.map(([label, ...rest]) => [`${label} (unfinished)`, ...rest]) : figures,
   };
 }

@@ -19,10 +19,13 @@ export const MEASURES = {
 
 export const columnsIn = (width) => Math.max(Math.floor((width - GUTTER - RIGHT_MARGIN) / MIN_COLUMN), 16);
 
-export const toneOf = (range) => (range.unavailable ? "bad" : range.under_replicated || !range.load ? "warn" : "good");
+export const toneOf = (range) => (range.unavailable ? "bad" : range.partial || range.under_replicated || range.problem || !range.load ? "warn" : "good");
 
-export const stateText = (range) =>
-  ({ bad: "unavailable", warn: range.load ? "short of copies" : "no leader answered", good: "healthy" })[toneOf(range)];
+export function stateText(range) {
+  if (range.unavailable) return "unavailable";
+  if (!range.load) return "no leader answered";
+  return [range.partial && "may lack points", range.under_replicated && "short of copies"].filter(Boolean).join(", ") || (range.problem ? "needs attention" : "healthy");
+}
 
 // A parent is the nearest range to the left with a higher level. It is -1 if that is out of view.
 const parentOf = (ranges, i) => ranges.findLastIndex((other, j) => j < i && other.level > ranges[i].level);

@@ -1,0 +1,126 @@
+// Tells a meter that has moved to another feeder from one that has gone dark.
+//
+// A stay is {feeder, meter, at}: an id on one feeder, and the time of its last reading there.
+
+import { get, literal, read } from "./api.js";
+import { DARK_AFTER } from "./pace.js";
+
+// Proxies refuse an address of 8 KB, and one may have two lists.
+const LIST_BYTES = 3000;
+// A move that so many requests have not shown counts as none.
+const MAX_LOOKS_BACK = 100;
+
+const stayOf = ({ feeder, meter, time }) => ({ feeder, meter, at: Date.parse(time) });
+
+function latestBy(key, points) {
+  const stays = new Map();
+  for (const stay of points.map(stayOf)) {
+    if (!(stays.get(key(stay))?.at >= stay.at)) stays.set(key(stay), stay);
+  }
+  return stays;
+}
+
+const byMeter = (points) => latestBy(({ meter }) => meter, points);
+
+export const staysOf = (points) => [...latestBy(({ feeder, meter }) => JSON.stringify([feeder, meter]), points).values()];
+
+// lists writes ids as parameters that are short enough for an address.
+function lists(ids) {
+  const all = [];
+  let bytes = Infinity;
+  for (const id of new Set(ids.map(literal))) {
+    const own = String(new URLSearchParams({ id })).length;
+    if (bytes + own > LIST_BYTES) {
+      all.push([]);
+      bytes = 0;
+    }
+    all.at(-1).push(id);
+    bytes += own;
+  }
+  return all.map((list) => list.join());
+}
+
+// The heading lets a meter be named "meter".
+const fetchAnywhere = (stays, question, signal) =>
+  get("/v1/points", { ...question, format: "json", partial: true }, signal, undefined, ["meter", ...new Set(stays.map(({ meter }) => literal(meter)))].join("\n"));
+
+// lastPlaced asks for the last readings that these meters sent with a feeder.
+async function lastPlaced(meters, question, ask) {
+  const answers = [];
+  for (const meter of lists(meters)) {
+    const listed = await ask("/v1/meters", { meter });
+    for (const feeder of lists(listed.meters.map(({ feeder }) => feeder).filter((id) => id !== ""))) {
+      answers.push(await ask("/v1/points", { ...question, feeder, meter }));
+    }
+  }
+  return answers.flatMap(({ points }) => points);
+}
+
+// lookBack maps each stay to the time of its id's last reading on its feeder before its time, if there is one.
+async function lookBack(stays, question, ask) {
+  const found = new Map();
+  let looks = 0;
+  for (let [feeder, open] of Map.groupBy(stays.toSorted((a, b) => b.at - a.at), (stay) => stay.feeder)) {
+    while (open.length > 0 && looks++ < MAX_LOOKS_BACK) {
+      const points = [], to = new Date(open[0].at).toISOString();
+      for (const meter of lists(open.map((stay) => stay.meter))) points.push(...(await ask("/v1/points", { ...question, feeder: literal(feeder), meter, to })).points);
+      const earlier = byMeter(points);
+      open = open.filter((stay) => earlier.has(stay.meter));
+      for (const stay of open) if (earlier.get(stay.meter).at < stay.at) found.set(stay, earlier.get(stay.meter).at);
+      open = open.filter((stay) => !found.has(stay));
+    }
+    for (const stay of open) found.set(stay, stay.at);
+  }
+  return found;
+}
+
+// sideBySide returns the stays during which the id also reported on the feeder where it goes on.
+async function sideBySide(stays, question, ask) {
+  const there = await lookBack(stays.map((stay) => ({ ...stay, feeder: stay.elsewhere, stay })), question, ask);
+  // A meter that has gone back has readings there too, but all from before it came here.
+  const here = await lookBack([...there].map(([{ stay }, at]) => ({ ...stay, at: at + 1, stay })), question, ask);
+  return new Set([...here.keys()].map(({ stay }) => stay));
+}
+
+// followMeters adds to each stay the feeder on which its id reported later (elsewhere), whether that is a move, and when it was
+// last heard if not. The question asks for last readings.
+export async function followMeters(stays, question, signal) {
+  if (stays.length === 0) return { stays, missing: [] };
+  // Without the declarations, fewer ids pass for moved than if they are unique.
+  const declared = await get("/v1/declarations", {}, signal).catch(() => ({})), ids = declared.lost ? undefined : declared.ids;
+  if (ids === "per-feeder") return { stays: stays.map((stay) => ({ ...stay, heard: stay.at, moved: false })), missing: [] };
+
+  const anywhere = await fetchAnywhere(stays, question, signal);
+  const missing = anywhere.missing ?? [];
+  const ask = async (path, parameters) => {
+    const answer = await read(path, parameters, signal);
+    missing.push(...(answer.missing ?? []));
+    return answer;
+  };
+  // A reading with no feeder stands in front of the one that would show a move.
+  const unplaced = byMeter(anywhere.points.filter(({ feeder }) => feeder === ""));
+  const behind = await lastPlaced(stays.filter(({ meter, at }) => unplaced.get(meter)?.at > at).map(({ meter }) => meter), question, ask);
+  const placed = byMeter([...anywhere.points, ...behind].filter(({ feeder }) => feeder !== ""));
+  const followed = stays.map((stay) => {
+    const later = placed.get(stay.meter);
+    if (later?.at > stay.at && later.feeder !== stay.feeder) return { ...stay, heard: stay.at, elsewhere: later.feeder };
+    // A later reading is no move if it names no feeder, or the same one, having come between two requests.
+    return { ...stay, heard: Math.max(stay.at, later?.at ?? stay.at, unplaced.get(stay.meter)?.at ?? stay.at) };
+  });
+  const namesakes = ids === "unique" ? new Set() : await sideBySide(followed.filter((stay) => stay.elsewhere && stay.feeder !== ""), question, ask);
+  return { stays: followed.map((stay) => ({ ...stay, moved: Boolean(stay.elsewhere) && !namesakes.has(stay) })), missing };
+}
+
+// darkOnTheWay returns those of some moved stays after which the id was heard nowhere for a while, as when a blackout ends with a change of feeder.
+// Stays that end within one pace share a request.
+export async function darkOnTheWay(stays, pace, question, signal) {
+  const dark = [];
+  let open = stays.toSorted((a, b) => a.at - b.at);
+  for (let looks = 0; open.length > 0 && looks < MAX_LOOKS_BACK; looks++) {
+    const together = open.filter(({ at }) => at <= open[0].at + pace), to = new Date(together.at(-1).at + DARK_AFTER * pace + 1).toISOString();
+    const heard = byMeter((await fetchAnywhere(together, { ...question, to }, signal)).points);
+    dark.push(...together.filter(({ meter, at }) => !(heard.get(meter)?.at > at)));
+    open = open.slice(together.length);
+  }
+  return dark;
+}
