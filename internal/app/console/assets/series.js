@@ -134,7 +134,11 @@ export async function findEdge({ subject, channel }, window, which, signal) {
 export async function findReadings(question, signal) {
   const last = (await findEdge(question, { ...ALL_TIME, to: question.window.now }, -1, signal)) ?? (await findEdge(question, ALL_TIME, -1, signal));
   const first = last && (await findEdge(question, { from: Math.max(last.to - lengthOf("90d"), ALL_TIME.from), to: last.to }, 0, signal));
-  return first && { from: first.from, to: last.to };
+  if (!first) return null;
+  // A total goes on until the last holds run out, which would look like an outage.
+  const { points } = await fetchLatest(question, bounds(last).to, signal), step = lengthOf("10s");
+  const end = (Math.floor(most(points, (p) => Date.parse(p.time)) / step) + 1) * step;
+  return { from: first.from, to: end > first.from ? end : last.to };
 }
 
 const sum = (rows, part) => rows.reduce((total, row) => total + Number(part(row)), 0);
