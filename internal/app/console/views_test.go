@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -214,14 +215,16 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 
 	b.run("a steady load is flat to both ends", func(b tab) {
 		must(b.t, s.client.Write(t.Context(), live(now).readings()))
-		for _, view := range []string{
-			"feeder=live", "feeder=live&last=15m", "feeder=live&last=1h", "feeder=live&last=7d", "feeder=stopped&last=7d", "feeder=slow",
-			"feeder=slow&from=2025-03-03T20:30&to=2025-03-03T22:00&tz=UTC", "feeder=slow&from=2025-03-03T11:50&to=2025-03-03T12:30&tz=UTC",
-			"feeder=slow&from=2025-03-03T14:00&to=2025-03-03T14:02&tz=UTC", "feeder=slow&from=2025-03-01&to=2025-03-20&tz=UTC",
-			"feeder=slow&from=2025-03-03&to=2025-03-04&tz=UTC", "feeder=slow&from=2025-03-03T14:00:03&to=2025-03-03T15:00:03&tz=UTC",
-		} {
+		stopped := []string{
+			"feeder=stopped&last=7d", "feeder=slow&from=2025-03-03T20:30&to=2025-03-03T22:00&tz=UTC",
+			"feeder=slow&from=2025-03-01&to=2025-03-20&tz=UTC", "feeder=slow&from=2025-03-03&to=2025-03-04&tz=UTC",
+		}
+		for _, view := range append([]string{
+			"feeder=live", "feeder=live&last=15m", "feeder=live&last=1h", "feeder=live&last=7d", "feeder=slow", "feeder=slow&from=2025-03-03T11:50&to=2025-03-03T12:30&tz=UTC",
+			"feeder=slow&from=2025-03-03T14:00&to=2025-03-03T14:02&tz=UTC", "feeder=slow&from=2025-03-03T14:00:03&to=2025-03-03T15:00:03&tz=UTC",
+		}, stopped...) {
 			visit(b, view)
-			if strings.Contains(view, "stopped") || strings.Contains(view, "T22:00") {
+			if slices.Contains(stopped, view) {
 				b.see("#figures", "Latest total 20 stale Lowest total 20 Mean total 20 Highest total 20 Meters reporting 0 to 20")
 			} else {
 				b.see("#figures", "Latest total 20 Lowest total 20 Mean total 20 Highest total 20 Meters reporting 20")

@@ -225,6 +225,8 @@ func TestTheOrderOfRowsShowsWhatMidnightMeans(t *testing.T) {
 	checkFiles(t, []fileCase{
 		{"t,w\n" + numbered("2026-01-%02[1]d 12:00,1\n2026-01-%02[1]d 00:00,2\n", 1, 3), Options{}, "!--midnight"},
 		{"t,w\n2026-01-02 00:00,1\n2026-01-02 18:00,1\n2026-01-02 12:00,1\n2026-01-02 06:00,1\n2026-01-01 00:00,1\n", Options{}, "!--midnight"},
+		// Two short downloads, newest first.
+		{"t,w\n2026-01-13 12:00,3\n2026-01-12 00:00,2\n2026-01-12 12:00,1\n2026-01-11 00:00,0\n2026-01-13 12:00,3\n2026-01-12 00:00,2\n", Options{}, "!--midnight"},
 		// Readings 24 hours apart, when the clocks go back.
 		{"date,time,w\n2026-10-24,00:00,1\n2026-10-25,00:00,2\n2026-10-25,23:00,3\n", Options{Zone: zone(t, "Europe/Berlin")},
 			"/1/w 2026-10-23T22:00:00 1; /1/w 2026-10-24T22:00:00 2; /1/w 2026-10-25T22:00:00 3"},

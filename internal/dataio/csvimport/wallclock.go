@@ -79,6 +79,9 @@ func (s *midnights) placeLast(aboveItsDate bool) {
 	s.lines[at] = cmp.Or(s.lines[at], s.line)
 }
 
+// fewJoins is how many steps back leave even a short series in order.
+const fewJoins = 3
+
 // dayEnd returns the line of a midnight that stands where its day ends, or zero.
 func (s *midnights) dayEnd() int {
 	starts, ends := s.lines[onTop], s.lines[atBottom]
@@ -86,7 +89,7 @@ func (s *midnights) dayEnd() int {
 		starts, ends = ends, starts
 	}
 	switch {
-	case s.clocks.unordered() && cmp.Or(starts, s.lines[alone], s.lines[amid]) != 0:
+	case s.clocks.against() > fewJoins && s.clocks.unordered() && cmp.Or(starts, s.lines[alone], s.lines[amid]) != 0:
 		return 0 // its midnights stand anywhere
 	case starts == 0:
 		return cmp.Or(ends, s.lines[amid])
