@@ -36,3 +36,4 @@ Of some 1,100 files that a script made by saving eight samples in other ways, on
 - `--repeated-hour first` looked like enough to call a doubled row a copy. But a fleet's file needs it for a meter that has the hour once, while another reads 0 in both passes.
 - Two cells were first thought joinable only in a column of text. A note such as `- none` makes its column look like one of missing values.
 - The question about midnight went by the row before 00:00, so the join of two downloads looked like a day's end. It now goes by both neighbours.
+  A first form took any series with a tenth of its steps backward for unordered, and so missed three short joined files of 900 generated ones that the old code had asked about.
