@@ -3,6 +3,8 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -73,9 +75,9 @@ func TestSummaries(t *testing.T) {
 	stdout, _ := u.run(0, "", "query", "--meter", "1", "--every", "1m", "--format", "csv")
 	u.equal(stdout, byMeter)
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9&every=1mo&tz=+01:00", ""), summaryHeader+"9,1,p.w,1969-12-31T23:00:00Z,2,1,2,3,1.5,1,2,0\n")
-	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s. A lone reading holds for a minute.
+	// Meter 1 holds 1, 2 and 6 for 10, 10 and 25 s, and from 70 s holds 5 for 25 s, which its uneven gaps make a guess. A lone reading holds for a minute.
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=9..10&every=100s&total=true", ""), summaryHeader+
-		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,1\n")
+		",,p.v,1970-01-01T00:00:00Z,1,230,230,138,230,,,1\n,,p.w,1970-01-01T00:00:00Z,2,0.5,4.357142857142857,3.3499999999999996,2.576923076923077,,,2\n")
 	u.equal(u.request(200, "GET", "/v1/summary?feeder=10&channel=p.v&every=1h&total=true&format=json&partial=true", ""), `{"summaries":[
 {"feeder":"","meter":"","channel":"p.v","time":"1970-01-01T00:00:00Z","count":1,"min":230,"max":230,"sum":3.8333333333333335,"mean":230,"first":null,"last":null,"estimated":1}
 ],"partial":false}
@@ -83,7 +85,7 @@ func TestSummaries(t *testing.T) {
 	u.equal(u.request(200, "GET", "/v1/summary?meter=3&every=1h", ""), summaryHeader)
 	stdout, _ = u.run(0, "", "query", "--feeder", "10", "--every", "1d", "--tz", "Europe/Berlin", "--total")
 	u.equal(strings.Join(strings.Fields(stdout), " "), "FEEDER METER CHANNEL TIME COUNT MIN MAX SUM MEAN FIRST LAST ESTIMATED "+
-		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 1")
+		"p.v 1970-01-01T00:00:00+01:00 1 230 230 0.1597222222 230 1 p.w 1970-01-01T00:00:00+01:00 2 0.5 4.916667 0.003761574074 2.708333 2")
 
 	const secondRow = "feeder=10 meter=1 channel=p.w time=60000000000 count=1 min=5 max=5 sum=5 mean=5 first=5 last=5 estimated=0"
 	const firstRow = "feeder=10 meter=1 channel=p.w time=0 count=3 min=1 max=6 sum=9 mean=3 first=1 last=6 estimated=0"
@@ -192,5 +194,28 @@ func TestSummaryResumesOnAnotherKeeper(t *testing.T) {
 	}
 	if answer.Err() != nil || next != buckets*perBucket || len(answer.Explain().Visits) < 2 {
 		t.Fatalf("%d points were summarized: %v\n%s", next, answer.Err(), answer.Explain())
+	}
+}
+
+// The page has an import, and then each query with its answer.
+func TestTheManualsExamplesOfSummaries(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../../docs/guide/summaries.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocks := regexp.MustCompile(`(?m)(^    .*\n)+`).FindAllString(string(page), -1)
+	if len(blocks) != 7 {
+		t.Fatalf("the page has %d blocks", len(blocks))
+	}
+	for i := range blocks {
+		blocks[i] = strings.ReplaceAll(blocks[i], "    ", "")
+	}
+	_, u := startCluster(t)
+	command, input, _ := strings.Cut(strings.TrimSuffix(blocks[0], "EOF\n"), "<<EOF\n")
+	u.run(0, input, strings.Fields(command)[1:]...)
+	for pair := range slices.Chunk(blocks[1:], 2) {
+		stdout, _ := u.run(0, "", strings.Fields(pair[0])[1:]...)
+		u.equal(stdout, pair[1])
 	}
 }

@@ -230,3 +230,23 @@ func TestIncreaseOfUnevenLoadsIsWhatWasUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundingDipIsNoFall(t *testing.T) {
+	for name, c := range map[string]struct {
+		shown func(h int) float64
+		want  float64
+	}{
+		"a register, each evening": {func(h int) float64 { return float64(5000+h/24*10+min(h%24, 10)) - when(h%24 >= 20, 0.01) }, 10},
+		"whole units":              {func(h int) float64 { return float64(5000+h/24*10+min(h%24, 10)) - when(h%24 == 15, 1) }, 10},
+		"as a float32":             {func(h int) float64 { return math.Pi + float64(5000+h/24*10+min(h%24, 10)) - when(h%24 == 15, 0x1p-11) }, 10},
+		"a daily counter, at noon": {func(h int) float64 {
+			return 0.5*float64(h%24) + when(h%24 > 18, 6) - when(h/24 == 3 && h%24 > 12, 0.51)
+		}, 16.99},
+	} {
+		w := newWorld(t, 1, 5)
+		w.loadRegister(hour, readingsOf(7*24, c.shown))
+		if rows := w.increase(digest.EachMeter, dayLength, 3*dayLength, 4*dayLength); len(rows) != 1 || math.Abs(rows[0].Sum-c.want) > 1e-9 || rows[0].Count != 1 || rows[0].Estimated != 1 {
+			t.Errorf("%s: got %+v", name, rows)
+		}
+	}
+}

@@ -202,10 +202,11 @@ func keepsReporting(other, own []int64, i int) bool {
 	return true
 }
 
-// silenceAfter reports whether reading i would stop holding before the next one comes.
+// silenceAfter reports whether the gap after reading i is over two and a half usual intervals.
 func silenceAfter(times []int64, i int) bool {
 	if i >= 2 && uint64(times[i+1]-times[i]) <= holdFor(min(uint64(times[i]-times[i-1]), uint64(times[i-1]-times[i-2]))) {
 		return false
 	}
-	return !holdOf(times, i).followed
+	var room [context]uint64
+	return !holdAtMost(times, i, usualHold(appendNearGaps(room[:0], times, i))).followed
 }

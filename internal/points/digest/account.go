@@ -57,6 +57,17 @@ func (a *account) verdict(i int) verdict {
 	return a.verdicts[i]
 }
 
+func (a *account) everyVerdict() []verdict {
+	if a.verdicts != nil {
+		return a.verdicts
+	}
+	all := make([]verdict, len(a.Times)-1)
+	for i := range all {
+		all[i] = a.verdict(i)
+	}
+	return all
+}
+
 func (a *account) surelyUse(i int) bool {
 	return a.verdicts == nil || a.verdicts[i].kind == used && !a.verdicts[i].doubtful && !a.verdicts[i].estimated
 }
@@ -84,8 +95,8 @@ type accounts struct {
 	stops   []stop
 }
 
-// accountOf judges the steps after reading settled. inOneBucket says whether it would matter how growth is spread between two times.
-func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
+// likeliestAccount is accountOf for readings with no dips. It leaves their falls to be marked.
+func likeliestAccount(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
 	a := accounts{levels: levelsOf(p), settled: settled}
 	if a.slips > maxSlips && a.slips*slipShare > a.count() {
 		return noRegister(p)
@@ -122,7 +133,7 @@ func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool)
 	a.eachUnclearRollover(best.doubt)
 	a.eachRestartBesideATop(best.doubt)
 	a.eachUnclearLeap(&best, best.doubt)
-	a.eachGuess(inOneBucket, best.estimate)
+	a.eachSharedPassage(inOneBucket, best.estimate)
 	return best
 }
 
@@ -139,14 +150,8 @@ func (a *account) estimate(from, to int64) {
 	}
 }
 
-// eachGuess gives the times for which the cheapest account is not plain subtraction. Either reading
-// of a fall may be false, so the step on each side is a guess too.
-func (a *accounts) eachGuess(inOneBucket func(from, to int64) bool, take func(from, to int64)) {
-	for k := range a.count() - 1 {
-		if i := a.last(k); a.falls(k) {
-			take(a.Times[max(i-1, 0)], a.Times[min(i+2, len(a.Times)-1)])
-		}
-	}
+// eachSharedPassage gives the times of the steps that pass over readings, and are shared between buckets.
+func (a *accounts) eachSharedPassage(inOneBucket func(from, to int64) bool, take func(from, to int64)) {
 	for at := 0; at+1 < len(a.stops); at = a.stops[at].best.stop {
 		if p := a.stops[at].best; !p.plain && p.to > p.from+1 && !inOneBucket(a.Times[p.from], a.Times[p.to]) {
 			take(a.Times[p.from], a.Times[p.to])

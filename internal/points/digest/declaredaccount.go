@@ -17,7 +17,8 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 	if d.Kind == declared.Load || d.Kind == "" && len(d.exchanges) == 0 {
 		a := accountOf(p, settled, inOneBucket)
 		if d.Kind == declared.Load {
-			a.verdicts = a.allEstimated()
+			a.verdicts = a.everyVerdict()
+			a.estimate(keys.MinTime, keys.MaxTime)
 		}
 		return a
 	}
@@ -38,15 +39,6 @@ func (d *declaration) account(p run.Points, settled int, inOneBucket func(from, 
 		return own
 	}
 	return d.mended(&own, accountOf(own.Points, settled, inOneBucket))
-}
-
-func (a *account) allEstimated() []verdict {
-	all := make([]verdict, len(a.Times)-1)
-	for i := range all {
-		all[i] = a.verdict(i)
-		all[i].estimated = true
-	}
-	return all
 }
 
 // readable counts as missed a lone value that a register cannot show, if it moves on as usual across it.

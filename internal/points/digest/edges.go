@@ -52,30 +52,54 @@ func (e Edges) FitMargins(s *Spec, series string, from, to int64) bool {
 	if rule := s.declarationOf(series); rule.Interval != 0 {
 		return first == 0 || first > nearFirst || rule.hold(e, first-1).end <= w.From
 	}
-	clip := func(h hold) int64 { return min(max(h.end, w.From), w.To) }
 	for i := max(first-1, 0); i < end; i++ {
 		if i >= first+reach && i < end-lead {
 			continue // all its neighbours are in the window
 		}
-		near, unseen := w.From, 0
-		if i >= nearFirst {
-			near = clip(holdOf(e[nearFirst:nearEnd], i-nearFirst))
-		}
+		unseen := 0
 		if from > before(e[i], horizon) {
 			unseen += max(reach-i, 0)
 		}
 		if to < after(e[i], horizon+1) {
 			unseen += max(i+1+lead-len(e), 0)
 		}
-		// Among an id's other feeders, a lone reading has a rule of its own.
-		if i >= nearFirst && near > w.From && isLone(e[nearFirst:nearEnd], i-nearFirst) && (unseen > 0 || !isLone(e, i)) {
-			return false
-		}
-		if clip(holdWith(e, i, unseen, 0)) != near || clip(holdWith(e, i, unseen, longestInterval)) != near {
+		if !e.fitsAt(i, nearFirst, nearEnd, unseen, w) {
 			return false
 		}
 	}
 	return true
+}
+
+// fitsAt reports whether reading i has its true hold in the window among e[first:end] alone, given how many of its near gaps have not been seen.
+// It leaves aside what the further gaps show of pauses, as the margins have all of those.
+func (e Edges) fitsAt(i, first, end, unseen int, w Window) bool {
+	if unseen == 0 && max(i-reach, 0) >= first && min(i+lead+1, len(e)) <= end {
+		return true
+	}
+	var room [context]uint64
+	endBy := func(length uint64) int64 { return min(max(holdAtMost(e, i, length).end, w.From), w.To) }
+	gapsWith := func(length uint64) []uint64 {
+		for k := range unseen {
+			room[k] = length
+		}
+		return appendNearGaps(room[:unseen], e, i)
+	}
+	var near spacing
+	if i >= first {
+		// Among an id's other feeders, a lone reading has a rule of its own.
+		if near = spacingOf(e[first:end], i-first); endBy(near.usual) > w.From && near.assumed && (unseen > 0 || !isLone(e, i)) {
+			return false
+		}
+		if whole := endBy(horizon); endBy(near.usual) == whole && endBy(usualHold(gapsWith(0))) == whole {
+			return true
+		}
+	}
+	if unseen == 0 {
+		all := spacingOf(e, i)
+		return all == near || endBy(max(all.longest, near.longest)) == w.From
+	}
+	gaps := gapsWith(longestInterval)
+	return endBy(max(near.longest, usualHold(gaps), holdFor(gaps[max(len(gaps)-leastPauses, 0)]))) == w.From
 }
 
 // AreFew reports whether the series has so few readings that an id's other feeders could decide their holds.

@@ -47,6 +47,8 @@ type verdict struct {
 	doubtful bool
 	// estimated says that the growth rests on a guess, however likely.
 	estimated bool
+	// paused says that the step is no outage, though it is a silence.
+	paused bool
 	// unordered says that the register may have had any value meanwhile.
 	unordered bool
 }

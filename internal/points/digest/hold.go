@@ -11,7 +11,7 @@ import (
 // two and a half usual intervals. That bridges one missed reading, even with jitter.
 //
 // The usual interval is the median of the gaps near the reading, and within its horizon.
-// Nothing further off matters, so neither a window nor a cut in the series can change it.
+// Nothing further off matters, so neither a window nor a cut in the series can change it. pauses.go has the one exception to that limit.
 const (
 	// reach is how many gaps count on each side of the one that follows the reading.
 	reach = 4
@@ -38,34 +38,109 @@ type hold struct {
 	uncut int64
 	// followed says that the next reading of its own series comes then.
 	followed bool
-	// estimated says that the end rests on a guess, and doubtful that the next reading may be another meter's.
-	estimated, doubtful bool
+	// estimated says that it rests on a guess, but for its first measured nanoseconds.
+	estimated bool
+	measured  uint64
+	// doubtful says that the next reading may be another meter's.
+	doubtful bool
+}
+
+// isAssumed reports whether the series shows no interval that the hold could go by.
+func (h hold) isAssumed() bool { return h.estimated && h.measured == 0 }
+
+// guessedFrom returns when the hold of a reading at some time begins to rest on a guess.
+func (h hold) guessedFrom(time int64) int64 {
+	if !h.estimated {
+		return keys.MaxTime
+	}
+	return after(time, h.measured)
+}
+
+// holdAtMost returns the hold of reading i, if it lasts for some time or until the next.
+func holdAtMost(times []int64, i int, length uint64) hold {
+	end := after(times[i], length)
+	if i+1 < len(times) && times[i+1] <= end {
+		return hold{end: times[i+1], followed: true}
+	}
+	return hold{end: end}
+}
+
+// spacing is what a reading's near gaps say of its hold.
+type spacing struct {
+	// usual is how long it holds by their median, and longest how long if those that are long are pauses.
+	usual, longest uint64
+	// assumed says that they show no interval. even says that all but its own are like the median, so that a silence is surely an outage.
+	assumed, even bool
+}
+
+func spacingOf(times []int64, i int) spacing {
+	var room [context]uint64
+	gaps := appendNearGaps(room[:0], times, i)
+	s := spacing{usual: usualHold(gaps), longest: longestHoldBy(gaps)}
+	if s.assumed = len(gaps) == 0 || lowerMedian(gaps) > longestInterval; s.assumed {
+		return s
+	}
+	last := len(gaps) - 1
+	if last > 0 && i+1 < len(times) && gaps[last] == uint64(times[i+1]-times[i]) {
+		last--
+	}
+	s.even = gaps[last] <= s.usual && holdFor(gaps[0]) >= lowerMedian(gaps)
+	return s
 }
 
 // holdOf returns the hold of reading i.
-func holdOf(times []int64, i int) hold { return holdWith(times, i, 0, 0) }
-
-// holdWith is holdOf for a reading that has so many more gaps of one length.
-func holdWith(times []int64, i, more int, length uint64) hold {
-	var room [2*reach + 1]uint64
-	gaps := room[:0]
-	for range more {
-		gaps = append(gaps, length)
+func holdOf(times []int64, i int) hold {
+	s := spacingOf(times, i)
+	h := holdAtMost(times, i, s.usual)
+	if h.followed || s.assumed {
+		h.estimated = !h.followed
+		return h
 	}
+	measured := s.usual
+	if s.usual < longestPause {
+		rhythm, paused := rhythmAround(times, i)
+		if s.even = s.even && rhythm == steady; rhythm >= inBursts {
+			s.longest = max(s.longest, paused)
+		}
+		if rhythm == uneven {
+			measured = max(measured, paused)
+		}
+	}
+	if h = holdAtMost(times, i, s.longest); h.followed {
+		h.estimated, h.measured = uint64(h.end-times[i]) > measured, measured
+	} else {
+		h.estimated, h.measured = !s.even, min(measured, s.longest-1)
+	}
+	return h
+}
+
+// appendNearGaps appends those that give the usual interval of reading i, and sorts the result.
+func appendNearGaps(gaps []uint64, times []int64, i int) []uint64 {
 	for k := max(i-reach, 0); k < min(i+lead, len(times)-1); k++ {
 		if inSight(times[k], times[i]) && inSight(times[i], times[k+1]) {
 			gaps = append(gaps, uint64(times[k+1]-times[k]))
 		}
 	}
-	h := hold{end: after(times[i], loneHold), estimated: true}
-	if slices.Sort(gaps); len(gaps) > 0 {
-		usual := gaps[(len(gaps)-1)/2]
-		h = hold{end: after(times[i], holdFor(usual)), estimated: usual > longestInterval}
+	slices.Sort(gaps)
+	return gaps
+}
+
+func lowerMedian(sorted []uint64) uint64 { return sorted[(len(sorted)-1)/2] }
+
+// usualHold returns how long a reading with these near gaps holds, leaving pauses aside.
+func usualHold(gaps []uint64) uint64 {
+	if len(gaps) == 0 {
+		return loneHold
 	}
-	if i+1 < len(times) && times[i+1] <= h.end {
-		return hold{end: times[i+1], followed: true}
+	return holdFor(lowerMedian(gaps))
+}
+
+// longestHoldBy is usualHold, unless long gaps recur among them.
+func longestHoldBy(gaps []uint64) uint64 {
+	if n := len(gaps) - leastPauses; n >= 0 && gaps[n] > usualHold(gaps) {
+		return holdFor(gaps[n])
 	}
-	return h
+	return usualHold(gaps)
 }
 
 // inSight reports whether later is not past the horizon of earlier.
@@ -87,6 +162,8 @@ func steadyBand(times []int64) band {
 	least -= least / 4
 	return band{least, holdFor(least) - least}
 }
+
+func (b band) longest() uint64 { return b.least + b.width }
 
 func (b band) has(gap int64) bool { return uint64(gap)-b.least <= b.width }
 

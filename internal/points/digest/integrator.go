@@ -61,13 +61,13 @@ func (g *Integrator) begin(cut bool) {
 	clear(g.earlier)
 	g.list, g.earlier, g.done, g.beyond, g.err = g.list[:0], g.earlier[:0], 0, 0, nil
 	if g.cut = cut; cut {
-		g.done = reach
+		g.done = pauseReach
 	}
 }
 
 // addRun takes those points of the series' next run with from <= time < to. It keeps r's block until settle.
 func (g *Integrator) addRun(r *run.Run, from, to int64) error {
-	if g.beyond >= lead {
+	if g.beyond >= pauseLead {
 		return nil
 	}
 	if err := r.Load(); err != nil {
@@ -107,21 +107,19 @@ func (g *Integrator) settle(from, to int64) error {
 	}
 	g.earlier = g.earlier[:0]
 	defer clear(blocks)
-	// The last block nearly always has enough.
-	g.decoded.Reset()
-	if err := g.decoded.Append(&run.Run{Block: blocks[len(blocks)-1]}); err != nil {
-		return err
-	}
-	if last := g.decoded.Between(from, to); len(blocks) == 1 || lastFinite(last.Values, lead) > 0 {
-		g.Add(last.Times, last.Values)
-		return nil
-	}
-	for _, b := range blocks {
-		if err := g.decode(&run.Run{Block: b}, from, to); err != nil {
-			return err
+	// The last block or two nearly always have enough.
+	for n := 1; ; n *= 2 {
+		g.decoded.Reset()
+		for _, b := range blocks[max(len(blocks)-n, 0):] {
+			if err := g.decoded.Append(&run.Run{Block: b}); err != nil {
+				return err
+			}
+		}
+		if last := g.decoded.Between(from, to); n >= len(blocks) || lastFinite(last.Values, pauseLead) > 0 {
+			g.Add(last.Times, last.Values)
+			return nil
 		}
 	}
-	return nil
 }
 
 func finite(value float64) bool { return math.Abs(value) <= math.MaxFloat64 }
@@ -143,6 +141,9 @@ func finiteRuns(times []int64, values []float64) iter.Seq[run.Points] {
 
 // lastFinite returns where the last n finite values begin, or 0 if there are fewer.
 func lastFinite(values []float64, n int) (at int) {
+	if at = max(len(values)-n, 0); finite(block.SumOf(values[at:])) {
+		return at
+	}
 	for at = len(values); at > 0 && n > 0; at-- {
 		if finite(values[at-1]) {
 			n--
@@ -155,12 +156,15 @@ func lastFinite(values []float64, n int) (at int) {
 func (g *Integrator) Add(times []int64, values []float64) {
 	first, _ := slices.BinarySearch(times, g.spec.Window.From)
 	end, _ := slices.BinarySearch(times, g.spec.Window.To)
-	for ; end < len(times) && g.beyond < lead; end++ {
+	if n := min(len(times)-end, pauseLead-g.beyond); finite(block.SumOf(values[end : end+n])) {
+		end, g.beyond = end+n, g.beyond+n
+	}
+	for ; end < len(times) && g.beyond < pauseLead; end++ {
 		if finite(values[end]) {
 			g.beyond++
 		}
 	}
-	first = lastFinite(values[:first], lead)
+	first = lastFinite(values[:first], pauseLead)
 	r, had := &g.recent, len(g.recent.Times)
 	r.Times, r.Values = append(r.Times, times[first:end]...), append(r.Values, values[first:end]...)
 	if !finite(block.SumOf(r.Values[had:])) {
@@ -171,12 +175,12 @@ func (g *Integrator) Add(times []int64, values []float64) {
 			}
 		}
 	}
-	if n := min(context-len(g.head.Times), len(r.Times)-had); g.cut {
+	if n := min(pauseContext-len(g.head.Times), len(r.Times)-had); g.cut {
 		g.head.Times, g.head.Values = append(g.head.Times, r.Times[had:had+n]...), append(g.head.Values, r.Values[had:had+n]...)
 	}
-	if n := len(r.Times); n-lead > g.done {
-		g.addHolds(n - lead)
-		spent := max(n-context, 0)
+	if n := len(r.Times); n-pauseLead > g.done {
+		g.addHolds(n - pauseLead)
+		spent := max(n-pauseContext, 0)
 		r.Discard(spent)
 		g.done -= spent
 	}
@@ -188,9 +192,17 @@ func (g *Integrator) addHolds(limit int) {
 	g.done = limit
 	times, values, w := g.recent.Times, g.recent.Values, &g.spec.Window
 	followed, rule := min(limit, len(times)-1), &g.register.declared.Rule
-	for i := first; i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
+	begun, _ := slices.BinarySearch(times, w.From)
+	for i := max(first, begun-1); i < limit && times[i] < w.To && len(g.list) <= MaxRows; i++ {
 		if reach <= i && i < followed && times[i] >= w.From {
 			if i += g.addSteady(times[i:followed+1], values[i:followed], rule.steadyBand(times[i-reach:i+1])); i == limit {
+				return
+			}
+		}
+		if reach <= i && i+1 == len(times) && times[i] < w.Now {
+			// A live meter's last reading surely holds for the rest of the window.
+			if h := holdAtMost(times, i, rule.steadyBand(times[i-reach:]).longest()); h.end >= min(w.To, w.Now) {
+				g.add(times[i], values[i], h)
 				return
 			}
 		}
@@ -231,7 +243,7 @@ func (g *Integrator) part() Part {
 	if g.spec.Increase {
 		return Part{blocks: g.register.blocks}
 	}
-	if g.cut && len(g.head.Times) < context {
+	if g.cut && len(g.head.Times) < pauseContext {
 		return Part{Head: g.head}
 	}
 	return Part{Head: g.head, Shares: g.list, Tail: g.recent}
@@ -263,7 +275,7 @@ func (g *Integrator) AddPart(p *Part) {
 	if g.join(p.Shares); len(p.Tail.Times) > 0 {
 		r := &g.recent
 		r.Times, r.Values = append(r.Times[:0], p.Tail.Times...), append(r.Values[:0], p.Tail.Values...)
-		g.done = max(len(r.Times)-lead, 0)
+		g.done = max(len(r.Times)-pauseLead, 0)
 	}
 }
 

@@ -38,9 +38,12 @@ func (l *Lanes) holdOf(i int) hold {
 	n, _ := slices.BinarySearchFunc(later, r.time+1, compareTime)
 	// A reading with no feeder, or a lone one that fills a gap, has the interval of those around it.
 	if lone := r.isLone(); r.lane.feeder == "" || lone && l.fillsGap(i) {
-		shared := l.sharedHoldEnd(i)
-		borrowed := shared != whole.end && (n == len(later) || later[n].time > min(shared, whole.end))
-		whole = hold{end: shared, estimated: whole.estimated || borrowed}
+		shared := l.sharedHold(i)
+		if whole.isAssumed() || shared.end != whole.end && (n == len(later) || later[n].time > min(shared.end, whole.end)) {
+			shared.estimated, shared.measured = true, 0
+		}
+		whole = shared
+		whole.followed = false
 	} else if lone {
 		whole.end = max(whole.end, l.inheritedEnd(i))
 	}
@@ -48,7 +51,7 @@ func (l *Lanes) holdOf(i int) hold {
 	if whole.uncut = end; n == len(later) || later[n].time >= end {
 		return whole
 	}
-	cut := hold{end: later[n].time, uncut: end, estimated: whole.estimated}
+	cut := hold{end: later[n].time, uncut: end, estimated: whole.estimated, measured: whole.measured}
 	if !whole.followed || r.shared || later[n].lane.feeder == "" {
 		return cut
 	}
@@ -156,14 +159,21 @@ func (l *Lanes) around(i, before, after int) []laneReading {
 	return l.readings[first : last+1]
 }
 
-// sharedHoldEnd takes the usual interval from the id's readings on all feeders.
-func (l *Lanes) sharedHoldEnd(i int) int64 {
-	times := make([]int64, 0, context+1)
-	for _, r := range l.around(i, reach, lead) {
-		times = append(times, r.time)
+// sharedHold goes by the id's readings on all feeders.
+func (l *Lanes) sharedHold(i int) hold {
+	r := &l.readings[i]
+	among := func(near []laneReading) hold {
+		times := make([]int64, 0, context+1)
+		for _, other := range near {
+			times = append(times, other.time)
+		}
+		times = slices.Compact(times)
+		return r.lane.declared.hold(times, slices.Index(times, r.time))
 	}
-	times = slices.Compact(times)
-	return l.readings[i].lane.declared.hold(times, slices.Index(times, l.readings[i].time)).end
+	if h := among(l.around(i, reach, lead)); h.followed && !h.estimated {
+		return h
+	}
+	return among(l.around(i, pauseReach, pauseLead))
 }
 
 // inRhythm reports whether the id's readings around one are evenly spaced, as those of one meter are.

@@ -44,7 +44,7 @@ func (t *track) count() int { return t.spent + len(t.times) }
 // forgetBefore keeps what decides the holds of the readings from a time on.
 func (t *track) forgetBefore(time int64) {
 	n, _ := slices.BinarySearch(t.times, time)
-	n = max(n-reach, 0)
+	n = max(n-pauseReach, 0)
 	t.times, t.spent = slices.Clone(t.times[n:]), t.spent+n
 }
 
@@ -153,7 +153,7 @@ func (o *overlaps) judge(crossings []crossing, seen period) {
 		for _, r := range c.from {
 			h := o.holdOf(r)
 			// A feeder whose interval is not known may go on after any time.
-			overlap = overlap || h.followed || h.estimated && r.place+1 < r.count() || after(r.time, h.longest(r.time)) > seen.to
+			overlap = overlap || h.followed || h.isAssumed() && r.place+1 < r.count() || after(r.time, h.longest(r.time)) > seen.to
 			if mixed.from, held = r.time, held.with(period{r.time, h.end}); h.followed {
 				mixed.to = max(mixed.to, h.end+1)
 			}
@@ -182,7 +182,7 @@ func (h hold) longest(time int64) uint64 {
 	switch {
 	case h.followed:
 		return holdFor(uint64(h.end - time))
-	case h.estimated:
+	case h.isAssumed():
 		return longestHold
 	}
 	return uint64(h.end-time) + 1

@@ -105,6 +105,10 @@ func (r *register) book(s *shares, until int64) {
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
 			v.estimated = v.estimated || i == guessed
+			if silent && !s.inOneBucket(times[i], times[i+1]) {
+				h := r.declared.hold(times, i)
+				v.paused = h.followed && !h.estimated
+			}
 			if v.growth != 0 && contested(i) {
 				v.unordered = v.kind == inLegs || r.declared.isNet()
 				v, left = r.elsewhere.claim(a.Points, i, v)

@@ -116,11 +116,7 @@ func (r *Rule) hold(times []int64, i int) hold {
 	if r.Interval == 0 {
 		return holdOf(times, i)
 	}
-	end := after(times[i], holdFor(r.Interval))
-	if i+1 < len(times) && times[i+1] <= end {
-		return hold{end: times[i+1], followed: true}
-	}
-	return hold{end: end}
+	return holdAtMost(times, i, holdFor(r.Interval))
 }
 
 // steadyBand is the function of that name, unless an interval is declared.

@@ -97,7 +97,7 @@ func (s *shares) add(time int64, value float64, h hold) {
 			share := s.of(b)
 			share.Area, share.Covered = share.Area+value*held, share.Covered+held
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.doubtful
-			share.Estimated = share.Estimated || h.estimated
+			share.Estimated = share.Estimated || min(end, b.to) > h.guessedFrom(time)
 		}
 		t = b.end
 	}
@@ -112,7 +112,7 @@ func (s *shares) spread(time, next int64, v verdict, silent bool) {
 		inside := float64(min(end, b.end) - t)
 		share.Area, share.Covered = share.Area+v.growth*(inside/length), share.Covered+inside
 		share.Reported, share.Doubtful = share.Reported || t == time || next <= b.to, share.Doubtful || v.doubtful
-		share.Estimated = share.Estimated || v.estimated || v.growth != 0 && inside < length && (silent || b.isShortBeside(length))
+		share.Estimated = share.Estimated || v.estimated || v.growth != 0 && inside < length && (silent && !v.paused || b.isShortBeside(length))
 		if v.growth != 0 && b.guesses(inside, length, silent) {
 			share.guessed += inside
 		}

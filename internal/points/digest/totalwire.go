@@ -84,7 +84,7 @@ func (r *Reader) ReadPart(p *Part) bool {
 		for i := range n {
 			points.Times, points.Values = append(points.Times, words(items).integer(i)), append(points.Values, words(items).float(n+i))
 		}
-		if rest = later; !ok || n > context || !ascends(points.Times, func(t int64) int64 { return t }) {
+		if rest = later; !ok || n > pauseContext || !ascends(points.Times, func(t int64) int64 { return t }) {
 			return false
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // A frame's body is a version byte, records, and a checksum. A record is a key and either
 // some rows or a payload, which in summaries is a block's stored hours.
-// docs/guide/summaries.md gives every byte.
+// docs/internals/formats/digest.md gives every byte.
 const (
 	version      = 4
 	rowBytes     = 7 * 8

@@ -139,7 +139,7 @@ func holds(readings []Row, byMeter bool) (all []hold) {
 		lone := isLone(h.Row)
 		if h.Feeder == "" || lone && (slices.ContainsFunc(near, func(h hold) bool { return h.Feeder == "" }) || len(near) == 3 && oneRhythm(all, i, 1.5)) {
 			var merged []int64
-			for _, other := range around(all, i, 4, 5) {
+			for _, other := range around(all, i, 128, 129) {
 				merged = append(merged, other.Time)
 			}
 			merged = slices.Compact(merged)
@@ -292,15 +292,58 @@ func giveToMeters(all []hold) {
 	}
 }
 
-func longestHold(times []int64, i int) int64 {
-	var gaps []int64
-	for k := i - 4; k <= i+4; k++ {
-		if k >= 0 && k+1 < len(times) && inSight(times[k], times[i]) && inSight(times[k+1], times[i]) {
+// gapsNear returns, in time order, up to so many on each side of the one after reading i, which lie within some time before and after it.
+func gapsNear(times []int64, i, reach int, before, after time.Duration) (gaps []int64) {
+	for k := max(i-reach, 0); k <= i+reach && k+1 < len(times); k++ {
+		if (k > i || uint64(times[i]-times[k]) <= uint64(before)) && (k < i || uint64(times[k+1]-times[i]) <= uint64(after)) {
 			gaps = append(gaps, times[k+1]-times[k])
 		}
 	}
-	if slices.Sort(gaps); len(gaps) == 0 {
+	return gaps
+}
+
+func median(gaps []int64) int64 { return slices.Sorted(slices.Values(gaps))[(len(gaps)-1)/2] }
+
+// longGaps returns those of over two and a half intervals, in ascending order.
+func longGaps(gaps []int64, interval int64) []int64 {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(gaps)), func(gap int64) bool { return gap <= interval*5/2 })
+}
+
+func longestHold(times []int64, i int) int64 {
+	const day = 24 * time.Hour
+	nine := gapsNear(times, i, 4, 8*day, 8*day)
+	if len(nine) == 0 {
 		return int64(time.Minute)
 	}
-	return min(gaps[(len(gaps)-1)/2], int64(24*time.Hour)) * 5 / 2
+	usual := min(median(nine), int64(day))
+	hold := usual * 5 / 2
+	if i+1 < len(times) && times[i+1] <= times[i]+hold {
+		return hold
+	}
+	if long := longGaps(nine, usual); len(long) >= 3 {
+		hold = min(long[len(long)-3], int64(day)) * 5 / 2
+	}
+	wide := gapsNear(times, i, 128, 3*time.Hour, time.Hour)
+	if len(wide) == 0 {
+		return hold
+	}
+	long := longGaps(wide, min(median(wide), median(gapsNear(times, i, 4, 3*time.Hour, time.Hour))))
+	if len(long) < 3 {
+		return hold
+	}
+	pause, pauses := long[len(long)-3], true
+	var run, runTime int64
+	for _, gap := range wide {
+		if run, runTime = run+1, runTime+gap; gap >= long[0] {
+			run, runTime = 0, 0
+		}
+		pauses = pauses && run <= 64 && runTime <= pause
+	}
+	if len(long) >= 8 && 10*len(long) >= len(wide) {
+		pause, pauses = long[len(long)-8], true
+	}
+	if pauses {
+		return max(hold, min(pause*5/2, int64(time.Hour)))
+	}
+	return hold
 }

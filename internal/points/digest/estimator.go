@@ -1,0 +1,61 @@
+package digest
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meterline/internal/points/run"
+)
+
+// The estimator guesses what a register's readings mean where subtraction and declarations cannot say.
+// It is frozen: TestTheEstimatorIsFrozen pins its figures, and docs/reference/estimator.md describes it.
+// Any readings that it gets wrong are also those of a case that it gets right, so a better guess only moves
+// the error. Mend a wrong figure by marking it, or by letting the missing fact be declared.
+
+// accountOf is the way into the estimator. It judges the steps after reading settled, and marks each that is not plain subtraction.
+// inOneBucket says whether it would matter how growth is spread between two times.
+func accountOf(p run.Points, settled int, inOneBucket func(from, to int64) bool) account {
+	if slices.IsSorted(p.Values) {
+		return likeliestAccount(p, settled, inOneBucket)
+	}
+	level := withoutDips(p)
+	a := likeliestAccount(level, settled, inOneBucket)
+	a.verdicts = a.everyVerdict()
+	// Either reading of a fall may be false, so the step on each side is a guess too.
+	for i := 1; i < len(p.Times); i++ {
+		if next := p.Times[min(i+1, len(p.Times)-1)]; p.Values[i] < p.Values[i-1] {
+			a.estimate(p.Times[max(i-2, 0)], next)
+		} else if p.Values[i] != level.Values[i] {
+			a.estimate(p.Times[i-1], next)
+		}
+	}
+	return a
+}
+
+const (
+	// A dip is at most a dipShare-th of the register. A greater fall of one digit may be a coarse counter's reset.
+	dipShare = 20
+	// In a step of over longestDipStep, a lower meter could have been fitted and have all but caught up.
+	longestDipStep = uint64(3 * time.Hour)
+)
+
+// withoutDips raises each reading that is below an earlier one by no more than rounding: one of its last digit, or of a float32's.
+func withoutDips(p run.Points) run.Points {
+	values := slices.Clone(p.Values)
+	for i := 1; i < len(values); i++ {
+		high := values[i-1]
+		dip := high - values[i]
+		if dip <= 0 || dip*dipShare > high || uint64(p.Times[i]-p.Times[i-1]) > longestDipStep {
+			continue
+		}
+		unit := 1.0
+		for _, value := range p.Values[max(i-lead, 0):min(i+lead, len(values))] {
+			unit = lastDigit(value, unit)
+		}
+		if dip < 1.5*max(unit, math.Ldexp(high, -23)) {
+			values[i] = high
+		}
+	}
+	return run.Points{Times: p.Times, Values: values}
+}
