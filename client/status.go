@@ -26,6 +26,8 @@ type Status struct {
 	Problems    []string `json:"problems"`
 	// Warnings are what the cluster cannot mend, and serves on with: an accepted loss, or zones that it cannot spare.
 	Warnings []string `json:"warnings"`
+	// BalancePaused means that an operator is holding all splits and moves but repairs.
+	BalancePaused bool `json:"balance_paused"`
 }
 
 // Status returns the cluster's health, from the first node that knows it.

@@ -85,7 +85,7 @@ func (n *Node) Settings() cluster.Settings { return n.settings }
 // Status returns the cluster's health as this node has last heard it.
 func (n *Node) Status() protocol.StatusReply {
 	status, ok := n.index.Status()
-	status.Cluster = n.settings.ID
+	status.Cluster, status.BalancePaused = n.settings.ID, n.balancer.Paused()
 	if n.now < n.startedAt+statusLag {
 		status.RangesUnderReplicated = max(status.RangesUnderReplicated, min(n.Seats.Recovering(), status.Ranges))
 	}

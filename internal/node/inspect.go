@@ -48,6 +48,7 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	}
 	return protocol.RosterReply{
 		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(), Extents: extents,
+		Balancing: n.balancing(request.BalanceVersion),
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,

@@ -35,12 +35,8 @@ func statusCommand() *cobra.Command {
 	wait := cmd.Flags().Bool("wait", false, "first wait until the cluster has been healthy for 10s, as between reboots; only an explicit --timeout ends the wait")
 	return connected(cmd, 5*time.Second, func(c *client.Client, _ []string) error {
 		if *wait {
-			ctx := cmd.Context()
-			if cmd.Flags().Changed("timeout") {
-				var cancel context.CancelFunc
-				ctx, cancel = withinTimeout(cmd)
-				defer cancel()
-			}
+			ctx, cancel := withinExplicitTimeout(cmd)
+			defer cancel()
 			if err := awaitHealth(ctx, c.Status, cmd.ErrOrStderr()); err != nil {
 				return err
 			}
@@ -132,6 +128,9 @@ func printStatus(out io.Writer, s client.Status) {
 	sayf(out, "tree height\t%d", s.TreeHeight)
 	sayf(out, "stored\t%s a copy", size(s.Bytes))
 	sayf(out, "points a second\t%.0f written, %.0f read", s.PointsWrittenRate, s.PointsReadRate)
+	if s.BalancePaused {
+		sayf(out, "balance\t%s", pausedBalance)
+	}
 	if len(s.SilentNodes) > 0 {
 		sayf(out, "silent nodes\t%s", safetext.Line(strings.Join(s.SilentNodes, ", ")))
 	}

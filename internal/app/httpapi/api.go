@@ -103,6 +103,8 @@ func newAPI(config Config, l limits) *API {
 	}
 	a.route("/v1/status", "GET", auth.Read, a.status)
 	a.route("/v1/nodes", "GET", auth.Read, a.nodes)
+	a.route("/v1/balance", "GET, PUT", auth.Read, a.getBalance)
+	a.route("PUT /v1/balance", "PUT", auth.Admin, a.whileSenderWaits(a.putBalance))
 	a.route("/v1/buckets", "GET, PUT", auth.Read, a.getBuckets)
 	a.route("PUT /v1/buckets", "PUT", auth.Admin, a.whileSenderWaits(a.putBuckets))
 	a.route("/v1/retention", "GET, PUT", auth.Read, a.getRetention)
@@ -178,5 +180,5 @@ func (t *timedWriter) SetWriteDeadline(deadline time.Time) error {
 func (t *timedWriter) Unwrap() http.ResponseWriter { return t.ResponseWriter }
 
 func notFound(w http.ResponseWriter, _ *http.Request) {
-	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
+	refuse(w, http.StatusNotFound, "no such path; this node serves /write, /api/v2/write, /api/v3/write_lp, /v1/points, /v1/summary, /v1/feeders, /v1/meters, /v1/channels, /v1/status, /v1/nodes, /v1/balance, /v1/buckets, /v1/declarations, /v1/backup, /v1/restore, /v1/retention, /v1/purge, /health, /ready and /metrics")
 }

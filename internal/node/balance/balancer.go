@@ -59,6 +59,8 @@ type history struct {
 	since, seenAt time.Duration
 	ailing        map[cluster.SeatID]ailment
 	urgent        bool
+	// begun means that the range may not yet show a change that this balancer has made.
+	begun bool
 	// cutAt is when to look again for a place to split by size.
 	cutAt time.Duration
 	// evenAt is when none of its keepers was last seen to be stuck with too many bytes.
@@ -100,6 +102,7 @@ type Balancer struct {
 	// asked is when each range was last sent to a node, to avoid one that never answers.
 	asked map[attempt]time.Duration
 	hold
+	pause pause
 	// slidingUntil is when friction goes back up, unless this leader moves again.
 	slidingUntil time.Duration
 }
@@ -139,21 +142,29 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	for i := range ranges {
 		r := &ranges[i]
 		b.observe(r)
+		held := b.pause.holds(r)
 		if r.Descriptor.Moving() || repairs <= 0 {
 			continue
 		}
 		if b.repair(r) {
-			repairs--
+			r.begun, repairs = true, repairs-1
 			continue
 		}
-		if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) {
-			continue
-		}
-		// A split needs no witness.
-		if r.Settled && r.count(whole) >= cluster.Copies && !b.relieveHot(r) && r.healthy() {
-			b.spread(r)
+		if held {
+			r.begun = b.trimKeepers(r) || r.begun // which ends a move
+		} else {
+			r.begun = b.improve(r) || r.begun
 		}
 	}
+}
+
+// improve may make one change to a range that needs no repair, and reports whether it did.
+func (b *Balancer) improve(r *Range) bool {
+	if b.fanOut(r) || b.trimKeepers(r) || b.splitLarge(r) {
+		return true
+	}
+	// A split needs no witness.
+	return r.Settled && r.count(whole) >= cluster.Copies && (b.relieveHot(r) || r.healthy() && b.spread(r))
 }
 
 // The moves that follow a loss come just when the survivors have least to spare. So a plan begins at most
@@ -183,7 +194,7 @@ func (b *Balancer) observe(r *Range) {
 	}
 	b.noteAilments(r)
 	r.noteUrgency()
-	r.seenAt = b.now
+	r.seenAt, r.begun = b.now, r.begun && r.Changing
 }
 
 func whole(m *replica.Member) bool { return m.Whole }

@@ -18,6 +18,8 @@ type LedRange struct {
 	Stats      cluster.RangeStats
 	// Settled means that no move, split or change of keepers is under way.
 	Settled bool
+	// Changing means that a change is proposed and not yet applied, or that the lead is being passed on.
+	Changing bool
 	// LogFill is the log's size as a share of the bound at which writes are refused.
 	LogFill float64
 	// PinsLog means that it is a new right half, whose left half can trim no log until this one's floor rises.
@@ -64,6 +66,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Descriptor: s.state.Descriptor, Leader: s.id, Stats: s.stats(), Settled: s.state.Settled(),
 			LogFill: s.logFill(), PinsLog: s.state.Sibling == 0 && s.state.Floor < s.state.LastSplit,
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
+			Changing: s.leader.changing != 0 || now < s.leader.transferAt,
 		}
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))

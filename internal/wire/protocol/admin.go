@@ -41,6 +41,8 @@ type Status struct {
 	Problems    []string `json:"problems"`
 	// Warnings are what the cluster cannot mend, and serves on with.
 	Warnings []string `json:"warnings"`
+	// BalancePaused means that an operator is holding all splits and moves but repairs.
+	BalancePaused bool `json:"balance_paused"`
 }
 
 // LeaveRequest names the node that is to leave, since another may have come to its address between two calls.
@@ -107,6 +109,8 @@ type RosterRequest struct {
 	Silent bool
 	// Extents and Settings ask for those.
 	Extents, Settings bool
+	// BalanceVersion, unless zero, asks for Balancing. A node that has not read that version of the setting `balance` does so next.
+	BalanceVersion int64
 }
 
 // RosterReply is one node's part.
@@ -121,6 +125,7 @@ type RosterReply struct {
 	Settings  []Setting
 	Retention Retention
 	Condition Condition
+	Balancing Balancing
 	KeptApart []KeptApart
 	// Start is drawn anew each time that the node opens its folder.
 	Start uint64
@@ -135,6 +140,14 @@ type KeptApart struct{ Name, Problem string }
 
 // KeptApartLasts is how long after its last call a node is still reported so. It outlasts the pauses between a partner's calls.
 const KeptApartLasts = 4 * time.Second
+
+// Balancing is how far a node has followed a pause or a resumption.
+type Balancing struct {
+	// Version is that of the setting, as the node last read it.
+	Version int64
+	// Still and Moving are the ranges that it leads.
+	Still, Moving []keys.Span
+}
 
 // Setting is one of the cluster's. Version is zero if it has no value.
 type Setting struct {

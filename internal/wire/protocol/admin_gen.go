@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -12,6 +13,131 @@ import (
 const (
 	zb6b23df6limitArrays = 65536
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Balancing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Version"
+	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt64(o, z.Version)
+	// string "Still"
+	o = append(o, 0xa5, 0x53, 0x74, 0x69, 0x6c, 0x6c)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Still)))
+	for za0001 := range z.Still {
+		o, err = z.Still[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Still", za0001)
+			return
+		}
+	}
+	// string "Moving"
+	o = append(o, 0xa6, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moving)))
+	for za0002 := range z.Moving {
+		o, err = z.Moving[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Moving", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Balancing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Still":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Still")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Still) >= int(zb0002) {
+				z.Still = (z.Still)[:zb0002]
+			} else {
+				z.Still = make([]keys.Span, zb0002)
+			}
+			for za0001 := range z.Still {
+				bts, err = z.Still[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Still", za0001)
+					return
+				}
+			}
+		case "Moving":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moving")
+				return
+			}
+			if zb0003 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Moving) >= int(zb0003) {
+				z.Moving = (z.Moving)[:zb0003]
+			} else {
+				z.Moving = make([]keys.Span, zb0003)
+			}
+			for za0002 := range z.Moving {
+				bts, err = z.Moving[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moving", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Balancing) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Still {
+		s += z.Still[za0001].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Moving {
+		s += z.Moving[za0002].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
@@ -1193,9 +1319,9 @@ func (z *ResentRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Node"
-	o = append(o, 0x8d, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x8e, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1295,6 +1421,13 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
+		return
+	}
+	// string "Balancing"
+	o = append(o, 0xa9, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x69, 0x6e, 0x67)
+	o, err = z.Balancing.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Balancing")
 		return
 	}
 	// string "KeptApart"
@@ -1577,6 +1710,12 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Condition")
 				return
 			}
+		case "Balancing":
+			bts, err = z.Balancing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Balancing")
+				return
+			}
 		case "KeptApart":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1696,7 +1835,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0006 := range z.Settings {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Settings[za0006].Name) + 6 + msgp.StringPrefixSize + len(z.Settings[za0006].Value) + 8 + msgp.Int64Size
 	}
-	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + msgp.ArrayHeaderSize
+	s += 10 + z.Retention.Msgsize() + 10 + z.Condition.Msgsize() + 10 + z.Balancing.Msgsize() + 10 + msgp.ArrayHeaderSize
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
@@ -1712,9 +1851,9 @@ func (z *RosterReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Names"
-	o = append(o, 0x84, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = append(o, 0x85, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o = msgp.AppendString(o, z.Names[za0001])
@@ -1728,6 +1867,9 @@ func (z *RosterRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Settings"
 	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 	o = msgp.AppendBool(o, z.Settings)
+	// string "BalanceVersion"
+	o = append(o, 0xae, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt64(o, z.BalanceVersion)
 	return
 }
 
@@ -1790,6 +1932,12 @@ func (z *RosterRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settings")
 				return
 			}
+		case "BalanceVersion":
+			z.BalanceVersion, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BalanceVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1808,7 +1956,7 @@ func (z *RosterRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 7 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 15 + msgp.Int64Size
 	return
 }
 
@@ -1885,9 +2033,9 @@ func (z Setting) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Cluster"
-	o = append(o, 0x8d, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x8e, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Cluster)
 	// string "Nodes"
 	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
@@ -1934,6 +2082,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Warnings {
 		o = msgp.AppendString(o, z.Warnings[za0003])
 	}
+	// string "BalancePaused"
+	o = append(o, 0xad, 0x42, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.BalancePaused)
 	return
 }
 
@@ -2084,6 +2235,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "BalancePaused":
+			z.BalancePaused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BalancePaused")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2110,6 +2267,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0003 := range z.Warnings {
 		s += msgp.StringPrefixSize + len(z.Warnings[za0003])
 	}
+	s += 14 + msgp.BoolSize
 	return
 }
 
