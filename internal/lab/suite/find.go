@@ -21,6 +21,8 @@ type test struct {
 	pkg, name string
 	// sockets means that the tests of its package serve or start something real.
 	sockets bool
+	// goroutines means that its file starts some.
+	goroutines bool
 	// deadlines means that it bears the mark.
 	deadlines bool
 }
@@ -77,6 +79,7 @@ func (p listed) testsIn(path string) (tests []test, err error) {
 	}
 	imports := slices.Concat(p.Imports, p.TestImports, p.XTestImports)
 	sockets := slices.ContainsFunc(imports, func(name string) bool { return slices.Contains(withSockets, name) })
+	goroutines := startsGoroutines(file)
 	heeded := map[*ast.Comment]bool{}
 	for _, declaration := range file.Decls {
 		f, ok := declaration.(*ast.FuncDecl)
@@ -85,11 +88,11 @@ func (p listed) testsIn(path string) (tests []test, err error) {
 		}
 		mark := markIn(f.Doc)
 		heeded[mark] = true
-		tests = append(tests, test{p.ImportPath, f.Name.Name, sockets, mark != nil})
+		tests = append(tests, test{p.ImportPath, f.Name.Name, sockets, goroutines, mark != nil})
 	}
 	for _, example := range doc.Examples(file) {
 		if example.Output != "" || example.EmptyOutput {
-			tests = append(tests, test{p.ImportPath, "Example" + example.Name, sockets, false})
+			tests = append(tests, test{p.ImportPath, "Example" + example.Name, sockets, goroutines, false})
 		}
 	}
 	for _, group := range file.Comments {
@@ -100,6 +103,16 @@ func (p listed) testsIn(path string) (tests []test, err error) {
 		}
 	}
 	return tests, nil
+}
+
+func startsGoroutines(file *ast.File) bool {
+	for node := range ast.Preorder(file) {
+		_, statement := node.(*ast.GoStmt)
+		if method, ok := node.(*ast.SelectorExpr); statement || ok && method.Sel.Name == "Go" {
+			return true
+		}
+	}
+	return false
 }
 
 func markIn(comment *ast.CommentGroup) *ast.Comment {

@@ -59,7 +59,7 @@ func (r *report) add(pkg string, names []string, events []byte, exit error) {
 		r.failed = append(r.failed, fmt.Sprintf("%s: %v", pkg, exit))
 	}
 	if len(r.failed) == failedBefore {
-		fmt.Fprintf(r.out, "ok   %6.1fs %s\n", seconds, pkg)
+		fmt.Fprintf(r.out, "ok   %6.1fs %s, %d tests\n", seconds, pkg, len(names))
 		return
 	}
 	// What is left is the package's own output, and that of tests which a panic or a timeout cut short.

@@ -2,6 +2,7 @@ package suite
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 )
 
@@ -12,20 +13,44 @@ type stage struct {
 	coresEach int
 	// sparse asks as many for each of a package's parallel tests.
 	sparse bool
+	// shared deals a large package's tests among several processes, since most take no part in t.Parallel.
+	shared bool
 	race   bool
 }
 
 // Every test is in exactly one of the stages other than race, which repeats some.
 var stages = []stage{
-	{name: "deterministic", coresEach: 2, takes: func(t test) bool { return !t.deadlines && !t.sockets }},
+	{name: "deterministic", coresEach: 1, shared: true, takes: func(t test) bool { return !t.deadlines && !t.sockets }},
 	{name: "processes", coresEach: 8, takes: func(t test) bool { return !t.deadlines && t.sockets }},
-	{name: "race", coresEach: 4, race: true, takes: func(t test) bool { return !t.deadlines && slices.Contains(raced, t.pkg) }},
+	{name: "race", coresEach: 2, shared: true, race: true, takes: isRaced},
 	{name: "deadlines", coresEach: 8, sparse: true, takes: func(t test) bool { return t.deadlines }},
 }
 
 // raced are the packages whose goroutines share the most memory.
 var raced = []string{
-	"meterline/internal/wire/transport", "meterline/internal/app/server",
+	"meterline/client", "meterline/internal/wire/transport", "meterline/internal/app/server", "meterline/internal/storage/store",
+}
+
+// isRaced leaves out the store's tests that have one goroutine, since it starts none itself. They took minutes, and cannot race.
+func isRaced(t test) bool {
+	return slices.Contains(raced, t.pkg) && !t.deadlines && (t.sockets || t.goroutines)
+}
+
+func (s stage) atOnce() int { return max(1, runtime.GOMAXPROCS(0)/s.coresEach) }
+
+// Each share costs a run of the linker.
+const leastShare, mostShares = 16, 6
+
+// deal returns the tests of one package for each of its processes. Neighbours are often alike in cost, so they are parted.
+func (s stage) deal(names []string) [][]string {
+	if !s.shared {
+		return [][]string{names}
+	}
+	shares := make([][]string, max(1, min(len(names)/leastShare, mostShares, s.atOnce())))
+	for i, name := range names {
+		shares[i%len(shares)] = append(shares[i%len(shares)], name)
+	}
+	return shares
 }
 
 // stagesNamed returns all of them if none is named.

@@ -90,20 +90,21 @@ func (s stage) run(tests []test, count int, out io.Writer) *report {
 	_ = exec.Command("go", append([]string{"list", "-export", "-test", race}, packages...)...).Run()
 
 	var running errgroup.Group
-	atOnce := max(1, runtime.GOMAXPROCS(0)/s.coresEach)
-	running.SetLimit(atOnce)
+	running.SetLimit(s.atOnce())
 	for _, pkg := range packages {
-		running.Go(func() error {
-			command := exec.Command("go", "test", "-json", "-timeout=40m", race, "-count="+strconv.Itoa(count), "-run=^("+strings.Join(names[pkg], "|")+")$", pkg)
-			if s.sparse {
-				command.Args = append(command.Args, "-parallel="+strconv.Itoa(atOnce))
-			}
-			// Without a seed, the property tests draw other cases in each run. The caller's own seed wins.
-			command.Env = append([]string{"RAPID_SEED=1"}, os.Environ()...)
-			events, err := command.CombinedOutput()
-			r.add(pkg, names[pkg], events, err)
-			return nil
-		})
+		for _, share := range s.deal(names[pkg]) {
+			running.Go(func() error {
+				command := exec.Command("go", "test", "-json", "-timeout=60m", race, "-count="+strconv.Itoa(count), "-run=^("+strings.Join(share, "|")+")$", pkg)
+				if s.sparse {
+					command.Args = append(command.Args, "-parallel="+strconv.Itoa(s.atOnce()))
+				}
+				// Without a seed, the property tests draw other cases in each run. The caller's own seed wins.
+				command.Env = append([]string{"RAPID_SEED=1"}, os.Environ()...)
+				events, err := command.CombinedOutput()
+				r.add(pkg, share, events, err)
+				return nil
+			})
+		}
 	}
 	_ = running.Wait()
 	return r

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -49,6 +50,17 @@ func TestEveryTestRunsOnceThoughAnEarlierStageFails(t *testing.T) {
 		"deterministic .* 3 passed, 2 failed, 1 skipped", "processes .* 1 passed, 0 failed", "deadlines .* 1 passed, 0 failed")
 	if err == nil || strings.Contains(out, "chatter") {
 		t.Errorf("it ended with %v after:\n%s", err, out)
+	}
+}
+
+func TestSharingAPackageLosesNoTest(t *testing.T) {
+	var source strings.Builder
+	for i := range 3*leastShare + 1 {
+		fmt.Fprintf(&source, "func Test%d(*testing.T) {}\n", i)
+	}
+	out, err := runOn(t, Options{}, map[string]string{"large": source.String()})
+	if mustShow(t, out, fmt.Sprint(" ", 3*leastShare+1, " passed")); err != nil {
+		t.Error(err)
 	}
 }
 
