@@ -13,6 +13,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/testport"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
@@ -42,7 +43,7 @@ func newFake(t testing.TB, nodes int, security transport.Security) *fake {
 	f := new(fake)
 	var listeners []net.Listener
 	for range nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", testport.NewHost()+":0")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -13,14 +13,15 @@ import (
 	"testing"
 
 	"meterline/client"
+	"meterline/internal/lab/testport"
 	"meterline/internal/wire/auth"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
-func makeCredentials(t *testing.T) string {
+func makeCredentials(t *testing.T, flags ...string) string {
 	secrets := filepath.Join(t.TempDir(), "secrets")
-	check(t, meterline(t, "credentials", secrets).is(0))
+	check(t, meterline(t, append([]string{"credentials", secrets}, flags...)...).is(0))
 	return secrets
 }
 
@@ -45,10 +46,11 @@ func (a asAdmin) RoundTrip(r *http.Request) (*http.Response, error) {
 // startSecured also returns a view of the first node that sends no token of its own.
 func startSecured(t *testing.T, initFlags ...string) (*cluster, *node) {
 	t.Parallel()
-	secrets, roots := makeCredentials(t), x509.NewCertPool()
+	host := testport.NewHost()
+	secrets, roots := makeCredentials(t, "--host", host), x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(secret(t, secrets, "read", "ca.crt")))
 	trusting := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
-	c := newCluster(t, setup{initFlags: initFlags, secrets: secrets, splitBytes: smallRanges, flags: []string{"--credentials", filepath.Join(secrets, "node")}, prepare: func(n *node) {
+	c := newCluster(t, setup{initFlags: initFlags, host: host, secrets: secrets, splitBytes: smallRanges, flags: []string{"--credentials", filepath.Join(secrets, "node")}, prepare: func(n *node) {
 		n.scheme, n.web.Transport = "https", asAdmin{trusting, secret(t, secrets, "admin", "token")}
 	}}).found()
 	visitor := *c.nodes[0]
@@ -147,7 +149,7 @@ func TestOnlyNodeCredentialsSpeakAsAPeer(t *testing.T) {
 	check(t, meterline(t, "node", "--dir", t.TempDir(), "--listen", freeAddr(t), "--credentials", filepath.Join(c.secrets, "admin")).is(1, "node"))
 
 	// Neither another authority's certificate nor none at all lets a node join.
-	outsiders := []*node{c.add("--credentials", filepath.Join(makeCredentials(t), "node")), c.newNode()}
+	outsiders := []*node{c.add("--credentials", filepath.Join(makeCredentials(t, "--host", c.host), "node")), c.newNode()}
 	outsiders[1].join, outsiders[1].flags = []string{n.addr}, nil
 	outsiders[1].start()
 	eventually(t, "the outsiders to start", func() error {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/testport"
 )
 
 // setup describes a cluster. The zero value is five nodes with default settings.
@@ -27,6 +28,8 @@ type setup struct {
 	initFlags  []string
 	// faultyDisks runs nodes whose disks obey node.setDisk.
 	faultyDisks bool
+	// host is the loopback address of its nodes, if the test needs to know it beforehand.
+	host string
 	// secrets is a folder made by `meterline credentials`.
 	secrets string
 	// prepare is called for each node before its first start.
@@ -78,9 +81,12 @@ func (c *cluster) found() *cluster {
 }
 
 func (c *cluster) newNode() *node {
+	if c.host == "" {
+		c.host = testport.NewHost()
+	}
 	name := fmt.Sprintf("n%d", len(c.nodes))
 	n := &node{
-		t: c.t, name: name, addr: freeAddr(c.t), binary: binary, flags: slices.Clone(c.flags),
+		t: c.t, name: name, addr: testport.ReserveOn(c.t, c.host), binary: binary, flags: slices.Clone(c.flags),
 		dir: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"),
 		scheme: "http", web: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: patience}},
 	}

@@ -82,7 +82,7 @@ func TestTokensReloadAndNameTheirActs(t *testing.T) {
 
 func TestCertificatesChangeUnderLoad(t *testing.T) {
 	c, _ := startSecured(t)
-	fresh, old := makeCredentials(t), t.TempDir()
+	fresh, old := makeCredentials(t, "--host", c.host), t.TempDir()
 	check(t, os.CopyFS(old, os.DirFS(c.secrets)))
 	both := []string{secret(t, old, "node", "ca.crt"), secret(t, fresh, "node", "ca.crt")}
 	check(t, os.WriteFile(filepath.Join(c.adminFolder(), "ca.crt"), []byte(strings.Join(both, "\n")), 0o600))

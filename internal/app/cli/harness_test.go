@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meterline/internal/app/localcluster"
+	"meterline/internal/lab/testport"
 )
 
 // binary is the meterline program. Nodes are real processes; client commands run in the test's own.
@@ -38,7 +39,7 @@ type user struct {
 }
 
 func startCluster(t testing.TB) (*localcluster.Cluster, user) {
-	nodes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Dir: t.TempDir()})
+	nodes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Host: testport.NewHost(), Dir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -69,8 +69,9 @@ func TestSecuredCluster(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	secrets := filepath.Join(dir, "secrets")
-	user{t: t}.run(0, "", "credentials", secrets, "--host", "127.0.0.1")
 	addrs := testport.ReserveMany(t, 5)
+	host, _, _ := strings.Cut(addrs[0], ":")
+	user{t: t}.run(0, "", "credentials", secrets, "--host", host)
 	for _, addr := range addrs {
 		_, stop := launch(t, dir, "node", "--dir", t.TempDir(), "--listen", addr, "--join", strings.Join(addrs, ","), "--credentials", "secrets/node")
 		defer stop()

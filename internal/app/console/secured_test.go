@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,8 +44,8 @@ type secured struct {
 
 func startSecured(t *testing.T) *secured {
 	s := &secured{secrets: filepath.Join(t.TempDir(), "secrets")}
-	must(t, auth.Create(s.secrets))
 	s.addrs = testport.ReserveMany(t, cluster.Voters)
+	must(t, auth.Create(s.secrets, netip.MustParseAddrPort(s.addrs[0]).Addr().String()))
 	s.stops = make([]func(), len(s.addrs))
 	for i := range s.addrs {
 		s.dirs = append(s.dirs, t.TempDir())

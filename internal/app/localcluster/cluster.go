@@ -21,7 +21,7 @@ import (
 	"meterline/internal/storage/vfs"
 )
 
-// Config describes a cluster. A folder that already holds one keeps its port
+// Config describes a cluster. A folder that already holds one keeps its host, port
 // and zones, and grows to Nodes if it has fewer.
 type Config struct {
 	// Binary is the meterline program.
@@ -30,6 +30,8 @@ type Config struct {
 	Dir string
 	// Nodes defaults to five. Port is the first node's; zero finds free ones.
 	Nodes, Port int
+	// Host is a loopback address, if not 127.0.0.1.
+	Host string
 	// Zones deals the nodes into that many zones, if it is not zero.
 	Zones int
 	// Args are extra flags for every node.

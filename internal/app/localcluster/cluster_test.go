@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/testport"
 )
 
 func must(t *testing.T, err error) {
@@ -44,7 +45,7 @@ func TestClusterSurvivesHandlingAndReopens(t *testing.T) {
 	ctx := bounded(t)
 	binary, err := BuildBinary(t.TempDir())
 	must(t, err)
-	config := Config{Binary: binary, Dir: t.TempDir(), Zones: 3}
+	config := Config{Binary: binary, Host: testport.NewHost(), Dir: t.TempDir(), Zones: 3}
 	c, err := Start(ctx, config)
 	must(t, err)
 	defer c.Stop()

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,18 +31,21 @@ const (
 
 // layout is what must stay the same when a folder is reopened: nodes are named by their addresses.
 type layout struct {
-	Version int  `json:"version"`
-	Nodes   int  `json:"nodes"`
-	Port    int  `json:"port"`
-	Zones   int  `json:"zones"`
-	Founded bool `json:"founded"`
+	Version int    `json:"version"`
+	Nodes   int    `json:"nodes"`
+	Host    string `json:"host,omitempty"`
+	Port    int    `json:"port"`
+	Zones   int    `json:"zones"`
+	Founded bool   `json:"founded"`
 }
 
-func (l *layout) addr(node int) string { return "127.0.0.1:" + strconv.Itoa(l.Port+node) }
+func (l *layout) host() string { return cmp.Or(l.Host, loopback.Host) }
+
+func (l *layout) addr(node int) string { return l.host() + ":" + strconv.Itoa(l.Port+node) }
 
 // planLayout squares the config with what the folder already holds.
 func planLayout(dir vfs.FS, config Config) (layout, error) {
-	l := layout{Version: layoutVersion, Port: config.Port, Zones: config.Zones}
+	l := layout{Version: layoutVersion, Host: config.Host, Port: config.Port, Zones: config.Zones}
 	switch stored, err := vfs.ReadFile(dir, layoutFile); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
@@ -83,7 +87,7 @@ func (l *layout) findPorts() error {
 // checkPorts also keeps us from mistaking another cluster's nodes for our own.
 func (l *layout) checkPorts(first, end int) error {
 	for node := first; node < end; node++ {
-		if err := loopback.CheckTCP(l.Port + node); err != nil {
+		if err := loopback.CheckTCP(l.host(), l.Port+node); err != nil {
 			return fmt.Errorf("node %d cannot have its port: %w", node, err)
 		}
 	}

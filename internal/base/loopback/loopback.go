@@ -1,18 +1,26 @@
-// Package loopback finds out whether a port of 127.0.0.1 is free, and leaves it so.
+// Package loopback finds out whether a port of a loopback address is free, and leaves it so.
 package loopback
 
 import (
 	"fmt"
+	"net/netip"
 	"syscall"
 )
 
+// Host is the loopback address that every system has.
+const Host = "127.0.0.1"
+
 // CheckTCP says why nothing could listen on a port.
-func CheckTCP(port int) error { return check(syscall.SOCK_STREAM, port) }
+func CheckTCP(host string, port int) error { return check(syscall.SOCK_STREAM, host, port) }
 
 // CheckUDP says why nothing could take datagrams on a port.
-func CheckUDP(port int) error { return check(syscall.SOCK_DGRAM, port) }
+func CheckUDP(host string, port int) error { return check(syscall.SOCK_DGRAM, host, port) }
 
-func check(kind, port int) error {
+func check(kind int, host string, port int) error {
+	ip, err := netip.ParseAddr(host)
+	if err != nil || !ip.Is4() || !ip.IsLoopback() {
+		return fmt.Errorf("%q is no loopback address of IPv4", host)
+	}
 	// A child that was forked meanwhile would hold the port until it ran its program.
 	// Package net cannot be used under this lock, since on some systems it takes it too.
 	syscall.ForkLock.RLock()
@@ -28,8 +36,8 @@ func check(kind, port int) error {
 			return err
 		}
 	}
-	if err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port}); err != nil {
-		return fmt.Errorf("127.0.0.1:%d: %w", port, err)
+	if err := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: ip.As4(), Port: port}); err != nil {
+		return fmt.Errorf("%s:%d: %w", host, port, err)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
+	"meterline/internal/lab/testport"
 )
 
 var (
@@ -65,7 +66,7 @@ func sound(t *testing.T, r *report.Report, err error) {
 func startCluster(t *testing.T, c *Config) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	local, err := localcluster.Start(ctx, localcluster.Config{Binary: c.Binary, Dir: t.TempDir()})
+	local, err := localcluster.Start(ctx, localcluster.Config{Binary: c.Binary, Host: testport.NewHost(), Dir: t.TempDir()})
 	must(t, err)
 	t.Cleanup(local.Stop)
 	c.Addrs = local.Addrs()

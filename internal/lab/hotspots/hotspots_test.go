@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/app/localcluster"
+	"meterline/internal/lab/testport"
 )
 
 // Each case waits, on real processes, for a state that the balancer must reach.
@@ -31,7 +32,7 @@ func TestBalancerOnProcesses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config := Config{
-				Cluster: localcluster.Config{Binary: binary, Dir: filepath.Join(t.TempDir(), "cluster"), Nodes: 6, Zones: 3},
+				Cluster: localcluster.Config{Binary: binary, Host: testport.NewHost(), Dir: filepath.Join(t.TempDir(), "cluster"), Nodes: 6, Zones: 3},
 				Seed:    1, Meters: 20000, History: 1, Points: 5000, Queries: 20,
 				Before: 3 * time.Second, After: 3 * time.Minute, Window: time.Second, Until: reached,
 			}

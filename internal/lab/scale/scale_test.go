@@ -9,6 +9,7 @@ import (
 
 	"meterline/client"
 	"meterline/internal/app/localcluster"
+	"meterline/internal/lab/testport"
 )
 
 func TestASmallClusterIsMeasured(t *testing.T) {
@@ -34,7 +35,7 @@ func TestTheCheckFindsMissingAndAlteredPoints(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Dir: t.TempDir()})
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Host: testport.NewHost(), Dir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}
