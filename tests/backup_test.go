@@ -157,7 +157,7 @@ func TestBackupHoldsEveryPointThroughKillsSplitsAndMoves(t *testing.T) {
 func TestKilledBackupResumesAndKilledRestoreIsRepeated(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f, dest := c.fill(4), t.TempDir()
-	c.settle()
+	c.hold()
 	cmd, _ := c.begin("backup", dest, "--rate", "300KB")
 	eventually(t, "some parts", func() error { return expect(len(backupFiles(t, dest, "parts/*/*.index")) >= 3, "too few") })
 	abort(t, cmd)
@@ -191,7 +191,7 @@ func TestLaterBackupsFollowDeletesAndRetention(t *testing.T) {
 	now := time.Now().Unix()
 	check(t, c.nodes[0].post(fmt.Sprintf("power,feeder=3,meter=%s kw=1 %d\npower,meter=lone kw=2 %[2]d\npower,feeder=5,meter=1 kw=3 %[2]d\npower,feeder=5,meter=1 kw=4 1000000000", customer, now)).is(204))
 	check(t, c.command("buckets", "set", "north", "south").is(0))
-	c.settle()
+	c.hold()
 	first := c.backUp(dest)
 	again := c.backUp(dest)
 	check(t, expect(again.Points == first.Points && again.Moved < first.Moved/50, "with no change, %d bytes were stored after %d", again.Moved, first.Moved))

@@ -125,7 +125,7 @@ func TestThreeOfFiveSeatsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 			f := c.fill(2)
-			victims := majorityOfSomeRanges(t, c.settle())
+			victims := majorityOfSomeRanges(t, c.hold())
 			for _, n := range victims {
 				fault.do(n)
 			}
@@ -158,6 +158,7 @@ func TestThreeOfFiveSeatsDown(t *testing.T) {
 				fault.undo(n)
 			}
 			c.awaitHealthy()
+			c.release()
 			check(t, gateway.post(lineForEveryMeter()).is(http.StatusNoContent))
 			f.verify()
 		})

@@ -117,7 +117,7 @@ func TestCorruptBlockIsNeverServed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, setup{splitBytes: smallRanges})
 			f := c.fill(2)
-			keepers := c.settle()[0].keepers
+			keepers := c.hold()[0].keepers
 			rotten, copied := keepers[0], keepers[0].copied()
 			kill(keepers[1:]...)
 			f.verify() // so that the refusal below is not an election's
@@ -129,6 +129,7 @@ func TestCorruptBlockIsNeverServed(t *testing.T) {
 			start(keepers[1:]...)
 			f.verify()
 			rotten.awaitMetric("meterline_repair_bytes_total", func(now float64) bool { return now > copied })
+			c.release()
 			c.awaitHealthy()
 			f.verify()
 		})
@@ -307,11 +308,12 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 func TestFullDiskShedsItsRanges(t *testing.T) {
 	fullDisks(t, 6, func(c *cluster, fill, free func(*node)) {
 		f := c.fill(6)
-		full := c.busiest(c.settle())
+		full := c.busiest(c.hold())
 		kept := len(keptBy(c.ranges(), full))
 		f.live(1)
 		fill(full)
 		eventually(c.t, "ranges to move away", func() error { return expect(len(keptBy(c.ranges(), full)) < kept, "none has") })
+		c.release()
 		f.progress()
 		free(full)
 		full.awaitMetric("meterline_disk_full", zero)

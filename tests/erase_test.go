@@ -159,7 +159,7 @@ func TestDeleteOutlastsAnAbsentNodeAndAnOldDisk(t *testing.T) {
 	})
 	f.finish()
 	c.awaitHealthy()
-	spans = c.settle()
+	spans = c.hold()
 	if keepers = spans[len(spans)-1].keepers; slices.Contains(keepers, restored) {
 		kill(without(keepers, restored)...)
 	}
@@ -234,14 +234,14 @@ func (c *cluster) deleteWithout(victims []*node) (notHalfWay error) {
 func TestDeleteThatFailsHalfWaySaysSoAndCanBeRepeated(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
-	spans := c.settle()
+	spans := c.hold()
 	check(t, c.deleteWithout(majorityOfSomeRanges(t, spans, spans[0]))) // the next test stops the first range
 }
 
 func TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges})
 	c.fill(2)
-	spans := c.settle()
+	spans := c.hold()
 	stopped := func(trio []*node) int {
 		return len(slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return len(without(s.seats, trio...)) >= 3 }))
 	}

@@ -50,7 +50,7 @@ func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, setup{splitBytes: smallRanges})
 			f := c.fill(2)
-			spans := c.settle()
+			spans := c.hold()
 			lost := spans[0].keepers
 			destroy(lost...)
 			if emptied {
@@ -74,6 +74,7 @@ func TestThreeLostNodesNeedTheLossAccepted(t *testing.T) {
 				check(t, c.command("node", "forget", "--accept-loss", n.name).is(0))
 			}
 			c.awaitHealthy()
+			c.release()
 			c.requireLossMarked(f)
 			kill(c.running()...)
 			start(without(c.nodes, gone...)...)

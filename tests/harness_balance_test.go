@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,29 @@ var (
 	keeperForBalance = regexp.MustCompile(`msg="making a keeper" range=(\w+) why=balance on=(\S+)|msg="moving a seat" range=(\w+) why=balance from=\S+ to=(\S+) keeper=true`)
 	copiedHistory    = regexp.MustCompile(`msg="copied history" range=(\w+) bytes=(\d+)`)
 )
+
+// hold is for a test that depends on where the ranges are. It lets them settle, pauses
+// balancing, and returns them. Until release, only a repair changes them or the directory's.
+func (c *cluster) hold() (points []span) {
+	c.t.Helper()
+	c.settle()
+	check(c.t, c.command("balance", "pause").is(0))
+	eventually(c.t, "the tree to show the last moves", func() error {
+		var directory []span
+		directory, points = c.allRanges()
+		all := append(directory, points...)
+		return cmp.Or(expect(!slices.ContainsFunc(all, span.moving), "%v", layoutOf(all)), c.healthy())
+	})
+	return points
+}
+
+// release lets the rest of a test meet splits and moves again.
+func (c *cluster) release() {
+	c.t.Helper()
+	check(c.t, c.command("balance", "resume").is(0))
+}
+
+func (s span) moving() bool { return s.leader == nil || len(s.seats) != 5 || len(s.keepers) != 3 }
 
 // addedForBalance returns the keepers that the balancer has begun to add so far, by range. It may add one at any time.
 func (c *cluster) addedForBalance() map[string][]*node {

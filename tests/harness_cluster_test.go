@@ -279,13 +279,13 @@ func (c *cluster) settle() []span {
 	return c.stillFor(time.Second)
 }
 
-// stillFor waits longer than settle. Even so a last move for balance may follow, at a random time.
+// stillFor waits longer than settle. Even so a last move for balance may follow, at a random time, unless the test calls hold.
 func (c *cluster) stillFor(still time.Duration) (spans []span) {
 	c.t.Helper()
 	layout, since := "", time.Now()
 	eventually(c.t, "the ranges to settle", func() error {
 		spans = c.ranges()
-		moving := slices.ContainsFunc(spans, func(s span) bool { return s.leader == nil || len(s.seats) != 5 || len(s.keepers) != 3 })
+		moving := slices.ContainsFunc(spans, span.moving)
 		unsplit := c.splitBytes > 0 && len(spans) < c.filled/c.splitBytes
 		unspread := len(spans) >= len(c.nodes) && slices.ContainsFunc(c.running(), func(n *node) bool { return len(keptBy(spans, n)) == 0 })
 		if now := fmt.Sprint(layoutOf(spans)); now != layout || moving || unsplit || unspread {

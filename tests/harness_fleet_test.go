@@ -213,11 +213,11 @@ func (f *fleet) verify() {
 	}
 }
 
-// verifyCopy proves that a node holds its ranges whole, by killing their other keepers, two at a time.
+// verifyCopy proves that a node holds its ranges whole, by killing their other keepers, two at a time. It leaves balancing paused.
 func (f *fleet) verifyCopy(n *node) {
 	f.c.t.Helper()
 	f.stop()
-	kept := keptBy(f.c.settle(), n)
+	kept := keptBy(f.c.hold(), n)
 	if len(kept) == 0 {
 		f.c.t.Fatalf("%s keeps no range", n)
 	}

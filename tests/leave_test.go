@@ -111,7 +111,8 @@ func TestReplacingEveryNodeChangesNoAnswer(t *testing.T) {
 func TestRetiringNodeKeepsItsCopyWhenTheTargetDies(t *testing.T) {
 	c := startCluster(t, setup{splitBytes: megabyte / 2})
 	f := c.fill(5)
-	spans := c.stillFor(settleTime)
+	c.stillFor(settleTime)
+	spans := c.hold()
 	leaver, directoryWas := c.busiest(spans), c.directory()[0]
 	// Slow every node down, so that no copy is finished, by the target or by a stand-in.
 	for _, n := range c.nodes {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meterline/client"
 )
@@ -15,7 +14,7 @@ import (
 func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
 	c.fill(2)
-	c.settle()
+	c.hold()
 	lost := c.directory()[0].seats
 	destroy(lost...)
 	for _, n := range lost {
@@ -36,7 +35,7 @@ func TestLossOfAllFiveSeatsCanBeAccepted(t *testing.T) {
 func TestLossOfTheFirstRangeCanBeAcceptedAfterAMove(t *testing.T) {
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges})
 	c.fill(2)
-	c.settle()
+	c.hold()
 	lost := c.directory()[0].seats
 	kill(c.nodes...)
 	moved := c.copyFolders()
@@ -92,23 +91,18 @@ func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
 	c.fill(2).verify()
 }
 
-// killFirstRange kills all the seats of the first range of points. It tries again if one had just moved.
+// killFirstRange kills all the seats of the first range of points.
 func (c *cluster) killFirstRange() span {
-	for range 5 {
-		r := c.settle()[0]
-		kill(r.seats...)
-		lost := func(problem string) bool {
-			return strings.HasPrefix(problem, "range "+r.id+" ") && strings.Contains(problem, "none of its seats answers")
-		}
-		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(pollEvery) {
-			if status, err := c.status(c.running()[0]); err == nil && slices.ContainsFunc(status.Problems, lost) {
-				return r
-			}
-		}
-		start(r.seats...)
+	r := c.hold()[0]
+	kill(r.seats...)
+	lost := func(problem string) bool {
+		return strings.HasPrefix(problem, "range "+r.id+" ") && strings.Contains(problem, "none of its seats answers")
 	}
-	c.t.Fatal("status never called the range lost")
-	return span{}
+	eventually(c.t, "status to call the range lost", func() error {
+		status, err := c.status(c.running()[0])
+		return cmp.Or(err, expect(slices.ContainsFunc(status.Problems, lost), "it reports %+v", status))
+	})
+	return r
 }
 
 // Five machines that are only switched off could later serve their range among themselves, and so it is not given up.

@@ -133,7 +133,8 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 	const repairAfter = 6 * time.Second
 	c := startCluster(t, setup{nodes: 9, splitBytes: smallRanges, flags: []string{"--repair-after", repairAfter.String()}})
 	f := c.fill(4)
-	lost := c.busiest(c.stillFor(settleTime))
+	c.stillFor(settleTime)
+	lost := c.busiest(c.hold())
 	before := map[*node]float64{}
 	for _, n := range without(c.nodes, lost) {
 		before[n] = n.copied()
@@ -146,6 +147,7 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 	// Silence counts from the last ping, a little before the kill.
 	check(t, expect(time.Since(began) > repairAfter-time.Second, "replaced after only %v", time.Since(began)))
 	check(t, expect(c.logged(replacing) > 0, "no leader says why"))
+	c.release()
 	f.live(1)
 	c.awaitHealthy()
 	helpers := slices.DeleteFunc(c.running(), func(n *node) bool { return n.copied() == before[n] })
@@ -158,12 +160,11 @@ func TestLostNodeIsReplacedByManyPeers(t *testing.T) {
 func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 	c := startCluster(t, setup{nodes: 8, splitBytes: smallRanges}) // it would wait ten minutes
 	f := c.fill(4)
-	before := c.settle()
+	before := c.hold()
 	lost := before[0].keepers[:2]
 	destroy(lost...)
 	began := time.Now()
 	c.awaitSilent(lost...)
-	underWay := c.addedForBalance()
 	var after []span
 	eventually(t, "a second copy of every range", func() error {
 		after = c.ranges()
@@ -171,13 +172,13 @@ func TestLastCopyIsRepairedFirstWithoutWaiting(t *testing.T) {
 		return expect(!alone, "%v", layoutOf(after))
 	})
 	check(t, expect(time.Since(began) < 30*time.Second, "it took %v", time.Since(began)))
-	for _, s := range before {
-		i := slices.IndexFunc(after, func(a span) bool { return a.id == s.id }) // a late split shifts the list
-		gained := without(after[i].keepers, slices.Concat(s.keepers, underWay[s.id])...)
+	for i, s := range before {
+		gained := without(after[i].keepers, s.keepers...)
 		if len(without(s.keepers, lost...)) == 2 && len(without(after[i].keepers, lost...)) > 2 && len(gained) > 0 {
 			t.Errorf("range %s had two copies, and did not wait: %v, then %v", s.id, s.keepers, after[i].keepers)
 		}
 	}
+	c.release()
 	check(t, c.command("node", "forget", lost[0].name).is(0))
 	check(t, c.command("node", "forget", lost[1].name).is(0))
 	c.awaitHealthy()
@@ -199,7 +200,8 @@ func TestRepairIsThrottledAndResumes(t *testing.T) {
 	const rate = megabyte / 2
 	c := startCluster(t, setup{splitBytes: smallRanges})
 	f := c.fill(10)
-	spans := c.stillFor(settleTime)
+	c.stillFor(settleTime)
+	spans := c.hold()
 	emptied := c.busiest(spans)
 	held := f.bytesIn(keptBy(spans, emptied))
 	destroy(emptied)
@@ -234,7 +236,7 @@ func TestRepairOutlivesASourceThatSeemsAlive(t *testing.T) {
 
 func outliveSource(c *cluster) {
 	f := c.fill(4)
-	spans := c.settle()
+	spans := c.hold()
 	emptied := c.busiest(spans)
 	held := f.bytesIn(keptBy(spans, emptied))
 	destroy(emptied)
