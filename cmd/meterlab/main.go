@@ -30,7 +30,7 @@ func main() {
 	addProfileFlag(root)
 	root.AddCommand(
 		bench.Command(),
-		bench.FormatsCommand(),
+		bench.OpsCommand(),
 		hotspots.Command(),
 		check.Command(),
 		overload.Command(),

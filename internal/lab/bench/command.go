@@ -24,7 +24,6 @@ import (
 func Command() *cobra.Command {
 	config := DefaultConfig()
 	var asJSON bool
-	var splitBytes string
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a cluster under a utility's load, checking every answer",
@@ -33,9 +32,6 @@ every answer. With no --addr or --peer it starts a local cluster. It fails if an
 answer is wrong or the run is void. See docs/internals/benchmarking.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if splitBytes != "" {
-				config.NodeArgs = append(config.NodeArgs, "--split-bytes="+splitBytes)
-			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			go gcpace.Run(ctx)
@@ -50,7 +46,6 @@ answer is wrong or the run is void. See docs/internals/benchmarking.md.`,
 	flags := command.Flags()
 	flags.SortFlags = false
 	storeFlags(flags, &config)
-	flags.StringVar(&splitBytes, "split-bytes", "", "size at which a local cluster splits a range")
 	dataFlags(flags, &config.Shape)
 	loadFlags(flags, &config)
 
@@ -79,7 +74,18 @@ func storeFlags(f *pflag.FlagSet, c *Config) {
 	f.StringVar(&c.Binary, "binary", "", "the meterline program (default: built from the module that holds the working directory)")
 	f.StringVar(&c.Dir, "dir", "", "keep the store's data here, and reuse its history (default: a temporary folder)")
 	f.BoolVar(&c.SkipDirectory, "skip-directory", false, "found a local cluster with that flag")
-	f.StringArrayVar(&c.NodeArgs, "node-arg", nil, "extra flag for each node or for the peer; may be repeated")
+	nodeArg := func(prefix string) func(string) error {
+		return func(value string) error {
+			c.NodeArgs = append(c.NodeArgs, prefix+value)
+			return nil
+		}
+	}
+	f.Func("node-arg", "extra `flag` for each node or for the peer; may be repeated", nodeArg(""))
+	f.Func("split-bytes", "`size` at which a local cluster splits a range", nodeArg("--split-bytes="))
+	f.BoolVar(&c.HTTPOnly, "http-only", false, "use no Go client, so that --binary or --addr may be of another release")
+	f.StringSliceVar(&c.HTTPAddrs, "http-addr", nil, "send HTTP requests here, and not to the nodes")
+	f.StringVar(&c.Gateway, "gateway", "", "start this `command`, send it the HTTP requests and count its CPU; {program}, {nodes} and {listen} are filled in")
+	f.IntSliceVar(&c.PIDs, "pid", nil, "count these processes' CPU with the nodes' (Linux)")
 }
 
 func dataFlags(f *pflag.FlagSet, s *workload.Shape) {
@@ -104,6 +110,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.IntVar(&c.HotMeters, "hot-meters", c.HotMeters, "size of that feeder, as nearly as the fleet allows")
 	f.StringVar(&c.Collectors, "collectors", c.Collectors, "live writes: district, scattered or none")
 	f.IntVar(&c.BatchMeters, "batch", c.BatchMeters, "meters in a collector's batch")
+	f.BoolVar(&c.NoFeeder, "no-feeder", false, "write every reading with no feeder; the mix must ask only about meters")
 	f.StringVar(&c.ReadVia, "read-via", "", "client (default), csv, json or arrow; for a peer, native (default) or json")
 	f.StringVar(&c.WriteVia, "write-via", "", "client (default) or line; for a peer, line")
 	f.DurationVar(&c.Settle, "settle", 0, "wait between loading history and the run")

@@ -54,6 +54,11 @@ type Config struct {
 	NodeArgs      []string
 	SkipDirectory bool
 	Pin           bool
+	// Any Meterline cluster.
+	HTTPOnly  bool
+	HTTPAddrs []string
+	Gateway   string
+	PIDs      []int
 	// Peer is a VictoriaMetrics program or address.
 	Peer string
 }
@@ -98,6 +103,8 @@ func (c *Config) resolve() (workload.Mix, error) {
 	readers, writers := []string{"client", "csv", "json", "arrow"}, []string{"client", "line"}
 	if c.Peer != "" {
 		readers, writers = []string{"native", "json"}, []string{"line"}
+	} else if c.HTTPOnly {
+		readers, writers = readers[1:], writers[1:]
 	}
 	setDefault(&c.ReadVia, readers[0])
 	setDefault(&c.WriteVia, writers[0])
@@ -153,6 +160,10 @@ func (c *Config) checkCombination(mix workload.Mix) error {
 	switch faulty := c.Fault != ""; {
 	case c.Pin && (c.given() || c.Peer != ""):
 		return errors.New("--pin needs a local cluster")
+	case c.HTTPOnly && (faulty || c.Pin || c.Cold || c.HotFeeder != 0 || c.Zones != 0 || c.Dir != ""):
+		return errors.New("a build that is driven only over HTTP takes no --fault, --pin, --cold, --hot-feeder, --zones or --dir")
+	case c.Peer != "" && (c.Gateway != "" || len(c.HTTPAddrs) > 0):
+		return errors.New("--gateway and --http-addr do not go with --peer")
 	case !(c.CheckShare >= 0 && c.CheckShare <= 1):
 		return errors.New("--check-share must be 0 to 1")
 	case c.Duration <= 0 || c.Timeout <= 0 || c.BatchMeters < 1 || c.Workers < 1 || c.Clients < 1 || c.Warmup < 0:

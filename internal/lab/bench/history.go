@@ -20,6 +20,8 @@ import (
 
 const (
 	historyBatchPoints = 100_000
+	// auditedMeters are read back where there are no feeders to ask for.
+	auditedMeters = 20_000
 	// patience is how long loading and the final check go on repeating one failing request.
 	patience = time.Minute
 	// endOfTime is later than any run.
@@ -32,15 +34,17 @@ const (
 	markFeeder = 0
 	begunMark  = meters.Power
 	loadedMark = meters.Voltage
+	// The time of this one is run.unwritten.
+	unwrittenMark = meters.Energy
 )
 
 // marks is a workload.Sink for what earlier runs and other shards left.
 type marks struct {
 	config *Config
 	// some and foreign are about all shards, and epoch and loaded about this one.
-	some, foreign bool
-	epoch         meters.Slot
-	loaded        bool
+	some, foreign    bool
+	epoch, unwritten meters.Slot
+	loaded           bool
 }
 
 func (m *marks) Add(series workload.Series, times []int64, values []float64) {
@@ -52,7 +56,9 @@ func (m *marks) Add(series workload.Series, times []int64, values []float64) {
 			m.config.Shape = withOutage
 		}
 		m.some, m.foreign = true, m.foreign || value != m.config.Fingerprint()
-		if int(series.Meter) == m.config.Shard {
+		if series.Channel == unwrittenMark {
+			m.unwritten = max(m.unwritten, meters.SlotOf(times[i]))
+		} else if int(series.Meter) == m.config.Shard {
 			m.epoch, m.loaded = meters.SlotOf(times[i]), m.loaded || series.Channel == loadedMark
 		}
 	}
@@ -77,7 +83,7 @@ func (r *run) inspect(ctx context.Context) (*marks, error) {
 }
 
 // provideHistory lays out the dataset and writes its history, unless an earlier run did.
-func (r *run) provideHistory(ctx context.Context) error {
+func (r *run) provideHistory(ctx context.Context, load func(context.Context) error) error {
 	found, err := r.inspect(ctx)
 	if err != nil {
 		return err
@@ -89,23 +95,23 @@ func (r *run) provideHistory(ctx context.Context) error {
 	if err := r.layOut(cmp.Or(found.epoch, epoch)); err != nil {
 		return err
 	}
-	if r.reused = found.loaded; r.reused {
+	if r.reused, r.unwritten = found.loaded, found.unwritten; r.reused {
 		r.log.Print("reusing the history in the store")
 		return nil
 	}
-	if err := r.mark(ctx, begunMark); err != nil {
+	if err := r.mark(ctx, begunMark, r.dataset.Epoch); err != nil {
 		return err
 	}
-	if err := r.loadHistory(ctx); err != nil {
+	if err := load(ctx); err != nil {
 		return fmt.Errorf("loading history: %w", err)
 	}
-	return r.mark(ctx, loadedMark)
+	return r.mark(ctx, loadedMark, r.dataset.Epoch)
 }
 
-func (r *run) mark(ctx context.Context, channel meters.Channel) error {
+func (r *run) mark(ctx context.Context, channel meters.Channel, at meters.Slot) error {
 	batch := r.store.writer.NewBatch()
 	batch.Add(workload.Series{Feeder: markFeeder, Meter: uint32(r.config.Shard), Channel: channel},
-		[]int64{r.dataset.Epoch.Start()}, []float64{r.config.Fingerprint()})
+		[]int64{at.Start()}, []float64{r.config.Fingerprint()})
 	if _, err := persist(ctx, batch.Send); err != nil || r.store.flush == nil {
 		return err
 	}
@@ -160,39 +166,50 @@ func (r *run) audit(ctx context.Context) *report.Audit {
 	r.log.Print("reading everything back")
 	// A backlog is read apart, so that the history after it need not be held point by point.
 	_, end := r.live.Slots()
+	if r.dataset.NoFeeder {
+		return r.auditOf(ctx, r.dataset.MeterQueries(auditedMeters, 0, end))
+	}
 	bounds := []meters.Slot{0, end}
 	if r.backlog != nil {
 		_, backlogEnd := r.backlog.Slots()
 		bounds = []meters.Slot{0, backlogEnd, end}
 	}
+	var all []workload.Query
+	for feeder := r.config.Shard; feeder < r.dataset.Fleet.Feeders(); feeder += r.config.Shards {
+		for i := range bounds[1:] {
+			all = append(all, workload.FeederQuery(feeder, bounds[i], bounds[i+1]))
+		}
+	}
+	return r.auditOf(ctx, all)
+}
+
+func (r *run) auditOf(ctx context.Context, all []workload.Query) *report.Audit {
 	var queries, points, wrong, unanswered atomic.Int64
 	// One query that stays unanswered ends the waiting for the others.
 	readers, reading := errgroup.WithContext(ctx)
 	readers.SetLimit(r.config.Workers)
-	for feeder := r.config.Shard; feeder < r.dataset.Fleet.Feeders(); feeder += r.config.Shards {
-		for i := range bounds[1:] {
-			readers.Go(func() error {
-				var last report.Outcome
-				_, err := persist(reading, func(ctx context.Context) error {
-					if last = r.ask(ctx, workload.FeederQuery(feeder, bounds[i], bounds[i+1]), time.Now(), true); last.Wrong {
-						return nil
-					}
-					return last.Err
-				})
-				queries.Add(1)
-				switch {
-				case last.Err == nil:
-					points.Add(last.Points)
+	for _, q := range all {
+		readers.Go(func() error {
+			var last report.Outcome
+			_, err := persist(reading, func(ctx context.Context) error {
+				if last = r.ask(ctx, q, time.Now(), true); last.Wrong {
 					return nil
-				case last.Wrong:
-					wrong.Add(1)
-				default:
-					unanswered.Add(1)
 				}
-				r.recorder.Problem("the final check", last.Wrong, last.Err)
-				return err
+				return last.Err
 			})
-		}
+			queries.Add(1)
+			switch {
+			case last.Err == nil:
+				points.Add(last.Points)
+				return nil
+			case last.Wrong:
+				wrong.Add(1)
+			default:
+				unanswered.Add(1)
+			}
+			r.recorder.Problem("the final check", last.Wrong, last.Err)
+			return err
+		})
 	}
 	_ = readers.Wait() // It is counted as unanswered.
 	return &report.Audit{Queries: queries.Load(), Points: points.Load(), Wrong: wrong.Load(), Unanswered: unanswered.Load()}

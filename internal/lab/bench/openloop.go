@@ -146,7 +146,8 @@ func (s *schedule) sendQueries(ctx context.Context, shares []workload.Share, rat
 		}
 		due := time.Duration(seconds * float64(time.Second))
 		if kind, q, owned := s.picker.Pick(random, shares, due, s.newestAt(due)); owned {
-			s.dispatch(ctx, requests, due, func() { s.query(ctx, s.periodAt(due), due, kind, q) })
+			period := s.periodAt(due)
+			s.dispatch(ctx, requests, period, due, func() { s.query(ctx, period, due, kind, q) })
 		}
 	}
 	return ctx.Err()
@@ -165,14 +166,15 @@ func (s *schedule) sendFeed(ctx context.Context, feed *workload.Feed, from time.
 	defer requests.dismiss()
 	for batch := 0; batch < feed.Batches() && ctx.Err() == nil; batch++ {
 		if due := from + feed.Due(batch); due < s.end() {
-			s.dispatch(ctx, requests, due, func() { s.write(ctx, s.periodAt(due), due, feed, batch) })
+			period := s.periodAt(due)
+			s.dispatch(ctx, requests, period, due, func() { s.write(ctx, period, due, feed, batch) })
 		}
 	}
 	return ctx.Err()
 }
 
 // dispatch waits until a request is due, and starts it.
-func (s *schedule) dispatch(ctx context.Context, requests *crew, due time.Duration, request func()) {
+func (s *schedule) dispatch(ctx context.Context, requests *crew, period *report.Period, due time.Duration, request func()) {
 	// Go's timers may be a millisecond late, which is more than a small query takes.
 	coarse := 2 * time.Millisecond
 	if runtime.GOMAXPROCS(0) == 1 {
@@ -191,7 +193,7 @@ func (s *schedule) dispatch(ctx context.Context, requests *crew, due time.Durati
 	s.outstanding.Add(1)
 	requests.run(func() {
 		defer s.outstanding.Add(-1)
-		if due >= s.config.Warmup {
+		if period != nil {
 			s.recorder.Began(s.elapsed() - due)
 		}
 		request()

@@ -3,37 +3,39 @@ package bench
 import (
 	"context"
 	"fmt"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"meterline/internal/app/localcluster"
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
-	"meterline/internal/lab/ctxtime"
 )
 
 const peerScheme = "http://"
 
 func peerIsAddress(peer string) bool { return strings.HasPrefix(peer, peerScheme) }
 
-// peerFlags make the peer name channels as Meterline does, keep old readings, and cache no results.
-var peerFlags = []string{"-influxMeasurementFieldSeparator=.", "-retentionPeriod=11y", "-search.disableCache"}
+// peerFlags make the peer name channels as Meterline does, keep old readings, cache no results, and refuse no query.
+var peerFlags = []string{
+	"-influxMeasurementFieldSeparator=.", "-retentionPeriod=11y", "-search.disableCache",
+	"-search.maxConcurrentRequests=64", "-search.maxUniqueTimeseries=2000000", "-memory.allowedBytes=6GiB",
+}
 
-func (s *store) openPeer(ctx context.Context, c *Config) (err error) {
+func (s *store) openPeer(ctx context.Context, c *Config) error {
 	addr := strings.TrimSuffix(strings.TrimPrefix(c.Peer, peerScheme), "/")
 	if !peerIsAddress(c.Peer) {
-		if addr, err = freeLoopbackAddr(); err != nil {
+		free, err := freeLoopbackAddrs(1)
+		if err != nil {
 			return err
 		}
+		addr = free[0]
 	}
 	h := target.NewHTTP([]string{addr}, "", nil)
 	s.closers = append(s.closers, h.Close)
 	peer := target.Victoria{HTTP: h, JSON: c.ReadVia == "json"}
 	s.name = "VictoriaMetrics, one node, with no replication and no fsync before it acknowledges"
-	s.reader, s.writer, s.flush = peer, h, peer.Flush
+	s.http, s.reader, s.writer, s.flush = h, peer, h, peer.Flush
 	s.nodes, s.probe = 1, metricsProbe(h, []string{addr})
 	s.size = func(ctx context.Context) (report.Storage, error) {
 		metrics, err := fetchMetrics(ctx, h, addr)
@@ -49,15 +51,6 @@ func (s *store) openPeer(ctx context.Context, c *Config) (err error) {
 	return s.startPeer(ctx, c, h, addr)
 }
 
-func freeLoopbackAddr() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	defer listener.Close()
-	return listener.Addr().String(), nil
-}
-
 func (s *store) startPeer(ctx context.Context, c *Config, h *target.HTTP, addr string) error {
 	binary, err := exec.LookPath(c.Peer)
 	if err != nil {
@@ -69,14 +62,15 @@ func (s *store) startPeer(ctx context.Context, c *Config, h *target.HTTP, addr s
 	}
 	s.dirs = []string{filepath.Join(dir, "peer")}
 	argv := append([]string{binary, "-httpListenAddr=" + addr, "-storageDataPath=" + s.dirs[0]}, peerFlags...)
-	argv = append(argv, c.NodeArgs...)
+	// With its own default for the collector, exports cost the peer several times as much.
+	argv = withDefault("GOGC", "400", append(argv, c.NodeArgs...))
 
 	var program *localcluster.Program
 	start := func(ctx context.Context) (err error) {
 		if program, err = localcluster.StartProgram(argv, s.dirs[0]+".log"); err != nil {
 			return err
 		}
-		return awaitPeer(ctx, program, h, addr)
+		return awaitHealth(ctx, program, h, addr)
 	}
 	stop := func() error {
 		running := program
@@ -97,18 +91,4 @@ func (s *store) startPeer(ctx context.Context, c *Config, h *target.HTTP, addr s
 	}
 	s.probe = localProbe(func(int) int { return program.PID() }, h, []string{addr})
 	return start(ctx)
-}
-
-func awaitPeer(ctx context.Context, program *localcluster.Program, h *target.HTTP, addr string) error {
-	for {
-		if body, err := h.Get(ctx, addr, "/health"); err == nil {
-			return body.Close()
-		}
-		if err := program.Failure(); err != nil {
-			return fmt.Errorf("the peer %w", err)
-		}
-		if err := ctxtime.Sleep(ctx, 50*time.Millisecond); err != nil {
-			return fmt.Errorf("waiting for the peer: %w", err)
-		}
-	}
 }

@@ -34,6 +34,8 @@ type run struct {
 	// reused means that an earlier run left its history and live readings in the store.
 	reused    bool
 	hotFeeder int
+	// unwritten is the slot after those that `meterlab ops` has written to.
+	unwritten meters.Slot
 
 	// start is when the first request is due.
 	start    time.Time
@@ -104,7 +106,7 @@ func (r *run) layOut(epoch meters.Slot) (err error) {
 // prepare brings the store and the checker to where the run can start.
 func (r *run) prepare(ctx context.Context) error {
 	c := &r.config
-	if err := r.provideHistory(ctx); err != nil {
+	if err := r.provideHistory(ctx, r.loadHistory); err != nil {
 		return err
 	}
 	if err := ctxtime.Sleep(ctx, c.Settle); err != nil {
@@ -120,11 +122,10 @@ func (r *run) prepare(ctx context.Context) error {
 	if c.Saturate {
 		liveRounds = saturatedRounds(r.dataset.Meters/c.Shards, c.BatchMeters)
 	}
-	r.live = workload.NewLive(r.dataset, c.BatchMeters, liveRounds, c.Collectors == scattered)
 	if r.mix.HasOutage() {
 		r.backlog = workload.NewBacklog(r.dataset, c.BatchMeters, rounds(c.Warmup+c.Duration-c.burstFrom()))
 	}
-	r.checker = verify.New(r.dataset, r.live, r.backlog, sinceLaunch, verify.Options{Lenient: c.Peer != "", Reused: r.reused})
+	r.checkAgainst(workload.NewLive(r.dataset, c.BatchMeters, liveRounds, c.Collectors == scattered))
 	if c.Cache > 0 {
 		r.cache = &cacheLimit{store: r.store, bytes: c.Cache, readAtDrop: -1}
 		defer r.cache.enforce(ctx)
@@ -134,6 +135,10 @@ func (r *run) prepare(ctx context.Context) error {
 		return r.store.chill(ctx)
 	}
 	return nil
+}
+
+func (r *run) checkAgainst(live *workload.Feed) {
+	r.live, r.checker = live, verify.New(r.dataset, live, r.backlog, sinceLaunch, verify.Options{Lenient: r.config.Peer != "", Reused: r.reused})
 }
 
 // launch is the origin of the times in the record of writes, which must be positive.
@@ -154,7 +159,7 @@ func (r *run) measure(ctx context.Context) error {
 		r.start, r.report.Start = now.Add(given.Sub(now)), given
 		r.log.Print("waiting for the start")
 	}
-	watched := r.store.nodes
+	watched := r.store.nodes + r.store.extras
 	if r.config.Shard != 0 || !r.config.Watch {
 		watched = 0
 	}
@@ -237,6 +242,8 @@ func (r *run) describe() []string {
 	}
 	note(c.Fault != "", "fault %s", c.Fault)
 	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, but not missed if absent")
+	note(c.NoFeeder, "readings had no feeder, and the final check read at most %d meters", auditedMeters)
+	note(c.Gateway != "" || len(c.PIDs) > 0, "the servers' figures include processes beside the nodes")
 	note(c.Cold, "cold page cache")
 	note(c.Aged, "the history was written in time order")
 	note(c.Cache > 0, "the store's files left the page cache whenever it had read %d bytes", c.Cache)

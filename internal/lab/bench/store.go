@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -26,7 +28,11 @@ type store struct {
 	name   string
 	reader target.Reader
 	writer target.Writer
-	// direct is nil for a peer.
+	http   *target.HTTP
+	// addrs are the nodes', and fronts are where HTTP requests go.
+	addrs, fronts []string
+	program       string
+	// direct is nil for a peer, and for a build that is driven only over HTTP.
 	direct *client.Client
 	// size returns the store's own idea of its size.
 	size func(context.Context) (report.Storage, error)
@@ -34,9 +40,9 @@ type store struct {
 	occupied func(context.Context) (bool, error)
 	// flush, if set, makes all that was written visible.
 	flush func(context.Context) error
-	// nodes says how many there are for probe to read.
-	nodes int
-	probe usage.Probe
+	// probe reads the nodes, and after them the extra processes.
+	nodes, extras int
+	probe         usage.Probe
 
 	// The rest is set only for a store that the benchmark started.
 	dirs    []string
@@ -69,6 +75,9 @@ func openStore(ctx context.Context, c *Config) (*store, error) {
 	default:
 		err = s.openLocal(ctx, c)
 	}
+	if err == nil {
+		err = s.addProcesses(ctx, c)
+	}
 	if err != nil {
 		s.close()
 		return nil, err
@@ -92,58 +101,86 @@ func (s *store) folder(given string) (string, error) {
 var lastID = strings.Repeat(string(utf8.MaxRune), keys.MaxIDLength/utf8.UTFMax)
 
 // connect sets up the interfaces to a Meterline cluster.
-func (s *store) connect(c *Config, addrs []string) (*client.Client, *target.HTTP, error) {
+func (s *store) connect(c *Config, addrs []string) error {
 	security, err := auth.ForClient(c.Credentials, "", nil)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	config := client.Config{Addrs: addrs, Credentials: c.Credentials, NoFollow: !c.Follow}
-	direct, err := client.New(config)
-	if err != nil {
-		return nil, nil, err
-	}
-	gateways := target.NewHTTP(addrs, security.Token, security.DialTLS)
-	s.closers = append(s.closers, direct.Close, gateways.Close)
-	s.direct, s.reader, s.writer = direct, target.Client{Client: direct, Drain: c.Drain}, target.Client{Client: direct}
-	readers := target.Readers{s.reader}
-	for range c.Clients - 1 {
-		another, err := client.New(config)
-		if err != nil {
-			return nil, nil, err
+	s.addrs, s.fronts = addrs, addrs
+	if len(c.HTTPAddrs) > 0 {
+		s.fronts = c.HTTPAddrs
+	} else if c.Gateway != "" {
+		if s.fronts, err = freeLoopbackAddrs(1); err != nil {
+			return err
 		}
-		s.closers, readers = append(s.closers, another.Close), append(readers, target.Client{Client: another, Drain: c.Drain})
-		s.reader = readers
 	}
-	if c.ReadVia != "client" {
-		s.reader = target.Points{HTTP: gateways, Format: c.ReadVia}
+	s.http = target.NewHTTP(s.fronts, security.Token, security.DialTLS)
+	s.closers = append(s.closers, s.http.Close)
+	if !c.HTTPOnly {
+		if err := s.connectClients(c); err != nil {
+			return err
+		}
 	}
-	if c.WriteVia != "client" {
-		s.writer = gateways
+	if c.ReadVia != viaClient {
+		s.reader = target.Points{HTTP: s.http, Format: c.ReadVia}
+	}
+	if c.WriteVia != viaClient {
+		s.writer = s.http
 	}
 	s.size = func(ctx context.Context) (report.Storage, error) {
-		status, err := direct.Status(ctx)
+		status, err := s.status(ctx)
 		return report.Storage{CopyBytes: status.Bytes, Ranges: status.Ranges, Copies: cluster.Copies}, err
 	}
-	s.occupied = func(ctx context.Context) (bool, error) {
-		rows := direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{{First: "", Last: lastID}}})
-		defer rows.Close()
-		return rows.Next(), rows.Err()
+	s.occupied = s.hasFeeders
+	return nil
+}
+
+func (s *store) connectClients(c *Config) (err error) {
+	var readers target.Readers
+	for range c.Clients {
+		if s.direct, err = client.New(client.Config{Addrs: s.addrs, Credentials: c.Credentials, NoFollow: !c.Follow}); err != nil {
+			return err
+		}
+		s.closers, readers = append(s.closers, s.direct.Close), append(readers, target.Client{Client: s.direct, Drain: c.Drain})
 	}
-	return direct, gateways, nil
+	s.reader, s.writer = readers, target.Client{Client: s.direct}
+	return nil
+}
+
+func (s *store) status(ctx context.Context) (status client.Status, err error) {
+	if s.direct != nil {
+		return s.direct.Status(ctx)
+	}
+	err = s.http.GetJSON(ctx, "/v1/status", &status)
+	return status, err
+}
+
+func (s *store) hasFeeders(ctx context.Context) (bool, error) {
+	if s.direct == nil {
+		var listing struct{ Feeders []struct{} }
+		err := s.http.GetJSON(ctx, "/v1/feeders?format=json", &listing)
+		return len(listing.Feeders) > 0, err
+	}
+	rows := s.direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{{First: "", Last: lastID}}})
+	defer rows.Close()
+	return rows.Next(), rows.Err()
 }
 
 func (s *store) openGiven(ctx context.Context, c *Config) error {
-	direct, gateways, err := s.connect(c, c.Addrs)
-	if err != nil {
+	if err := s.connect(c, c.Addrs); err != nil {
 		return err
 	}
 	s.name = "Meterline, a given cluster"
 	if c.Shard != 0 || !c.Watch {
 		return nil // The first shard alone watches the nodes.
 	}
+	if c.HTTPOnly {
+		s.nodes, s.probe = len(c.Addrs), metricsProbe(s.http, c.Addrs)
+		return nil
+	}
 	// A new cluster has seats on few of its nodes, so the given addresses count too.
 	// They go by the address that they advertise, lest one node count twice.
-	ranges, err := direct.Ranges(ctx)
+	ranges, err := s.direct.Ranges(ctx)
 	if err != nil {
 		return err
 	}
@@ -160,7 +197,7 @@ func (s *store) openGiven(ctx context.Context, c *Config) error {
 	}
 	slices.Sort(addrs)
 	addrs = slices.Compact(addrs)
-	s.nodes, s.probe = len(addrs), metricsProbe(gateways, addrs)
+	s.nodes, s.probe = len(addrs), metricsProbe(s.http, addrs)
 	return nil
 }
 
@@ -205,16 +242,26 @@ func localProbe(pid func(node int) int, h *target.HTTP, addrs []string) usage.Pr
 	return func(_ context.Context, node int) (usage.Reading, error) { return usage.OfProcess(pid(node)) }
 }
 
+// findProgram builds meterline into dir, unless it was given or is built.
+func (s *store) findProgram(c *Config, dir string) (err error) {
+	if given := cmp.Or(s.program, c.Binary); given != "" {
+		s.program, err = exec.LookPath(given)
+	} else if s.program, err = localcluster.BuildBinary(dir); err != nil {
+		err = fmt.Errorf("give --binary, or run inside the module: %w", err)
+	}
+	return err
+}
+
 func (s *store) openLocal(ctx context.Context, c *Config) error {
 	dir, err := s.folder(c.Dir)
 	if err != nil {
 		return err
 	}
-	binary := c.Binary
-	if binary == "" {
-		if binary, err = localcluster.BuildBinary(dir); err != nil {
-			return fmt.Errorf("give --binary, or run inside the module: %w", err)
-		}
+	if err := s.findProgram(c, dir); err != nil {
+		return err
+	}
+	if c.HTTPOnly {
+		return s.openOtherBuild(ctx, c, dir)
 	}
 	var cores []int
 	if c.Pin {
@@ -223,7 +270,7 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 		}
 	}
 	local, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: binary, Dir: filepath.Join(dir, "cluster"), Nodes: c.Nodes, Zones: c.Zones, Args: c.NodeArgs, Cores: cores,
+		Binary: s.program, Dir: filepath.Join(dir, "cluster"), Nodes: c.Nodes, Zones: c.Zones, Args: c.NodeArgs, Cores: cores,
 		Init: client.InitOptions{SkipDirectory: c.SkipDirectory},
 	})
 	if err != nil {
@@ -231,15 +278,17 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 	}
 	s.closers = append(s.closers, local.Stop)
 	addrs := local.Addrs()
-	_, gateways, err := s.connect(c, addrs)
-	if err != nil {
+	if c.Dir == "" { // Nothing is kept, so an orderly stop would only take time.
+		s.closers = append(s.closers, func() { _ = onNodes(firstNodes(len(addrs)), local.Kill) })
+	}
+	if err := s.connect(c, addrs); err != nil {
 		return err
 	}
 	s.name = strings.TrimSpace(fmt.Sprintf("Meterline, %d local nodes %s", len(addrs), strings.Join(c.NodeArgs, " ")))
 	if c.Pin {
 		s.name += ", each on a core of its own"
 	}
-	s.cluster, s.nodes, s.probe = local, len(addrs), localProbe(local.PID, gateways, addrs)
+	s.cluster, s.nodes, s.probe = local, len(addrs), localProbe(local.PID, s.http, addrs)
 	for node := range addrs {
 		s.dirs = append(s.dirs, local.Dir(node))
 	}

@@ -13,11 +13,11 @@ func (m Millis) String() string {
 	if math.IsInf(float64(m), 1) {
 		return "endless"
 	}
-	return figure(float64(m))
+	return Figure(float64(m))
 }
 
-// figure prints about three significant digits, and a dash for zero.
-func figure(x float64) string {
+// Figure prints about three significant digits, and a dash for zero.
+func Figure(x float64) string {
 	switch {
 	case x == 0:
 		return "-"
@@ -61,7 +61,7 @@ func (r *Report) writeWaits(out io.Writer) {
 		for _, row := range p.Rows {
 			w := row.Waits
 			fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%.0f\t%v\t%v\t%v\t%v\t%d\t%d\t%d\n",
-				p.Name, row.Kind, w.Count(), figure(ratio(w.Count(), p.Seconds)), ratio(row.Points, w.Count()-w.Endless()),
+				p.Name, row.Kind, w.Count(), Figure(ratio(w.Count(), p.Seconds)), ratio(row.Points, w.Count()-w.Endless()),
 				w.Percentile(50), w.Percentile(99), w.Percentile(99.9), w.Percentile(100), w.Endless()-row.Wrong, row.Wrong, row.Unchecked)
 		}
 	}
@@ -101,18 +101,18 @@ func (f Figures) writeServer(out io.Writer) {
 	}
 	table := newTable(out, "period\tserver cores\tCPU ms a query\tdisk KB a query\tM read a CPU-s\tM written a CPU-s\tbusiest/median\tmemory MB\tlargest node MB")
 	for _, p := range f.Periods {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, figure(p.Cores), figure(p.CPUMillisPerQuery), figure(p.DiskBytesPerQuery/1e3),
-			figure(p.ReadPerCPUSecond/1e6), figure(p.WrittenPerCPUSecond/1e6), figure(p.BusiestOverMedian), p.Memory/1e6, p.LargestMemory/1e6)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, Figure(p.Cores), Figure(p.CPUMillisPerQuery), Figure(p.DiskBytesPerQuery/1e3),
+			Figure(p.ReadPerCPUSecond/1e6), Figure(p.WrittenPerCPUSecond/1e6), Figure(p.BusiestOverMedian), p.Memory/1e6, p.LargestMemory/1e6)
 	}
 	table.Flush()
 }
 
 func (r *Report) writeSummary(out io.Writer, figures Figures) {
 	if l := r.Load; l.Points > 0 {
-		fmt.Fprintf(out, "history: %d points in %.1f s (%s M a second), %d retries\n", l.Points, l.Seconds, figure(ratio(l.Points, l.Seconds)/1e6), l.Retries)
+		fmt.Fprintf(out, "history: %d points in %.1f s (%s M a second), %d retries\n", l.Points, l.Seconds, Figure(ratio(l.Points, l.Seconds)/1e6), l.Retries)
 	}
 	if s := r.Storage; s != nil && figures.BytesPerPoint+figures.DiskBytesPerPoint > 0 {
-		fmt.Fprintf(out, "bytes a point a copy: %s by the store's count, %s of disk with logs", figure(figures.BytesPerPoint), figure(figures.DiskBytesPerPoint))
+		fmt.Fprintf(out, "bytes a point a copy: %s by the store's count, %s of disk with logs", Figure(figures.BytesPerPoint), Figure(figures.DiskBytesPerPoint))
 		if s.Ranges > 0 {
 			fmt.Fprintf(out, "; %d ranges", s.Ranges)
 		}

@@ -47,6 +47,9 @@ func (w Waits) Count() int64 { return w.finite.TotalCount() + w.endless }
 // Endless returns the number of errors and wrong answers.
 func (w Waits) Endless() int64 { return w.endless }
 
+// Served leaves out the endless waits.
+func (w Waits) Served() Waits { return Waits{finite: w.finite} }
+
 // Percentile returns the least wait that the given percentage did not exceed.
 func (w Waits) Percentile(percent float64) Millis {
 	// The small subtraction keeps rounding from turning 99.9% of 1,000 into the 1,000th.

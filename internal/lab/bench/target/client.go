@@ -20,8 +20,7 @@ type Client struct {
 	Drain bool
 }
 
-// Query implements Reader.
-func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
+func clientQuery(q workload.Query) client.Query {
 	request := client.Query{From: time.Unix(0, q.From.Start()), To: time.Unix(0, q.To.Start())}
 	if q.Slide > 0 {
 		request.From, request.To = request.From.Add(q.Slide-meters.Interval), request.To.Add(q.Slide)
@@ -31,7 +30,12 @@ func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink)
 	} else {
 		request.Meters = []string{id}
 	}
-	rows := c.Client.Query(ctx, request)
+	return request
+}
+
+// Query implements Reader.
+func (c Client) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
+	rows := c.Client.Query(ctx, clientQuery(q))
 	defer rows.Close()
 	count, counting := sink.(*Count)
 	if counting && c.Drain {
@@ -69,7 +73,9 @@ type clientBatch struct {
 }
 
 func (b *clientBatch) Add(series workload.Series, times []int64, values []float64) {
-	b.feeder = strconv.AppendUint(b.feeder[:0], uint64(series.Feeder), 10)
+	if b.feeder = b.feeder[:0]; series.Feeder != workload.NoFeeder {
+		b.feeder = strconv.AppendUint(b.feeder, uint64(series.Feeder), 10)
+	}
 	b.meter = strconv.AppendUint(b.meter[:0], uint64(series.Meter), 10)
 	b.channel = append(b.channel[:0], series.Channel.String()...)
 	for i := 0; i < len(times) && b.err == nil; i++ {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,7 @@ import (
 
 // HTTP sends requests to a store's nodes in turn. As a Writer it sends line protocol.
 type HTTP struct {
-	// gzip asks for zipped answers, and leaves them so.
+	// gzip asks for zipped answers.
 	gzip          bool
 	addrs         []string
 	scheme, token string
@@ -49,6 +50,11 @@ func (h *HTTP) Close() { h.client.CloseIdleConnections() }
 // Get returns the body of one node's successful answer.
 func (h *HTTP) Get(ctx context.Context, addr, path string) (io.ReadCloser, error) {
 	return h.send(ctx, addr, path, nil)
+}
+
+// GetJSON decodes any node's successful answer.
+func (h *HTTP) GetJSON(ctx context.Context, path string, into any) error {
+	return h.read(ctx, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(into) })
 }
 
 // sendToAny passes over nodes that take no connection, as a load balancer would.
@@ -110,7 +116,9 @@ type lineBatch struct {
 func (b *lineBatch) Add(series workload.Series, times []int64, values []float64) {
 	measurement, field, _ := strings.Cut(series.Channel.String(), ".")
 	p := append(b.prefix[:0], measurement...)
-	p = strconv.AppendUint(append(p, ",feeder="...), uint64(series.Feeder), 10)
+	if series.Feeder != workload.NoFeeder {
+		p = strconv.AppendUint(append(p, ",feeder="...), uint64(series.Feeder), 10)
+	}
 	p = strconv.AppendUint(append(p, ",meter="...), uint64(series.Meter), 10)
 	b.prefix = append(append(append(p, ' '), field...), '=')
 	for i, nanos := range times {

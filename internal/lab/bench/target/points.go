@@ -22,22 +22,34 @@ type Points struct {
 	Format string
 }
 
+func (p Points) path(q workload.Query, how workload.Reduction) string {
+	stamp := func(s meters.Slot) string { return time.Unix(0, s.Start()).UTC().Format(time.RFC3339) }
+	selection := fmt.Sprintf("%s=%d", subject(q), q.ID)
+	if how == workload.FleetMax {
+		selection = "all=true"
+	}
+	selection += "&from=" + stamp(q.From) + "&to=" + stamp(q.To) + "&format=" + p.Format
+	switch how {
+	case workload.Raw:
+		return "/v1/points?" + selection
+	case workload.Latest:
+		return fmt.Sprintf("/v1/points?%s&channel=%s&latest=true", selection, how.Channel())
+	default:
+		return fmt.Sprintf("/v1/summary?%s&channel=%s&every=%gs&total=%t&increase=%t", selection, how.Channel(), how.Bucket().Seconds(), how.AddsMeters(), how == workload.Increase)
+	}
+}
+
 // Query implements Reader.
 func (p Points) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
-	stamp := func(s meters.Slot) string { return time.Unix(0, s.Start()).UTC().Format(time.RFC3339) }
-	path := fmt.Sprintf("/v1/points?%s=%d&from=%s&to=%s&format=%s", subject(q), q.ID, stamp(q.From), stamp(q.To), p.Format)
-	body, err := p.HTTP.sendToAny(ctx, path, nil)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	switch p.Format {
-	case "arrow":
-		return decodeArrow(body, sink)
-	case "json":
-		return jsonRows.decode(body, sink)
-	}
-	return csvRows.decode(body, sink)
+	return p.HTTP.read(ctx, p.path(q, workload.Raw), func(body io.Reader) error {
+		switch p.Format {
+		case "arrow", "arrow-plain":
+			return decodeArrow(body, sink)
+		case "json":
+			return jsonRows.decode(body, sink)
+		}
+		return csvRows.decode(body, sink)
+	})
 }
 
 func subject(q workload.Query) string {

@@ -60,7 +60,9 @@ type text interface{ ~string | ~[]byte }
 // parseSeries accepts only names that the workload could have written.
 func parseSeries[T text](feeder, meter, channel T) (s workload.Series, err error) {
 	var feederOK, meterOK bool
-	s.Feeder, feederOK = parseID(feeder)
+	if s.Feeder, feederOK = parseID(feeder); len(feeder) == 0 {
+		s.Feeder, feederOK = workload.NoFeeder, true
+	}
 	s.Meter, meterOK = parseID(meter)
 	for s.Channel = 0; s.Channel < meters.Channels; s.Channel++ {
 		if feederOK && meterOK && s.Channel.String() == string(channel) {

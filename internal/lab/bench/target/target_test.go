@@ -84,7 +84,7 @@ func TestEachFormatComesBackWholeOrFails(t *testing.T) {
 }
 
 func TestForeignNamesAreGarbled(t *testing.T) {
-	for _, row := range []string{"014,1,power.kw", "14,x,power.kw", "14,1,power.w", ",1,power.kw"} {
+	for _, row := range []string{"014,1,power.kw", "14,x,power.kw", "14,1,power.w", "14,,power.kw"} {
 		err := csvRows.decode(strings.NewReader(csvRows.header+row+",2026-01-01T00:00:00Z,1\n"), new(points))
 		if !errors.Is(err, ErrGarbled) {
 			t.Errorf("%s gave %v", row, err)

@@ -22,32 +22,63 @@ type Victoria struct {
 	JSON bool
 }
 
+func (v Victoria) path(q workload.Query, how workload.Reduction) string {
+	from, to, step := q.From.Start()/int64(time.Second), q.To.Start()/int64(time.Second), int64(how.Bucket().Seconds())
+	match := fmt.Sprintf(`{%s="%d"}`, subject(q), q.ID)
+	over := func(seconds int64) string { return fmt.Sprintf("(%s%s[%ds])", how.Channel(), match, seconds) }
+	// The peer's windows include their ends and not their starts, so each ends a millisecond early.
+	instant := func(query string) string {
+		return fmt.Sprintf("/api/v1/query?time=%d.999&query=%s", to-1, url.QueryEscape(query))
+	}
+	buckets := func(query string) string {
+		return fmt.Sprintf("/api/v1/query_range?start=%d.999&end=%d.999&step=%d&query=%s", (from/step+1)*step-1, (to+step-1)/step*step-1, step, url.QueryEscape(query))
+	}
+	switch how {
+	case workload.HourlyMeans:
+		return buckets("avg(avg_over_time" + over(step) + ")")
+	case workload.Total:
+		return buckets("sum(avg_over_time" + over(step) + ")")
+	case workload.Increase:
+		return buckets("sum(increase" + over(step) + ")")
+	case workload.Latest:
+		return instant("last_over_time" + over(to-from))
+	case workload.FleetMax:
+		match = ""
+		return instant("max(max_over_time" + over(to-from) + ")")
+	default:
+		export := "/api/v1/export/native"
+		if v.JSON {
+			export = "/api/v1/export"
+		}
+		return fmt.Sprintf("%s?start=%d&end=%d&match[]=%s", export, from, to, url.QueryEscape(match))
+	}
+}
+
 // Query implements Reader.
 func (v Victoria) Query(ctx context.Context, q workload.Query, sink workload.Sink) error {
-	path, decode := "/api/v1/export/native?", decodeNative
+	decode := decodeNative
 	if v.JSON {
-		path, decode = "/api/v1/export?", decodeJSONLines
+		decode = decodeJSONLines
 	}
-	w := window{sink: sink, from: q.From.Start(), to: q.To.Start()}
-	body, err := v.HTTP.sendToAny(ctx, path+url.Values{
-		"match[]": {fmt.Sprintf(`{%s="%d"}`, subject(q), q.ID)},
-		"start":   {fmt.Sprint(w.from / int64(time.Second))},
-		"end":     {fmt.Sprint(w.to / int64(time.Second))},
-	}.Encode(), nil)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	return decode(body, w)
+	return v.HTTP.read(ctx, v.path(q, workload.Raw), func(body io.Reader) error {
+		return decode(body, window{sink: sink, from: q.From.Start(), to: q.To.Start()})
+	})
 }
 
 // Flush makes what the peer has buffered visible to queries.
-func (v Victoria) Flush(ctx context.Context) error {
-	body, err := v.HTTP.sendToAny(ctx, "/internal/force_flush", nil)
+func (v Victoria) Flush(ctx context.Context) error { return v.tell(ctx, "/internal/force_flush", nil) }
+
+// ImportPower saves CSV rows of feeder, meter, channel, time and value, all as power.
+func (v Victoria) ImportPower(ctx context.Context, rows []byte) error {
+	return v.tell(ctx, "/api/v1/import/csv?format=1:label:feeder,2:label:meter,4:time:rfc3339,5:metric:power.kw", rows)
+}
+
+func (v Victoria) tell(ctx context.Context, path string, body []byte) error {
+	answer, err := v.HTTP.sendToAny(ctx, path, body)
 	if err != nil {
 		return err
 	}
-	return body.Close()
+	return answer.Close()
 }
 
 // window drops what lies outside a query: the peer sends whole blocks, and includes the end.

@@ -20,21 +20,25 @@ type stay struct {
 	from, to meters.Slot
 }
 
+// members lists the meters that a query is about, in the answer's order.
+func (c *Checker) members(q workload.Query) []int32 {
+	if q.ByFeeder {
+		return c.roster(q.Index).meters
+	}
+	return []int32{int32(q.Index)}
+}
+
 // stays visits the series that the answer may hold, in the answer's order.
 func (a *Answer) stays(visit func(stay) error) error {
 	c, q := a.checker, a.query
-	members := []int32{int32(q.Index)}
-	if q.ByFeeder {
-		members = c.roster(q.Index).meters
-	}
 	var m meters.Meter
-	for _, meter := range members {
+	for _, meter := range c.members(q) {
 		m = c.dataset.Fleet.Meter(int(meter))
 		feeders := []int{m.Former, m.Home}
 		switch {
 		case q.ByFeeder:
 			feeders[0], feeders = q.Index, feeders[:1]
-		case m.Former == m.Home:
+		case m.Former == m.Home, c.dataset.NoFeeder:
 			feeders = feeders[:1]
 		case c.Lenient:
 			slices.Sort(feeders)
@@ -43,6 +47,9 @@ func (a *Answer) stays(visit func(stay) error) error {
 			for _, feeder := range feeders {
 				s := stay{meter: int(meter), m: &m, series: workload.Series{Feeder: workload.FeederID(feeder), Meter: m.Number, Channel: channel}}
 				s.from, s.to = m.OnFeeder(feeder, q.From, q.To)
+				if c.dataset.NoFeeder {
+					s.series.Feeder, s.from, s.to = workload.NoFeeder, q.From, q.To
+				}
 				if err := visit(s); err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"sort"
 	"time"
 
@@ -21,6 +22,9 @@ type Series struct {
 
 // FeederID returns the id under which a feeder of the fleet is stored. No feeder has id zero.
 func FeederID(feeder int) uint32 { return uint32(feeder + 1) }
+
+// NoFeeder stands for the empty feeder.
+const NoFeeder = math.MaxUint32
 
 // Sink takes runs of points. It must not keep the slices.
 type Sink interface {
@@ -48,6 +52,8 @@ type Shape struct {
 	Outage bool `json:"outage"`
 	// StrickenPercent of the feeders are stricken, or with zero the usual 2%.
 	StrickenPercent int `json:"stricken_percent,omitempty"`
+	// NoFeeder means that readings are written with no feeder, and so can be asked for only by meter.
+	NoFeeder bool `json:"no_feeder,omitempty"`
 	// Shards is the number of drivers. Each owns every Shards-th feeder.
 	Shards int `json:"shards"`
 }
@@ -181,6 +187,9 @@ func (d *Dataset) fleetStart() meters.Slot { return d.Epoch - slots(d.FleetHisto
 func (d *Dataset) pastStart() meters.Slot {
 	return (d.Epoch/meters.SlotsPerHour - meters.Slot(d.PastHours)) * meters.SlotsPerHour
 }
+
+// RecentStart returns the first slot of all history but that of the long meters.
+func (d *Dataset) RecentStart() meters.Slot { return min(d.pastStart(), d.fleetStart()) }
 
 // HistoryStart returns the first slot of a meter's history.
 func (d *Dataset) HistoryStart(meter, home int) meters.Slot {

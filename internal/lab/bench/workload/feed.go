@@ -59,7 +59,7 @@ func NewLive(d *Dataset, batchMeters, rounds int, scattered bool) *Feed {
 func NewBacklog(d *Dataset, batchMeters, rounds int) *Feed {
 	f := &Feed{
 		dataset: d, first: d.firstPosition(d.strickenFirst), end: d.firstPosition(d.strickenEnd),
-		backlog: true, origin: min(d.pastStart(), d.fleetStart()),
+		backlog: true, origin: d.RecentStart(),
 	}
 	return f.plan(max(1, batchMeters/backlogDepth), rounds)
 }
@@ -75,6 +75,9 @@ func (f *Feed) plan(perEach, rounds int) *Feed {
 	}
 	return f
 }
+
+// BeginAt moves a live feed that has sent nothing to a later slot, so that it can follow another.
+func (f *Feed) BeginAt(slot meters.Slot) { f.origin = slot }
 
 // Batches returns the number of batches in the feed.
 func (f *Feed) Batches() int { return len(f.fates) }

@@ -63,10 +63,14 @@ func (e *Emitter) emit(sink Sink, m *meters.Meter, from, to meters.Slot) (points
 	if from < m.Moved && m.Moved < to {
 		return e.emit(sink, m, from, m.Moved) + e.emit(sink, m, m.Moved, to)
 	}
+	feeder := FeederID(m.FeederAt(from))
+	if e.Dataset.NoFeeder {
+		feeder = NoFeeder
+	}
 	for channel := range meters.Channel(e.Dataset.Channels) {
 		e.times, e.values = m.Append(e.times[:0], e.values[:0], channel, from, to)
 		if len(e.times) > 0 {
-			sink.Add(Series{FeederID(m.FeederAt(from)), m.Number, channel}, e.times, e.values)
+			sink.Add(Series{feeder, m.Number, channel}, e.times, e.values)
 			points += len(e.times)
 		}
 	}

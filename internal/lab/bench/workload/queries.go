@@ -35,6 +35,17 @@ func FeederQuery(feeder int, from, to meters.Slot) Query {
 	return Query{ByFeeder: true, Index: feeder, ID: FeederID(feeder), From: from, To: to}
 }
 
+// MeterQueries asks about up to count meters, spread evenly over the fleet.
+func (d *Dataset) MeterQueries(count int, from, to meters.Slot) (queries []Query) {
+	sample := spread(count, d.Meters)
+	for i := range sample.count {
+		if m := d.Fleet.Meter(sample.at(i)); d.Owns(m.Home) {
+			queries = append(queries, Query{Index: sample.at(i), ID: m.Number, From: from, To: to})
+		}
+	}
+	return queries
+}
+
 // PastHourQueries lists every query for a whole past hour that this shard may draw.
 func (d *Dataset) PastHourQueries() []Query {
 	var queries []Query
@@ -63,6 +74,9 @@ type population struct {
 // population picks the widest set whose history fills the kind's window, so
 // that no query is made cheap by data that was never loaded.
 func (d *Dataset) population(kind *Kind) (population, error) {
+	if d.NoFeeder && kind.ByFeeder {
+		return population{}, fmt.Errorf("%s queries need readings with feeders", kind.Name)
+	}
 	if d.Aged && !kind.Stricken {
 		return d.agedPopulation(kind)
 	}

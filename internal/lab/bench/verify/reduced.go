@@ -1,0 +1,127 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"meterline/internal/lab/bench/workload"
+	"meterline/internal/points/meters"
+)
+
+// CheckReduced holds a reduced answer, as a figure for each row, against the generator.
+// Stores differ in how they treat gaps and a bucket's edges, so sums over meters need only be near.
+func (c *Checker) CheckReduced(q workload.Query, how workload.Reduction, got []float64) error {
+	want, tolerance := c.reduce(q, how), 1e-6
+	switch {
+	case how.AddsMeters():
+		tolerance = 0.03
+	case how == workload.FleetMax && len(got) > 0 && len(want) > 0:
+		if !c.Lenient && len(got) != len(want) {
+			break
+		}
+		got, want = []float64{slices.Max(got)}, []float64{slices.Max(want)}
+	case how == workload.Latest && c.Lenient && !q.ByFeeder && len(got) == 2 && len(want) == 1:
+		// To a peer, a meter that has moved is two series.
+		got = []float64{slices.MinFunc(got, func(a, b float64) int { return cmp.Compare(math.Abs(a-want[0]), math.Abs(b-want[0])) })}
+	case how == workload.Latest && c.Lenient:
+		slices.Sort(got)
+		slices.Sort(want)
+	}
+	if len(got) != len(want) {
+		return fmt.Errorf("%d rows, want %d", len(got), len(want))
+	}
+	scale, excused := 1.0, false
+	for _, figure := range want {
+		scale = max(scale, math.Abs(figure))
+	}
+	for i := range want {
+		// A peer takes the mean of two means for the hour in which a meter moved.
+		if c.Lenient && how == workload.HourlyMeans && !excused && c.dataset.Fleet.Meter(q.Index).Moved > q.From && math.Abs(got[i]-want[i]) > tolerance*scale {
+			excused = true
+		} else if !(math.Abs(got[i]-want[i]) <= tolerance*scale) {
+			return fmt.Errorf("row %d has %v, want %v", i, got[i], want[i])
+		}
+	}
+	return nil
+}
+
+func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float64) {
+	bucket, sums := int64(how.Bucket()), map[int64]float64{}
+	visit := func(times []int64, values []float64) {
+		switch how {
+		case workload.Latest:
+			rows = append(rows, values[len(values)-1])
+		case workload.FleetMax:
+			rows = append(rows, slices.Max(values))
+		case workload.Increase:
+			for i, at := range times[1:] {
+				sums[at/bucket] += max(0, values[i+1]-values[i]) // No store books a fall, as under solar panels.
+			}
+		default:
+			if how == workload.Total && !c.Lenient {
+				addHolds(sums, q, times, values)
+				return
+			}
+			for len(times) > 0 {
+				n, _ := slices.BinarySearch(times, (times[0]/bucket+1)*bucket)
+				var sum float64
+				for _, value := range values[:n] {
+					sum += value
+				}
+				sums[times[0]/bucket] += sum / float64(n)
+				times, values = times[n:], values[n:]
+			}
+		}
+	}
+	switch {
+	case how == workload.Total && !c.Lenient:
+		c.eachHistory(workload.FeederQuery(q.Index, q.From-1-meters.Slot(longestHold/meters.Interval), q.To), how.Channel(), visit)
+	case how == workload.FleetMax:
+		for feeder := range c.dataset.Fleet.Feeders() {
+			c.eachHistory(workload.FeederQuery(feeder, q.From, q.To), how.Channel(), visit)
+		}
+	default:
+		c.eachHistory(q, how.Channel(), visit)
+	}
+	for _, at := range slices.Sorted(maps.Keys(sums)) {
+		rows = append(rows, sums[at])
+	}
+	return rows
+}
+
+const longestHold = meters.Interval * 5 / 2
+
+// addHolds adds a meter's load to each bucket of a total, in which a reading holds until the next.
+func addHolds(sums map[int64]float64, q workload.Query, times []int64, values []float64) {
+	bucket := int64(workload.Total.Bucket())
+	for i, at := range times {
+		end := min(at+int64(longestHold), q.To.Start())
+		if i+1 < len(times) {
+			end = min(end, times[i+1])
+		}
+		for from := max(at, q.From.Start()); from < end; {
+			to := min(end, (from/bucket+1)*bucket)
+			sums[from/bucket] += values[i] * float64(to-from) / float64(bucket)
+			from = to
+		}
+	}
+}
+
+// eachHistory visits the history that a query covers of each meter that has any.
+func (c *Checker) eachHistory(q workload.Query, channel meters.Channel, visit func(times []int64, values []float64)) {
+	var times []int64
+	var values []float64
+	for _, meter := range c.members(q) {
+		m := c.dataset.Fleet.Meter(int(meter))
+		from, to := max(q.From, c.dataset.HistoryStart(int(meter), m.Home)), min(q.To, c.dataset.Epoch)
+		if q.ByFeeder {
+			from, to = m.OnFeeder(q.Index, from, to)
+		}
+		if times, values = m.Append(times[:0], values[:0], channel, from, to); len(times) > 0 {
+			visit(times, values)
+		}
+	}
+}
