@@ -138,8 +138,9 @@ func TestQuestionsOfAnOutageWhileNodesFail(t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "meters.txt")
 	check(t, os.WriteFile(file, []byte("\uFEFFmeter\r\n"+list), 0o600))
-	// Each register rolls over in the first hour, and no top is declared, so all are estimated.
-	const firstHour, total = "from=2026-01-01T00:00&to=2026-01-01T01:00&every=1h&channel=wh&increase=true&total=true", ",400,360,360,144000,360,,,400\n"
+	const firstHour = "from=2026-01-01T00:00&to=2026-01-01T01:00&every=1h&channel=wh&increase=true&total=true"
+	// Every register rolls over in that hour, so all are estimated until their top is declared.
+	total := ",400,360,360,144000,360,,,400\n"
 	progress := func() {
 		t.Helper()
 		for i := range answered {
@@ -165,6 +166,9 @@ func TestQuestionsOfAnOutageWhileNodesFail(t *testing.T) {
 		}
 		c.awaitHealthy()
 	}
+	progress()
+	check(t, c.command("declare", "channel", "wh", "register", "--top", "100000").is(0))
+	total = ",400,360,360,144000,360,,,0\n"
 	progress()
 	f.finish()
 }
