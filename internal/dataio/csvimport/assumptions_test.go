@@ -343,6 +343,12 @@ func TestAWordThatSpellsAZoneIsNone(t *testing.T) {
 	checkFiles(t, []fileCase{{"outcome_time" + rows, berlin, "/1/w 2026-01-01T12:00:00 1"}, {"readAtUtc" + rows, berlin, "!is in UTC"}})
 }
 
+func TestAZoneInSmallLettersBetweenOtherWordsIsAskedAbout(t *testing.T) {
+	for _, name := range []string{"time cet start", "Time Cet Start", "interval start est time", "read in ist time"} {
+		checkFiles(t, []fileCase{{name + ";w\n2026-01-01 13:00;1\n", Options{}, "!name the zone with --tz"}})
+	}
+}
+
 func TestJoinedDownloadsThatShareADayAreRead(t *testing.T) {
 	for _, perDay := range []int{2, 4, 24, 96} {
 		for _, layout := range []string{"2006-01-02 15:04", "2006-01-02,15:04"} {

@@ -35,6 +35,8 @@ var (
 	saysUTC   = regexp.MustCompile(`(?i:(^|[^a-z]|time|stamp|date|zeit)(utc|gmt))|\p{Ll}(UTC|Utc|GMT|Gmt)`)
 	// everydayWord matches the zones that are also words of English, French, German or Dutch.
 	everydayWord = regexp.MustCompile(`^(?i:et|est|cet|ist|wat|eat|wet|act|north|south|west)$`)
+	// endsInParticle matches text whose last word, an article or a French preposition, needs an ordinary word after it.
+	endsInParticle = regexp.MustCompile(`(?i)(^| )(de|à|pour|dans|sur|der|die|das|des|het) $`)
 )
 
 // namesZone reports whether the name of a column of times has a zone in it, other than UTC.
@@ -52,8 +54,8 @@ func isZoneWord(word string) bool {
 	})
 }
 
-// isProse reports whether a word is written as part of a phrase, as in "Date et heure" and "Ist-Zeit". A zone is
-// set apart: at the end, in brackets, in capitals among small letters, or as a part of an identifier.
+// isProse reports whether a word is plainly part of a phrase, as in "Date et heure", "Heure de cet index" and "Ist-Zeit".
+// Any other may be a zone, also between plain words, as in "time cet start".
 func isProse(before, word, after string) bool {
 	next, _ := utf8.DecodeRuneInString(strings.TrimLeft(after, " _-."))
 	capitals := word == strings.ToUpper(word)
@@ -63,7 +65,7 @@ func isProse(before, word, after string) bool {
 	case before == "":
 		return !capitals && word != strings.ToLower(word) && strings.IndexAny(after, " -.") == 0
 	}
-	return strings.EqualFold(word, "et") || strings.HasSuffix(before, " ") && !capitals
+	return strings.EqualFold(word, "et") || endsInParticle.MatchString(before) && !capitals
 }
 
 // endsInZoneName matches 2026-01-31 13:00 CET, which is a time, though not one that is read.
