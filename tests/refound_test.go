@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meterline/client"
 )
@@ -95,6 +96,7 @@ func TestLossOfEveryRangeCanBeAccepted(t *testing.T) {
 func (c *cluster) killFirstRange() span {
 	r := c.hold()[0]
 	kill(r.seats...)
+	began := time.Now()
 	lost := func(problem string) bool {
 		return strings.HasPrefix(problem, "range "+r.id+" ") && strings.Contains(problem, "none of its seats answers")
 	}
@@ -102,10 +104,13 @@ func (c *cluster) killFirstRange() span {
 		status, err := c.status(c.running()[0])
 		return cmp.Or(err, expect(slices.ContainsFunc(status.Problems, lost), "it reports %+v", status))
 	})
+	check(c.t, expect(time.Since(began) < 15*time.Second, "status took %v to call the range lost", time.Since(began)))
 	return r
 }
 
 // Five machines that are only switched off could later serve their range among themselves, and so it is not given up.
+//
+//stage:deadlines
 func TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone(t *testing.T) {
 	c := startCluster(t, setup{nodes: 12, splitBytes: smallRanges})
 	c.fill(2)

@@ -297,6 +297,7 @@ func TestLossListDoesNotGoByASeatThatMissedTheMarks(t *testing.T) {
 	check(t, c.command("loss", "list").is(1, "cannot tell"))
 }
 
+//stage:deadlines
 func TestLossListWithOneMarkDoesNotLeaveOutASilentRange(t *testing.T) {
 	_, dest := smallBackup(t)
 	c := newCluster(t, setup{nodes: 12, splitBytes: smallRanges}).found()
