@@ -32,7 +32,7 @@ func (c *Client) Forget(ctx context.Context, name string, acceptLoss bool) error
 // count them as empty disks, and returns their names in order. It refuses if a named node answers, or calls another node.
 //
 // With AcceptLoss it waits for the ranges, and rebuilds the meter directory from what they hold.
-// What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off.
+// What may have been lost stays marked until Resent. It refuses if it can see that nodes are only cut off, or that one runs on a copied folder.
 func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgotten []string, err error) {
 	nodes, forgotten, err := c.findGone(ctx, options)
 	// Word of a node that is kept out outlasts its last call.
@@ -77,6 +77,9 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := nodes.checkCopies(options.AcceptLoss); err != nil {
+		return nil, nil, err
+	}
 	running, heard := nodes.answered(), nodes.hearers()
 	for _, reply := range nodes {
 		for _, seat := range reply.Seats {
@@ -104,6 +107,20 @@ func (c *Client) findGone(ctx context.Context, options ForgetOptions) (nodes ros
 		}
 	}
 	return nodes, forgotten, nil
+}
+
+// checkCopies refuses an order that would reach only copied folders, or accept a loss beside one.
+func (r roster) checkCopies(acceptLoss bool) error {
+	var copies []string
+	for _, reply := range r {
+		if reply.CopyProblem != "" {
+			copies = append(copies, fmt.Sprintf("node %s %s", reply.Node.Name, reply.CopyProblem))
+		}
+	}
+	if len(copies) > 0 && (acceptLoss || len(copies) == len(r)) {
+		return fmt.Errorf("%w: %s", ErrInvalid, slices.Min(copies))
+	}
+	return nil
 }
 
 // forgetOrder is an operator's word on some nodes.

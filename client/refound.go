@@ -10,7 +10,6 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -28,10 +27,6 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 		lost := c.lastRouteAt(ctx, gap, hosts)
 		if lost == nil { // the sponsor is new itself, or there is none
 			lost = c.lastRouteAt(ctx, gap, slices.Collect(maps.Keys(nodes)))
-		}
-		advice := ""
-		if lost == nil && gap.Span.Start == keys.Everything.Start && len(hosts) > 0 {
-			lost, advice = nodes.awaitedRoot(), "; it has moved and may be a copy, so unless that is done, stop every node and run `meterline node separate` on each folder, with a new label"
 		}
 		if lost == nil || !slices.ContainsFunc(lost.Seats, func(seat cluster.Seat) bool { return slices.Contains(names, seat.Node.Name) }) {
 			continue
@@ -56,7 +51,7 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 		if err := tell(ctx, c, protocol.MethodForget, requests); err != nil {
 			return err
 		}
-		unfinished = cmp.Or[error](unfinished, unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it%s", lost.ID, cmp.Or(gap.Sponsor.Range, lost.ID), advice)))
+		unfinished = cmp.Or[error](unfinished, unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, cmp.Or(gap.Sponsor.Range, lost.ID))))
 	}
 	return unfinished
 }
@@ -87,16 +82,6 @@ func (r roster) awaitNews(addr string) error {
 		}
 	}
 	return nil
-}
-
-// awaitedRoot returns the first range as the nodes that have moved last knew it, or nil.
-func (r roster) awaitedRoot() (last *cluster.Route) {
-	for _, reply := range r {
-		if root := reply.AwaitedRoot; root != nil && (last == nil || root.Generation() > last.Generation()) {
-			last = &cluster.Route{Descriptor: *root}
-		}
-	}
-	return last
 }
 
 func (r roster) extents() (all []protocol.Extent) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-const separateAdvice = "meterline node separate"
+const movedAdvice, separateAdvice = "meterline node moved", "meterline node separate"
 
 // copyFolders returns a cluster, not yet started, with the same names and data at other addresses.
 func (c *cluster) copyFolders() *cluster {
@@ -25,6 +25,13 @@ func (c *cluster) copyFolders() *cluster {
 	}
 	copied.db = copied.connect(copied.nodes...)
 	return copied
+}
+
+// sayMoved has an operator say that the folders of stopped nodes replace their originals.
+func sayMoved(nodes ...*node) {
+	for _, n := range nodes {
+		check(n.t, meterline(n.t, "node", "moved", "--dir", n.dir).is(0, "takes the place of its original"))
+	}
 }
 
 // diary is the readings that one cluster has acknowledged.
@@ -97,9 +104,10 @@ func TestCopyRefusesToStartBesideItsOriginalUntilItIsSeparated(t *testing.T) {
 	drill.verify()
 }
 
-// It cannot be told from a cluster that has moved, so it runs. The folders that stayed are then the copy.
+// It is said to have moved, so it runs, as a clone of whole disks would. The folders that stayed are then the copy.
 func TestCopyThatStartsFirstNeverMixesWithItsOriginal(t *testing.T) {
 	live, moved := backUp(t)
+	sayMoved(moved.c.nodes...)
 	start(moved.c.nodes...)
 	moved.write("moved")
 	moved.verify()
@@ -123,6 +131,7 @@ func TestCopyThatStartsCutOffNeverMixesOnceItReachesItsOriginal(t *testing.T) {
 	for _, n := range live.c.nodes {
 		n.pause()
 	}
+	sayMoved(copied.c.nodes...)
 	start(copied.c.nodes...)
 	copied.write("copy")
 	for _, n := range live.c.nodes {
@@ -229,9 +238,9 @@ func TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated(t *testing.T) {
 		forget = append(forget, n.name)
 	}
 	startWithThreeEmpty()
-	c.awaitProblem("UNAVAILABLE", separateAdvice)
-	check(t, c.command(append(forget, "--timeout", "5s")...).is(1, "may need another step first"))
-	c.awaitProblem("UNAVAILABLE", separateAdvice)
+	awaitCopyAdvice(c.nodes...)
+	check(t, c.command(forget...).is(1, movedAdvice, separateAdvice))
+	awaitCopyAdvice(c.nodes...)
 
 	kill(c.nodes...)
 	for _, n := range kept {
@@ -261,7 +270,7 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 	}
 	check(t, drill.c.command("delete", "--feeder", "diary", "--yes", "--timeout", "2s").is(1))
 	eventually(t, "the reason", func() error {
-		return expect(drill.c.logged("waits for --join") > 0, "no node of the copy has logged it")
+		return expect(drill.c.logged(movedAdvice) > 0, "no node of the copy has logged it")
 	})
 	start(down...)
 	for i, n := range copies {
@@ -270,7 +279,7 @@ func TestCopyOfNodesThatAreDownChangesNothingInTheirCluster(t *testing.T) {
 	live.verify()
 }
 
-func TestMoversThatNameOnlyEachOtherAreToldTheStepThatWorks(t *testing.T) {
+func TestMoversThatNameOnlyEachOtherNeedNoOperator(t *testing.T) {
 	live, moved := backUp(t)
 	c := live.c
 	stayed, movers := c.nodes[:2], c.nodes[2:]
@@ -281,29 +290,40 @@ func TestMoversThatNameOnlyEachOtherAreToldTheStepThatWorks(t *testing.T) {
 		n.join = addrs(stayed)
 	}
 	start(c.nodes...)
-	step := regexp.MustCompile(`if it has moved, restart (\S+) with (\S+) in --join`)
+	c.db = c.connect(c.nodes...)
+	live.write("after")
+	live.verify()
+}
+
+func TestNodeThatMissedAMoveIsToldTheStepThatWorks(t *testing.T) {
+	live, moved := backUp(t)
+	c := live.c
+	movers, late := c.nodes[:4], c.nodes[4]
+	for i, n := range movers {
+		n.addr, n.join = moved.c.nodes[i].addr, addrs(moved.c.nodes[:4])
+	}
+	start(movers...)
+	c.db = c.connect(movers...)
+	c.awaitProblem("needs an answer from " + late.name + ";")
+	check(t, c.command("node", "forget", late.name).is(0))
+	live.write("meanwhile")
+
+	late.start()
+	step := regexp.MustCompile(`if it has moved, restart ` + late.name + ` with (\S+) in --join`)
 	var advice []string
-	for _, n := range c.nodes {
-		eventually(t, "the advice of "+n.name, func() error {
-			said := meterline(t, "status", "--addr", n.addr).text
-			advice = step.FindStringSubmatch(said)
-			return expect(advice != nil && !strings.Contains(said, "forget"), "it says %s", said)
-		})
-		check(t, expect(slices.Contains(movers, c.named(advice[1])) && slices.Contains(addrs(stayed), advice[2]), "%s advises: %s", n, advice[0]))
-		silent := advice[1]
-		if slices.Contains(movers, n) {
-			silent = stayed[slices.Index(addrs(stayed), advice[2])].name
-		}
-		for _, flags := range [][]string{{silent}, {"--missing"}, {"--accept-loss", silent}} {
-			check(t, meterline(t, append([]string{"node", "forget", "--addr", n.addr}, flags...)...).is(1, "is not gone", "--join"))
-		}
+	eventually(t, "the advice", func() error {
+		said := meterline(t, "status", "--addr", late.addr).text
+		advice = step.FindStringSubmatch(said)
+		return expect(advice != nil && !strings.Contains(said, "forget"), "it says %s", said)
+	})
+	silent := movers[slices.Index(addrs(movers), advice[1])].name
+	for _, flags := range [][]string{{silent}, {"--missing"}, {"--accept-loss", silent}} {
+		check(t, meterline(t, append([]string{"node", "forget", "--addr", late.addr}, flags...)...).is(1, "is not gone", "--join"))
 	}
 
-	n := c.named(advice[1])
-	n.terminate()
-	n.join = append(n.join, advice[2])
-	n.start()
-	c.db = c.connect(c.nodes...)
+	late.terminate()
+	late.join = append(late.join, advice[1])
+	late.start()
 	live.write("after")
 	live.verify()
 }

@@ -5,110 +5,121 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
-	"slices"
+	"sync"
+	"sync/atomic"
 
-	"meterline/internal/cluster"
-	"meterline/internal/cluster/lineage"
+	"meterline/internal/node/replica"
 	"meterline/internal/storage/vfs"
+	"meterline/internal/storage/wal"
 )
 
-// CopyError says that the node is running elsewhere, so this folder is a copy, or has a name that is in use.
-type CopyError struct{ Original cluster.Node }
-
-func (e CopyError) Error() string {
-	return fmt.Sprintf("node %q of this cluster is already running at %s; to move it, stop it there first; to add a machine, give that a --name of its own and an empty folder; %s", e.Original.Name, e.Original.Addr, lineage.Advice)
+// A folder whose stamps show it to be a copy may be old, and its original may still run. So it counts as a lost disk,
+// and serves nobody, until its peers clear it or an operator says what it is. replica/copied.go has the seats' part.
+type custody struct {
+	// alone means a copy that has heard from no node but such copies. It then only greets, so copies start nothing among themselves.
+	alone bool
+	// own means that the files are those that the node wrote, or that its peers have cleared them all.
+	own      atomic.Bool
+	stamping sync.Mutex
 }
 
-// ErrDisplaced says that a peer has taken a second process, now gone, for the node's restart. The node must start again.
-var ErrDisplaced = errors.New("a second process had this node's name while it was paused or cut off")
+// isCopy reports whether the node must turn clients away, since its peers have cleared nothing in its copied folder.
+func (n *Node) isCopy() bool { return n.alone || n.Seats.HasCopies() && !n.Seats.ClearedAny() }
 
-// Refusal returns a CopyError or ErrDisplaced once a peer has shown that the node must stop.
-func (n *Node) Refusal() error { return n.refusal }
+// CopyProblem says what is wrong with a folder that has yet to be cleared in full, and what to do. Otherwise it is empty.
+func (n *Node) CopyProblem() string {
+	switch {
+	case n.alone:
+		return "runs on a copied or restored folder, and serves nobody until its peers clear it; if they have their own folders, start them, and name one in --join. Otherwise " + replica.CopyAdvice
+	case n.Seats.HasCopies():
+		return "runs on a copied or restored folder, which counts as a lost disk until its peers clear it. If too few of them are left, " + replica.CopyAdvice
+	}
+	return ""
+}
 
-// dismissTwins tells each second process under a partner's name where the first is.
-func (n *Node) dismissTwins() {
-	for _, twin := range n.peers.Twins() {
-		n.greet(cluster.Node{Addr: twin.Addr}, Greeting{Original: &twin.Of})
-		if n.now >= n.twinsAt {
-			n.twinsAt = n.now + warnEvery
-			n.logger.Error("two processes have one name; stop the one that should not, before the other restarts",
-				"name", twin.Of.Name, "serving", twin.Of.Addr, "ignored", twin.Addr)
+// noteCompany ends a copy's isolation, if a welcome envelope comes from its cluster and is meant for it.
+func (n *Node) noteCompany(e *Envelope) {
+	if n.alone && !e.Alone && e.Cluster == n.settings.ID && (!n.relocated || n.isIntroduced(e.Header.From)) {
+		n.alone = false
+	}
+}
+
+// mayCall keeps a copy that was started elsewhere from calling at the addresses that it remembers.
+// A drill would otherwise be cleared in place of a node that is down, and pass its writes and deletes on to the original.
+func (n *Node) mayCall(p *parcel) bool {
+	return !n.relocated || p.envelope.Greeting != nil && (p.to.Name == "" || n.isIntroduced(p.to))
+}
+
+func (n *Node) tickCustody() {
+	switch {
+	case n.own.Load():
+	case !n.alone && n.Seats.Adopt():
+		n.own.Store(true)
+		n.logger.Info("its peers have cleared this node's copied folder")
+	case n.now-n.startedAt > 2*seekEvery && n.now >= n.warnAt && n.CopyProblem() != "":
+		n.warnRarely("this node " + n.CopyProblem())
+	}
+}
+
+// OwnsFolder reports whether RenewStamps would do anything. Any goroutine may call it.
+func (n *Node) OwnsFolder() bool { return n.own.Load() }
+
+// RenewStamps lets a later start notice a restore of any earlier copy. It leaves a folder that
+// has yet to be cleared as it is. Any goroutine may call it, once the node has joined a cluster.
+func (n *Node) RenewStamps() error {
+	if !n.own.Load() {
+		return nil
+	}
+	n.stamping.Lock()
+	defer n.stamping.Unlock()
+	return renewStamps(n.disk)
+}
+
+func readJoined(disk vfs.FS) (identity, error) {
+	stored, err := readIdentity(disk)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("it is not the folder of a node that has joined a cluster: %w", err)
+	}
+	return stored, err
+}
+
+// IsCopy reports whether a node would take a folder for a copy.
+func IsCopy(disk vfs.FS) (bool, error) {
+	stored, err := readJoined(disk)
+	if err != nil {
+		return false, err
+	}
+	id, err := copyID(disk, stored)
+	return id != 0, err
+}
+
+// Moved takes an operator's word that a copied folder replaces its original. An old one may lack
+// what the node acknowledged, so it goes on counting as a lost disk, but one that a loss can be accepted with.
+func Moved(disk vfs.FS, old bool) error {
+	stored, err := readJoined(disk)
+	for _, dir := range ownedDirs {
+		if err == nil {
+			err = checkOwner(disk, dir, stored.Cluster)
 		}
 	}
-}
-
-// meetNamesake stops a process with an empty folder whose --join leads to the node that has its name.
-func (n *Node) meetNamesake(e *Envelope) {
-	switch g := e.Greeting; {
-	case g == nil:
-	case e.Cluster == "" && g.Knock != 0 && n.Ready():
-		n.greet(cluster.Node{Addr: e.Header.From.Addr}, Greeting{Answer: g.Knock, Original: new(n.Self)})
-	case g.Original != nil && n.seeds.sent(g.Answer) && n.mayBelongTo(e.Cluster):
-		n.noteOriginal(*g.Original)
+	if err == nil {
+		err = claimDirs(disk, stored.Cluster)
 	}
-}
-
-// noteTwinIn is for an envelope that is not welcome. It lets a copy's node learn that its original runs, though the two do not deal.
-func (n *Node) noteTwinIn(e *Envelope) {
-	if e.Standing == Astray {
-		n.peers.NoteTwin(n.now, &e.Header)
-	} else if g := e.Greeting; g != nil && g.Original != nil && n.isAstray() && n.remembers(e.Header.From) {
-		n.noteOriginal(*g.Original)
+	if err == nil && old {
+		err = wal.NoteDamage(disk, logDir)
 	}
-}
-
-// noteOriginal takes a peer's word that another process has this node's name. One that has come to serve a range stays, while any partner deals with it.
-func (n *Node) noteOriginal(original cluster.Node) {
-	serves := slices.ContainsFunc(n.Seats.Ranges(), func(id cluster.RangeID) bool {
-		held, _ := n.Seats.Held(id)
-		return !held.Recovering
-	})
-	if original.Name == n.Self.Name && original.Addr != n.Self.Addr && (!serves || len(n.peers.Partners()) == 0) {
-		n.refusal = CopyError{original}
+	if err != nil {
+		return err
 	}
-}
-
-// Placement is what a folder says of where its node belongs.
-type Placement struct {
-	Name, Cluster string
-	// Former are the node's earlier addresses, and Partners those of the others in its ranges.
-	Former, Partners []string
-}
-
-// Placement returns the node's.
-func (n *Node) Placement() Placement {
-	p := Placement{Name: n.Self.Name, Cluster: n.settings.ID, Former: n.formerAddresses()}
-	if len(n.Seats.Ranges()) == 0 && n.index.Home != "" && n.isAstray() {
-		p.Former = append(p.Former, n.index.Home)
-	}
-	for _, partner := range n.Seats.Partners() {
-		if partner.Name != n.Self.Name && !slices.Contains(p.Partners, partner.Addr) {
-			p.Partners = append(p.Partners, partner.Addr)
-		}
-	}
-	return p
-}
-
-// formerAddresses returns the addresses, other than its present one, that this node's ranges have for it.
-func (n *Node) formerAddresses() (addrs []string) {
-	for _, id := range n.Seats.Ranges() {
-		route, _ := n.Seats.Route(id)
-		if own, ok := route.SeatOn(n.Self.Name); ok && own.Node.Addr != n.Self.Addr && !slices.Contains(addrs, own.Node.Addr) {
-			addrs = append(addrs, own.Node.Addr)
-		}
-	}
-	return addrs
+	return renewStamps(disk)
 }
 
 // Separate gives a copied folder to a cluster of its own, and returns that cluster's id.
 // The id follows from the old one and the label, so the folders of one copy need not meet to agree.
 // If the folder already has the label, nothing changes.
 func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
-	stored, err := readIdentity(disk)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", false, fmt.Errorf("it is not the folder of a node that has joined a cluster: %w", err)
-	} else if err != nil || stored.SeparatedAs == label {
+	stored, err := readJoined(disk)
+	if err != nil || stored.SeparatedAs == label {
 		return stored.Cluster, false, err
 	}
 	sum := sha256.Sum256([]byte(stored.Cluster + "/" + label))
@@ -123,20 +134,15 @@ func Separate(disk vfs.FS, label string) (id string, changed bool, err error) {
 	if err := disk.Remove(lineageFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", false, err
 	}
-	stored.Cluster, stored.SeparatedAs, stored.SeparatedAt = id, label, ""
-	return stored.Cluster, true, stored.save(disk)
-}
-
-func isSeparatedAt(disk vfs.FS, addr string) bool {
-	stored, err := readIdentity(disk)
-	return err == nil && (stored.awaitsFirstStart() || stored.SeparatedAt == addr)
-}
-
-// IdentityFiles names all that Separate may make in a folder for a cluster.
-func IdentityFiles(cluster string) []string {
-	names := []string{identityFile}
-	for _, dir := range ownedDirs {
-		names = append(names, dir, path.Join(dir, ownerPrefix+cluster))
+	stored.Cluster, stored.SeparatedAs = id, label
+	// The id goes before the stamps, or a crash could leave a copy that passes for its original.
+	if err := stored.save(disk); err != nil {
+		return "", false, err
 	}
-	return names
+	return id, true, renewStamps(disk)
+}
+
+// IdentityFiles gives patterns for all that Moved and Separate may make in a folder.
+func IdentityFiles() []string {
+	return []string{identityFile, logDir, logDir + "/*", storeDir, storeDir + "/" + ownerPrefix + "*", storeDir + "/" + stampPrefix + "*"}
 }

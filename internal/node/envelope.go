@@ -15,7 +15,6 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Envelope
 //msgp:ignore Packet
-//msgp:replace Standing with:uint8
 //msgp:limit arrays:262144
 
 const envelopeVersion = 4
@@ -27,8 +26,9 @@ type Envelope struct {
 	Cluster string
 	Lineage lineage.Mark
 	// Rooted passes on replica.Host.Rooted.
-	Rooted   bool
-	Standing Standing
+	Rooted bool
+	// Alone means that the sender runs on a copied folder, and has heard only from others that do.
+	Alone    bool
 	Seats    []replica.Message
 	Tree     []*tree.Message
 	Greeting *Greeting

@@ -149,7 +149,7 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Rooted)
-	o = msgp.AppendUint8(o, uint8(z.Standing))
+	o = msgp.AppendBool(o, z.Alone)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Seats)))
 	for za0001 := range z.Seats {
 		o, err = z.Seats[za0001].MarshalMsg(o)
@@ -219,29 +219,25 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rooted")
 		return
 	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Standing")
-			return
-		}
-		z.Standing = Standing(zb0002)
+	z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Alone")
+		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Seats")
 		return
 	}
-	if zb0003 > zd663989dlimitArrays {
+	if zb0002 > zd663989dlimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Seats) >= int(zb0003) {
-		z.Seats = (z.Seats)[:zb0003]
+	if cap(z.Seats) >= int(zb0002) {
+		z.Seats = (z.Seats)[:zb0002]
 	} else {
-		z.Seats = make([]replica.Message, zb0003)
+		z.Seats = make([]replica.Message, zb0002)
 	}
 	for za0001 := range z.Seats {
 		bts, err = z.Seats[za0001].UnmarshalMsg(bts)
@@ -250,20 +246,20 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Tree")
 		return
 	}
-	if zb0004 > zd663989dlimitArrays {
+	if zb0003 > zd663989dlimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Tree) >= int(zb0004) {
-		z.Tree = (z.Tree)[:zb0004]
+	if cap(z.Tree) >= int(zb0003) {
+		z.Tree = (z.Tree)[:zb0003]
 	} else {
-		z.Tree = make([]*tree.Message, zb0004)
+		z.Tree = make([]*tree.Message, zb0003)
 	}
 	for za0002 := range z.Tree {
 		if msgp.IsNil(bts) {
@@ -310,7 +306,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Envelope) Msgsize() (s int) {
-	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 1 + z.Header.Msgsize() + msgp.StringPrefixSize + len(z.Cluster) + z.Lineage.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Seats {
 		s += z.Seats[za0001].Msgsize()
 	}

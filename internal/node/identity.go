@@ -25,7 +25,7 @@ const (
 	storeDir     = "points"
 
 	// identityVersion stands for the whole folder. Every release reads it first, so an earlier one names it, whatever else has changed.
-	identityVersion = 2
+	identityVersion = 3
 )
 
 // identity ties a folder to one name in one cluster. It is written on joining, and by Separate.
@@ -40,7 +40,7 @@ type identity struct {
 	GuardsOrgs     bool   `json:"guards_orgs,omitzero"`
 	// SeparatedAs is the label given to Separate, if any.
 	SeparatedAs string `json:"separated_as,omitempty"`
-	// SeparatedAt is the address of the first start since. Elsewhere, the folder may be a copy of that node's.
+	// SeparatedAt is only in format 2, whose checksum covers it.
 	SeparatedAt string `json:"separated_at,omitempty"`
 	// Checksum is the CRC-32 of the rest. Format 1 may have none.
 	Checksum *uint32 `json:"checksum,omitempty"`
@@ -50,11 +50,6 @@ func (id identity) checksum() uint32 {
 	// The fields are listed, so that adding one leaves the sums of older files right.
 	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %q %t %t %t %q%s",
 		id.Name, id.Cluster, id.FeederTag, id.MeterTag, id.SkipsDirectory, id.GuardsBuckets, id.GuardsOrgs, id.SeparatedAs, id.SeparatedAt))
-}
-
-// awaitsFirstStart is false for what an earlier release separated, which may have run for years.
-func (id identity) awaitsFirstStart() bool {
-	return id.Format == identityVersion && id.SeparatedAs != "" && id.SeparatedAt == ""
 }
 
 func readIdentity(disk vfs.FS) (id identity, err error) {
@@ -77,11 +72,7 @@ type UnconvertedError struct{ Placement }
 
 func (UnconvertedError) Error() string { return "the folder is that of an earlier release" }
 
-// noAddress is the SeparatedAt of an earlier release's folder, and of a node that has moved since: a copy may be started where it first ran.
-const noAddress = "unknown"
-
-// convert marks the folder as this release's, before anything is written that an earlier one might misread.
-// It also records where a separated folder first starts.
+// convert marks the folder as this release's, before anything is written that an earlier one might misread, and stamps it unless it is a copy.
 func (n *Node) convert(keepFormat bool) error {
 	id, err := readIdentity(n.disk)
 	switch {
@@ -89,14 +80,32 @@ func (n *Node) convert(keepFormat bool) error {
 		return err
 	case id.Format != identityVersion && keepFormat:
 		return UnconvertedError{n.Placement()}
-	case id.awaitsFirstStart():
-		id.SeparatedAt = n.Self.Addr
-	case id.SeparatedAs != "" && id.SeparatedAt != n.Self.Addr && id.SeparatedAt != noAddress:
-		id.SeparatedAt = noAddress
-	case id.Format == identityVersion:
-		return claimDirs(n.disk, id.Cluster)
+	case n.OwnsFolder():
+		return id.saveStamped(n.disk)
+	case id.Format != identityVersion:
+		return id.save(n.disk)
 	}
-	return id.save(n.disk)
+	return claimDirs(n.disk, id.Cluster)
+}
+
+// inspectFolder returns the folder's copyID, once no other folder shares a file that the node appends to.
+func (n *Node) inspectFolder() (uint64, error) {
+	if n.settings.ID == "" {
+		return 0, nil
+	}
+	id, err := readIdentity(n.disk)
+	if err != nil {
+		return 0, err
+	}
+	copied, err := copyID(n.disk, id)
+	if err != nil {
+		return 0, err
+	}
+	// A full disk stops no original.
+	if err = unshare(n.disk); copied == 0 && vfs.Full(err) {
+		err = nil
+	}
+	return copied, err
 }
 
 // loadIdentity settles the node's name: the stored one, else the one given, else its address.
@@ -139,10 +148,23 @@ func saveIdentity(disk vfs.FS, name string, settings cluster.Settings) error {
 		SkipsDirectory: settings.SkipsDirectory,
 		GuardsBuckets:  settings.GuardsBuckets,
 		GuardsOrgs:     settings.GuardsOrgs,
-	}.save(disk)
+	}.saveStamped(disk)
+}
+
+// saveStamped makes the stamps first, so that no crash leaves this format without them.
+func (id identity) saveStamped(disk vfs.FS) error {
+	err := claimDirs(disk, id.Cluster)
+	if err == nil {
+		err = renewStamps(disk)
+	}
+	if err != nil || id.Format == identityVersion {
+		return err
+	}
+	return id.save(disk)
 }
 
 func (id identity) save(disk vfs.FS) error {
+	id.SeparatedAt = ""
 	id.Format, id.Checksum = identityVersion, new(id.checksum())
 	data, err := json.MarshalIndent(id, "", "  ")
 	if err == nil {

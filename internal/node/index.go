@@ -64,7 +64,7 @@ func (x *index) hold(held *replica.Held) {
 
 // Locate is one hop of a client's search.
 func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
-	if n.isAstray() {
+	if n.isCopy() || n.copiedAt != "" {
 		return protocol.LocateReply{}
 	}
 	n.index.publish()
@@ -74,7 +74,7 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 }
 
 // Ready reports whether the node can route requests.
-func (n *Node) Ready() bool { return n.settings.ID != "" && !n.isAstray() && n.index.Ready() }
+func (n *Node) Ready() bool { return n.settings.ID != "" && !n.isCopy() && n.index.Ready() }
 
 // Hints returns what the tree wants stored for the next start.
 func (n *Node) Hints() []byte { return n.index.Hints() }
@@ -92,8 +92,8 @@ func (n *Node) Status() protocol.StatusReply {
 	reply := protocol.StatusReply{Status: status}
 	if n.settings.ID == "" {
 		reply.Fault = n.fault(protocol.Unavailable, n.Unjoined())
-	} else if !ok && n.isAstray() {
-		reply.Fault = n.fault(protocol.Unavailable, astrayProblem)
+	} else if n.alone || !ok && n.isCopy() {
+		reply.Fault = n.fault(protocol.Unavailable, n.CopyProblem())
 	} else if !ok {
 		reply.Fault = n.fault(protocol.Unavailable, "has yet to hear from the rest of the cluster")
 	}

@@ -16,8 +16,8 @@ const maxInspectSteps = 256
 
 // Inspect describes this machine's seat in a range, and the ranges beside it.
 func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
-	if n.isAstray() {
-		return protocol.InspectReply{Fault: n.fault(protocol.Unavailable, astrayProblem)}
+	if n.alone {
+		return protocol.InspectReply{Fault: n.fault(protocol.Unavailable, n.CopyProblem())}
 	}
 	n.index.publish()
 	held, ok := n.Seats.Held(request.Range)
@@ -36,44 +36,37 @@ func (n *Node) Inspect(request *protocol.InspectRequest) protocol.InspectReply {
 func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	var extents []protocol.Extent
 	var line lineage.Line
-	var root *cluster.Descriptor
 	if request.Extents {
-		extents, line, root = n.Seats.Extents(), n.Lineage(), n.awaitedRoot()
+		extents, line = n.Seats.Extents(), n.Lineage()
 	}
 	seats := n.Seats.Naming(func(name string) bool {
 		return slices.Contains(request.Names, name) || request.Silent && !n.peers.Alive(name)
 	})
-	for i := 0; n.isAstray() && i < len(seats); i++ {
-		seats[i].Node.Addr = "" // the caller would go there
-	}
-	return protocol.RosterReply{
+	reply := protocol.RosterReply{
 		Node: n.Self, Heard: n.peers.Partners(), Linked: n.index.Relays(), Losses: n.Seats.Losses(), Extents: extents,
 		Balancing: n.balancing(request.BalanceVersion),
 		Condition: protocol.Condition{
 			Ready: n.Ready(), Leaving: n.departure.stage == leaving, Full: n.full, Seats: n.machine.Seats,
 			Stored: n.machine.Bytes, Free: n.gauges.Free, Total: n.gauges.Total,
 		},
-		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), AwaitedRoot: root,
+		Seats: seats, KeptApart: n.keptApart(), Start: n.start(), Lineage: line.Mark(), CopyProblem: n.CopyProblem(),
 	}
-}
-
-func (n *Node) awaitedRoot() *cluster.Descriptor {
-	known := n.index.RangeAt(keys.Everything.Start)
-	if known == nil || !n.isAstray() {
-		return nil
+	if n.alone { // the caller would go on to the original
+		reply.Linked = nil
+		for i := range seats {
+			seats[i].Node.Addr = ""
+		}
 	}
-	root := *known
-	root.Seats, root.Former = slices.Clone(root.Seats), nil
-	for i := range root.Seats {
-		root.Seats[i].Node.Addr = ""
-	}
-	return &root
+	return reply
 }
 
 func (n *Node) start() uint64 { return uint64(n.peers.Incarnation(n.Self.Name)) }
 
 // Forget takes an operator's word that seats, or whole ranges, are gone for good.
 func (n *Node) Forget(now time.Duration, request *protocol.ForgetRequest) {
+	if n.alone {
+		return // it would take the order to its original
+	}
 	if n.Seats.Forget(now, request); request.Refound != nil && request.Refound.Start == n.start() {
 		n.Seats.RefoundRoot(request.Refound, n.settings.SkipsDirectory)
 	}

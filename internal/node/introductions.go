@@ -8,53 +8,29 @@ import (
 	"meterline/internal/node/tree"
 )
 
-// A folder at a new address may have been moved or copied. Only the operator knows which, and says so in --join.
-// So a node whose folder cannot show that it has stayed is astray, and deals only with those that --join leads to or from, in any number of steps.
-// It is linked once those include a node that is linked, or have run the root range, which gives them a history of their own.
-// No node takes a later history from an address that it does not know.
-
-// Standing says whether a node is known to be of the cluster that its folder remembers.
-type Standing uint8
-
-const (
-	// Unproven has no sign of a move, nor of a link, as with an empty folder.
-	Unproven Standing = iota
-	// Astray has moved, or has heard only from such nodes. The addresses that it remembers may be its
-	// original's, so it does not trust them, and gives them to no client.
-	Astray
-	// Linked has not moved since it ran, or --join leads from it to a node that is linked, or its cluster has run since.
-	Linked
-)
-
-const astrayProblem = "may have moved, and waits for --join to lead to its cluster; start the others, or name a node there that has stayed or rejoined"
+// Nodes that have changed address find each other through --join, in any number of steps, and through the addresses that they remember.
+// A clone of a whole disk has its original's stamps, and once it has run it looks like that one's future.
+// So no node takes a later history from an address that it does not know.
 
 // introductions are where --join, or a known peer, has shown other nodes to be, by name.
 type introductions struct {
 	introduced map[string]string
 	// sought are names that callers have asked for since the last knock, which passes them on.
-	sought   []string
-	doubts   []doubt
-	standing Standing
-	// mayHaveStayed means that the node is Astray only because its folder records no address, so a copy may be calling at it.
-	// None calls at a separated one.
-	mayHaveStayed bool
+	sought []string
+	doubts []doubt
+	// relocated means that the node has yet to hear of the root range running since it changed address. The others may have changed theirs too.
+	relocated bool
 }
 
-func (n *Node) isAstray() bool { return n.standing == Astray }
-
-func (n *Node) link() { n.index.Home, n.standing = n.Self.Addr, Linked }
-
-// judgeStanding is for a node that has just read its folder.
-func (n *Node) judgeStanding(hinted bool) {
-	switch home := n.index.Home; {
-	case home == n.Self.Addr || n.isListedWhereItIs():
-		n.link()
-	case home != "" || n.hasMoved():
-		n.standing = Astray
-	case hinted && len(n.Seats.Ranges()) == 0:
-		n.standing, n.mayHaveStayed = Astray, !n.Seats.Separated
+// noteAddress is for a node that has just read its folder. A copy that records no address must not take its own for the original's.
+func (n *Node) noteAddress() {
+	home := n.index.Home
+	if n.relocated = home != n.Self.Addr && !n.isListedWhereItIs() && (home != "" || n.hasMoved() || n.alone); !n.relocated {
+		n.settle()
 	}
 }
+
+func (n *Node) settle() { n.index.Home, n.relocated = n.Self.Addr, false }
 
 // isWelcome reports whether to believe an envelope of the node's own cluster, given how its lineage was judged.
 func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
@@ -64,19 +40,14 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 		// With no seat either, the node has nothing to lose, and its seed may know as little.
 		ahead = e.Lineage.At != 0 && len(n.Seats.Ranges()) > 0
 	}
-	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own. A node that is astray may get no other.
-	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && (!ahead || n.isAstray())) {
-		if n.introduced[from.Name] = from.Addr; e.Standing == Linked {
-			n.seeds.noteLinked(g.Answer)
+	// A clone keeps its original's --join, so a knock is not enough once it has a history of its own. A node at a new address may get no other.
+	if g := e.Greeting; g != nil && (n.seeds.sent(g.Answer) || g.Knock != 0 && (!ahead || n.relocated)) {
+		if n.introduced[from.Name] = from.Addr; e.Rooted {
+			n.seeds.noteRooted(g.Answer)
 		}
 	}
-	// Only --join can have led one node that has moved to another.
-	apart := n.isAstray() != (e.Standing == Astray) || n.isAstray() && n.mayHaveStayed
-	// Separate removes the lineage, without which a copy that has run would not seem ahead.
-	blind := n.history.line.At == 0 && n.Seats.Separated && !n.isAstray()
-	if (ahead || apart || blind) && !n.knows(from) {
-		n.doubt(e, ahead)
-		n.noteTwinIn(e)
+	if ahead && !n.knows(from) {
+		n.doubt(from)
 		return false
 	}
 	if g := e.Greeting; g != nil && len(g.Met) > 0 && n.knows(from) {
@@ -85,21 +56,6 @@ func (n *Node) isWelcome(e *Envelope, verdict lineage.Verdict) bool {
 		}
 	}
 	return true
-}
-
-// linkBy is for a welcome envelope, once its lineage has been followed.
-func (n *Node) linkBy(e *Envelope) {
-	if n.standing == Linked || !n.isIntroduced(e.Header.From) {
-		return
-	}
-	if !n.index.Ready() {
-		n.index.AddContact(e.Header.From.Addr) // its seeds may know no range either
-	}
-	// With the lineage from before a copy's branch, the node would take the original for its future.
-	line := n.history.line
-	if e.Standing == Linked && (e.Lineage.Head == line.Head() || line.At != 0 && line.Judge(e.Lineage) == lineage.Kin) {
-		n.link()
-	}
 }
 
 // suggestRelays takes the addresses in a reply of the tree. Envelopes go by name, so they would otherwise keep to those of routes from before a move.
@@ -120,12 +76,8 @@ func (n *Node) isIntroduced(node cluster.Node) bool {
 }
 
 func (n *Node) knows(node cluster.Node) bool {
-	return n.isIntroduced(node) || !n.isAstray() && n.remembers(node)
-}
-
-func (n *Node) remembers(node cluster.Node) bool {
 	partners := n.Seats.Partners()
-	return slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
+	return n.isIntroduced(node) || slices.ContainsFunc(partners, node.Is) || n.index.Knows(node) ||
 		len(partners) == 0 && n.index.HasContact(node.Addr) // it has no name, and may have passed to another machine
 }
 

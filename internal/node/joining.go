@@ -17,7 +17,7 @@ const (
 	greetEvery = 200 * time.Millisecond
 	// seekEvery is how often a member asks where its silent partners are, in case they have moved.
 	seekEvery = protocol.KeptApartLasts / 2
-	// remindEvery is how often a member knocks at a seed that is not known to be linked.
+	// remindEvery is how often a member knocks at a seed that may not have found the cluster.
 	remindEvery = 6 * time.Second
 	// maxMet bounds the nodes that one waiting for a cluster keeps in touch with.
 	maxMet = 16
@@ -32,6 +32,8 @@ type joining struct {
 	seeds    seeds
 	// called means that a cluster has spoken to this node before it joined one.
 	called bool
+	// copiedAt, until it joins, is the address of the last node that it could not join through, as that runs on a copied folder.
+	copiedAt string
 	// required and listener are Config.Cluster and Config.Announce.
 	required string
 	listener func(cluster string, line lineage.Line)
@@ -68,7 +70,7 @@ func (n *Node) admit(e *Envelope) bool {
 	case from.Name == n.Self.Name:
 		if e.Greeting != nil {
 			n.seeds.noteAnswer(e.Greeting.Knock, false)
-			n.seeds.noteLinked(e.Greeting.Knock)
+			n.seeds.noteRooted(e.Greeting.Knock)
 		}
 		return false // a seed address that is this node's own
 	case e.Cluster == ours:
@@ -76,6 +78,11 @@ func (n *Node) admit(e *Envelope) bool {
 		n.greet(from, Greeting{})
 	case ours == "" && e.Greeting != nil && e.Greeting.Original != nil && n.mayBelongTo(e.Cluster):
 		n.noteOriginal(*e.Greeting.Original) // the sender answers no knock of a second process
+		return false
+	case ours == "" && e.Alone:
+		if n.called, n.copiedAt = true, from.Addr; n.now-n.startedAt > 2*seekEvery {
+			n.warnRarely("this node " + n.Unjoined())
+		}
 		return false
 	case ours == "" && !n.follows(e):
 		if n.called = true; n.now-n.startedAt > seekEvery { // until then, a seed's answer is likely on its way
@@ -103,8 +110,8 @@ func (n *Node) admit(e *Envelope) bool {
 // call at an address that one of its nodes once had, so it must be one that this node has sought or was told of.
 func (n *Node) follows(e *Envelope) bool {
 	sought := e.Greeting != nil && n.seeds.sent(e.Greeting.Answer) || e.Cluster == n.claimedFor || slices.Contains(n.met, e.Header.From)
-	// A copy of the cluster has its id too, so the seeds get the first word.
-	named := e.Cluster == n.required && e.Standing != Astray && n.now-n.startedAt > seekEvery
+	// A clone of the cluster has its id too, so the seeds get the first word.
+	named := e.Cluster == n.required && n.now-n.startedAt > seekEvery
 	return n.mayBelongTo(e.Cluster) && (sought || named)
 }
 
@@ -114,6 +121,8 @@ func (n *Node) Unjoined() string {
 	switch unheard := n.seeds.unheard(); {
 	case n.settings.ID != "":
 		return ""
+	case n.copiedAt != "":
+		return "has yet to join a cluster; the node at " + n.copiedAt + " runs on a copied or restored folder, so name one in --join that has its own, or " + replica.CopyAdvice
 	case n.required != "":
 		return "has yet to join cluster " + n.required + ", which neither calls it nor answers at --join"
 	case n.called:
@@ -163,7 +172,7 @@ func (n *Node) join(settings cluster.Settings) {
 	for _, node := range n.met {
 		n.index.AddContact(node.Addr)
 	}
-	n.settings, n.met, n.partnersStale = settings, nil, true
+	n.settings, n.met, n.copiedAt, n.partnersStale = settings, nil, "", true
 	n.announce()
 	n.logger.Info("joined", "cluster", settings.ID)
 }
@@ -184,12 +193,12 @@ func (n *Node) greeted(from cluster.Node, g *Greeting, current bool) {
 		n.refusal = ErrDisplaced
 	}
 	n.seeds.noteAnswer(g.Answer, g.Unsure)
-	// Only an answer can bring the lineage that a link may need.
-	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.isAstray()}
+	// Only an answer to this start can bring the lineage.
+	reply := Greeting{Answer: g.Knock, Asking: g.Knock != 0 && n.relocated}
 	for _, name := range g.Seeking {
 		if node, ok := n.peers.Heard(name); ok {
 			reply.Met = append(reply.Met, node)
-		} else if n.isAstray() && len(n.Seats.Ranges()) == 0 {
+		} else if n.relocated && len(n.Seats.Ranges()) == 0 {
 			// It has no partners to hear, but may be the only link between those who have.
 			if addr := n.introduced[name]; addr != "" {
 				reply.Met = append(reply.Met, cluster.Node{Name: name, Addr: addr})
@@ -257,19 +266,16 @@ func (n *Node) tickJoining() {
 	if n.greetAt = n.now + greetEvery; n.settings.ID != "" {
 		n.greetAt, g.Seeking, n.sought = n.now+seekEvery, append(n.peers.Missing(), n.sought...), nil
 		// A few silent partners are asked after among the rest, or every failure would flood the seeds.
-		if partners := n.peers.Partners(); len(g.Seeking) <= len(partners) && n.Ready() {
-			if len(g.Seeking) > 0 {
-				n.greet(partners[n.rand.IntN(len(partners))], g)
-			}
-			// A seed that has stayed where it was may be waiting for the knock.
-			if len(g.Seeking) == 0 || !n.hasMoved() {
-				n.remindSeeds()
-				return
-			}
+		partners := n.peers.Partners()
+		few := len(g.Seeking) <= len(partners) && n.Ready()
+		if len(g.Seeking) > 0 && len(partners) > 0 && (few || n.relocated) {
+			n.greet(partners[n.rand.IntN(len(partners))], g)
 		}
-	}
-	if n.isAstray() && n.now-n.startedAt > 2*seekEvery {
-		n.warnRarely("this node " + astrayProblem + "; " + lineage.Advice)
+		// A seed that has stayed where it was may be waiting for the knock.
+		if few && !n.relocated && (len(g.Seeking) == 0 || !n.hasMoved()) {
+			n.remindSeeds()
+			return
+		}
 	}
 	for i, addr := range n.seeds.addrs {
 		g.Knock = n.seeds.knock(i)
@@ -277,14 +283,14 @@ func (n *Node) tickJoining() {
 	}
 }
 
-// remindSeeds links those that are astray and name only each other. They may start at any time.
+// remindSeeds finds those that have new addresses and name only each other. They may start at any time.
 func (n *Node) remindSeeds() {
-	if n.standing != Linked || n.now < n.remindAt {
+	if !n.Seats.Rooted() || n.now < n.remindAt {
 		return
 	}
 	n.remindAt = n.now + remindEvery
 	for i, addr := range n.seeds.addrs {
-		if !n.seeds.linked[i] {
+		if !n.seeds.rooted[i] {
 			n.history.herald.Tell(n.now)
 			n.greet(cluster.Node{Addr: addr}, Greeting{Asking: true, Knock: n.seeds.knock(i)})
 		}

@@ -11,8 +11,8 @@ type seeds struct {
 	// firstKnock is the number sent to the first. An answer returns it, and so shows a seed whatever it calls itself.
 	firstKnock uint64
 	answers    []seedAnswer
-	// linked marks those that have answered as Linked. The others may be waiting for a knock.
-	linked []bool
+	// rooted marks those that have heard of the root range running. The others may be waiting for a knock.
+	rooted []bool
 }
 
 type seedAnswer uint8
@@ -26,7 +26,7 @@ const (
 
 func newSeeds(addrs []string, self string, firstKnock uint64) seeds {
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == self })
-	return seeds{addrs: addrs, firstKnock: firstKnock, answers: make([]seedAnswer, len(addrs)), linked: make([]bool, len(addrs))}
+	return seeds{addrs: addrs, firstKnock: firstKnock, answers: make([]seedAnswer, len(addrs)), rooted: make([]bool, len(addrs))}
 }
 
 func (s *seeds) knock(seed int) uint64 { return s.firstKnock + uint64(seed) }
@@ -43,9 +43,9 @@ func (s *seeds) noteAnswer(knock uint64, isUnsure bool) {
 	}
 }
 
-func (s *seeds) noteLinked(knock uint64) {
+func (s *seeds) noteRooted(knock uint64) {
 	if s.sent(knock) {
-		s.linked[knock-s.firstKnock] = true
+		s.rooted[knock-s.firstKnock] = true
 	}
 }
 

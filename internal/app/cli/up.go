@@ -63,6 +63,9 @@ Run again, it reopens the same data. Flags after -- go to every node.`,
 }
 
 func up(ctx context.Context, stdout, stderr io.Writer, config localcluster.Config, withDemo bool) error {
+	if err := checkNotCopied(config.Dir); err != nil {
+		return err
+	}
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	nodes, err := localcluster.Start(starting, config)

@@ -21,6 +21,8 @@ const (
 	helloEvery       = 100 * time.Millisecond
 	// lineageEvery bounds the age of the stored lineage. A new branch is stored at once.
 	lineageEvery = 10 * time.Second
+	// stampEvery bounds the age of a copy that can be put back over the same files unnoticed.
+	stampEvery = 5 * time.Second
 )
 
 // newMember returns the node's side of its connections. It outlives the node's starts, so a process serves one cluster at most.
@@ -60,7 +62,7 @@ func checkAdvertised(ctx context.Context, security transport.Security, addr stri
 	return nil
 }
 
-// checkNotCopied fails if the node, which has yet to speak to a peer, is running where its folder last knew it to be.
+// checkNotCopied fails if the node is running where its folder last knew it to be.
 func checkNotCopied(ctx context.Context, security transport.Security, own node.Placement) error {
 	ctx, cancel := context.WithTimeout(ctx, originalPatience)
 	defer cancel()
@@ -96,6 +98,29 @@ func (r *runner) keepIdentity(ctx context.Context) error {
 	return r.every(ctx, time.Second, func() error {
 		save(false)
 		refusal, _ := ask(ctx, r, r.node.Refusal)
+		if refusal == nil && !r.node.OwnsFolder() {
+			// A copy may deal with no peer that could tell it of its original's return.
+			own, _ := ask(ctx, r, r.node.Placement)
+			return checkNotCopied(ctx, r.security, own)
+		}
 		return refusal
+	})
+}
+
+// keepStamps renews the folder's stamps: soon after its peers have cleared a copy, now and then, and once more at the end.
+func (r *runner) keepStamps(ctx context.Context) error {
+	var dueAt time.Duration
+	renew := func() {
+		// The last ones still stand, so a failure only means trying again.
+		if r.member.Cluster() != "" && r.node.OwnsFolder() && r.node.RenewStamps() == nil {
+			dueAt = r.clock() + stampEvery
+		}
+	}
+	defer renew()
+	return r.every(ctx, time.Second, func() error {
+		if r.clock() >= dueAt {
+			renew()
+		}
+		return nil
 	})
 }

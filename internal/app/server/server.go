@@ -77,9 +77,10 @@ const (
 // afresh, like one that was restarted, behind the same socket.
 type server struct {
 	Config
-	disk    vfs.FS
-	member  *transport.Member
-	gateway *client.Client
+	disk     vfs.FS
+	member   *transport.Member
+	security transport.Security
+	gateway  *client.Client
 	// reach is what any client of this node needs.
 	reach    client.Config
 	mesh     *transport.Mesh
@@ -137,7 +138,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer gateway.Close()
 
-	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
+	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	if config.WrapDisk != nil {
 		s.disk = config.WrapDisk(disk)

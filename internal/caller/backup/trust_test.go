@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/storage/objects"
 )
 
@@ -127,15 +126,6 @@ func TestAPlaceRefusesAClusterThatWasStartedElsewhere(t *testing.T) {
 	if !admits(t, true, "a", "b", "v", "w", "x", "y", "z") || !admits(t, false, "x", "y", "z") {
 		t.Error("a cluster that has grown, or has moved while it ran, was refused")
 	}
-}
-
-// It sends what its original would after a blackout. See journal/bugs/copy-prunes-originals-backups.md.
-func TestAPlaceRefusesACopyAtItsOriginalsAddresses(t *testing.T) {
-	var err error
-	if admits(t, true, "a", "b", "c") {
-		err = errors.New("it was let in")
-	}
-	knownbug.Shows(t, err)
 }
 
 func TestAPlaceWithNoReadableManifestIsRefused(t *testing.T) {

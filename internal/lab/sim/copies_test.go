@@ -17,9 +17,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// copyOf gives each machine's folder to a new machine that is cut off from the world's.
+// cloneOf gives each machine's whole disk to a new machine that is cut off from the world's. No node can tell that from a move.
 // The world's checks do not look at the copies, so they fail if anything of theirs is believed.
-func (w *world) copyOf(originals []*machine) (copies []*machine) {
+func (w *world) cloneOf(originals []*machine) (copies []*machine) {
 	var seeds []string
 	for _, m := range originals {
 		self := m.self
@@ -32,6 +32,24 @@ func (w *world) copyOf(originals []*machine) (copies []*machine) {
 	}
 	w.weather.cut.part(copies, w.machines)
 	return copies
+}
+
+// copyOf is cloneOf for folders that were copied file by file.
+func (w *world) copyOf(originals []*machine) []*machine {
+	copies := w.cloneOf(originals)
+	for _, m := range copies {
+		m.disk = m.disk.Copy()
+	}
+	return copies
+}
+
+// changeAddress gives stopped machines new addresses, and leaves the old ones silent.
+func (w *world) changeAddress(machines ...*machine) {
+	for _, m := range machines {
+		w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
+		m.self.Addr = "moved-" + m.self.Addr
+		w.byAddr[m.self.Addr] = m
+	}
 }
 
 func startAll(machines []*machine) {
@@ -83,7 +101,7 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 	t.Run("taken while stopped", func(t *testing.T) {
 		tell(t, func(w *world) {
 			w.blackout()
-			copies := w.copyOf(w.machines)
+			copies := w.cloneOf(w.machines)
 			startAll(w.machines)
 			w.underLoad(func() { w.awaitFork(copies) })
 			w.meet(copies)
@@ -92,7 +110,7 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 	t.Run("taken after clean stops", func(t *testing.T) {
 		tell(t, func(w *world) {
 			w.stopCleanly(w.machines...)
-			copies := w.copyOf(w.machines)
+			copies := w.cloneOf(w.machines)
 			startAll(w.machines)
 			w.underLoad(func() { w.awaitFork(copies) })
 			w.meet(copies)
@@ -101,7 +119,7 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 	// The original never recovers, so it stays on the branch that the copy leaves.
 	t.Run("taken while running", func(t *testing.T) {
 		tell(t, func(w *world) {
-			copies := w.copyOf(w.machines)
+			copies := w.cloneOf(w.machines)
 			w.holdDice(true)
 			w.runFor(20 * time.Second) // idle, so that only the root range's pulse takes it past the fork
 			w.awaitFork(copies)
@@ -110,7 +128,7 @@ func TestACopyThatWasCutOffNeverMixesWithItsOriginal(t *testing.T) {
 	})
 	t.Run("with only the seats to tell", func(t *testing.T) {
 		script(t, func(w *world) {
-			copies := w.copyOf(w.machines)
+			copies := w.cloneOf(w.machines)
 			w.underLoad(func() { w.awaitFork(copies) })
 			w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
 				if slices.Contains(copies, from) != slices.Contains(copies, to) {
@@ -130,7 +148,7 @@ func TestACopyWithoutTheRootRangeStartsNoHistory(t *testing.T) {
 		w.replace(pointsRange, w.settled(pointsRange).witnesses[0], spare, false)
 		r := w.settled(pointsRange)
 		w.runFor(2 * time.Second)
-		copies := w.copyOf(slices.Concat([]*machine{r.leader}, r.keepers, r.witnesses))
+		copies := w.cloneOf(slices.Concat([]*machine{r.leader}, r.keepers, r.witnesses))
 		startAll(copies)
 		w.runFor(15 * time.Second)
 		for _, m := range copies {
@@ -144,7 +162,7 @@ func TestACopyWithoutTheRootRangeStartsNoHistory(t *testing.T) {
 func TestASecondProcessUnderALiveNameIsToldToStop(t *testing.T) {
 	tell(t, func(w *world) {
 		original := w.settled(pointsRange).leader
-		twin := w.copyOf([]*machine{original})[0]
+		twin := w.cloneOf([]*machine{original})[0]
 		w.weather.cut = links{}
 		twin.start()
 		w.underLoad(func() { w.until("the copy is refused", func() bool { return twin.node.Refusal() != nil }) })
@@ -228,7 +246,7 @@ func TestAStrangerRestartsNoHealthyNode(t *testing.T) {
 		w.holdDice(true)
 		first, stranger := w.machines[0], w.spare()
 		over := &node.Envelope{
-			Cluster: first.node.Placement().Cluster, Lineage: first.node.Lineage().Mark(), Standing: node.Linked,
+			Cluster: first.node.Placement().Cluster, Lineage: first.node.Lineage().Mark(),
 			Header:   peers.Header{From: cluster.Node{Name: "stranger", Addr: stranger.self.Addr}, Incarnation: 1},
 			Greeting: &node.Greeting{Over: peers.Incarnation(first.node.Roster(&protocol.RosterRequest{}).Start)},
 		}

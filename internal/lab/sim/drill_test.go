@@ -44,7 +44,7 @@ func TestAnOriginalNeverJoinsACopyThatStartedFirst(t *testing.T) {
 	drill := func(w *world) (copies []*machine) {
 		before := w.machines[0].node.Lineage()
 		w.blackout()
-		copies = w.copyOf(w.machines)
+		copies = w.cloneOf(w.machines)
 		startAll(copies)
 		w.until("the copy runs", func() bool {
 			return !slices.ContainsFunc(copies, func(m *machine) bool { return m.node.Lineage().Head() == before.Head() || !m.serves(pointsRange) })
@@ -108,7 +108,7 @@ func (w *world) consentAt(copies, lost []*machine) (accepted bool) {
 					request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
 				}
 			}
-			m.node.Seats.Forget(m.clock(), &request)
+			m.node.Forget(m.clock(), &request)
 		}
 		return slices.ContainsFunc(copies[0].node.Lineage().Branches, func(b lineage.Branch) bool { return b.Rewound }) && copies[0].serves(pointsRange)
 	})
@@ -124,7 +124,7 @@ func (w *world) introduce(original *machine, copies []*machine) {
 func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
 	t.Parallel()
 	ranWhole := func(w *world) (copies []*machine) {
-		copies = w.copyOf(w.machines)
+		copies = w.cloneOf(w.machines)
 		w.runFor(20 * time.Second)
 		if w.awaitFork(copies); !w.consentInCopy(copies) {
 			w.failf("the story is stuck before the copy has accepted the loss")
@@ -152,14 +152,14 @@ func TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal(t *testing.T) {
 			copies := w.copyOf(w.machines)
 			w.runFor(20 * time.Second)
 			w.consentInCopy(copies)
-			held, _ := copies[0].node.Seats.Held(cluster.RootRange)
+			said := copies[0].node.Status().Fault.Message
 			w.introduce(w.machines[2], copies)
 			w.runFor(15 * time.Second) // in which its nodes may take their originals' places, as old disks
 			if slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Epoch > 0 }) {
 				w.failf("the original has taken the copy's loss")
 			}
-			if !strings.Contains(held.Stats.Problem, "meterline node separate") {
-				w.failf("the copy says %q", held.Stats.Problem)
+			if !strings.Contains(said, "meterline node separate") {
+				w.failf("the copy says %q", said)
 			}
 		})
 	})
@@ -188,7 +188,7 @@ func TestThreeCopiesThatWereEachReplacedElectNoLeader(t *testing.T) {
 		var copies []*machine
 		for _, original := range w.machines[:cluster.Quorum] {
 			original.stop(false)
-			twin := w.copyOf([]*machine{original})[0]
+			twin := w.cloneOf([]*machine{original})[0]
 			twin.seeds, w.weather.cut = w.seeds(), links{}
 			for _, earlier := range copies {
 				twin.seeds = append(twin.seeds, earlier.self.Addr)

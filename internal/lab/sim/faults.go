@@ -183,6 +183,7 @@ func (m *machine) synced() bool {
 
 func oldDisk(w *world) { w.rollBack(w.victim()) }
 
+// restore rolls the disk back in place, which its node cannot notice.
 func (m *machine) restore(image *vfs.Memory) {
 	m.w.note("old disk", m)
 	m.disk, m.lost = image.Clone(), true
@@ -200,7 +201,11 @@ func (w *world) rollBack(m *machine) {
 			m.disk = vfs.NewMemory()
 			return
 		}
-		m.restore(pick(w, m.images...))
+		at := w.rand.IntN(len(m.images))
+		if m.restore(m.images[at]); at%2 == 0 {
+			w.note("copied folder", m)
+			m.disk = m.disk.Copy()
+		}
 	})
 }
 
@@ -226,7 +231,9 @@ func rollBackNewest(w *world) {
 }
 
 func (m *machine) corrupt(folder string) {
-	files := slices.DeleteFunc(m.disk.Files(), func(name string) bool { return !strings.HasPrefix(name, folder) })
+	files := slices.DeleteFunc(m.disk.Files(), func(name string) bool {
+		return !strings.HasPrefix(name, folder) || strings.HasPrefix(name, folder+"stamp") // a stamp has no byte
+	})
 	if len(files) == 0 {
 		return
 	}

@@ -75,6 +75,8 @@ type process struct {
 	processor
 	intake
 	wakeAt time.Duration
+	// stamped means that its folder no longer looks like a copy.
+	stamped bool
 	// failing means that its disk is about to return errors.
 	failing bool
 	trap    *trap
@@ -161,6 +163,7 @@ func (m *machine) start() {
 		m.diskFailed(err)
 		return
 	}
+	m.stamped = m.node.OwnsFolder()
 	m.after(w.upTo(replica.TickInterval), m.keepHouse)
 }
 
@@ -342,6 +345,9 @@ func (m *machine) keepHouse() {
 		m.gone = true
 		m.stop(true)
 		return
+	}
+	if !m.stamped && n.OwnsFolder() {
+		m.stamped = n.RenewStamps() == nil
 	}
 	m.startRepairs()
 	m.prove()

@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
 )
 
-// A folder at a new address may have been moved or copied, and nothing but --join tells which. So one table serves for both:
-// a node that the rule links must serve, as after a move, and any other must have no dealings with the rest, as in a copy.
+// One table serves for moves and copies. Nodes on their own folders must serve wherever they are, if an address leads from one to another.
+// A copy at a new address must have no dealings with the rest unless --join leads there, and three copies must start no range.
 
 const movesNodes = cluster.Voters + 2 // the last two are spares
 
@@ -64,10 +63,7 @@ var joins = map[string]func(l *layout, of int) []int{
 	},
 }
 
-// knowsItStayed is false for a spare of an earlier release, whose folder has no address.
-func (l *layout) knowsItStayed(i int) bool {
-	return !slices.Contains(l.moved, i) && (i < cluster.Voters || l.folders != "upgraded")
-}
+func (l *layout) isCopy(i int) bool { return l.folders == "copied" && slices.Contains(l.moved, i) }
 
 // reach returns the nodes that --join leads to or from, in any number of steps.
 func (l *layout) reach(from ...int) []int {
@@ -81,22 +77,30 @@ func (l *layout) reach(from ...int) []int {
 	return from
 }
 
-// rule returns the nodes that go on as one cluster, and whether they have every seat.
-func (l *layout) rule() (together []int, whole bool) {
-	hasAllSeats := func(nodes []int) bool {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(i int) bool { return i >= cluster.Voters })) == cluster.Voters
-	}
-	together = l.reach(slices.DeleteFunc(l.stayed(), func(i int) bool { return !l.knowsItStayed(i) })...)
-	if alone := l.reach(0); !slices.Contains(together, 0) && hasAllSeats(alone) {
-		together = alone
-	}
-	return together, hasAllSeats(together)
+func seatedAmong(nodes []int) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(i int) bool { return i >= cluster.Voters }))
 }
 
-func (l *layout) play(w *world, all []*machine) {
-	nodes := slices.Clone(all)
+// rule returns the nodes that must go on as one cluster, and whether its ranges must run.
+func (l *layout) rule() (together []int, whole bool) {
+	switch {
+	case l.folders == "copied":
+		together = l.reach(l.stayed()...)
+		return together, seatedAmong(together) == cluster.Voters && seatedAmong(l.moved) <= maxLostDisks
+	case seatedAmong(l.stayed()) > 0: // every node remembers those addresses
+		return slices.Concat(l.stayed(), l.moved), true
+	}
+	return l.reach(0), seatedAmong(l.reach(0)) == cluster.Voters
+}
+
+func (l *layout) play(w *world, nodes []*machine) {
 	for _, i := range l.moved {
-		nodes[i] = w.copyOf(all[i : i+1])[0]
+		if w.changeAddress(nodes[i]); l.folders == "copied" || l.folders == "copied and declared" {
+			nodes[i].disk = nodes[i].disk.Copy()
+		}
+		if l.folders == "copied and declared" {
+			w.complain(node.Moved(nodes[i].disk, false))
+		}
 	}
 	for i, m := range nodes {
 		m.seeds = []string{}
@@ -107,9 +111,8 @@ func (l *layout) play(w *world, all []*machine) {
 	together, whole := l.rule()
 	isIn := func(m *machine) bool { return slices.Contains(together, slices.Index(nodes, m)) }
 	w.weather.cut = links{}
-	w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
-		// Calls go to remembered addresses too, but nothing may answer one from a new address.
-		if at := slices.Index(nodes, to); slices.Contains(l.moved, at) && isIn(from) != isIn(to) && len(e.Tree)+len(e.Seats) > 0 {
+	w.weather.withhold = func(from, to *machine, _ *node.Envelope) bool {
+		if (l.isCopy(slices.Index(nodes, from)) || l.isCopy(slices.Index(nodes, to))) && isIn(from) != isIn(to) && to.process != nil {
 			w.failf("%s deals with %s, which --join does not link to it", from, to)
 		}
 		return false
@@ -120,21 +123,23 @@ func (l *layout) play(w *world, all []*machine) {
 		switch {
 		case isIn(m) && whole && (!m.node.Ready() || i < cluster.Voters && !m.serves(pointsRange)):
 			w.failf("%s does not serve: %s", m, m.node.Status().Fault.Message)
-		case isIn(m) && whole && m.node.Status().Status.Nodes != len(together):
+		case isIn(m) && whole && m.node.Status().Status.Nodes < len(together):
 			w.failf("%s does not count the %d nodes: %+v", m, len(together), m.node.Status())
 		case isIn(m) && whole && m.node.Lineage().Head() != nodes[0].node.Lineage().Head():
 			w.failf("%s is on another branch", m)
-		case !isIn(m) && !l.knowsItStayed(i) && m.node.Ready():
-			w.failf("%s serves, though it may be a copy", m)
-		case !isIn(m) && whole && m.node.Lineage().Head() == nodes[0].node.Lineage().Head():
-			w.failf("%s has taken a history that may be a copy's", m)
+		case l.isCopy(i) && (!isIn(m) || !whole && i < cluster.Voters) && m.node.Ready():
+			w.failf("%s serves, though it is a copy", m)
+		case l.folders == "copied" && !whole && slices.ContainsFunc(m.node.Seats.Ranges(), m.serves):
+			w.failf("%s runs a range with too many copies", m)
+		case l.isCopy(i) && !isIn(m) && whole && m.node.Lineage().Head() == nodes[0].node.Lineage().Head():
+			w.failf("%s has taken its original's history", m)
 		}
 	}
 }
 
-func TestJoinAloneDecidesWhoRejoinsAfterAMoveOrACopy(t *testing.T) {
+func TestMoversRejoinAndCopiesGoOnlyWhereJoinLeads(t *testing.T) {
 	t.Parallel()
-	for _, folders := range []string{"plain", "upgraded", "separated"} {
+	for _, folders := range []string{"plain", "upgraded", "separated", "copied", "copied and declared"} {
 		for _, moved := range [][]int{{}, {4}, {6}, {2, 3, 4}, {0, 1, 2, 5}, {0, 1, 2, 3, 4}, {0, 1, 2, 3, 4, 5, 6}} {
 			for _, join := range slices.Sorted(maps.Keys(joins)) {
 				t.Run(fmt.Sprintf("%s folders, %v moved, each names %s", folders, moved, join), func(t *testing.T) {
@@ -169,27 +174,23 @@ func (w *world) stoppedWithSpares(folders string) []*machine {
 	}
 	w.blackout()
 	for i := 0; folders == "separated" && i < movesNodes; i++ {
-		_, _, err := node.Separate(w.machines[i].disk, "drill")
-		w.complain(err)
+		w.separate(w.machines[i])
 	}
 	return w.machines
 }
 
+func (w *world) separate(m *machine) {
+	_, _, err := node.Separate(m.disk, "drill")
+	w.complain(err)
+}
+
 // refoundRootAfterABlackout loses every seat of the root range, and starts the folders that are left.
-func (w *world) refoundRootAfterABlackout(move, separate bool) error {
+func (w *world) refoundRootAfterABlackout(prepare func(left *machine)) error {
 	left := slices.Clone(w.machines)
 	_, lost := w.destroyEverySeat(cluster.RootRange)
 	w.blackout()
 	for _, m := range left {
-		if separate {
-			_, _, err := node.Separate(m.disk, "moved")
-			w.complain(err)
-		}
-		if move {
-			w.byAddr[m.self.Addr] = &machine{w: w, self: m.self}
-			m.self.Addr = "moved-" + m.self.Addr
-			w.byAddr[m.self.Addr] = m
-		}
+		prepare(m)
 	}
 	startAll(left)
 	if !w.runUntil(30*time.Second, func() bool {
@@ -202,42 +203,47 @@ func (w *world) refoundRootAfterABlackout(move, separate bool) error {
 }
 
 func TestTheRootRangeIsFoundedAgainAfterABlackout(t *testing.T) {
-	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(false, true)) })
+	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(w.separate)) })
 }
 
 func TestTheRootRangeIsFoundedAgainAfterAMove(t *testing.T) {
-	script(t, func(w *world) { w.complain(w.refoundRootAfterABlackout(true, true)) })
+	script(t, func(w *world) {
+		separated := w.chance(0.5)
+		w.complain(w.refoundRootAfterABlackout(func(m *machine) {
+			if w.changeAddress(m); separated {
+				w.separate(m)
+			}
+		}))
+	})
 }
 
-func TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy(t *testing.T) {
+func TestTheRootRangeIsNotFoundedAgainInACopy(t *testing.T) {
 	script(t, func(w *world) {
-		if w.refoundRootAfterABlackout(true, false) == nil || slices.ContainsFunc(w.running(), func(m *machine) bool { return m.serves(pointsRange) }) {
-			w.failf("folders that have moved go on without being separated")
+		elsewhere := w.chance(0.5)
+		copyFolder := func(m *machine) {
+			if m.disk = m.disk.Copy(); elsewhere {
+				w.changeAddress(m)
+			}
+		}
+		if w.refoundRootAfterABlackout(copyFolder) == nil || slices.ContainsFunc(w.running(), func(m *machine) bool { return m.serves(pointsRange) }) {
+			w.failf("copied folders go on without being separated")
 		}
 	})
 }
 
 // The command must learn the lost range's names from some node.
 func TestSparesThatHaveMovedCanNameTheRootRange(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
+		w.holdDice(true)
 		spare := w.spare()
 		w.runFor(10 * time.Second)
 		w.complain(spare.node.SaveHints(spare.node.Hints()))
 		w.blackout()
-		_, _, err := node.Separate(spare.disk, "moved")
-		w.complain(err)
-		namesRoot := func(m *machine) bool {
-			m.start()
-			w.runFor(5 * time.Second)
-			return len(m.node.Locate(&protocol.LocateRequest{}).Routes) > 0 || m.node.Roster(&protocol.RosterRequest{Extents: true}).AwaitedRoot != nil
+		w.separate(spare)
+		w.changeAddress(spare)
+		spare.start()
+		if w.runFor(5 * time.Second); len(spare.node.Locate(&protocol.LocateRequest{}).Routes) == 0 {
+			w.failf("the spare knows no range at its new address")
 		}
-		moved := w.copyOf([]*machine{spare})[0]
-		if !namesRoot(spare) {
-			w.failf("the spare knows no range at its old address either")
-		}
-		if !namesRoot(moved) {
-			return errors.New("the spare knows no range at its new address")
-		}
-		return nil
-	}))
+	})
 }

@@ -80,7 +80,7 @@ func TestMachinesMoveWithOnlyASpareToJoin(t *testing.T) {
 		for _, m := range seated {
 			m.seeds = []string{seated[0].self.Addr}
 		}
-		moved := w.copyOf(seated[2:]) // whose originals never return
+		moved := w.cloneOf(seated[2:]) // whose originals never return
 		for _, m := range moved {
 			m.seeds = []string{spares[2].self.Addr}
 		}

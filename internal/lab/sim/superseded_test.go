@@ -117,13 +117,13 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout(t *testing
 	}
 }
 
-// The three have only been frozen or cut off, and no message has told them of the other side.
+// The three have only been frozen or cut off, and no message has told them of the other side. So that side must take no write.
 func TestAWokenProcessAndTwoForgottenNodesLoseNoWrite(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, missingPoint(func(w *world) {
+	script(t, func(w *world) {
+		w.holdDice(true)
 		r := w.settled(pointsRange)
 		first, two, others := r.leader, r.witnesses, r.keepers
-		image := first.disk.Clone()
+		image := first.disk.Copy()
 		wake := w.freezeAndReplace(first)
 		first.disk = image
 		w.weather.cut.part(two, append(others, first))
@@ -139,8 +139,20 @@ func TestAWokenProcessAndTwoForgottenNodesLoseNoWrite(t *testing.T) {
 		for _, m := range append(others, first) {
 			m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
 		}
-		w.wakeAcrossCut(first, wake, two, others)
-	})))
+		if w.runUntil(20*time.Second, func() bool { return first.serves(pointsRange) }) || w.write(w.newClient(), w.spread()) == nil {
+			w.failf("a copy has made a majority with two forgotten nodes")
+		}
+		if said := others[0].says(); !strings.Contains(said, "meterline node moved") {
+			w.failf("status says %q", said)
+		}
+		for _, other := range others {
+			other.paused = true
+		}
+		w.weather.cut = links{}
+		wake()
+		w.runFor(10 * time.Second)
+		w.complain(w.read())
+	})
 }
 
 // The two are cut off as the successor is admitted, so they never hear that its entry is committed.

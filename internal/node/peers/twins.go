@@ -29,13 +29,6 @@ func (p *peer) noteTwin(now time.Duration, h *Header) {
 	}
 }
 
-// NoteTwin is Receive for a header that is not believed.
-func (t *Table) NoteTwin(now time.Duration, h *Header) {
-	if p := t.byName[h.From.Name]; p != nil {
-		p.noteTwin(now, h)
-	}
-}
-
 // Twin is a node whose name a second process is using, at Addr.
 type Twin struct {
 	Of   cluster.Node

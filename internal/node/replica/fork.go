@@ -140,7 +140,7 @@ func (s *seat) forkEntries(change *rangestate.Change, term uint64) (entries []wa
 // refound has a range that is led here replace one that has no log left. Its log lets only one such order take effect.
 func (h *Host) refound(order *protocol.Refounding) {
 	s := h.seats[order.Sponsor.Range]
-	if s != nil && h.Separated && order.Span.Start == keys.Everything.Start {
+	if s != nil && order.Span.Start == keys.Everything.Start {
 		s.branching.replacesRoot = true // or each would wait for the other
 	}
 	if s == nil || s.leader == nil || s.state.Descriptor.Epoch != order.Sponsor.Epoch || s.state.Descriptor.Changed.Index != order.Sponsor.Changed {

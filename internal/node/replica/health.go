@@ -135,7 +135,8 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 	switch {
 	case !s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }):
 		// Seats that are back so soon that the leader has not resigned still cannot vote.
-		if stats.Unavailable = true; len(silent) > 0 {
+		forgotten := !slices.ContainsFunc(silent, func(other cluster.Seat) bool { return !s.isGone(other.ID) })
+		if stats.Unavailable = true; len(silent) > 0 && (!forgotten || s.hindrance == "") {
 			return s.awaitedProblem(silent)
 		}
 		return cmp.Or(s.hindrance, "recovering after a restart")

@@ -27,8 +27,8 @@ type Config struct {
 	Index  Index
 	Tuning Tuning
 	Logger *slog.Logger
-	// Separated means that `node separate` has made the folder's cluster one of its own, and that the node has not moved since.
-	Separated bool
+	// Copy is zero unless the folder is a copy, and then tells it from any other. See copied.go.
+	Copy uint64
 	// WallClock is the time of day in nanoseconds. Only retention reads it.
 	WallClock func() int64
 }
@@ -102,6 +102,9 @@ type Host struct {
 	stop       *stopping // nil unless the machine is stopping
 	// rooted means that the root range is known to have run since this start.
 	rooted bool
+	// adopted means that nothing is left to clear in a copied folder, once adoptedTicket is synced.
+	adopted       bool
+	adoptedTicket uint64
 	// jammedUntil keeps every lead away from a machine whose entries did not get through.
 	jammedUntil time.Duration
 }
@@ -169,7 +172,7 @@ func (h *Host) load(group *wal.Group) error {
 		return err
 	}
 	if h.Log.Damaged() {
-		meta.Intact, meta.Earlier = keys.Span{}, nil
+		meta.disown()
 		group.SetMeta(meta.encode())
 	}
 	if meta.Tombstone {

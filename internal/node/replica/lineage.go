@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -18,7 +17,7 @@ type branching struct {
 	herald lineage.Herald
 	// owed means that the seat was cleared with no leader, as each seat of a copy is, and has followed none since.
 	owed bool
-	// replacesRoot means that the range is to found the root range again, and that this seat is known to be no copy.
+	// replacesRoot means that the range is to found the root range again.
 	replacesRoot bool
 	// appliedAt is when the latest entry was applied.
 	appliedAt time.Duration
@@ -47,26 +46,11 @@ func (h *Host) Rooted() bool {
 // NoteRooted takes a peer's word for Rooted.
 func (h *Host) NoteRooted() { h.rooted = true }
 
-// awaitsRoot keeps a seat that has moved from recovering before the root range has. A copy
+// awaitsRoot keeps a seat that has moved from recovering before the root range has. A clone of whole disks
 // without that range would otherwise go its own way, under the lineage of its original.
 func (s *seat) awaitsRoot() bool {
 	own, listed := s.known().Seat(s.id)
 	return listed && own.Node.Addr != s.host.Self.Addr && s.rangeID != cluster.RootRange && !s.host.Rooted() && !s.branching.replacesRoot
-}
-
-// mayBeCopy reports whether nothing shows that a survey is not of an unseparated copy: no voter has reported from the address that the range
-// has for it, and no range has admitted this node at its own. A loss accepted in a copy would have its original's seats drop their data.
-func (s *seat) mayBeCopy() bool {
-	h := s.host
-	stayed := func(other cluster.Seat) bool {
-		heard, _ := h.Peers.Heard(other.Node.Name)
-		return s.holdingOf(other) != nil && other.Node.Is(heard)
-	}
-	admitted := func(other *seat) bool {
-		own, _ := other.known().Seat(other.id)
-		return own.Node.Is(h.Self)
-	}
-	return !h.Separated && !slices.ContainsFunc(s.surveyed(), stayed) && !slices.ContainsFunc(h.ordered, admitted)
 }
 
 func (s *seat) line() lineage.Line {

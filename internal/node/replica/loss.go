@@ -30,7 +30,7 @@ func (s *seat) shareConsent(m *Message) {
 }
 
 func (s *seat) takeConsent(consent time.Duration, spared *keys.Span) {
-	if s.awaitsRoot() {
+	if s.awaitsRoot() || s.holdsCopy() {
 		return // it may be a copy, and would bring the consent to its original; the command repeats it
 	}
 	if s.consent() == 0 {

@@ -179,8 +179,10 @@ type Holding struct {
 	Suspect bool
 	// Excused are the starts of nodes whose loss of a disk this log marks.
 	Excused []uint64
-	// Separated is the node's Config.Separated. ReplacesRoot passes on the order that ends the wait for the root range.
-	Separated, ReplacesRoot bool
+	// Copied means that the log came with a copied folder, and has not been cleared since. It is Suspect too.
+	Copied bool
+	// ReplacesRoot passes on the order that ends the wait for the root range.
+	ReplacesRoot bool
 }
 
 // Farewell is a seat's last word at a clean stop. See farewell.go.

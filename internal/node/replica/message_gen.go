@@ -503,7 +503,7 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Excused {
 		o = msgp.AppendUint64(o, z.Excused[za0002])
 	}
-	o = msgp.AppendBool(o, z.Separated)
+	o = msgp.AppendBool(o, z.Copied)
 	o = msgp.AppendBool(o, z.ReplacesRoot)
 	return
 }
@@ -605,9 +605,9 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Separated, bts, err = msgp.ReadBoolBytes(bts)
+	z.Copied, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Separated")
+		err = msgp.WrapError(err, "Copied")
 		return
 	}
 	z.ReplacesRoot, bts, err = msgp.ReadBoolBytes(bts)

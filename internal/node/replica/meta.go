@@ -42,6 +42,8 @@ type seatMeta struct {
 	Offered uint64
 	// Spent means that the holes of that offer have been given up. Later ones are filled like any other keeper's.
 	Spent bool
+	// ClearedIn is the Config.Copy of the start that last cleared the seat.
+	ClearedIn uint64
 }
 
 // tenure is a seat, and the span over which the disk has lost nothing of it.

@@ -219,7 +219,7 @@ func (s *seat) run() {
 	s.recovery, s.clearedAt, s.durable = nil, s.log.Last().Index, s.log.Last()
 	s.usage.entries, s.usage.points = 0, 0 // replay is not load
 	s.challenge = s.host.Rand.Uint64() | 1
-	if s.meta.Intact.Empty() {
+	if s.noteCleared(); s.meta.Intact.Empty() {
 		s.meta.Intact = s.state.Descriptor.Span
 		s.saveMeta()
 	}

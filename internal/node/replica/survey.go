@@ -57,7 +57,7 @@ func (v *survey) restart(round uint64) {
 
 func (s *seat) holding() *Holding {
 	hard := s.log.HardState()
-	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty(), Separated: s.host.Separated, ReplacesRoot: s.branching.replacesRoot}
+	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty() || s.isCopy(), Copied: s.holdsCopy(), ReplacesRoot: s.branching.replacesRoot}
 	if s.state == nil {
 		return held
 	}
@@ -122,7 +122,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		d := &tombstone.Known.Descriptor
 		held = &Holding{
 			Term: h.Log.Group(m.Range).HardState().Term, Last: d.Changed,
-			Voters: voters(d), Route: &tombstone.Known, Tombstone: true, Suspect: tombstone.Intact.Empty(),
+			Voters: voters(d), Route: &tombstone.Known, Tombstone: true, Suspect: tombstone.Intact.Empty() || h.Copy != 0 && !h.adopted,
 		}
 	} else if h.awaitsSplit(&m.Route.Descriptor) {
 		return // this disk is not empty, only late
@@ -190,7 +190,7 @@ func (s *seat) takeHolding(sender cluster.Seat, round uint64, held *Holding) {
 	}
 	v.holdings[name] = held
 	if held.ReplacesRoot && s.state == nil {
-		s.branching.replacesRoot = true // nobody separates an emptied node
+		s.branching.replacesRoot = true // the order goes only to seats with a log
 	}
 	if v.pointer == nil || better(held, v.pointer) {
 		v.pointer = held
@@ -239,14 +239,13 @@ func (s *seat) concludeSurvey() bool {
 		}
 	}
 	v.lossy, v.unmarked = tooMany(s.unmarked(lost)), best.Last
-	// Only the best log can mark a loss. An emptied node, which nobody separates, gives that one's reason.
-	leftToSeparated := best.Separated && own.Last != best.Last
+	copies := s.copiesAmong(lost)
 	// A descriptor is committed, so a log that ends before it has lost entries, and may name seats that have left.
 	switch behind := best.Last.Less(s.known().Changed); {
 	case s.awaitsRoot():
 		v.refusal = "this node has a new address, so it waits for range " + cluster.RootRange.String() + " to recover first"
-	case (v.lossy || s.consent() > 0 && !s.survivorsCanVote()) && s.mayBeCopy() && !leftToSeparated:
-		v.refusal = copyProblem
+	case len(copies) > 0 && (tooMany(lost) || !s.survivorsCanVote()):
+		v.refusal = copyProblem(lost, copies) // its original's seats would drop their data for a loss accepted here
 	case tooMany(lost) && s.consent() == 0:
 		v.refusal = cmp.Or(s.keptApartProblem(lost), lossProblem(lost))
 	case best.Tombstone || best.Route == nil || behind && !v.lossy:
@@ -299,9 +298,6 @@ func lossProblem(lost []cluster.Seat) string {
 	return fmt.Sprintf("nodes %s have lost their disks or been forgotten, so acknowledged writes may be gone; "+
 		"bring one back with its data, or make sure that none is only cut off and run `meterline node forget --accept-loss %s`", nodeNames(lost), lost[0].Node.Name)
 }
-
-const copyProblem = "three of its nodes have lost their disks or been forgotten, and the rest have new addresses, as in a copy of a cluster, where no loss may be accepted; " +
-	"bring one back with its data, or start one at its old address, or stop every node and run `meterline node separate` on each folder, with a new label"
 
 func nodeNames(seats []cluster.Seat) string {
 	names := make([]string, len(seats))

@@ -245,6 +245,13 @@ func (t *Tree) knockOn(width int) {
 	}
 }
 
+// Meet is AddContact for an address that has just answered. A machine with no uplink asks there at once, as all that it remembers may be out of date.
+func (t *Tree) Meet(addr string) {
+	if t.AddContact(addr); t.relay.seeking {
+		t.send(cluster.Node{Addr: addr}, &Message{Report: &Report{Rank: t.rank()}})
+	}
+}
+
 func (t *Tree) knock(n cluster.Node) bool {
 	r := &t.relay
 	if t.isSelf(n) || slices.Contains(r.knocked, n.Addr) || len(r.knocked) >= maxKnocks {

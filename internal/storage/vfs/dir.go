@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -168,6 +169,25 @@ func (d *Dir) List(dir string) ([]string, error) {
 		names = append(names, e.Name())
 	}
 	return names, nil
+}
+
+// Stat implements FS.
+func (d *Dir) Stat(name string) (Info, error) {
+	if err := d.inPlace(); err != nil {
+		return Info{}, err
+	}
+	f, err := os.Open(d.path(name))
+	if err != nil {
+		return Info{}, err
+	}
+	defer f.Close()
+	found, err := f.Stat()
+	if err != nil {
+		return Info{}, err
+	}
+	stat := found.Sys().(*syscall.Stat_t)
+	birth, generation := birthOf(f)
+	return Info{Origin{stat.Ino, birth, generation}, !found.IsDir() && stat.Nlink > 1}, nil
 }
 
 // Space implements FS. Blocks reserved for the superuser do not count as free.

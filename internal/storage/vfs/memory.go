@@ -50,6 +50,8 @@ type Memory struct {
 	capacity int64
 	boot     int // handles from an earlier boot are dead
 	hook     Hook
+	// inodes counts the files made so far, and copies the calls of Copy that led to this disk.
+	inodes, copies uint64
 }
 
 // relink is one atomic change of names: from disappears and to names file.
@@ -125,7 +127,8 @@ func (m *Memory) Create(name string) (File, error) {
 		if old := m.names[name]; old != nil {
 			_ = m.relink(relink{from: name, file: old}) // Cannot fail: the file exists.
 		}
-		return m.relink(relink{to: name, file: &inode{}})
+		m.inodes++
+		return m.relink(relink{to: name, file: &inode{number: m.inodes}})
 	})
 }
 
@@ -191,6 +194,20 @@ func (m *Memory) List(dir string) (names []string, err error) {
 	})
 	slices.Sort(names)
 	return names, err
+}
+
+// Stat implements FS.
+func (m *Memory) Stat(name string) (info Info, err error) {
+	err = m.do(OpOpen, name, func(name string) error {
+		if file := m.names[name]; file != nil {
+			info.Inode = file.number
+		} else if !m.dirs[name] {
+			return syscall.ENOENT
+		}
+		info.Birth = 1 + m.copies
+		return nil
+	})
+	return info, err
 }
 
 // SyncDir implements FS.

@@ -75,7 +75,7 @@ func (n *inode) afterCrash(rng *rand.Rand) *inode {
 			contents = grow(contents, int64(len(n.data)))
 		}
 	}
-	return &inode{data: contents, durable: slices.Clone(contents)}
+	return &inode{data: contents, durable: slices.Clone(contents), number: n.number}
 }
 
 // Tear is the power loss of a disk that writes whole sectors, at its worst:
@@ -111,19 +111,19 @@ func (m *Memory) Synced(dir string) *Memory {
 }
 
 // Clone returns an independent disk in the same state, unsynced changes
-// included, with no hook and no open handles.
+// included, with no hook and no open handles. As with a snapshot of a whole device, the files keep their origins.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	twins := map[*inode]*inode{}
 	twin := func(n *inode) *inode {
 		if twins[n] == nil {
-			twins[n] = &inode{slices.Clone(n.data), slices.Clone(n.durable), slices.Clone(n.edits), slices.Clone(n.unreadable)}
+			twins[n] = &inode{slices.Clone(n.data), slices.Clone(n.durable), slices.Clone(n.edits), slices.Clone(n.unreadable), n.number}
 		}
 		return twins[n]
 	}
 	c := NewMemory()
-	c.dirs, c.capacity = maps.Clone(m.dirs), m.capacity
+	c.dirs, c.capacity, c.inodes, c.copies = maps.Clone(m.dirs), m.capacity, m.inodes, m.copies
 	for name, n := range m.names {
 		c.names[name] = twin(n)
 	}
@@ -133,6 +133,13 @@ func (m *Memory) Clone() *Memory {
 	for _, r := range m.relinks {
 		c.relinks = append(c.relinks, relink{r.from, r.to, twin(r.file)})
 	}
+	return c
+}
+
+// Copy is Clone as a program that copies files would make it: every file and folder has a new origin.
+func (m *Memory) Copy() *Memory {
+	c := m.Clone()
+	c.copies++
 	return c
 }
 

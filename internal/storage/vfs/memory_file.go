@@ -14,6 +14,7 @@ type inode struct {
 	edits   []edit // since then, oldest first
 	// unreadable lists bad sectors.
 	unreadable []int64
+	number     uint64
 }
 
 // edit is a write of data at offset, or if data is nil, a truncation there.

@@ -17,6 +17,8 @@ type FS interface {
 	Mkdir(dir string) error
 	// List returns the sorted names in a folder.
 	List(dir string) ([]string, error)
+	// Stat describes a file or a folder.
+	Stat(name string) (Info, error)
 	// SyncDir makes the folder's creates, renames and removes durable.
 	SyncDir(dir string) error
 	// Space returns the disk's free and total bytes.

@@ -11,6 +11,9 @@ import (
 // damageNote is an empty file. Cutting the log removes the evidence of damage, so this stands in for it until the log itself records the loss.
 const damageNote = "damaged"
 
+// NoteDamage has a log that is not open count as damaged at its next start.
+func NoteDamage(disk vfs.FS, dir string) error { return folder{disk, dir}.noteDamage() }
+
 func (f folder) noteDamage() error { return vfs.Touch(f.fs, path.Join(f.dir, damageNote)) }
 
 func (f folder) damageIsNoted() (bool, error) {

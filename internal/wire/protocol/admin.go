@@ -131,11 +131,11 @@ type RosterReply struct {
 	Start uint64
 	// Lineage is the root range's as the node has heard it, if Extents were asked for.
 	Lineage lineage.Mark
-	// AwaitedRoot comes with Extents from a node that has moved, and so gives no route. It has no addresses.
-	AwaitedRoot *cluster.Descriptor
+	// CopyProblem is empty unless the node runs on a copied folder that has yet to be cleared. It follows the node's name.
+	CopyProblem string
 }
 
-// KeptApart is a node that runs, but seems silent to another, since one of the two may be a copy. Problem says what to do.
+// KeptApart is a node that runs, but seems silent to another, since one of the two may be a clone. Problem says what to do.
 type KeptApart struct{ Name, Problem string }
 
 // KeptApartLasts is how long after its last call a node is still reported so. It outlasts the pauses between a partner's calls.

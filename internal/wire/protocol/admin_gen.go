@@ -1452,17 +1452,9 @@ func (z *RosterReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lineage")
 		return
 	}
-	// string "AwaitedRoot"
-	o = append(o, 0xab, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x52, 0x6f, 0x6f, 0x74)
-	if z.AwaitedRoot == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.AwaitedRoot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "AwaitedRoot")
-			return
-		}
-	}
+	// string "CopyProblem"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x79, 0x50, 0x72, 0x6f, 0x62, 0x6c, 0x65, 0x6d)
+	o = msgp.AppendString(o, z.CopyProblem)
 	return
 }
 
@@ -1780,22 +1772,11 @@ func (z *RosterReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage")
 				return
 			}
-		case "AwaitedRoot":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.AwaitedRoot = nil
-			} else {
-				if z.AwaitedRoot == nil {
-					z.AwaitedRoot = new(cluster.Descriptor)
-				}
-				bts, err = z.AwaitedRoot.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "AwaitedRoot")
-					return
-				}
+		case "CopyProblem":
+			z.CopyProblem, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyProblem")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1839,12 +1820,7 @@ func (z *RosterReply) Msgsize() (s int) {
 	for za0007 := range z.KeptApart {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Name) + 8 + msgp.StringPrefixSize + len(z.KeptApart[za0007].Problem)
 	}
-	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12
-	if z.AwaitedRoot == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.AwaitedRoot.Msgsize()
-	}
+	s += 6 + msgp.Uint64Size + 8 + z.Lineage.Msgsize() + 12 + msgp.StringPrefixSize + len(z.CopyProblem)
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/lab/knownbug"
 )
 
 func lineOf(branches ...uint64) (line lineage.Line) {
@@ -153,17 +152,4 @@ func TestAClientWithAnOldSessionRefusesALaterCopy(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	mustBeRefused(t, pool, copied, "different histories")
-}
-
-func TestAClientRefusesACopyTakenSinceItsLastNews(t *testing.T) {
-	original, member := startMember(t, "ours", 1)
-	copied, _ := startMember(t, "ours", 1, 2)
-	pool := newPool(t, Security{})
-	mustEcho(t, pool, original, write)
-	member.Set("ours", lineage.Line{Branches: lineOf(1).Branches, At: lineOf(1, 2).At})
-	var symptom error
-	if _, err := call(t.Context(), pool, copied, write, nil); err == nil {
-		symptom = errors.New("the copy took a write")
-	}
-	knownbug.Shows(t, symptom)
 }

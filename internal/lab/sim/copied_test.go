@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/tree"
 	"meterline/internal/storage/vfs"
@@ -78,7 +78,6 @@ func TestACopyThatHasNotRunLeadsNobodyToItsOriginal(t *testing.T) {
 
 func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
 	t.Parallel()
-	// Until its last node starts, the copy calls with no branch of its own.
 	drill := func(t *testing.T, lastStartsAfter time.Duration) {
 		withSpares(t, func(w *world, seated, spares []*machine) {
 			startAll(spares)
@@ -87,21 +86,18 @@ func TestASpareThatWasJustUpgradedNeverJoinsACopy(t *testing.T) {
 				w.complain(m.node.SaveLineage(lineage.Line{}))
 				m.stop(false)
 			}
-			copies, called := w.copyOf(w.machines), false
+			copies := w.copyOf(w.machines)
 			w.weather.cut = links{}
-			w.weather.withhold = func(from, to *machine, e *node.Envelope) bool {
-				called = called || slices.Contains(copies, from) && slices.Contains(spares, to)
-				if slices.Contains(spares, from) && slices.Contains(copies, to) && len(e.Tree) > 0 {
-					w.failf("%s takes part in the copy's tree", from)
+			w.weather.withhold = func(from, to *machine, _ *node.Envelope) bool {
+				if slices.Contains(copies, from) != slices.Contains(copies, to) && to.process != nil {
+					w.failf("%s calls %s, and one of the two is a copy", from, to)
 				}
 				return false
 			}
 			startAll(slices.Concat(spares, copies[1:cluster.Voters]))
 			w.runFor(lastStartsAfter)
 			copies[0].start()
-			if w.runFor(25*time.Second - lastStartsAfter); !called {
-				w.failf("the story is stuck before the copy calls")
-			}
+			w.runFor(25*time.Second - lastStartsAfter)
 			startAll(seated)
 			w.runFor(15 * time.Second)
 			for _, m := range spares {
@@ -139,39 +135,59 @@ func hintsWithNoHome(hints []byte) []byte {
 	return read.Hints()
 }
 
+// takeAddresses puts copies at their originals' addresses.
+func (w *world) takeAddresses(copies []*machine) {
+	for i, m := range copies {
+		m.self = w.machines[i].self
+		copies[0].seeds[i], w.byAddr[m.self.Addr] = m.self.Addr, m
+	}
+}
+
+// requireRefusalBy fails if a copy has a seat that runs, leads a client anywhere, or does not name the commands.
+func (w *world) requireRefusalBy(copies []*machine) {
+	for _, m := range copies {
+		said := m.says()
+		if slices.ContainsFunc(m.node.Seats.Ranges(), m.serves) || m.node.Ready() || len(m.node.Locate(&protocol.LocateRequest{}).Routes) > 0 {
+			w.failf("the copy of %s serves", m)
+		} else if !strings.Contains(said, "meterline node moved") || !strings.Contains(said, "meterline node separate") {
+			w.failf("the copy of %s says %q", m, said)
+		}
+	}
+}
+
+// says returns what status shows to be wrong.
+func (m *machine) says() string {
+	reply := m.node.Status()
+	return cmp.Or(reply.Fault.Message, strings.Join(reply.Status.Problems, "\n"))
+}
+
 // emptiedBeside starts an original with an empty folder and --cluster in a blackout, where a copy that lacks its name calls it.
-func (w *world) emptiedBeside(ran bool) (symptom error) {
+func (w *world) emptiedBeside(forgotten bool) {
 	emptied := w.machines[4]
 	emptied.cluster = emptied.node.Settings().ID
 	w.blackout()
-	copies := w.copyOf(w.machines)
-	startAll(copies[:4])
-	if ran {
-		w.until("the copy runs", func() bool {
-			for _, m := range copies[:4] {
-				request := protocol.ForgetRequest{}
-				for _, seat := range m.node.Roster(&protocol.RosterRequest{Names: []string{emptied.self.Name}}).Seats {
-					request.Seats = append(request.Seats, protocol.ForgottenSeat{Range: seat.Range, Seat: seat.Seat})
-				}
-				m.node.Seats.Forget(m.clock(), &request)
-			}
-			return copies[0].serves(cluster.RootRange) && copies[0].serves(pointsRange)
-		})
+	copies := w.copyOf(w.machines)[:4]
+	if w.chance(0.5) {
+		w.takeAddresses(copies)
+	}
+	startAll(copies)
+	if w.runFor(3 * time.Second); forgotten {
+		w.consentAt(copies, []*machine{emptied})
 	}
 	emptied.disk, w.weather.cut = vfs.NewMemory(), links{}
 	emptied.start()
 	if w.runUntil(15*time.Second, func() bool { return emptied.node.Settings().ID != "" }) {
-		return errors.New("the emptied node has joined the copy")
+		w.failf("the emptied node has joined the copy")
 	}
-	return nil
+	w.requireRefusalBy(copies)
 }
 
 func TestAnEmptiedNodeJoinsNoCopyThatHasYetToRun(t *testing.T) {
-	script(t, func(w *world) { w.complain(w.emptiedBeside(false)) })
+	script(t, func(w *world) { w.emptiedBeside(false) })
 }
 
-func TestAnEmptiedNodeJoinsNoCopyThatHasRun(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error { return w.emptiedBeside(true) }))
+func TestAnEmptiedNodeJoinsNoCopyThatWasToldToRunWithoutIt(t *testing.T) {
+	script(t, func(w *world) { w.emptiedBeside(true) })
 }
 
 func TestACopyOfSeparatedFoldersAcceptsNoLoss(t *testing.T) {
@@ -190,43 +206,47 @@ func TestACopyOfSeparatedFoldersAcceptsNoLoss(t *testing.T) {
 	})
 }
 
-// takenBy lets an original meet a copy that has accepted a loss, and says whether it gives up its own history.
-func (w *world) takenBy(copies []*machine, original *machine) error {
-	if w.runUntil(15*time.Second, func() bool { return original.node.Lineage().Head() == copies[0].node.Lineage().Head() }) {
-		return fmt.Errorf("%s has taken the copy's loss", original)
+// requireNoLossIn has two copies try to accept a loss, meet an original, and try again. The originals must then have all their points.
+func (w *world) requireNoLossIn(copies []*machine, meet func(original *machine)) {
+	accepted := w.consentInCopy(copies)
+	w.requireRefusalBy(copies[:2])
+	meet(w.machines[2])
+	if w.consentAt(copies[:2], w.machines[2:]) || accepted {
+		w.failf("the copy has accepted a loss")
 	}
-	return nil
+	for _, m := range slices.Concat(copies, w.machines) {
+		m.vanish()
+		m.seeds, w.byAddr[m.self.Addr] = nil, m
+	}
+	w.heal()
+	w.requireService("after a drill")
+	if slices.ContainsFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Epoch > 0 }) {
+		w.failf("the original has taken the copy's loss")
+	}
 }
 
 func TestACopyInTheJoinOfAStoppedOriginalDoesNotWriteItOff(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
 		w.blackout()
 		copies := w.copyOf(w.machines)
 		startAll(copies)
-		if w.runFor(15 * time.Second); !w.consentInCopy(copies) {
-			w.failf("the story is stuck before the copy has accepted the loss")
-		}
-		w.introduce(w.machines[2], copies)
-		return w.takenBy(copies, w.machines[2])
-	}))
+		w.runFor(15 * time.Second)
+		w.requireRefusalBy(copies)
+		w.requireNoLossIn(copies, func(original *machine) { w.introduce(original, copies) })
+	})
 }
 
 func TestACopyAtItsOriginalsAddressesDoesNotWriteItOff(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
 		copies := w.copyOf(w.machines)
 		w.runFor(20 * time.Second)
 		w.blackout()
-		for i, m := range copies[:2] {
-			m.self = w.machines[i].self
-			copies[0].seeds[i], w.byAddr[m.self.Addr] = m.self.Addr, m
-		}
-		if !w.consentInCopy(copies) {
-			w.failf("the story is stuck before the copy has accepted the loss")
-		}
-		w.weather.cut = links{}
-		w.machines[2].start()
-		return w.takenBy(copies, w.machines[2])
-	}))
+		w.takeAddresses(copies[:2])
+		w.requireNoLossIn(copies, func(original *machine) {
+			w.weather.cut = links{}
+			original.start()
+		})
+	})
 }
 
 func TestSeedsWithNoSeatRejoinAfterAnUpgradeOrAMove(t *testing.T) {
@@ -256,7 +276,7 @@ func TestSeedsWithNoSeatRejoinAfterAnUpgradeOrAMove(t *testing.T) {
 	})
 	t.Run("a move", func(t *testing.T) {
 		withSpares(t, func(w *world, _, _ []*machine) {
-			moved := w.copyOf(w.machines)
+			moved := w.cloneOf(w.machines)
 			rejoin(w, moved[:cluster.Voters], moved[cluster.Voters:])
 		})
 	})
@@ -264,7 +284,7 @@ func TestSeedsWithNoSeatRejoinAfterAnUpgradeOrAMove(t *testing.T) {
 
 func TestAWholeClusterMovesThoughEachNodeNamesOnlyTheNext(t *testing.T) {
 	withSpares(t, func(w *world, _, _ []*machine) {
-		moved := w.copyOf(w.machines)
+		moved := w.cloneOf(w.machines)
 		for i, m := range moved {
 			m.seeds = []string{moved[(i+1)%len(moved)].self.Addr}
 		}
@@ -319,7 +339,7 @@ func TestEmptiedNodesAdviseSeparatingOnlyUntilThatIsDone(t *testing.T) {
 				}
 				startAll(moved)
 				w.runFor(15 * time.Second)
-				problems := strings.Join(moved[4].node.Status().Status.Problems, "\n")
+				problems := moved[4].says() + moved[0].says()
 				if strings.Contains(problems, "node separate") == separated || strings.Contains(problems, "--accept-loss") != separated {
 					w.failf("status says %q", problems)
 				}
@@ -339,7 +359,7 @@ func (w *world) forgetHomes(spares []*machine) {
 
 func TestAWholeClusterMovesThoughJoinLeadsThroughTwoSpares(t *testing.T) {
 	withSpares(t, func(w *world, seated, spares []*machine) {
-		moved := w.copyOf(slices.Concat(seated, spares[:2]))
+		moved := w.cloneOf(slices.Concat(seated, spares[:2]))
 		one, other := []string{moved[5].self.Addr}, []string{moved[6].self.Addr}
 		for i, seeds := range [][]string{one, one, other, other, other, other, one} {
 			moved[i].seeds = seeds
@@ -375,7 +395,7 @@ func TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal(t *testing.T) {
 		first := w.separateAll()
 		startAll(first)
 		w.runFor(15 * time.Second)
-		moved := w.copyOf(first)
+		moved := w.cloneOf(first)
 		for _, m := range first {
 			m.vanish()
 		}
@@ -383,7 +403,7 @@ func TestACopyWhereASeparatedClusterFirstRanReplacesNoOriginal(t *testing.T) {
 		w.runFor(30 * time.Second)
 		w.complain(moved[4].node.SaveHints(moved[4].node.Hints()))
 		moved[4].vanish()
-		first[4].disk = moved[4].disk.Clone()
+		first[4].disk = moved[4].disk.Copy()
 		w.complain(w.replacesItsOriginal(first[4]))
 	})
 }
@@ -406,16 +426,20 @@ func TestACopyOfAFolderThatWasJustSeparatedReplacesNoOriginal(t *testing.T) {
 	})
 }
 
-// Every disk, flag and message is as in TestACopyThatHasNotRunLeadsNobodyToItsOriginal, where they must stay out.
+// Only the files' origins differ from TestACopyThatHasNotRunLeadsNobodyToItsOriginal, where they must stay out.
 func TestMoversThatNameOnlyEachOtherRejoin(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	script(t, func(w *world) {
 		w.blackout()
-		moved := w.copyOf(w.machines[2:])
-		w.weather.cut = links{}
-		startAll(slices.Concat(w.machines[:2], moved))
-		if !w.runUntil(20*time.Second, func() bool { return moved[0].serves(pointsRange) }) {
-			return errors.New("all five nodes run, and their range is down")
+		moved := w.machines[2:]
+		w.changeAddress(moved...)
+		for _, m := range moved {
+			m.seeds = []string{moved[0].self.Addr, moved[1].self.Addr, moved[2].self.Addr}
 		}
-		return nil
-	}))
+		w.machines[0].seeds, w.machines[1].seeds = []string{}, []string{}
+		startAll(w.machines)
+		if !w.runUntil(20*time.Second, func() bool { return moved[0].serves(pointsRange) }) {
+			w.failf("all five nodes run, and their range is down")
+		}
+		w.requireService("after a move")
+	})
 }
