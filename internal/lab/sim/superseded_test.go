@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 	"meterline/internal/storage/vfs"
@@ -77,22 +75,6 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSaved(t *testing.T) {
 		w.requireHealth()
 		w.requireService("once the first has recovered")
 	})
-}
-
-// missingPoint turns a query's lack of a write into the symptom of a story.
-func missingPoint(story func(*world)) func(*world) error {
-	return func(w *world) (symptom error) {
-		defer func() {
-			found := recover()
-			if words, _ := found.(violation); strings.HasPrefix(string(words), "a point is missing") {
-				symptom = errors.New(string(words))
-			} else if found != nil {
-				panic(found)
-			}
-		}()
-		story(w)
-		return nil
-	}
 }
 
 // surveyAfterBlackout starts all machines again, and lets none be cleared by a leader.
@@ -257,21 +239,44 @@ func TestASurveyWaitsAMomentForItsClaimToBeSynced(t *testing.T) {
 // Nothing is left of the first process's rank, so its successor's is the lower one in half of the runs.
 func TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	var symptom error
-	for i := 0; i < 40 && symptom == nil; i++ {
-		symptom = symptomOf(t, calm, missingPoint(func(w *world) {
-			w.runFor(time.Duration(20+i) * 100 * time.Millisecond)
-			first := w.machines[4]
-			w.clearAmongStalledDisks(first)
-			wake := w.freezeAndReplace(first)
-			for _, m := range w.machines {
-				m.stalledUntil = 0
-			}
-			w.surveyAfterBlackout()
-			w.wakeBesideTwo(first, wake, w.machines[:2])
-		}))
+	for i := range 40 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			_ = symptomOf(t, calm, func(w *world) error {
+				w.runFor(time.Duration(20+i) * 100 * time.Millisecond)
+				first := w.machines[4]
+				w.clearAmongStalledDisks(first)
+				wake := w.freezeAndReplace(first)
+				for _, m := range w.machines {
+					m.stalledUntil = 0
+				}
+				w.surveyAfterBlackout()
+				if w.wakeBesideTwo(first, wake, w.machines[:2]) {
+					w.failf("three seats that lack a write have answered a query")
+				}
+				return nil
+			})
+		})
 	}
-	knownbug.Shows(t, symptom)
+}
+
+// With one machine dead, seats that went back into recovery at the other's restart would stay there.
+func TestARankThatIsSyncedLateCountsWithAnyProcess(t *testing.T) {
+	script(t, func(w *world) {
+		w.blackout()
+		startAll(w.machines)
+		for _, m := range w.machines {
+			m.stalledUntil = w.now + 5*time.Second
+		}
+		w.runFor(8 * time.Second)
+		w.requireHealth()
+		w.machines[0].stop(true)
+		w.machines[1].stop(true)
+		w.machines[1].start()
+		w.until("the restarted node is cleared", func() bool { return w.machines[1].serves(pointsRange) })
+		w.runFor(failoverLimit)
+		w.requireService("with one machine dead")
+	})
 }
 
 func TestARangeReturnsFromABlackoutWithTwoStalledDisks(t *testing.T) {

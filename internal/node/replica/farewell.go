@@ -68,7 +68,9 @@ func (s *seat) part() {
 	}
 	h := s.host
 	s.recoverAgain()
-	s.raiseBarrier()
+	if s.raiseBarrier(); s.isOnTrust() {
+		return // the next start would not know on whose word it has the rank
+	}
 	f := &Farewell{
 		Start: uint64(h.Peers.Incarnation(h.Self.Name)), Rank: s.rankOf(s.id), Standing: s.standing(),
 		Applied: s.state.Applied.Index, Epoch: s.state.Descriptor.Epoch, Voters: s.steadyVoters(),

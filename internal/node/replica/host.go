@@ -200,7 +200,7 @@ func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 		h.learn(m.Route)
 	}
 	s := h.seats[m.Range]
-	if s != nil && !s.hearRanks(cluster.Seat{ID: m.From, Node: from}, m) {
+	if sender := (cluster.Seat{ID: m.From, Node: from}); s != nil && (!s.hearRanks(sender, m) || !s.countsWith(sender, m.Kind)) {
 		return
 	}
 	if s != nil && (m.Kind == KindNews || m.Kind == KindRejoin) && m.Route != nil && m.Route.Leader != m.From {

@@ -65,6 +65,9 @@ const (
 	KindHurry
 	// KindCopied tells the salvager's seat that another keeper is whole, after the salvage at index Nonce.
 	KindCopied
+	// KindRecordAsk asks a seat that has granted the sender's rank whether it is on its disk yet. KindRecorded says so, and returns the Nonce.
+	KindRecordAsk
+	KindRecorded
 )
 
 // Message goes from one seat to another seat of the same range.
@@ -181,6 +184,8 @@ type Holding struct {
 	Excused []uint64
 	// Copied means that the log came with a copied folder, and has not been cleared since. It is Suspect too.
 	Copied bool
+	// Recorded means that the rank which the asker has claimed is on this disk.
+	Recorded bool
 	// ReplacesRoot passes on the order that ends the wait for the root range.
 	ReplacesRoot bool
 }

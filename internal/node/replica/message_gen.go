@@ -471,8 +471,8 @@ func (z *Farewell) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
@@ -504,6 +504,7 @@ func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Excused[za0002])
 	}
 	o = msgp.AppendBool(o, z.Copied)
+	o = msgp.AppendBool(o, z.Recorded)
 	o = msgp.AppendBool(o, z.ReplacesRoot)
 	return
 }
@@ -516,8 +517,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -610,6 +611,11 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Copied")
 		return
 	}
+	z.Recorded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Recorded")
+		return
+	}
 	z.ReplacesRoot, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "ReplacesRoot")
@@ -630,7 +636,7 @@ func (z *Holding) Msgsize() (s int) {
 	} else {
 		s += z.Route.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Excused) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -19,7 +19,7 @@ import (
 // so a start that dies in it leaves nothing in a later one's way. A farewell passes its rank on.
 
 // recordPatience is how long a survey waits for a disk to take its claim. A full or stalled one must not
-// keep the range down, and its seat knows the rank while it runs.
+// keep the range down, and its seat knows the rank while it runs. See grants.go.
 const recordPatience = time.Second
 
 // record is a claim on its way to the disk.
@@ -73,7 +73,7 @@ func (s *seat) claimRank(rank Rank) {
 		rank = s.above(known)
 	}
 	s.noteRank(SeatRank{s.id, rank})
-	s.recovery.claimed, s.farewells.vouched = true, nil
+	s.recovery.claimed, s.farewells.vouched, s.grants = true, nil, nil
 	s.recovery.survey.restart(s.recovery.survey.round + 1)
 }
 
@@ -99,8 +99,8 @@ func (s *seat) hearRanks(sender cluster.Seat, m *Message) bool {
 	return true
 }
 
-// awaitsRecord has a seat's rank synced, and reports whether its survey must still wait for that.
-func (s *seat) awaitsRecord(asker cluster.SeatID) bool {
+// recordRank has a seat's rank synced. It reports whether it is, and whether that seat's survey must still wait.
+func (s *seat) recordRank(asker cluster.SeatID) (recorded, wait bool) {
 	h, rank := s.host, s.rankOf(asker)
 	at := slices.IndexFunc(s.records, func(r record) bool { return r.rank == rank })
 	if at < 0 {
@@ -108,7 +108,8 @@ func (s *seat) awaitsRecord(asker cluster.SeatID) bool {
 		s.records = append(s.records[max(0, len(s.records)+1-2*cluster.Voters):], record{rank, s.barrier, h.now})
 		at = len(s.records) - 1
 	}
-	return !h.Durable(s.records[at].ticket) && h.now-s.records[at].since < recordPatience
+	recorded = h.Durable(s.records[at].ticket)
+	return recorded, !recorded && h.now-s.records[at].since < recordPatience
 }
 
 // ranksBeforeSplit returns the ranks with which seats may go on in the right half of the split that has just been applied.

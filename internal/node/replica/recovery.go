@@ -146,6 +146,7 @@ func (s *seat) admitted(sender cluster.Seat, nonce uint64, at cluster.Position) 
 	switch r := s.recovery; {
 	case r == nil || r.asking() != nonce || r.goal != nil:
 	case r.claimed:
+		s.grants = nil // three other disks have synced the entry, and the rank before it
 		s.setGoal(&goal{source: sender, last: at, commit: at.Index, term: at.Term})
 	default:
 		s.claimRank(Rank{Fork: at.Fork(), Commit: at.Index})

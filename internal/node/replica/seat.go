@@ -51,6 +51,7 @@ type seat struct {
 	farewells  farewells
 	admissions map[cluster.SeatID]admission
 	records    []record
+	granted
 
 	raft *raft.RawNode // nil when recovering
 	durability
@@ -209,9 +210,13 @@ func (s *seat) step(from cluster.Node, m *Message) {
 	case KindAdmitted:
 		s.admitted(sender, m.Nonce, m.Position)
 	case KindHolding:
-		if s.recovery != nil && !s.resume(m.From, m.Nonce, m.Farewell, m.Holding) {
+		if s.noteGrant(sender, m.Nonce, m.Holding); s.recovery != nil && !s.resume(m.From, m.Nonce, m.Farewell, m.Holding) {
 			s.takeHolding(sender, m.Nonce, m.Holding)
 		}
+	case KindRecordAsk:
+		s.answerRecordAsk(sender, m.Nonce)
+	case KindRecorded:
+		s.noteRecorded(sender, m.Nonce)
 	case KindStopping:
 		s.answerStopping(sender)
 	case KindStaying, KindAlsoStopping:
@@ -254,6 +259,7 @@ func (s *seat) tick() {
 	}
 	s.tickReads()
 	s.pressFence()
+	s.askForRecords()
 	s.audit()
 	s.trim()
 	if s.raft != nil {

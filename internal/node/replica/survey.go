@@ -104,8 +104,11 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		if s.takeConsent(m.Consent, m.Spared); !h.Durable(s.fenceTicket) {
 			return // the report vouches for the fence, which a power cut must not lift
 		}
-		if m.Ranked && s.awaitsRecord(m.From) {
-			return
+		var recorded, wait bool
+		if m.Ranked {
+			if recorded, wait = s.recordRank(m.From); wait {
+				return
+			}
 		}
 		if m.Lossy && s.consent() > 0 && m.Position.SameFork(s.log.Last()) {
 			s.recoverAgain() // it may have the best log, and only a survey can mark that
@@ -114,6 +117,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 			s.fence = h.Rand.Uint64() // the seat must stop after this report, whatever fences it has obeyed
 		}
 		held = s.holding()
+		held.Recorded = recorded
 		farewell = s.vouch(cluster.Seat{ID: m.From, Node: from}, m.Rejoin)
 	} else if route, overruled := h.overruling(&m.Route.Descriptor); overruled {
 		h.reply(from, m, Message{Kind: KindNews, Route: &route})
