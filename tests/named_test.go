@@ -1,11 +1,13 @@
 package tests
 
 import (
+	"encoding/base64"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/wire/auth"
 )
 
 func (c *cluster) id() string {
@@ -40,10 +42,49 @@ func TestEmptiedNodeThatNamesItsClusterRejoinsWithNoSeed(t *testing.T) {
 	f.finish()
 }
 
+// Both clusters have the same credentials, and the collector has only the token that init left.
 func TestCollectorThatNamesNoClusterWritesToNoStranger(t *testing.T) {
-	c := startCluster(t, setup{})
-	dead := c.nodes[0]
-	kill(dead)
-	strangerAt(t, dead.addr)
-	knownbug.Shows(t, dead.post("power,feeder=1,meter=1 kw=1 1767225600").is(http.StatusServiceUnavailable))
+	c, collector := startSecured(t)
+	const line = "power,feeder=1,meter=1 kw=1 1767225600"
+	id, writeFolder, token := c.id(), filepath.Join(c.secrets, "write"), secret(t, c.secrets, "write", "token")
+	check(t, collector.post(line, "Authorization", "Token "+token).is(http.StatusNoContent))
+
+	kill(c.nodes...)
+	alike := c.setup
+	alike.prepare = func(n *node) {
+		if c.prepare(n); n.name == collector.name {
+			n.addr = collector.addr
+		}
+	}
+	stranger := newCluster(t, alike)
+	check(t, stranger.command("init").is(0, "is for cluster "+id, "mtl_SECRET.cluster-"))
+	stranger.awaitHealthy()
+	check(t, expect(secret(t, c.secrets, "write", "token") == token, "the second init has changed the first cluster's token"))
+
+	basic := "Basic " + base64.StdEncoding.EncodeToString([]byte("user:"+token))
+	for _, header := range []string{"Token " + token, "Token user:" + token, "Bearer " + token, basic} {
+		check(t, collector.post(line, "Authorization", header).is(http.StatusServiceUnavailable, id))
+	}
+	answer, _ := collector.send(http.MethodPost, "/write?precision=s&p="+token, line)
+	check(t, answer.is(http.StatusServiceUnavailable, id))
+	lines := folder{t, t.TempDir()}
+	lines.write("lines", line+"\n")
+	write := []string{"write", filepath.Join(lines.path, "lines"), "--precision", "s", "--timeout", "1s", "--addr", collector.addr, "--credentials", writeFolder}
+	check(t, meterline(t, write...).is(1))
+	check(t, expect(!strings.Contains(stranger.nodes[0].get("/v1/points?feeder=1").text, "power.kw"), "the stranger has saved the point"))
+
+	// A token of an earlier release names no cluster.
+	earlier, _ := auth.SplitToken(token)
+	for _, token := range []string{earlier, auth.Named(earlier, stranger.id())} {
+		check(t, collector.post(line, "Authorization", "Token "+token).is(http.StatusNoContent))
+	}
+}
+
+func TestNewCredentialsOfAFoundedClusterNameIt(t *testing.T) {
+	t.Parallel()
+	const id = "00000000000000ff"
+	dir := filepath.Join(t.TempDir(), "new")
+	check(t, meterline(t, "credentials", dir, "--cluster", "live").is(2, "16 hex digits"))
+	check(t, meterline(t, "credentials", dir, "--cluster", id).is(0))
+	check(t, expect(strings.HasSuffix(secret(t, dir, "write", "token"), ".cluster-"+id), "the write token does not name the cluster"))
 }

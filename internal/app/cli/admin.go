@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -33,7 +36,8 @@ func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found the cluster, once",
-		Long:  "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.",
+		Long:  "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.\n" +
+			"It adds the cluster's id to the write token that lies beside --credentials, so that collectors write to no other.",
 		Args:  cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
@@ -41,8 +45,30 @@ func initCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.SkipDirectory, "skip-directory", false, "make queries by meter cheaper; a moved meter's first write then needs its earlier feeders to be up")
 	options.Waiting = func(reason string) { sayf(cmd.ErrOrStderr(), "waiting: %s", reason) }
 	return administer(cmd, func(ctx context.Context, c *client.Client, _ []string) (string, error) {
-		return "the cluster is founded", c.Init(ctx, options)
+		if err := c.Init(ctx, options); err != nil {
+			return "", err
+		}
+		dir, _ := cmd.Flags().GetString("credentials") // the flags exist
+		if token, _ := cmd.Flags().GetString("token"); dir == "" && token == "" {
+			return "the cluster is founded", nil
+		}
+		return "the cluster is founded\n" + nameWriteToken(ctx, c, dir), nil
 	})
+}
+
+// nameWriteToken ties the write token to a cluster that has just been founded, or says how to.
+func nameWriteToken(ctx context.Context, c *client.Client, credentials string) string {
+	info, err := c.Info(ctx)
+	path := auth.WriteTokenBeside(credentials)
+	if err == nil && (credentials == "" || path == "") {
+		err = errors.New("it is not beside these credentials")
+	} else if err == nil {
+		err = auth.NameCluster(path, info.Cluster)
+	}
+	if err != nil {
+		return fmt.Sprintf("the write token does not name it: %v\ngive this cluster's collectors the token as %s, which no other cluster takes", err, auth.Named("mtl_SECRET", cmp.Or(info.Cluster, "ID")))
+	}
+	return fmt.Sprintf("%s now names cluster %s, so no other takes it; give it to the collectors", path, info.Cluster)
 }
 
 func leaveCommand() *cobra.Command {
@@ -126,21 +152,32 @@ func printUnavailable(ctx context.Context, out io.Writer, c *client.Client, verd
 
 func credentialsCommand() *cobra.Command {
 	var hosts []string
+	var cluster string
 	cmd := &cobra.Command{
 		Use:     "credentials DIR",
 		Short:   "Make a cluster's certificates and tokens",
 		Example: "  meterline credentials ./secrets --host meterline.example.com,10.0.0.1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if id, err := hex.DecodeString(cluster); cluster != "" && (err != nil || len(id) != 8 || cluster != strings.ToLower(cluster)) {
+				return usagef("--cluster: want the 16 hex digits that `meterline status` shows")
+			}
 			if err := auth.Create(args[0], hosts...); err != nil {
 				return err
+			}
+			forCollectors := "for collectors, once `meterline init` has added the cluster's id to its token"
+			if cluster != "" {
+				if err := auth.NameCluster(auth.WriteTokenBeside(args[0]), cluster); err != nil {
+					return err
+				}
+				forCollectors = "for collectors of cluster " + cluster
 			}
 			out := cmd.OutOrStdout()
 			sayf(out, "Pass one of these folders as --credentials, and keep them secret:")
 			for _, folder := range [][2]string{
 				{auth.NodeFolder, "for every node"},
 				{auth.Read.String(), "for analysts"},
-				{auth.Write.String(), "for collectors"},
+				{auth.Write.String(), forCollectors},
 				{auth.Admin.String(), "for operators"},
 			} {
 				sayf(out, "  %-*s  %s", len(args[0])+len("/admin"), filepath.Join(args[0], folder[0]), folder[1])
@@ -148,6 +185,8 @@ func credentialsCommand() *cobra.Command {
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&cluster, "cluster", "", "the `id` of a cluster that is already founded, for the write token to name")
+	fromEnvironment(cmd.Flags(), "cluster")
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "`names` and IP addresses by which HTTP clients will reach the nodes")
 	return cmd
 }

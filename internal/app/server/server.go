@@ -130,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	member := newMember(config.Logger)
-	security.Member = member
+	security.Member, guard.Member = member, member
 	reach := client.Config{Member: member, Addrs: []string{config.Advertise}, TLS: security.DialTLS, FollowBytes: config.Memory.Copies()}
 	gateway, err := client.New(reach)
 	if err != nil {

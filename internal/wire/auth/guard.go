@@ -26,6 +26,8 @@ var (
 type Guard struct {
 	// Logger hears of admin acts and reloads. The default is slog.Default.
 	Logger *slog.Logger
+	// Member is the node's, and says which cluster a token may name.
+	Member *transport.Member
 
 	dir string
 	// current is nil on a plain node.
@@ -68,6 +70,8 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		case err == nil:
 			held.serveWhileValid(next, w, r)
+		case errors.Is(err, errOtherCluster):
+			transport.Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
 		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Meterline: any user name, and a token as the password", charset="UTF-8"`)
 			transport.Refuse(w, http.StatusUnauthorized, err.Error())
@@ -121,6 +125,10 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 	if err := g.screen(r); err != nil {
 		return nil, err
 	}
+	token, named := SplitToken(tokenOf(r))
+	if named != "" && (g == nil || named != g.Member.Cluster()) {
+		return nil, fmt.Errorf("the token is for cluster %q, and %w", named, errOtherCluster)
+	}
 	if g.plain() {
 		return plainGrant, nil
 	}
@@ -132,7 +140,6 @@ func (g *Guard) identify(r *http.Request) (*grant, error) {
 			return held, nil
 		}
 	}
-	token := tokenOf(r)
 	if token == "" {
 		return nil, errNoToken
 	}

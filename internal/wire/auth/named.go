@@ -1,0 +1,56 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Two clusters can share credentials, and an address can pass from one to the other. So a token may end
+// with the id of the one that it is meant for. That part is no secret, and nodes keep the digest of the rest.
+const clusterMark = ".cluster-"
+
+var errOtherCluster = errors.New("this node does not belong to it")
+
+// Named returns a token that only the given cluster takes.
+func Named(token, cluster string) string { return token + clusterMark + cluster }
+
+// SplitToken parts a token from the cluster that it names, if any.
+func SplitToken(token string) (secret, cluster string) {
+	secret, cluster, _ = strings.Cut(token, clusterMark)
+	return secret, cluster
+}
+
+// WriteTokenBeside returns the file in which Create put the write token, given the folder that it filled or any in that.
+// It is empty if there is no such file of the same credentials.
+func WriteTokenBeside(dir string) string {
+	dir = descend(dir)
+	write := filepath.Join(dir, "..", Write.String())
+	ours, err1 := os.ReadFile(filepath.Join(dir, authorityFile))
+	theirs, err2 := os.ReadFile(filepath.Join(write, authorityFile))
+	if err1 != nil || err2 != nil || string(ours) != string(theirs) || !exists(write, tokenFile) {
+		return ""
+	}
+	return filepath.Join(write, tokenFile)
+}
+
+// NameCluster has the token in a file name a cluster. It refuses one that names another, whose collectors may be reading the file.
+func NameCluster(path, cluster string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	secret, named := SplitToken(strings.TrimSpace(string(text)))
+	if named != "" && named != cluster {
+		return fmt.Errorf("%s is for cluster %s", path, named)
+	}
+	// The file only grows, so it keeps its owner, and no crash takes the secret.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(Named(secret, cluster) + "\n")
+	return errors.Join(err, file.Sync(), file.Close())
+}
