@@ -19,6 +19,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Accepted losses](accepted-loss.md) | How does what may be lost stay marked, and how narrow can the mark be? |
 | | [Identity and lineage](identity-and-lineage.md) | How is a stranger, or a copy of the cluster, told from an old disk? |
 | | [Moves and copies](moves-and-copies.md) | Which one rule lets machines move, and keeps copies out? |
+| | [Stamps](stamps.md) | How does a node know its own files from a copy? |
 | | [Planned stops](planned-stops.md) | How can a stopped node prove that its disk is current? Readiness, leaving, and the simulator's excuses |
 | | [The read check](read-check.md) | Without a leader, or ReadIndex? |
 | | [The shared log](log.md) | Our own, or Pebble? |

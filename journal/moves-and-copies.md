@@ -1,6 +1,8 @@
 # One rule for moves and copies
 
-The rules for a node at a new address grew by one case for each bug, and three times broke a procedure of the manual. So we wrote [the rule](../docs/internals/architecture.md#copies-of-a-cluster) down first, and tested the code against it.
+[Stamps](stamps.md) have replaced this rule.
+
+The rules for a node at a new address grew by one case for each bug, and three times broke a procedure of the manual. So we wrote the rule down first, and tested the code against it.
 
 `TestJoinAloneDecidesWhoRejoinsAfterAMoveOrACopy` starts a stopped cluster of five seated nodes and two spares in 147 ways: three kinds of folder, seven sets of movers and seven shapes of `--join`.
 It works out from the graph of `--join` alone who belongs together. Those must serve, and no other may have dealings with them. A moved folder is the same as a copied one, so each row tests both.

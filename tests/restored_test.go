@@ -81,7 +81,7 @@ func TestEveryFolderIsRestoredInTurnUnderLoadWithNoOperator(t *testing.T) {
 	f.verify()
 }
 
-func TestRestoredFolderBesideTwoForgottenNodesGivesNoUnmarkedAnswer(t *testing.T) {
+func TestRestoredFolderBesideTwoEmptiedOnesGivesNoUnmarkedAnswer(t *testing.T) {
 	live := &diary{c: startCluster(t, setup{})}
 	c := live.c
 	old, emptied := c.nodes[0], c.nodes[1:3]

@@ -10,4 +10,6 @@
 In the other a copy of that moment starts there, while the original is out of reach. The client gets the same bytes in both, and must be served in the first.
 A restore of such a copy in place is also read until its root range has branched, since nodes of a sound cluster may lag on one branch as well.
 
-**Test.** `TestAClientWithAnOldSessionRefusesALaterCopy`. `TestAClientRefusesACopyTakenSinceItsLastNews` is expected to fail.
+**Test.** `TestAClientWithAnOldSessionRefusesALaterCopy`.
+
+**Since.** With [stamps](../stamps.md) a copied folder serves nobody. `TestCopyAtItsOriginalsAddressesServesNobodyUntilItHasMoved`.

@@ -14,4 +14,5 @@ The cost: a cluster that moves during a blackout needs a new place.
 Refusing after every blackout would close that, but would stop the nightly backups of every cluster that has had one, so it was not done.
 
 **Test.** `TestAPlaceRefusesAnotherHistory`, `TestCopyOfAClusterIsRefusedItsOriginalsPlace`, `TestAPlaceRefusesAClusterThatWasStartedElsewhere`, `TestCopyThatIsNewerThanTheLastBackupIsRefusedItsPlace`.
-`TestAPlaceRefusesACopyAtItsOriginalsAddresses` is expected to fail.
+
+**Since.** With [stamps](../stamps.md) a copied folder serves nobody. `TestCopyAtItsOriginalsAddressesServesNobodyUntilItHasMoved`.

@@ -18,8 +18,7 @@ The cost is that a cluster which moves and loses three of a range at once must b
 
 **Third fix.** A separated folder could accept a loss anywhere, and so could a copy of it. It now records the address of its first start, and may do so only there.
 
-**What is left.** A copy at the same addresses, or one that `--join` links to an original which has not run since. No fix exists: every disk, address and message is as it would be
-if the cluster had lost those machines and they had then returned, and then they must give way. `TestACopyAtItsOriginalsAddressesDoesNotWriteItOff` and
-`TestACopyInTheJoinOfAStoppedOriginalDoesNotWriteItOff` are expected to fail. A copy taken between `node separate` and the first start counts as separated too.
+**Fourth fix.** A copy at the same addresses, or one that `--join` linked to a stopped original, still did it. [Stamps](../stamps.md) replace every test of addresses: no loss is accepted in a survey that a copied folder answers.
+`TestACopyAtItsOriginalsAddressesDoesNotWriteItOff` and `TestACopyInTheJoinOfAStoppedOriginalDoesNotWriteItOff` require the refusal.
 
 **Test.** `TestACopyOfSeparatedFoldersAcceptsNoLoss`, `TestACopyThatAcceptsALossDoesNotWriteOffItsOriginal`, `TestASeparatedCopyAcceptsALoss`, `TestALossIsAcceptedThoughTheSurvivorBeganABranchAlone`.

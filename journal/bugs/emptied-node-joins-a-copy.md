@@ -8,7 +8,6 @@
 
 **Fix.** It takes none from a caller that is [astray](drill-writes-reach-the-original.md).
 
-**What is left.** A copy that has run, after forgetting that node, and still calls it. The node has nothing but the id, and such a caller is just what its cluster would be after a move.
-The only cure is for `--cluster` to follow no caller, which is its purpose. `TestAnEmptiedNodeJoinsNoCopyThatHasRun` is expected to fail.
+**Second fix.** A copy that had run, after forgetting that node, still enlisted it. With [stamps](../stamps.md) a copy cannot run, and no empty node joins through one.
 
-**Test.** `TestAnEmptiedNodeJoinsNoCopyThatHasYetToRun`.
+**Test.** `TestAnEmptiedNodeJoinsNoCopyThatHasYetToRun`, `TestAnEmptiedNodeJoinsNoCopyThatWasToldToRunWithoutIt`.

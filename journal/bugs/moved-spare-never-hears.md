@@ -8,4 +8,4 @@
 
 **Fix.** The addresses in a reply of the tree are tried too, as those in a greeting are.
 
-**Test.** `TestJoinAloneDecidesWhoRejoinsAfterAMoveOrACopy` now requires that each node counts all that belong together.
+**Test.** `TestMoversRejoinAndCopiesGoOnlyWhereJoinLeads` now requires that each node counts all that belong together.

@@ -18,4 +18,6 @@ Two narrower rules fail for the same reason. A clean stop leaves the same folder
 
 **Cost.** While an unseparated copy calls under the name of a machine that is really gone, that name cannot be forgotten. Stop the copy first.
 
-**Test.** `TestMoversThatNameOnlyEachOtherAreToldTheStepThatWorks`. `TestMoversThatNameOnlyEachOtherRejoin` is expected to fail.
+**Since.** [Stamps](../stamps.md) tell the two apart, so movers rejoin unaided. The advice remains for a node that has missed its cluster's move.
+
+**Test.** `TestMoversThatNameOnlyEachOtherRejoin`, `TestMoversThatNameOnlyEachOtherNeedNoOperator`, `TestNodeThatMissedAMoveIsToldTheStepThatWorks`.

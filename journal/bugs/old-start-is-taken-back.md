@@ -20,10 +20,14 @@ Three simpler rules each stop a sound seat, and are kept as planted bugs.
 
 **Cost.** A second entry for each rejoin, a round and a sync for each survey, and about 20 bytes in each message for each seat that has ever recovered.
 
+**Two cases that were left.**
+
+- A survey skips forgotten nodes. If two were only cut off, they and the woken process were a majority that had heard nothing. The second process needs a copy of the folder, which [stamps](../stamps.md) now count as the third lost disk. `TestAWokenProcessAndTwoForgottenNodesLoseNoWrite`.
+- If no other disk took a survey's claim, and a blackout followed while the claimant was frozen, its successor could get a lower rank. To refuse such a survey would keep a range with full disks from serving reads.
+  So the rank counts only with the processes that granted it, until two of them say that it is synced. Without that word, any later restart of a peer would have stopped the seat. `TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite`, `TestARankThatIsSyncedLateCountsWithAnyProcess`.
+
 **Still open.**
 
-- A survey skips forgotten nodes. If two were only cut off, they and the woken process are a majority that has heard nothing. Only a clock could stop them. The second process needs a copy of the folder, since an empty one makes three lost disks. `TestAWokenProcessAndTwoForgottenNodesLoseNoWrite` is expected to fail.
-- If no other disk takes a survey's claim, and a blackout follows while the claimant is frozen, its successor may get a lower rank. To refuse such a survey would keep a range with full disks from serving reads. `TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite` is expected to fail.
 - A peer that has not restarted ignores the first process, and tells it to start again only if the two had different addresses. Otherwise it must be restarted by hand.
 
 **Tests.** `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout`, `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedJustAfterAPartition` and `TestAWokenProcessLosesNoWriteAfterRestartsAndASplit` fail with only the first fix, in 24 of 40, 30 of 60 and 7 of 8 runs. `TestAWokenProcessLosesNoWriteThatItsSuccessorSaved` and `TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted` fail without either fix.

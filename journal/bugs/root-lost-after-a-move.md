@@ -10,6 +10,6 @@
 That passed in the simulator and failed on processes, where that range had emptied seats too. Those now take the order from a separated seat's report.
 
 **What is left.** A model testing that fix left only spares, and moved them. A spare that has moved drops its hints, so no node can name the lost range. No fix was tried: no data is left, and a new cluster serves as well.
-`TestSparesThatHaveMovedCanNameTheRootRange` is expected to fail.
+Since [stamps](../stamps.md), a mover keeps its hints and needs no separating: `TestSparesThatHaveMovedCanNameTheRootRange`.
 
 **Test.** `TestTheRootRangeIsFoundedAgainAfterAMove`, `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove`, and `TestTheRootRangeIsNotFoundedAgainInWhatMayBeACopy`.

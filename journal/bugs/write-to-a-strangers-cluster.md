@@ -9,4 +9,8 @@ Only an id or separate credentials tell them apart.
 
 **Fix.** Nodes, commands and Go clients take the cluster's id, and HTTP requests a header. A node that has the id refuses `init`. A caller that names nothing is as before.
 
-**Test.** `TestCallerThatNamesItsClusterUsesNoOther`. `TestCollectorThatNamesNoClusterWritesToNoStranger` is expected to fail.
+**Test.** `TestCallerThatNamesItsClusterUsesNoOther`.
+
+**Second fix.** The header was an option, so the default was unsafe. `init` now adds the id to the write token. The digest leaves that ending out, so no node's file changes.
+Drawing the id with the credentials was rejected, as two clusters founded from them would share it. So was refusing a new token with no id, which breaks set-ups that hand it out before `init`.
+`TestCollectorThatNamesNoClusterWritesToNoStranger`.
