@@ -308,6 +308,7 @@ func TestAFirstBackupThatAPruningEndsSaysSo(t *testing.T) {
 func TestCopyOfAClusterIsRefusedItsOriginalsPlace(t *testing.T) {
 	live, copied := backUp(t)
 	dest := t.TempDir()
+	sayMoved(copied.c.nodes...) // so that it runs, as a clone of whole disks would
 	start(copied.c.nodes...)
 	copied.verify()
 	// Paused, the copy is as good as cut off.
@@ -332,6 +333,7 @@ func TestCopyThatIsNewerThanTheLastBackupIsRefusedItsPlace(t *testing.T) {
 		n.terminate()
 	}
 	copied := live.copyFolders()
+	sayMoved(copied.nodes...)
 	start(copied.nodes...)
 	copied.awaitHealthy()
 	check(t, copied.command("backup", dest, "--keep", "1").is(1, "may be a copy"))

@@ -113,9 +113,9 @@ func (c *cluster) verifyArchivedSummaries() {
 	}
 }
 
-// noteKinds adds the kinds of file in a node's folder: their names, with 0 for each number.
+// noteKinds adds the kinds of file in a node's folder: their names, with 0 for each number or stamp.
 func noteKinds(t *testing.T, kinds map[string]bool, folder fs.FS) {
-	number := regexp.MustCompile(`[0-9a-f]{10,}`)
+	number := regexp.MustCompile(`stamp-.*|[0-9a-f]{10,}`)
 	check(t, fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
 		kinds[number.ReplaceAllString(strings.TrimSuffix(name, vfs.TempSuffix), "0")] = true
 		return err
@@ -156,7 +156,7 @@ func TestArchivesHoldEveryKindOfStoredThing(t *testing.T) {
 		n.terminate()
 		noteKinds(t, written, os.DirFS(n.dir))
 	}
-	archived := map[string]bool{"ballast": true} // only zeros
+	archived := map[string]bool{"ballast": true, "log/0": true, "points/0": true} // only zeros; and stamps, which hold in no copy
 	archives, _ := filepath.Glob(filepath.Join("testdata", "releases", "*.zip"))
 	for _, path := range archives {
 		for i := range archivedNodes {
@@ -259,6 +259,9 @@ func unzip(path string) func(*node) {
 			check(n.t, err)
 			defer archive.Close()
 			check(n.t, os.CopyFS(filepath.Dir(n.dir), archive))
+		}
+		if stamps, _ := filepath.Glob(filepath.Join(n.dir, "log", "stamp-*")); len(stamps) > 0 {
+			sayMoved(n)
 		}
 	}
 }

@@ -22,10 +22,10 @@ type introductions struct {
 	relocated bool
 }
 
-// noteAddress is for a node that has just read its folder. A copy that records no address must not take its own for the original's.
+// noteAddress is for a node that has just read its folder. One that has run, and records no address, may have had any.
 func (n *Node) noteAddress() {
-	home := n.index.Home
-	if n.relocated = home != n.Self.Addr && !n.isListedWhereItIs() && (home != "" || n.hasMoved() || n.alone); !n.relocated {
+	hasRun := n.index.Ready() || n.hasMoved() || n.alone
+	if n.relocated = hasRun && n.index.Home != n.Self.Addr && !n.isListedWhereItIs(); !n.relocated {
 		n.settle()
 	}
 }
