@@ -258,9 +258,14 @@ func TestALivenessBlipWakesNoSleepingRange(t *testing.T) {
 			w.runFor(d)
 			return positions(w.newestRoutes()) == before
 		}
+		// A gap that a late compaction widens brings a split 20 s later.
+		rests := func() bool {
+			gap := w.gapInBytes()
+			return stillFor(25*time.Second) && math.Abs(w.gapInBytes()-gap) < 0.01
+		}
 		// A move for balance may begin at any time, so a machine's dice are held until it has something to react to.
 		// Those across a wide gap in bytes rightly go on during an absence, and must be over first.
-		for began, rested := w.now, false; ; rested = stillFor(25 * time.Second) {
+		for began, rested := w.now, false; ; rested = rests() {
 			w.holdDice(true)
 			if w.until("the moves under way have ended", func() bool { return stillFor(3 * time.Second) }); rested || w.gapInBytes() < 0.35 {
 				break
