@@ -98,7 +98,7 @@ func (r *runner) keepIdentity(ctx context.Context) error {
 	return r.every(ctx, time.Second, func() error {
 		save(false)
 		refusal, _ := ask(ctx, r, r.node.Refusal)
-		if refusal == nil && !r.node.OwnsFolder() {
+		if refusal == nil && !r.node.OwnsFolder() && !r.ready.Load() {
 			// A copy may deal with no peer that could tell it of its original's return.
 			own, _ := ask(ctx, r, r.node.Placement)
 			return checkNotCopied(ctx, r.security, own)
