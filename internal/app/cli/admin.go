@@ -36,9 +36,9 @@ func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found the cluster, once",
-		Long:  "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.\n" +
+		Long: "Found the cluster. It waits for five nodes, and refuses if any of them already belongs to a cluster.\n" +
 			"It adds the cluster's id to the write token that lies beside --credentials, so that collectors write to no other.",
-		Args:  cobra.NoArgs,
+		Args: cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&options.FeederTag, "feeder-tag", "feeder", "the line-protocol `tag` that holds the feeder")
 	cmd.Flags().StringVar(&options.MeterTag, "meter-tag", "meter", "the line-protocol `tag` that holds the meter")

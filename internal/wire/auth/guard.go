@@ -71,6 +71,7 @@ func (g *Guard) Require(right Right, next http.Handler) http.Handler {
 		case err == nil:
 			held.serveWhileValid(next, w, r)
 		case errors.Is(err, errOtherCluster):
+			w.Header().Set(transport.CauseHeader, transport.CauseCluster)
 			transport.Refuse(w, http.StatusServiceUnavailable, err.Error()) // so that a collector keeps its batch
 		case errors.Is(err, errNoToken), errors.Is(err, errUnknownToken), wrongLogin:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Meterline: any user name, and a token as the password", charset="UTF-8"`)
