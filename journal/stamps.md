@@ -33,6 +33,9 @@ A copy by hard links shares the log with its original, and would write into it. 
   So a copy at a new address calls only its `--join`. The address says whom to call, and never what the folder is.
 - An empty folder is no copy, so one that joined through a drill would have led it to the original. It now joins through no copy that is alone.
 - With movers keeping their hints, one of 64 runs of a loss after a move missed its 20 s: the spares knocked at dead addresses. A mover with no uplink now asks whoever has just answered.
+- We took a folder's inode number to be as lasting as a file's. `meterline up` came back after a remount, a new device number, a new owner and a bind mount, and on ext4 with no birth times.
+  But an overlay of two file systems with `xino=off` gave `log/` the number 9 and then 11, and its nodes were refused as copies. On an overlay a folder now goes by its birth time.
+- Renewing removed every other stamp, also one that a restore had just put into the running node's folder. It now leaves those for the next start.
 
 ## What went, and what it cost
 

@@ -21,6 +21,8 @@ type custody struct {
 	// own means that the files are those that the node wrote, or that its peers have cleared them all.
 	own      atomic.Bool
 	stamping sync.Mutex
+	// inherited, under stamping, means that the stamps are still those that came with a copy.
+	inherited bool
 }
 
 // isCopy reports whether the node must turn clients away, since its peers have cleared nothing in its copied folder.
@@ -64,6 +66,8 @@ func (n *Node) tickCustody() {
 // OwnsFolder reports whether RenewStamps would do anything. Any goroutine may call it.
 func (n *Node) OwnsFolder() bool { return n.own.Load() }
 
+var errRestoredInUse = errors.New("a copy was put into the folder while it was in use")
+
 // RenewStamps lets a later start notice a restore of any earlier copy. It leaves a folder that
 // has yet to be cleared as it is. Any goroutine may call it, once the node has joined a cluster.
 func (n *Node) RenewStamps() error {
@@ -72,7 +76,15 @@ func (n *Node) RenewStamps() error {
 	}
 	n.stamping.Lock()
 	defer n.stamping.Unlock()
-	return renewStamps(n.disk)
+	foreign, err := copyID(n.disk, identity{})
+	if err = errors.Join(err, n.CheckFolder()); err != nil {
+		return err
+	} else if foreign != 0 && !n.inherited {
+		return errRestoredInUse // the next start must find those stamps
+	}
+	err = renewStamps(n.disk)
+	n.inherited = n.inherited && err != nil
+	return err
 }
 
 func readJoined(disk vfs.FS) (identity, error) {

@@ -17,10 +17,14 @@ import (
 	"meterline/internal/storage/vfs"
 )
 
-func openFolder(disk vfs.FS) error {
-	n, err := Open(Config{
+func openNode(disk vfs.FS) (*Node, error) {
+	return Open(Config{
 		Disk: disk, Rand: rand.New(rand.NewPCG(1, 1)), Heartbeat: DefaultHeartbeat, Tuning: replica.DefaultTuning(), Logger: slog.New(slog.DiscardHandler),
 	}, time.Second)
+}
+
+func openFolder(disk vfs.FS) error {
+	n, err := openNode(disk)
 	if err != nil {
 		return err
 	}

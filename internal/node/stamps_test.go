@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/storage/vfs"
@@ -64,6 +65,7 @@ func TestToolsThatCopyAFolderAreNoticedAndOthersAreNot(t *testing.T) {
 				shell("cp -pR data backup")
 				must(t, renewStamps(disk))
 			})
+			time.Sleep(20 * time.Millisecond) // birth times go by the kernel's tick
 			shell(command)
 			inFolder(t, data, func(disk vfs.FS) {
 				requireCopy(t, disk, copied)
@@ -93,6 +95,8 @@ func TestAStoredStampIsComparedInWhatBothSidesKnow(t *testing.T) {
 		{Inode: 0x1a, Birth: 0x2b, Generation: 0x3c}: true,
 		{Inode: 0x1a}:                   true,
 		{Inode: 0x1a, Generation: 0x3d}: false,
+		{Birth: 0x2b}:                   true,
+		{Birth: 0x2c}:                   false,
 		{Inode: 0x1a, Birth: 0x2c}:      false,
 		{Inode: 0x1b, Birth: 0x2b}:      false,
 	} {
@@ -105,6 +109,20 @@ func TestAStoredStampIsComparedInWhatBothSidesKnow(t *testing.T) {
 func TestACopyStaysOneHoweverOftenItIsStarted(t *testing.T) {
 	disk := folderWithPoints(t, "one").Copy()
 	must(t, errors.Join(openFolder(disk), openFolder(disk)))
+	requireCopy(t, disk, true)
+}
+
+func TestARunningNodeDoesNotCoverUpARestoreIntoItsFolder(t *testing.T) {
+	disk := folderWithPoints(t, "one")
+	backup, err := listDir(disk, logDir, isStamp)
+	must(t, err)
+	n, err := openNode(disk)
+	must(t, err)
+	must(t, errors.Join(n.RenewStamps(), vfs.Touch(disk, logDir+"/"+backup[0])))
+	if err := n.RenewStamps(); !errors.Is(err, errRestoredInUse) {
+		t.Errorf("renewing gave %v", err)
+	}
+	must(t, n.Close())
 	requireCopy(t, disk, true)
 }
 

@@ -186,8 +186,7 @@ func (d *Dir) Stat(name string) (Info, error) {
 		return Info{}, err
 	}
 	stat := found.Sys().(*syscall.Stat_t)
-	birth, generation := birthOf(f)
-	return Info{Origin{stat.Ino, birth, generation}, !found.IsDir() && stat.Nlink > 1}, nil
+	return Info{originOf(f, stat), !found.IsDir() && stat.Nlink > 1}, nil
 }
 
 // Space implements FS. Blocks reserved for the superuser do not count as free.

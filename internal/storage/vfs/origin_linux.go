@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,11 +11,18 @@ import (
 // getVersion is FS_IOC_GETVERSION, which differs from FS_IOC_GETFLAGS in its type alone.
 const getVersion = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
 
-func birthOf(f *os.File) (birth, generation uint64) {
+func originOf(f *os.File, stat *syscall.Stat_t) Origin {
+	fd := int(f.Fd())
+	generation, _ := unix.IoctlGetInt(fd, getVersion) // zero where the file system keeps none; FUSE may write a whole long
+	origin := Origin{Inode: stat.Ino, Generation: uint64(uint32(generation))}
 	var s unix.Statx_t
-	if unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &s) == nil && s.Mask&unix.STATX_BTIME != 0 {
-		birth = uint64(time.Unix(s.Btime.Sec, int64(s.Btime.Nsec)).UnixNano())
+	if unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &s) == nil && s.Mask&unix.STATX_BTIME != 0 {
+		origin.Birth = uint64(time.Unix(s.Btime.Sec, int64(s.Btime.Nsec)).UnixNano())
 	}
-	version, _ := unix.IoctlGetUint32(int(f.Fd()), getVersion) // zero where the file system keeps none
-	return birth, uint64(version)
+	// An overlay of several file systems numbers its folders anew at each mount.
+	var system unix.Statfs_t
+	if origin.Birth != 0 && stat.Mode&unix.S_IFMT == unix.S_IFDIR && unix.Fstatfs(fd, &system) == nil && system.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		origin.Inode = 0
+	}
+	return origin
 }

@@ -2,6 +2,9 @@
 
 package vfs
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
 
-func birthOf(*os.File) (birth, generation uint64) { return 0, 0 }
+func originOf(_ *os.File, stat *syscall.Stat_t) Origin { return Origin{Inode: stat.Ino} }
