@@ -101,6 +101,19 @@ func TestAgedStore(t *testing.T) {
 	}
 }
 
+func TestThinnedYearsAndNewMeters(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Years, c.NewPercent, c.Collectors, c.WriteVia, c.Resend = 5, 50, scattered, "line", time.Minute
+	c.LongMeters, c.PastFeeders, c.Mix, c.Saturate = 0, 0, "feeder-5m", true
+	r, err := Run(t.Context(), c, quiet)
+	sound(t, r, err)
+	// About half of the 200 meters have 750 points.
+	if r.Load.Points < 60_000 || r.Load.Points > 90_000 || r.Audit.Points != r.PointsWritten {
+		t.Errorf("loaded %d points, wrote %d in all, and read back %d", r.Load.Points, r.PointsWritten, r.Audit.Points)
+	}
+}
+
 func TestStepsOfRate(t *testing.T) {
 	t.Parallel()
 	c := smallRun(t)

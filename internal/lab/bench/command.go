@@ -32,6 +32,9 @@ every answer. With no --addr or --peer it starts a local cluster. It fails if an
 answer is wrong or the run is void. See docs/internals/benchmarking.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := config.scaleIfAged(command.Flags()); err != nil {
+				return err
+			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			go gcpace.Run(ctx)
@@ -81,7 +84,7 @@ func storeFlags(f *pflag.FlagSet, c *Config) {
 		}
 	}
 	f.Func("node-arg", "extra `flag` for each node or for the peer; may be repeated", nodeArg(""))
-	f.Func("split-bytes", "`size` at which a local cluster splits a range", nodeArg("--split-bytes="))
+	f.Func("split-bytes", "`size` at which a local cluster splits a range", nodeArg(splitFlag))
 	f.BoolVar(&c.HTTPOnly, "http-only", false, "use no Go client, so that --binary or --addr may be of another release")
 	f.StringSliceVar(&c.HTTPAddrs, "http-addr", nil, "send HTTP requests here, and not to the nodes")
 	f.StringVar(&c.Gateway, "gateway", "", "start this `command`, send it the HTTP requests and count its CPU; {program}, {nodes} and {listen} are filled in")
@@ -99,6 +102,8 @@ func dataFlags(f *pflag.FlagSet, s *workload.Shape) {
 	f.IntVar(&s.LongDays, "long-days", s.LongDays, "days of it")
 	f.IntVar(&s.PastFeeders, "past-feeders", s.PastFeeders, "feeders with past hours")
 	f.IntVar(&s.PastHours, "past-hours", s.PastHours, "whole hours that they have")
+	f.IntVar(&s.Years, "years", 0, "scale a cluster of this age down: thin its history, and shrink its ranges to match")
+	f.IntVar(&s.NewPercent, "new-meters", 0, "percent of the meters that have no history, and first report in the first two minutes")
 	f.DurationVar(&s.FleetHistory, "fleet-history", s.FleetHistory, "history that every meter has")
 }
 
@@ -110,6 +115,7 @@ func loadFlags(f *pflag.FlagSet, c *Config) {
 	f.IntVar(&c.HotMeters, "hot-meters", c.HotMeters, "size of that feeder, as nearly as the fleet allows")
 	f.StringVar(&c.Collectors, "collectors", c.Collectors, "live writes: district, scattered or none")
 	f.IntVar(&c.BatchMeters, "batch", c.BatchMeters, "meters in a collector's batch")
+	f.DurationVar(&c.Resend, "resend", 0, "send a failed batch again each second, as a collector does, for up to this long")
 	f.BoolVar(&c.NoFeeder, "no-feeder", false, "write every reading with no feeder; the mix must ask only about meters")
 	f.StringVar(&c.ReadVia, "read-via", "", "client (default), csv, json or arrow; for a peer, native (default) or json")
 	f.StringVar(&c.WriteVia, "write-via", "", "client (default) or line; for a peer, line")

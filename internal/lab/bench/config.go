@@ -41,6 +41,8 @@ type Config struct {
 	Cold              bool
 	AgedDays          int
 	Cache             int64
+	Scaled            bool
+	Resend            time.Duration
 
 	Fault             string
 	FaultAt, FaultFor time.Duration

@@ -62,17 +62,27 @@ func (r *run) strikeOneFeeder(ctx context.Context) (err error) {
 	return errors.New("every feeder is already cut into several ranges; give more --meters")
 }
 
-// whereabouts counts the ranges that hold a feeder, and the nodes that keep them.
-func (r *run) whereabouts(ctx context.Context, feeder int) (ranges, keepers int, err error) {
+// rangesVisited returns the ids of those that a query of a feeder goes to.
+func (r *run) rangesVisited(ctx context.Context, feeder int, from, to time.Time) (map[string]bool, error) {
 	id := strconv.Itoa(int(workload.FeederID(feeder)))
-	rows := r.store.direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{client.Feeder(id)}, To: time.Unix(0, 1)})
+	rows := r.store.direct.Query(ctx, client.Query{Feeders: []client.FeederSpan{client.Feeder(id)}, From: from, To: to})
 	if err := rows.Drain(); err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	visited, nodes := map[string]bool{}, map[string]bool{}
+	visited := map[string]bool{}
 	for _, visit := range rows.Explain().Visits {
 		visited[visit.Range] = true
 	}
+	return visited, nil
+}
+
+// whereabouts counts the ranges that hold a feeder, and the nodes that keep them.
+func (r *run) whereabouts(ctx context.Context, feeder int) (ranges, keepers int, err error) {
+	visited, err := r.rangesVisited(ctx, feeder, time.Time{}, time.Unix(0, 1))
+	if err != nil {
+		return 0, 0, err
+	}
+	nodes := map[string]bool{}
 	all, err := r.store.direct.Ranges(ctx)
 	for _, each := range all {
 		for _, seat := range each.Seats {

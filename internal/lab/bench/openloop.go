@@ -122,7 +122,8 @@ func (s *schedule) markPeriods(ctx context.Context, streams *errgroup.Group) err
 		if i > 0 {
 			ended := s.report.Periods[i-1]
 			ended.Server, ended.DriverCores = used, (own-ownBefore).Seconds()/ended.Seconds
-			s.report.Driver.Busy = max(s.report.Driver.Busy, ended.DriverCores/float64(runtime.GOMAXPROCS(0)))
+			ended.DriverBusy = ended.DriverCores / float64(runtime.GOMAXPROCS(0))
+			s.report.Driver.Busy = max(s.report.Driver.Busy, ended.DriverBusy)
 		}
 		ownBefore = own
 		if bound < s.end() && s.report.Periods[i].Name == failure {
@@ -194,7 +195,7 @@ func (s *schedule) dispatch(ctx context.Context, requests *crew, period *report.
 	requests.run(func() {
 		defer s.outstanding.Add(-1)
 		if period != nil {
-			s.recorder.Began(s.elapsed() - due)
+			s.recorder.Began(period, s.elapsed()-due)
 		}
 		request()
 	})

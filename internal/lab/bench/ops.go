@@ -50,6 +50,9 @@ Operations: ` + operationNames(),
 		Example: "  meterlab ops meter-1h feeder-total scattered --via json,line --peer victoria-metrics",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
+			if err := config.scaleIfAged(command.Flags()); err != nil {
+				return err
+			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
 			go gcpace.Run(ctx)
@@ -200,5 +203,12 @@ func (c *comparison) load(ctx context.Context, t *trial) error {
 	if t.stage() == importStage {
 		return t.timeImport(ctx, c.show)
 	}
-	return t.provideHistory(ctx, t.loadHistory)
+	if err := t.provideHistory(ctx, t.loadHistory); err != nil || t.config.Peer != "" || !t.config.Scaled && !t.config.splitsEarly() {
+		return err
+	}
+	layout, err := t.settleRanges(ctx)
+	if err == nil {
+		c.log.Printf("%s: %s", t.label, layout)
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"meterline/internal/lab/bench/report"
 	"meterline/internal/lab/bench/target"
 	"meterline/internal/lab/bench/workload"
+	"meterline/internal/lab/ctxtime"
 )
 
 // ask sends a query that was due at the given time, stops the clock, and then checks the answer.
@@ -63,7 +64,7 @@ func (r *run) newSender() *sender {
 	return &sender{workload.Emitter{Dataset: r.dataset}, r.store.writer.NewBatch()}
 }
 
-// write sends and records one batch of a feed. A batch that fails is not sent
+// write sends and records one batch of a feed. Without Resend, a batch that fails is not sent
 // again, so the checker sees whether the store was right about its fate.
 func (r *run) write(ctx context.Context, period *report.Period, due time.Duration, feed *workload.Feed, batch int) {
 	s := r.newSender()
@@ -81,10 +82,15 @@ func (r *run) write(ctx context.Context, period *report.Period, due time.Duratio
 
 	feed.Sending(batch)
 	send(due)
+	refused := errors.Is(o.Err, target.ErrRefused)
+	for kind := o.Kind; o.Err != nil && o.Wait < r.config.Resend && ctxtime.Sleep(ctx, time.Second) == nil; {
+		send(due)
+		o.Kind, refused = kind+"-resent", refused && errors.Is(o.Err, target.ErrRefused)
+	}
 	if o.Err == nil {
 		feed.Acknowledged(batch, sinceLaunch())
 		r.written.Add(o.Points)
-	} else if errors.Is(o.Err, target.ErrRefused) {
+	} else if refused {
 		feed.Refused(batch)
 	}
 	r.recorder.Record(o)

@@ -109,6 +109,13 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.provideHistory(ctx, r.loadHistory); err != nil {
 		return err
 	}
+	if c.Scaled && c.Peer == "" && c.Shard == 0 {
+		layout, err := r.settleRanges(ctx)
+		if err != nil {
+			return err
+		}
+		r.recorder.Event(0, layout)
+	}
 	if err := ctxtime.Sleep(ctx, c.Settle); err != nil {
 		return err
 	}
@@ -244,6 +251,9 @@ func (r *run) describe() []string {
 	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, but not missed if absent")
 	note(c.NoFeeder, "readings had no feeder, and the final check read at most %d meters", auditedMeters)
 	note(c.Gateway != "" || len(c.PIDs) > 0, "the servers' figures include processes beside the nodes")
+	note(c.Years > 0, "before that history came %d years, thinned to two minutes a month", c.Years)
+	note(c.NewPercent > 0, "%d%% of the meters were new", c.NewPercent)
+	note(c.Resend > 0, "failed batches were sent again for %v; write-resent has those that were, and an error is a batch given up", c.Resend)
 	note(c.Cold, "cold page cache")
 	note(c.Aged, "the history was written in time order")
 	note(c.Cache > 0, "the store's files left the page cache whenever it had read %d bytes", c.Cache)

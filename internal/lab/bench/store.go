@@ -260,6 +260,9 @@ func (s *store) openLocal(ctx context.Context, c *Config) error {
 	if err := s.findProgram(c, dir); err != nil {
 		return err
 	}
+	if err := c.scaleSplits(ctx, s.program); err != nil {
+		return err
+	}
 	if c.HTTPOnly {
 		return s.openOtherBuild(ctx, c, dir)
 	}

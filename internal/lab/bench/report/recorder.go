@@ -28,7 +28,7 @@ type Outcome struct {
 // driver that fell behind would have thousands waiting for it, and would never catch up.
 type Recorder struct {
 	outcomes chan Outcome
-	lateness chan time.Duration
+	lateness chan start
 	workers  sync.WaitGroup
 
 	mu     sync.Mutex
@@ -36,6 +36,11 @@ type Recorder struct {
 	ticks  map[tickKey]*Tick
 	// samples counts the problems noted of each sort.
 	samples map[string]int
+}
+
+type start struct {
+	period *Period
+	late   time.Duration
 }
 
 type tickKey struct {
@@ -52,7 +57,7 @@ const queueLength = 1 << 14
 func NewRecorder(r *Report) *Recorder {
 	r.Version, r.Driver.Lateness = Version, newWaits(3)
 	recorder := &Recorder{
-		outcomes: make(chan Outcome, queueLength), lateness: make(chan time.Duration, queueLength),
+		outcomes: make(chan Outcome, queueLength), lateness: make(chan start, queueLength),
 		report: r, ticks: map[tickKey]*Tick{}, samples: map[string]int{},
 	}
 	recorder.workers.Go(func() {
@@ -61,8 +66,9 @@ func NewRecorder(r *Report) *Recorder {
 		}
 	})
 	recorder.workers.Go(func() {
-		for late := range recorder.lateness {
-			r.Driver.Lateness.add(late)
+		for s := range recorder.lateness {
+			r.Driver.Lateness.add(s.late)
+			s.period.lateness().add(s.late)
 		}
 	})
 	return recorder
@@ -139,7 +145,7 @@ func (r *Recorder) problem(kind string, wrong bool, err error) {
 }
 
 // Began records how late a request began.
-func (r *Recorder) Began(lateness time.Duration) { r.lateness <- lateness }
+func (r *Recorder) Began(period *Period, late time.Duration) { r.lateness <- start{period, late} }
 
 // Dropped counts a request that was never sent.
 func (r *Recorder) Dropped() {

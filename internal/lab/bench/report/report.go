@@ -60,6 +60,10 @@ type Period struct {
 	Server *Server `json:"server"`
 	// DriverCores is the driver's own CPU in an open loop; of merged shards, the first's.
 	DriverCores float64 `json:"driver_cores,omitempty"`
+	// DriverBusy is that as a share of its cores; of merged shards, the greatest.
+	DriverBusy float64 `json:"driver_busy,omitempty"`
+	// Lateness is the period's part of Driver.Lateness. It is nil for closed loops.
+	Lateness *Waits `json:"driver_lateness,omitempty"`
 }
 
 // Row is one kind of request in one period.
@@ -138,7 +142,7 @@ func (r *Report) Void() string {
 	case len(r.Shards) < r.OfShards && len(r.Shards) > 1:
 		return fmt.Sprintf("only %d of %d shards were merged", len(r.Shards), r.OfShards)
 	case r.Driver.Dropped > 0:
-		return fmt.Sprintf("the driver dropped %d requests", r.Driver.Dropped)
+		return fmt.Sprintf("the driver dropped %d requests, since too many were unanswered", r.Driver.Dropped)
 	case r.Driver.Busy > maxBusy:
 		return fmt.Sprintf("the driver used %.0f%% of its cores", 100*r.Driver.Busy)
 	case late > r.Driver.MaxLateness:
@@ -227,6 +231,10 @@ func (r *Report) Merge(other *Report) error {
 
 func (p *Period) merge(other *Period) {
 	p.Server = cmp.Or(p.Server, other.Server)
+	p.DriverBusy = max(p.DriverBusy, other.DriverBusy)
+	if other.Lateness != nil {
+		p.lateness().merge(*other.Lateness)
+	}
 	for _, row := range other.Rows {
 		mine := p.row(row.Kind, row.Write)
 		mine.Waits.merge(row.Waits)
@@ -238,6 +246,13 @@ func (p *Period) merge(other *Period) {
 		mine.Wrong += row.Wrong
 		mine.Unchecked += row.Unchecked
 	}
+}
+
+func (p *Period) lateness() *Waits {
+	if p.Lateness == nil {
+		p.Lateness = new(newWaits(3))
+	}
+	return p.Lateness
 }
 
 func (r *Row) failures() *Waits {

@@ -25,7 +25,7 @@ func shardReport(shard, count, failures int) *Report {
 			o.Err = errors.New("unavailable")
 		}
 		r.Record(o)
-		r.Began(time.Millisecond)
+		r.Began(new(Period), time.Millisecond)
 	}
 	return r.Finish()
 }
@@ -122,5 +122,19 @@ func TestBadReportsAreRefused(t *testing.T) {
 		if _, err := ReadJSON(strings.NewReader(text)); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
+	}
+}
+
+func TestALateDriverIsToldFromASlowStore(t *testing.T) {
+	slow, late := &Period{Name: "slow"}, &Period{Name: "late"}
+	recorder := NewRecorder(&Report{Periods: []*Period{slow, late}, Driver: Driver{MaxLateness: 10}})
+	for period, lateness := range map[*Period]time.Duration{slow: time.Millisecond, late: time.Second} {
+		recorder.Began(period, lateness)
+		recorder.Record(Outcome{Period: period, Kind: "query", Wait: time.Second})
+	}
+	var table strings.Builder
+	throughJSON(t, recorder.Finish()).writeDriver(&table)
+	if rows := strings.Split(strings.TrimSpace(table.String()), "\n"); len(rows) != 3 || !strings.HasSuffix(rows[1], "the store's") || !strings.HasSuffix(rows[2], "fell behind") {
+		t.Error(table.String())
 	}
 }

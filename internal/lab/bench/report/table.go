@@ -42,6 +42,7 @@ func (r *Report) WriteTable(out io.Writer) error {
 	r.writeService(&text, figures)
 	r.writeMisses(&text)
 	figures.writeServer(&text)
+	r.writeDriver(&text)
 	fmt.Fprintln(&text)
 	r.writeSummary(&text, figures)
 	_, err := text.WriteTo(out)
@@ -103,6 +104,29 @@ func (f Figures) writeServer(out io.Writer) {
 	for _, p := range f.Periods {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\n", p.Name, Figure(p.Cores), Figure(p.CPUMillisPerQuery), Figure(p.DiskBytesPerQuery/1e3),
 			Figure(p.ReadPerCPUSecond/1e6), Figure(p.WrittenPerCPUSecond/1e6), Figure(p.BusiestOverMedian), p.Memory/1e6, p.LargestMemory/1e6)
+	}
+	table.Flush()
+}
+
+// writeDriver tells a driver that fell behind from a slow store. No request waits for an
+// earlier one's answer, so a slow store alone makes none begin late.
+func (r *Report) writeDriver(out io.Writer) {
+	if r.Driver.Lateness.Count() == 0 {
+		return
+	}
+	table := newTable(out, "period\tdriver busy\tbegan late by p50 ms\tp99 ms\tthe waits are")
+	for _, p := range r.Periods {
+		if p.Lateness == nil {
+			continue
+		}
+		late, whose := p.Lateness.Percentile(99), "the store's"
+		switch {
+		case p.DriverBusy > maxBusy:
+			whose = "partly the driver's: its cores were full"
+		case late > r.Driver.MaxLateness:
+			whose = "partly the driver's: it fell behind"
+		}
+		fmt.Fprintf(table, "%s\t%.0f%%\t%v\t%v\t%s\n", p.Name, 100*p.DriverBusy, p.Lateness.Percentile(50), late, whose)
 	}
 	table.Flush()
 }

@@ -50,6 +50,7 @@ func (a *Answer) stays(visit func(stay) error) error {
 				if c.dataset.NoFeeder {
 					s.series.Feeder, s.from, s.to = workload.NoFeeder, q.From, q.To
 				}
+				s.from = max(s.from, c.dataset.Installed(s.meter))
 				if err := visit(s); err != nil {
 					return err
 				}
@@ -61,8 +62,16 @@ func (a *Answer) stays(visit func(stay) error) error {
 
 // expectSettled digests what the series must hold before the horizon.
 func (a *Answer) expectSettled(s stay) digest {
-	from := max(s.from, a.checker.dataset.HistoryStart(s.meter, s.m.Home))
-	to := min(s.to, a.horizonOf(s.m.Number))
+	d := a.checker.dataset
+	start, to := d.HistoryStart(s.meter, s.m.Home), min(s.to, a.horizonOf(s.m.Number))
+	total := a.expectUnbroken(s, max(s.from, start), to)
+	for first, end := range d.Samples(s.from, min(start, to)) {
+		total = total.plus(a.generate(s.m, s.series.Channel, first, end))
+	}
+	return total
+}
+
+func (a *Answer) expectUnbroken(s stay, from, to meters.Slot) digest {
 	if to-from > 2*meters.SlotsPerHour {
 		if totals := a.checker.hourly[s.meter]; totals != nil {
 			first, end := totals.hourAtOrAfter(from), totals.hourAtOrAfter(to-meters.SlotsPerHour+1)

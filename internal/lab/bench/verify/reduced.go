@@ -79,6 +79,9 @@ func (c *Checker) reduce(q workload.Query, how workload.Reduction) (rows []float
 	switch {
 	case how == workload.Total && !c.Lenient:
 		c.eachHistory(workload.FeederQuery(q.Index, q.From-1-meters.Slot(longestHold/meters.Interval), q.To), how.Channel(), visit)
+	case how == workload.Latest && !c.Lenient:
+		q.From = 0 // It may be of any age.
+		c.eachHistory(q, how.Channel(), visit)
 	case how == workload.FleetMax:
 		for feeder := range c.dataset.Fleet.Feeders() {
 			c.eachHistory(workload.FeederQuery(feeder, q.From, q.To), how.Channel(), visit)
@@ -116,11 +119,16 @@ func (c *Checker) eachHistory(q workload.Query, channel meters.Channel, visit fu
 	var values []float64
 	for _, meter := range c.members(q) {
 		m := c.dataset.Fleet.Meter(int(meter))
-		from, to := max(q.From, c.dataset.HistoryStart(int(meter), m.Home)), min(q.To, c.dataset.Epoch)
+		start := c.dataset.HistoryStart(int(meter), m.Home)
+		from, to := max(q.From, c.dataset.Installed(int(meter))), min(q.To, c.dataset.Epoch)
 		if q.ByFeeder {
 			from, to = m.OnFeeder(q.Index, from, to)
 		}
-		if times, values = m.Append(times[:0], values[:0], channel, from, to); len(times) > 0 {
+		times, values = times[:0], values[:0]
+		for first, end := range c.dataset.Samples(from, min(start, to)) {
+			times, values = m.Append(times, values, channel, first, end)
+		}
+		if times, values = m.Append(times, values, channel, max(from, start), to); len(times) > 0 {
 			visit(times, values)
 		}
 	}

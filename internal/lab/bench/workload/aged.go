@@ -15,18 +15,27 @@ func (d *Dataset) historyInOrder(batchPoints int) iter.Seq[[]Stretch] {
 	perBatch := max(1, batchPoints/d.Channels/int(meters.SlotsPerHour))
 	return func(yield func([]Stretch) bool) {
 		for from := d.fleetStart(); from < d.Epoch; from = nextHour(from) {
-			to := min(nextHour(from), d.Epoch)
-			for first := 0; first < d.Meters; first += perBatch {
-				var batch []Stretch
-				for meter := first; meter < min(first+perBatch, d.Meters); meter++ {
-					batch = append(batch, Stretch{meter, from, to})
-				}
-				if !yield(batch) {
-					return
-				}
+			if !d.yieldEveryMeter(from, min(nextHour(from), d.Epoch), perBatch, yield) {
+				return
 			}
 		}
 	}
+}
+
+// yieldEveryMeter gives the same stretch of each owned meter that is not new.
+func (d *Dataset) yieldEveryMeter(from, to meters.Slot, perBatch int, yield func([]Stretch) bool) bool {
+	for first := 0; first < d.Owned(); first += perBatch {
+		var batch []Stretch
+		for position := first; position < min(first+perBatch, d.Owned()); position++ {
+			if meter := d.meterAt(position); d.Installed(meter) == 0 {
+				batch = append(batch, Stretch{meter, from, to})
+			}
+		}
+		if len(batch) > 0 && !yield(batch) {
+			return false
+		}
+	}
+	return true
 }
 
 // deck deals the queries of one kind about an aged dataset, so that none comes again before all have.

@@ -48,6 +48,10 @@ type Shape struct {
 	FleetHistory time.Duration `json:"fleet_history_ns"`
 	// Aged means that FleetHistory is all there is, and is long. It is written in time order, and no query repeats.
 	Aged bool `json:"aged"`
+	// Years of thinned history come before all that.
+	Years int `json:"years,omitempty"`
+	// NewPercent of the meters have no history, and first report during the first two minutes of live readings.
+	NewPercent int `json:"new_percent,omitempty"`
 	// Outage gives the stricken feeders as much history as the PastFeeders.
 	Outage bool `json:"outage"`
 	// StrickenPercent of the feeders are stricken, or with zero the usual 2%.
@@ -71,6 +75,10 @@ func (s Shape) Validate() error {
 		return errors.New("an aged store has one driver, and the same history for every meter")
 	case s.StrickenPercent < 0 || s.StrickenPercent > 60:
 		return errors.New("up to 60% of the feeders can be stricken")
+	case s.Years < 0 || s.Years > 10 || s.Years > 0 && s.Aged:
+		return errors.New("there are 0 to 10 thinned years, and none on an aged store")
+	case s.NewPercent < 0 || s.NewPercent > 100:
+		return errors.New("0 to 100% of the meters can be new")
 	case s.Shards < 1:
 		return errors.New("there must be at least one shard")
 	}
@@ -191,8 +199,20 @@ func (d *Dataset) pastStart() meters.Slot {
 // RecentStart returns the first slot of all history but that of the long meters.
 func (d *Dataset) RecentStart() meters.Slot { return min(d.pastStart(), d.fleetStart()) }
 
-// HistoryStart returns the first slot of a meter's history.
+// Installed returns the slot of a new meter's first reading, and zero for any other meter.
+func (d *Dataset) Installed(meter int) meters.Slot {
+	const arrivalSlots = uint64(2 * minute)
+	if draw := mix(d.Seed, ^uint64(meter)); draw%100 < uint64(d.NewPercent) && !d.IsLong(meter) {
+		return d.Epoch + meters.Slot(draw/100%arrivalSlots)
+	}
+	return 0
+}
+
+// HistoryStart returns the first slot of a meter's unbroken history.
 func (d *Dataset) HistoryStart(meter, home int) meters.Slot {
+	if d.Installed(meter) > 0 {
+		return d.Epoch
+	}
 	start := d.fleetStart()
 	if d.past.contains(home) || d.Outage && d.isStricken(home) {
 		start = min(start, d.pastStart())

@@ -134,8 +134,12 @@ func (f *Feed) Fill(e *Emitter, sink Sink, batch int) (points int) {
 	if f.scattered {
 		first, step, end = f.first+collector, f.collectors, f.end
 	}
-	for position := first; position < end; position += step {
-		meter := f.meterAt(position)
+	count, shuffle := (end-first+step-1)/step, 1
+	if f.scattered {
+		shuffle = coprimeStride(count) // A queue is in order of arrival, not of keys.
+	}
+	for i := range count {
+		meter := f.meterAt(first + i*shuffle%count*step)
 		m := f.dataset.Fleet.Meter(meter)
 		if f.backlog {
 			if to := f.origin - meters.Slot(round*backlogDepth); !f.dataset.IsLong(meter) {
@@ -143,11 +147,11 @@ func (f *Feed) Fill(e *Emitter, sink Sink, batch int) (points int) {
 			}
 			continue
 		}
-		slot := f.origin + meters.Slot(round)
-		if old := slot - delay(m.Number); old >= f.origin && isLate(m.Number, old) {
+		slot, installed := f.origin+meters.Slot(round), f.dataset.Installed(meter)
+		if old := slot - delay(m.Number); old >= max(f.origin, installed) && isLate(m.Number, old) {
 			points += e.emit(sink, &m, old, old+1)
 		}
-		if !isLate(m.Number, slot) {
+		if slot >= installed && !isLate(m.Number, slot) {
 			points += e.emit(sink, &m, slot, slot+1)
 		}
 	}

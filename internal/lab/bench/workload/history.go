@@ -20,6 +20,9 @@ func (d *Dataset) History(batchPoints int) iter.Seq[[]Stretch] {
 		return d.historyInOrder(batchPoints)
 	}
 	return func(yield func([]Stretch) bool) {
+		if !d.yieldSamples(batchPoints, yield) {
+			return
+		}
 		var batch []Stretch
 		full := meters.Slot(max(1, batchPoints/d.Channels))
 		room := full

@@ -85,6 +85,7 @@ func checkSpread(t *testing.T, d *Dataset) {
 	NewLive(d, 1000, 1, true).Fill(&Emitter{Dataset: d}, sinkFunc(func(s Series, _ []int64, _ []float64) {
 		feeders = append(feeders, s.Feeder)
 	}), 17)
+	slices.Sort(feeders)
 	if feeders = slices.Compact(feeders); len(feeders) < 950 || int(feeders[len(feeders)-1]) < d.Fleet.Feeders()*99/100 {
 		t.Errorf("a batch reached %d feeders, up to %d", len(feeders), feeders[len(feeders)-1])
 	}
