@@ -99,28 +99,33 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout(t *testing
 	}
 }
 
+// restoreBesideTwoForgotten freezes a node, starts it again on an image, and forgets two that are only cut off.
+func (w *world) restoreBesideTwoForgotten(first *machine, image *vfs.Memory, two, others []*machine) (wake func()) {
+	wake = w.freezeAndReplace(first)
+	first.disk = image
+	w.weather.cut.part(two, append(others, first))
+	first.start()
+	w.runFor(failoverLimit)
+	var order protocol.ForgetRequest
+	for _, route := range w.newestRoutes() {
+		for _, m := range two {
+			seat, _ := route.SeatOn(m.self.Name)
+			order.Seats = append(order.Seats, protocol.ForgottenSeat{Range: route.ID, Seat: seat.ID})
+		}
+	}
+	for _, m := range append(others, first) {
+		m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
+	}
+	return wake
+}
+
 // The three have only been frozen or cut off, and no message has told them of the other side. So that side must take no write.
 func TestAWokenProcessAndTwoForgottenNodesLoseNoWrite(t *testing.T) {
 	script(t, func(w *world) {
 		w.holdDice(true)
 		r := w.settled(pointsRange)
 		first, two, others := r.leader, r.witnesses, r.keepers
-		image := first.disk.Copy()
-		wake := w.freezeAndReplace(first)
-		first.disk = image
-		w.weather.cut.part(two, append(others, first))
-		first.start()
-		w.runFor(failoverLimit)
-		var order protocol.ForgetRequest
-		for _, route := range w.newestRoutes() {
-			for _, m := range two {
-				seat, _ := route.SeatOn(m.self.Name)
-				order.Seats = append(order.Seats, protocol.ForgottenSeat{Range: route.ID, Seat: seat.ID})
-			}
-		}
-		for _, m := range append(others, first) {
-			m.now(func() { m.node.Seats.Forget(m.clock(), &order) })
-		}
+		wake := w.restoreBesideTwoForgotten(first, first.disk.Copy(), two, others)
 		if w.runUntil(20*time.Second, func() bool { return first.serves(pointsRange) }) || w.write(w.newClient(), w.spread()) == nil {
 			w.failf("a copy has made a majority with two forgotten nodes")
 		}
