@@ -9,7 +9,7 @@ import (
 
 func main() {
 	failed := false
-	for _, flaw := range []flaw{sound, yieldAtOnce, anyRegistration, anyTenure, noSecondLook, ackAtOnce, trustedPayer, blindPayer, hastyDelete, hastyScan, noClosingLook} {
+	for _, flaw := range []flaw{sound, yieldAtOnce, anyRegistration, anyTenure, noSecondLook, ackAtOnce, trustedPayer, blindPayer, hastyDelete, hastyScan, anyOrder, noClosingLook} {
 		states, fault := 0, ""
 		for _, sc := range scenarios() {
 			sc.flaw = flaw

@@ -26,6 +26,7 @@ const (
 	blindPayer      flaw = "a payer's call outlasts a later write"
 	hastyDelete     flaw = "a delete does not wait for debts"
 	hastyScan       flaw = "a scan does not wait for debts"
+	anyOrder        flaw = "a query does not read the empty feeder first"
 	noClosingLook   flaw = "a query does not ask at its end whether a copy was dropped"
 )
 
@@ -264,13 +265,13 @@ func (s state) delete(sc *scenario, next func(state)) {
 		if sc.deletes != empty && r.value != 0 && s.ranges[empty].value != 0 {
 			s.wrong = "a delete uncovers a replaced copy"
 		}
-		r.value, s.deleted = 0, true
+		r.value, s.deleted, s.reader.dropped = 0, true, s.reader.dropped || sc.deletes == empty && s.reader.step == 1
 		s.touch(sc.deletes, sc)
 		next(s)
 	}
 }
 
-// read is a query of all feeders, whose scans come in any order.
+// read is a query of all feeders.
 func (s state) read(sc *scenario, next func(state)) {
 	q := &s.reader
 	switch {
@@ -282,7 +283,7 @@ func (s state) read(sc *scenario, next func(state)) {
 	case q.step == 2:
 	case slices.Contains(q.read[:], false):
 		for feeder, r := range s.ranges {
-			if after := s; !q.read[feeder] && (!r.owes || sc.flaw == hastyScan) {
+			if after := s; !q.read[feeder] && (feeder == empty || q.read[empty] || sc.flaw == anyOrder) && (!r.owes || sc.flaw == hastyScan) {
 				after.reader.read[feeder], after.reader.got[feeder] = true, r.value
 				next(after)
 			}
