@@ -173,7 +173,7 @@ func (c *Client) Backup(ctx context.Context, dest Storage, options BackupOptions
 	return report, err
 }
 
-// backupCuts gives the empty feeder parts of its own, which are copied last, unless it has no point that could have been replaced.
+// backupCuts gives the empty feeder parts of its own, which are copied first, unless it has no point that could move.
 func (c *Client) backupCuts(ctx context.Context) (cuts []keys.Key, err error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()

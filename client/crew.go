@@ -162,7 +162,7 @@ type backupPoints struct {
 
 func (p backupPoints) Scan(ctx context.Context, selection keys.Selection, visit func(backup.Run) error) (lost []keys.Span, err error) {
 	rows := p.client.read(ctx, route.Request{
-		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Near: p.near,
+		Spans: []keys.Span{selection.Span}, From: selection.From, To: selection.To, Exchanges: true, Partial: true, Background: true, Unwatched: true, Near: p.near,
 	})
 	defer rows.Close()
 	var series []byte

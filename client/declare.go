@@ -82,11 +82,25 @@ func (c *Client) ConfirmDeclarations(ctx context.Context) error {
 }
 
 func (c *Client) declare(ctx context.Context, change declared.Change) error {
-	ctx, cancel := c.bounded(ctx)
+	bounded, cancel := c.bounded(ctx)
 	defer cancel()
-	return setting.Change(ctx, settingLog{c, declarationsSetting}, func(read setting.State) error {
-		return c.declareAfter(ctx, read, change, setting.Replace)
-	})
+	if err := setting.Change(bounded, settingLog{c, declarationsSetting}, func(read setting.State) error {
+		return c.declareAfter(bounded, read, change, setting.Replace)
+	}); err != nil {
+		return err
+	}
+	return c.spreadChange(ctx, change)
+}
+
+// spreadChange tells the ranges of a change that bears on writes.
+func (c *Client) spreadChange(ctx context.Context, change declared.Change) error {
+	if change.IDs == nil && change.Unsure == nil {
+		return nil
+	}
+	if err := c.spreadIDs(ctx); err != nil {
+		return err
+	}
+	return c.awaitSurvey(ctx)
 }
 
 // PrepareDeclaration is for nodes, and no part of the public interface. It takes a checked change, and changes nothing.
@@ -99,9 +113,12 @@ func (c *Client) PrepareDeclaration(ctx context.Context, change declared.Change)
 	}
 	value, err := entryAfter(read, change)
 	return Prepared{Fence: fenceOf(fmt.Sprint("declare ", value, read.Claimed), nil), do: func(ctx context.Context) error {
-		ctx, cancel := c.bounded(ctx)
+		bounded, cancel := c.bounded(ctx)
 		defer cancel()
-		return c.declareAfter(ctx, read, change, replaceOnce)
+		if err := c.declareAfter(bounded, read, change, replaceOnce); err != nil {
+			return err
+		}
+		return c.spreadChange(ctx, change)
 	}}, err
 }
 

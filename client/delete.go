@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -35,70 +36,34 @@ func (c *Client) Count(ctx context.Context, q Query) (points int64, err error) {
 // It gives up when the context ends, or no range has taken its part for Config.Timeout. The error is
 // then ErrRefused if nothing was deleted, and otherwise ErrUnknown. It is safe to call it again.
 func (c *Client) Delete(ctx context.Context, q Query) error {
-	deletion, err := c.newDeletion(ctx, q)
+	request, err := c.deleteRequest(ctx, q)
 	if err != nil {
 		return err
 	}
-	// Most copies go now, while no write waits for that.
-	if err := deletion.settleCopies(ctx); err != nil {
-		return deletion.stoppedBy(err)
-	}
-	d := c.newDriver(ctx)
-	defer d.end()
-	erase := c.router.ClearedErase(d, deletion.request, c.timeout)
-	for !erase.Done() {
-		// Until a ticket was given, more copies could be replaced.
-		if d.advance(erase); erase.Uncleared() {
-			if err := deletion.dropReplaced(ctx); err != nil {
-				erase.Close(err)
-			}
-			erase.Clear()
-		}
-	}
-	return deletion.outcome(erase.Err())
+	return deleteOutcome(c.tellRanges(ctx, request).Err())
 }
 
-// deletion is a delete whose keys have been found.
-type deletion struct {
-	client  *Client
-	query   Query
-	request protocol.EraseRequest
-	// begun says that it may have removed replaced copies. A query that overlaps it may then have missed their readings.
-	begun bool
-}
-
-func (c *Client) newDeletion(ctx context.Context, q Query) (*deletion, error) {
+func (c *Client) deleteRequest(ctx context.Context, q Query) (request protocol.EraseRequest, err error) {
 	if err := q.ValidateDelete(); err != nil {
-		return nil, nothingDeleted(err)
+		return request, nothingDeleted(err)
 	}
 	read := q.request()
 	spans, err := c.spansOf(ctx, &read)
 	if err != nil {
-		return nil, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
+		return request, nothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
 	}
-	return &deletion{client: c, query: q, request: protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}}, nil
+	return protocol.EraseRequest{Note: q.describe(), Spans: spans, From: read.From, To: read.To, Channels: q.Channels}, nil
 }
 
-// outcome takes that of its erase.
-func (d *deletion) outcome(err error) error {
+// deleteOutcome takes that of its erase.
+func deleteOutcome(err error) error {
 	switch failure, failed := errors.AsType[*route.EraseError](err); {
 	case !failed:
 		return err
 	case failure.Touched:
 		return unfinished{ErrUnknown, fmt.Sprintf("the delete is unfinished, and safe to repeat; points may remain in %s", describeLeft(failure.Left)), err}
 	}
-	return d.stoppedBy(err)
-}
-
-// ErrOnlyCopiesGone is the ErrUnknown of a delete that has removed only older copies with no feeder. It is for a gateway.
-var ErrOnlyCopiesGone = fmt.Errorf("%w: only replaced copies have gone", ErrUnknown)
-
-// stoppedBy is the outcome if no range has taken its part.
-func (d *deletion) stoppedBy(cause error) error {
-	if d.begun {
-		return unfinished{ErrOnlyCopiesGone, "the delete is unfinished, and safe to repeat; only older copies with no feeder may have gone", cause}
-	}
-	return nothingDeleted(cause)
+	return nothingDeleted(err)
 }
 
 func nothingDeleted(cause error) error { return unfinished{ErrRefused, "nothing was deleted", cause} }
@@ -159,7 +124,7 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 	writtenOff := false
 	for _, gap := range rows.query.Gaps() {
 		if times := gap.Unfilled; times != nil && times.From < read.To && read.From < times.To {
-			return nil, errUnrestored
+			return nil, settle.ErrUnrestored
 		}
 		writtenOff = writtenOff || gap.WrittenOff()
 	}
@@ -167,7 +132,7 @@ func (c *Client) spansOf(ctx context.Context, read *route.Request) (spans []keys
 		return spans, nil
 	}
 	wanted := slices.Sorted(slices.Values(read.Meters))
-	err = (&lookUp{client: c}).eachMeter(ctx, func(feeder, meter string) {
+	err = c.lookUp(ctx).EachMeter(func(feeder, meter string) {
 		if _, found := slices.BinarySearch(wanted, meter); found {
 			add(feeder, meter)
 		}

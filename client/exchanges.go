@@ -102,7 +102,7 @@ func (c *Client) placeExchanges(ctx context.Context, exchanges []Exchange) (plac
 	if len(unplaced) == 0 {
 		return exchanges, nil
 	}
-	feeders, err := c.feedersWithReadings(ctx, sortedIDs(unplaced))
+	feeders, err := c.feedersWithReadings(ctx, slices.Compact(slices.SortedFunc(slices.Values(unplaced), keys.CompareIDs)))
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func (c *Client) placeExchanges(ctx context.Context, exchanges []Exchange) (plac
 func (c *Client) feedersWithReadings(ctx context.Context, meters []string) (map[string][]string, error) {
 	feeders, moved := map[string][]string{}, []string{}
 	for some := range slices.Chunk(meters, metersPerLook) {
-		entries, err := (&lookUp{client: c}).feedersOfMeters(ctx, allTimesOf(some))
+		entries, err := (&lookUp{client: c}).feedersOfMeters(ctx, some)
 		if err != nil {
 			return nil, err
 		}

@@ -12,20 +12,6 @@ func (c *Client) AsIfSuspended(length time.Duration) {
 	c.clock.last.Store(&last)
 }
 
-// BorrowEveryClaim is for one test, which must not be parallel.
-func BorrowEveryClaim(t *testing.T) {
-	old := ownClaims
-	ownClaims = 0
-	t.Cleanup(func() { ownClaims = old })
-}
-
-// NarrowSieve sets a sieve's two bounds for one test, which must not be parallel.
-func NarrowSieve(t *testing.T, batch, claims int) {
-	oldBatch, oldClaims := pointsPerBatch, maxClaims
-	pointsPerBatch, maxClaims = batch, claims
-	t.Cleanup(func() { pointsPerBatch, maxClaims = oldBatch, oldClaims })
-}
-
 func (c *Client) SomeRangeIsWhole(t *testing.T) (bool, error) { return c.someRangeIsWhole(t.Context()) }
 
 // SetMaxFar is for one test, which must not be parallel.

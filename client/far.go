@@ -181,7 +181,11 @@ func (s *farSearch) onOtherFeeders(ctx context.Context, found []keys.Series) (ot
 	}
 	slices.SortFunc(readings, func(a, b Reading) int { return keys.CompareIDs(a.Meter, b.Meter) })
 	for some := range slices.Chunk(readings, metersPerLook) {
-		feeders, err := s.feedersOfMeters(ctx, some)
+		meters := make([]string, len(some))
+		for i, id := range some {
+			meters[i] = id.Meter
+		}
+		feeders, err := s.feedersOfMeters(ctx, meters)
 		if err != nil && !s.total.Partial {
 			return nil, err
 		}
@@ -237,7 +241,7 @@ func (s *farSearch) read(ctx context.Context, meters []string, spans []keys.Span
 	if len(meters)+len(spans) == 0 {
 		return nil
 	}
-	rows := s.client.read(ctx, route.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Digest: spec})
+	rows := s.client.read(ctx, route.Request{Meters: meters, Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Partial: s.total.Partial, Unwatched: true, Digest: spec})
 	for !s.unsure && rows.Next() {
 		take(rows.digested())
 	}
@@ -246,20 +250,6 @@ func (s *farSearch) read(ctx context.Context, meters []string, spans []keys.Span
 	s.spent.Elapsed += rows.Explain().Elapsed
 	s.total.Far.Gaps = append(s.total.Far.Gaps, rows.query.Gaps()...)
 	return rows.query.Err()
-}
-
-// addFar names the series that have replaced copies of far ones. They may have been written since findFar.
-func addFar(total *route.Request, replacing map[keys.Series]bool) {
-	if len(replacing) == 0 {
-		return
-	}
-	all := slices.Clone(total.Far.Series)
-	for series := range replacing {
-		if takesIn(total, series.Feeder) {
-			all = append(all, series)
-		}
-	}
-	total.Far.Series = inKeyOrder(all)
 }
 
 func inKeyOrder(series []keys.Series) []keys.Series {

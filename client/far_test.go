@@ -15,7 +15,6 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -257,7 +256,7 @@ func TestAStrayReadingsLoadIsTheSameInAShortWindow(t *testing.T) {
 	}
 }
 
-// Keepers take the replaced copies for the series' last readings, and so it seems steady.
+// Keepers would take replaced copies for the series' last readings, and it would seem steady.
 func TestReplacedCopiesHideNoSlowSeriesFromAShortWindow(t *testing.T) {
 	f, c := start(t, 5)
 	f.putHours("", 0, 24)
@@ -265,11 +264,9 @@ func TestReplacedCopiesHideNoSlowSeriesFromAShortWindow(t *testing.T) {
 		f.putHours("", hour)
 		f.putHours("1", hour)
 	}
-	var symptom error
 	if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: emptyFeeder}, 50); got[0] != got[1] {
-		symptom = fmt.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
+		t.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestADailyMeterThatMovesTwiceInADayKeepsItsLoad(t *testing.T) {

@@ -45,7 +45,7 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.expiring)
 }
 
-// hidingPlaces returns where an overwrite may have to correct the backup's readings with no feeder.
+// hidingPlaces returns where the backup's readings with no feeder may have been replaced. It would undo a delete there, and an overwrite may have to correct them.
 // That is every feeder, since only a hold tells a write that came before the restore from one that came after.
 func (r *restore) hidingPlaces(extents []backup.Extent) (holds []restoring.Hold) {
 	from, to := int64(keys.MaxTime), int64(keys.MinTime)
@@ -54,10 +54,14 @@ func (r *restore) hidingPlaces(extents []backup.Extent) (holds []restoring.Hold)
 			from, to = min(from, e.From), max(to, e.To)
 		}
 	}
-	if !r.options.Overwrite || from >= to {
+	if from >= to {
 		return nil
 	}
-	for _, span := range r.inScope(namedFeeders) {
+	holds, r.marksAll = []restoring.Hold{{Span: keys.NamedFeeders, From: from, To: to, Guard: true, OnlyDeletes: true}}, true
+	if !r.options.Overwrite {
+		return holds
+	}
+	for _, span := range r.inScope(keys.NamedFeeders) {
 		holds = append(holds, restoring.Hold{Span: span, From: from, To: to})
 	}
 	return holds

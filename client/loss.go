@@ -123,10 +123,14 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 		return err
 	}
 	// A restore that held those marks may be about to set the settings.
-	if err := c.shutOutChanges(ctx); err != nil || !slices.ContainsFunc(marked, inDirectory) {
+	if err = c.shutOutChanges(ctx); err == nil && slices.ContainsFunc(marked, inDirectory) {
+		err = persist(ctx, func() error { return c.mendDirectory(ctx, nil) })
+	}
+	wasLost := slices.ContainsFunc(marked, func(loss protocol.Loss) bool { return loss.Epoch > 0 })
+	if err != nil || !wasLost || len(chosen) < len(slices.DeleteFunc(marked, inDirectory)) {
 		return err
 	}
-	return persist(ctx, func() error { return c.mendDirectory(ctx, nil) })
+	return persist(ctx, func() error { return c.settleAfterLoss(ctx) })
 }
 
 // lossPatience is how long ranges get to come back after a loss is accepted, or to lift their marks.

@@ -95,7 +95,8 @@ func (s *outageSearch) run(ctx context.Context) error {
 	}
 	from, to := r.Digest.Margins()
 	rows := s.client.read(ctx, route.Request{
-		Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: from, To: to, Partial: r.Partial,
+		Unwatched: true,
+		Meters:    r.Meters, Spans: r.Spans, Channels: r.Channels, From: from, To: to, Partial: r.Partial,
 		Digest: &digest.Spec{Kind: digest.Fringes, Window: window, Increase: true},
 	})
 	defer rows.Close()
@@ -213,7 +214,7 @@ func (s *outageSearch) lanesOf(ctx context.Context, batch []openSeries) (lanes [
 	}
 	var feeders map[string][]string
 	if len(meters) > 0 {
-		feeders, err = s.feedersOfMeters(ctx, allTimesOf(sortedIDs(meters)))
+		feeders, err = s.feedersOfMeters(ctx, meters)
 	}
 	if s.increase.Partial && errors.Is(err, ErrUnavailable) {
 		s.lost, s.increase.Doubted = keys.Spans{directory}, route.AddGap(s.increase.Doubted, route.Gap{Span: directory, Reason: err.Error()}, true)

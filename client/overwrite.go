@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/backup"
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 )
@@ -15,8 +16,8 @@ import (
 // A backup's reading with no feeder may since have been sent with one, which hides whatever a restore writes on the empty feeder.
 // So an overwrite corrects it on that feeder too, as any write with no feeder would.
 
-// hiddenAtOnce bounds the readings that share one look through the backup.
-const hiddenAtOnce = 1 << 17
+// hiddenAtOnce bounds the readings that share one look through the backup, and pointsPerLook those that share one at the cluster.
+const hiddenAtOnce, pointsPerLook = 1 << 17, 8192
 
 // hiddenReading has no feeder in the backup, and another value on a feeder in the cluster.
 type hiddenReading struct {
@@ -42,7 +43,7 @@ func (r *restore) requireCorrectable(ctx context.Context) error {
 		if len(ambiguous) == 0 {
 			return nil
 		}
-		first := slices.MinFunc(slices.Collect(maps.Keys(ambiguous)), compareReadings)
+		first := slices.MinFunc(slices.Collect(maps.Keys(ambiguous)), Reading.Compare)
 		return invalid(fmt.Errorf("meter %q has no feeder in the backup, and the feeders %q now each hold its reading of %q at %s; delete those that are wrong first",
 			first.Meter, ambiguous[first], first.Channel, keys.TimeText(first.Time)))
 	})
@@ -95,7 +96,7 @@ func (r *restore) eachHidden(ctx context.Context, visit func(hiddenReadings) err
 	}
 	err := r.archive.EachFeederless(ctx, r.manifest, func(name keys.Series, times []int64, values []float64) error {
 		for i, at := range times {
-			unsearched[Reading{name.Meter, name.Channel, at}] = values[i]
+			unsearched[Reading{Meter: name.Meter, Channel: name.Channel, Time: at}] = values[i]
 		}
 		if len(unsearched) < pointsPerLook {
 			return nil
@@ -112,34 +113,24 @@ func (r *restore) eachHidden(ctx context.Context, visit func(hiddenReadings) err
 func (c *Client) findHidden(ctx context.Context, values map[Reading]float64, hidden hiddenReadings) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	meters, first, last := map[Reading]bool{}, int64(keys.MaxTime), int64(keys.MinTime)
-	for reading := range values {
-		first, last = min(first, reading.Time), max(last, reading.Time)
-		meters[Reading{Meter: reading.Meter, Time: keys.MaxTime}] = true
+	readings, meters := slices.Collect(maps.Keys(values)), []string(nil)
+	for _, reading := range readings {
+		meters = append(meters, reading.Meter)
 	}
 	return keepLooking(ctx, func() error {
-		feeders, err := (&lookUp{client: c}).namedFeedersOfMeters(ctx, slices.Collect(maps.Keys(meters)))
-		if err != nil {
+		l := c.lookUp(ctx)
+		feeders, err := l.FeedersOfMeters(meters)
+		if err != nil || l.Standing.IDs == IDsPerFeeder {
 			return err
 		}
-		readings := slices.DeleteFunc(slices.Collect(maps.Keys(values)), func(r Reading) bool { return len(feeders[r.Meter]) == 0 })
-		slices.SortFunc(readings, compareReadings)
 		holders, differs := map[Reading][]string{}, map[Reading]bool{}
-		for request := range requestsFor(readings, feeders, !withinAnHour(first, last)) {
-			rows := c.readWhatIsLeft(ctx, request)
-			for rows.Next() {
-				run := rows.Columns()
-				for i, at := range run.Times {
-					reading := Reading{run.Meter, run.Channel, at}
-					if value, wanted := values[reading]; wanted {
-						holders[reading] = append(holders[reading], run.Feeder)
-						differs[reading] = differs[reading] || math.Float64bits(value) != math.Float64bits(run.Values[i])
-					}
-				}
+		if err := l.Find(readings, settle.Named(feeders), func(feeder string, reading Reading, value float64) {
+			if !slices.Contains(holders[reading], feeder) {
+				holders[reading] = append(holders[reading], feeder)
 			}
-			if err := rows.end(); err != nil {
-				return err
-			}
+			differs[reading] = differs[reading] || math.Float64bits(value) != math.Float64bits(values[reading])
+		}); err != nil {
+			return err
 		}
 		for reading, feeders := range holders {
 			if differs[reading] {
@@ -173,7 +164,7 @@ func (r *restore) leaveOutReplaced(ctx context.Context, hidden hiddenReadings) e
 	return r.archive.EachBlock(ctx, r.manifest, wanted, func(name keys.Series, times []int64, _ []float64) error {
 		if holders[name.Feeder] {
 			for _, at := range times {
-				delete(hidden, Reading{name.Meter, name.Channel, at})
+				delete(hidden, Reading{Meter: name.Meter, Channel: name.Channel, Time: at})
 			}
 		}
 		return nil

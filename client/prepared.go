@@ -32,27 +32,16 @@ func (p Prepared) Do(ctx context.Context) error { return p.do(ctx) }
 
 // PrepareDelete changes nothing, and needs the admin right.
 func (c *Client) PrepareDelete(ctx context.Context, q Query) (Prepared, error) {
-	d, err := c.newDeletion(ctx, q)
+	request, err := c.deleteRequest(ctx, q)
 	if err != nil {
 		return Prepared{}, err
 	}
-	tickets, err := c.tickets(ctx, d.request)
+	tickets, err := c.tickets(ctx, request)
 	if err != nil {
 		return Prepared{}, nothingDeleted(err)
 	}
-	fence := fenceOf("delete", tickets)
-	return Prepared{Fence: fence, do: func(ctx context.Context) error {
-		err := d.settleCopies(ctx)
-		// That may have used up the hold on writes, and it is better that no range takes its part than only some.
-		if err == nil {
-			if tickets, err = c.tickets(ctx, d.request); err == nil && fenceOf("delete", tickets) != fence {
-				err = ErrOvertaken
-			}
-		}
-		if err != nil {
-			return d.stoppedBy(err)
-		}
-		return d.outcome(c.useTickets(ctx, d.request, tickets))
+	return Prepared{Fence: fenceOf("delete", tickets), do: func(ctx context.Context) error {
+		return deleteOutcome(c.useTickets(ctx, request, tickets))
 	}}, nil
 }
 

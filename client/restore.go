@@ -126,6 +126,8 @@ type restore struct {
 	// order is what each step tells the ranges.
 	order          restoring.Order
 	skipsDirectory bool
+	// marksAll says that it restores readings with no feeder, which concerns every feeder.
+	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
 	expiring []restoring.Hold
 	// horizon is the latest time before which a range has said that it keeps nothing.
@@ -314,6 +316,15 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if _, err := r.step(ctx, restoring.Open); err != nil {
 		return BackupReport{}, err
 	}
+	// They say whether the backup's readings with no feeder are copies.
+	if r.takesSettings() {
+		if err := r.giveDeclarations(ctx); err != nil {
+			return BackupReport{}, err
+		}
+		if err := r.client.spreadIDs(ctx); err != nil {
+			return BackupReport{}, err
+		}
+	}
 	r.task.Run = r.order.Run
 	report, err := r.run(ctx, &r.crew.Crew, backup.Load)
 	if err == nil && r.options.Overwrite {
@@ -325,6 +336,14 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 // finish is for when every point has been written. It takes from the report those that are not stored.
 func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 	if _, err := r.step(ctx, restoring.Seal); err != nil {
+		return err
+	}
+	// It has taken no turns, so they must be taken anew.
+	if err := r.client.spreadIDs(ctx); err != nil {
+		return err
+	}
+	// The marks keep deletes from uncovering a replaced copy until then.
+	if err := r.client.awaitSurvey(ctx); err != nil {
 		return err
 	}
 	if r.takesSettings() {
@@ -359,7 +378,12 @@ func (r *restore) step(ctx context.Context, step restoring.Step) (restoring.Mark
 	if err != nil {
 		return nil, err
 	}
-	rest, err := r.tell(ctx, append(r.scope(), keys.EmptyFeeder)...)
+	told := append(r.scope(), keys.EmptyFeeder)
+	// A write that was given up, under any feeder, could yet replace a reading that is restored with none.
+	if r.marksAll {
+		told = append(told, keys.NamedFeeders)
+	}
+	rest, err := r.tell(ctx, told...)
 	return append(first, rest...), err
 }
 
@@ -395,9 +419,6 @@ func (c *Client) requireEmpty(ctx context.Context, request route.Request) error 
 
 // giveSettings gives the cluster those of the backup that no admin has given it.
 func (r *restore) giveSettings(ctx context.Context) error {
-	if err := r.giveDeclarations(ctx); err != nil {
-		return err
-	}
 	if buckets, ok := r.manifest.Settings[bucketsSetting]; ok {
 		if err := r.giveBuckets(ctx, buckets); err != nil {
 			return err
@@ -460,7 +481,7 @@ func (r *restore) changeSetting(ctx context.Context, log setting.Log, next func(
 		}
 		version, err := setting.Claim(ctx, log, read)
 		if err == nil {
-			_, err = r.step(ctx, restoring.Seal)
+			_, err = r.step(ctx, r.order.Step)
 		}
 		if err != nil {
 			return err

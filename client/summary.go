@@ -132,11 +132,15 @@ func (c *Client) Summarize(ctx context.Context, q SummaryQuery) *Summaries {
 		return &Summaries{rows: withNoPresent(request, err)}
 	}
 	ctx = sharingOutages(ctx, &request)
-	searched, err := search(ctx, &request)
-	if err != nil {
-		return &Summaries{rows: &Rows{err: err}, searched: searched}
-	}
-	return &Summaries{rows: c.readCurrent(ctx, request), searched: searched}
+	s := new(Summaries)
+	s.rows = c.readAfter(ctx, request, func(request *route.Request) error {
+		request.Digest = new(*request.Digest)
+		searched, err := search(ctx, request)
+		s.searched.add(searched)
+		s.searched.Elapsed += searched.Elapsed
+		return err
+	})
+	return s
 }
 
 // Next moves to the next run. After it returns false, check Err.

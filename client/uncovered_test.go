@@ -1,11 +1,9 @@
 package client_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"meterline/client"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -32,44 +30,6 @@ func (f *fake) lose(lost keys.Spans) {
 		}
 		return [][]byte{append(routetest.Encode(&head), body...)}, nil
 	})
-}
-
-func TestALostReplacementUncoversNoCopy(t *testing.T) {
-	nine, directory := keys.Feeders("9", "9"), keys.Space(keys.SpaceDirectory)
-	for name, test := range map[string]struct {
-		lost    keys.Spans
-		points  int
-		doubted bool
-	}{
-		"its feeder":                   {keys.Spans{nine}, 1, true},
-		"a long history":               {keys.Spans{nine}, 10_000, true},
-		"its feeder and the directory": {keys.Spans{nine, directory}, 1, true},
-		"another feeder":               {keys.Spans{keys.Feeders("5", "5")}, 1, false},
-		"the directory":                {keys.Spans{directory}, 1, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f, c := start(t, 5)
-			f.quarterHours("", "1", 0, test.points)
-			f.quarterHours("9", "1", 0, test.points)
-			f.quarterHours("5", "2", 0, 1)
-			f.lose(test.lost)
-			q := client.Query{Feeders: []client.FeederSpan{client.Feeder("")}}
-			rows, err := read(t.Context(), c, q)
-			if len(rows) > 0 || errors.Is(err, client.ErrUnavailable) != test.doubted {
-				t.Fatalf("got %d points and %v", len(rows), err)
-			}
-			q.Partial = true
-			_, err = read(t.Context(), c, q)
-			partial, marked := errors.AsType[*client.PartialError](err)
-			if marked != test.doubted || marked && (!partial.Missing[0].Lost || partial.Missing[0].From != `feeder "" meter "1"`) {
-				t.Errorf("a partial answer ends with %v", err)
-			}
-			if test.doubted {
-				_, err = read(t.Context(), c, client.Query{Meters: []string{"1"}})
-				wantError(t, err, client.ErrUnavailable)
-			}
-		})
-	}
 }
 
 func TestALostRangeInsideASeriesVouchesForNoRetention(t *testing.T) {

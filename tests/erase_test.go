@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -246,7 +245,7 @@ func TestADeleteGetsHalfWayWhileTheEmptyFeedersRangeIsDown(t *testing.T) {
 		return len(slices.DeleteFunc(slices.Clone(spans), func(s span) bool { return len(without(s.seats, trio...)) >= 3 }))
 	}
 	victims := slices.MinFunc(slices.Collect(trios(spans[0].seats)), func(a, b []*node) int { return stopped(a) - stopped(b) })
-	knownbug.Shows(t, c.deleteWithout(victims))
+	check(t, c.deleteWithout(victims))
 }
 
 // The calls are those that a client or a gateway sends, and come again as a delayed copy would, after a blackout.

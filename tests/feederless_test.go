@@ -115,7 +115,7 @@ func TestALateWriteUndoesNoCorrectionWithNoFeeder(t *testing.T) {
 				if pool.Ask(t.Context(), n.addr, protocol.MethodWrite, &protocol.WriteRequest{Writer: writer, Sequence: 1, Pieces: []protocol.WritePiece{piece}}, &reply) != nil {
 					continue
 				}
-				if result = reply.Results[0]; slices.Contains([]protocol.Code{protocol.OK, protocol.Forgotten, protocol.Overtaken}, result.Fault.Code) {
+				if result = reply.Results[0]; slices.Contains([]protocol.Code{protocol.OK, protocol.Forgotten, protocol.Overtaken, protocol.Unregistered}, result.Fault.Code) {
 					return nil
 				}
 			}

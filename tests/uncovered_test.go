@@ -3,6 +3,7 @@ package tests
 import (
 	"errors"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,12 +11,34 @@ import (
 	"meterline/client"
 )
 
-func TestARestoreOfTheEmptyFeederGivesNoReplacedCopy(t *testing.T) {
-	original, dest := startCluster(t, setup{}), t.TempDir()
-	for _, lines := range []string{copyLines("m", "@0=999 @10=2"), copyLines("m", "5@0=1 6@20=3") + copyLines("other", "7@0=4")} {
-		check(t, original.nodes[0].post(lines).is(http.StatusNoContent))
+// replacedCopies has the folders and a backup of release abbebab, in which the empty feeder has a range apart from feeders 5 to 8. It was sent, in turn:
+//
+//	m:     @0=999 @10=2, and then 5@0=1 6@20=3
+//	other: 7@0=4
+//	apart: @0=1 @10=2, and then 8@20=3
+//	lone:  @0=5
+const replacedCopies = "testdata/replaced-copies-abbebab.zip"
+
+func TestAnEarlierReleasesReplacedCopiesAreDropped(t *testing.T) {
+	upgraded := newCluster(t, setup{prepare: unzip(replacedCopies)})
+	// It is asked from its first moment, and must refuse until it can be right.
+	eventually(t, "the first delete", func() error { return upgraded.command("delete", "--feeder", "5", "--yes").is(0) })
+	restored := newCluster(t, setup{}).found()
+	check(t, restored.command("restore", filepath.Join(upgraded.dir, "backups")).is(0))
+	restored.wantCopies("m", "@10=2 5@0=1 6@20=3")
+	restored.send("m", "-5")
+	for _, c := range []*cluster{upgraded, restored} {
+		c.wantCopies("m", "@10=2 6@20=3")
+		c.wantCopies("lone", "@0=5")
+		c.send("apart", "8@10=4")
+		c.wantCopies("apart", "@0=1 8@10=4 8@20=3")
 	}
-	original.backUp(dest)
+}
+
+func TestARestoreOfTheEmptyFeederGivesNoReplacedCopy(t *testing.T) {
+	original := t.TempDir()
+	unzip(replacedCopies)(&node{t: t, name: "n0", dir: filepath.Join(original, "n0")})
+	dest := filepath.Join(original, "backups")
 	c := newCluster(t, setup{}).found()
 	check(t, c.command("restore", dest, "--feeder", `""`).is(1, "may have been replaced", "restore these feeders too: 5\n"))
 	c.wantCopies("m", "")
@@ -23,22 +46,20 @@ func TestARestoreOfTheEmptyFeederGivesNoReplacedCopy(t *testing.T) {
 	c.wantCopies("m", "@10=2 5@0=1")
 }
 
-func TestABackupReadsTheEmptyFeederLast(t *testing.T) {
+func TestABackupReadsTheEmptyFeederFirst(t *testing.T) {
 	original, dest := startCluster(t, setup{}), t.TempDir()
 	original.backUp(dest)
-	for _, lines := range []string{copyLines("m", "@0=999 @10=999 @20=3"), copyLines("m", "5@0=1 6@10=2")} {
-		check(t, original.nodes[0].post(lines).is(http.StatusNoContent))
-	}
+	original.send("m", "@0=999 @10=999 @20=3")
 	var failure error
 	_, err := original.db.Backup(t.Context(), client.Storage{Path: dest}, client.BackupOptions{Progress: func(p client.BackupProgress) {
 		if p.Done == p.Parts-1 {
-			failure = original.db.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder(""), client.Feeder("5")}})
+			failure = original.nodes[0].post(copyLines("m", "5@0=1 6@10=2")).is(http.StatusNoContent)
 		}
 	}})
 	check(t, errors.Join(err, failure))
 	c := newCluster(t, setup{}).found()
 	check(t, c.command("restore", dest).is(0))
-	c.wantCopies("m", "5@0=1 6@10=2")
+	c.wantCopies("m", "@20=3 5@0=1 6@10=2")
 }
 
 func TestRetentionUncoversNoReplacedCopy(t *testing.T) {

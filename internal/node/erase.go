@@ -10,7 +10,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// Erase checks a call of MethodTicket, MethodDelete, MethodRetain or MethodMark, and gives it to its range. It calls done exactly once.
+// Erase checks a call that has an EraseRequest, and gives it to its range. It calls done exactly once.
 func (n *Node) Erase(now time.Duration, method protocol.Method, request *protocol.EraseRequest, done func(protocol.WriteResult)) {
 	if err := checkErase(method, request); err != nil {
 		done(protocol.WriteResult{Fault: n.fault(protocol.Invalid, "refuses a request: "+err.Error())})
@@ -21,9 +21,10 @@ func (n *Node) Erase(now time.Duration, method protocol.Method, request *protoco
 
 func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {
 	switch {
-	case len(request.Spans) == 0 || len(request.Spans) > protocol.MaxEraseSpans:
+	case len(request.Spans) == 0 || len(request.Spans) > request.Room(request.Spans):
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
-	case request.Method() != method || request.ShutOut && method != protocol.MethodTicket:
+	case request.Method() != method || request.OfTurns() && (request.Retention != nil || request.Mark != nil) ||
+		request.Yield != nil && (request.Rule != nil || request.Resurvey):
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
@@ -36,8 +37,11 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		if i > 0 && span.Start.Less(request.Spans[i-1].End) {
 			return errors.New("the spans overlap, or are out of order")
 		}
-		if span.Empty() || !pointSpace.Covers(span) && (method != protocol.MethodMark || !directorySpace.Covers(span)) {
+		if span.Empty() || !pointSpace.Covers(span) && (method != protocol.MethodMark && method != protocol.MethodJoin || !directorySpace.Covers(span)) {
 			return errors.New("a span is empty, or reaches beyond the points")
+		}
+		if request.Yield != nil && !keys.OneMeter(span) || request.Drop && !keys.EmptyFeeder.Covers(span) {
+			return errors.New("a span reaches beyond its meter, or beyond the empty feeder")
 		}
 	}
 	for _, channel := range request.Channels {

@@ -64,8 +64,6 @@ func actOnConsent(w http.ResponseWriter, r *http.Request, yes string, actAt func
 		w.WriteHeader(http.StatusNoContent)
 	case errors.Is(err, client.ErrOvertaken) && !errors.Is(err, client.ErrUnknown):
 		asked.ask(r.Context(), w, now, "nothing has changed, as that yes has been used, or no longer holds")
-	case errors.Is(err, client.ErrOvertaken) && errors.Is(err, client.ErrOnlyCopiesGone):
-		asked.ask(r.Context(), w, now, "the delete is unfinished, as that yes lapsed when only older copies with no feeder had gone")
 	default:
 		failRead(w, err)
 	}

@@ -89,7 +89,7 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			n.Seats.Resent(now, resent)
 			deliver(new(protocol.Fault))
 		}
-	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
 		return r.erase(ctx, method, data)
 	case protocol.MethodPurge:
 		return r.purge(ctx)

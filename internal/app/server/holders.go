@@ -20,18 +20,15 @@ func (s *server) holders(ctx context.Context, data []byte, reply *transport.Repl
 		readings[i] = client.Reading(r)
 	}
 	var answer protocol.HoldersReply
-	lookUp := s.gateway.FeedersOf
-	if request.Settle {
-		lookUp = s.gateway.SettleFeedersOf
-	}
-	found, err := lookUp(ctx, readings)
+	found, err := s.gateway.Holders(ctx, readings, request.Settle)
 	switch {
 	case errors.Is(err, client.ErrInvalid):
 		answer.Fault = protocol.Fault{Code: protocol.Invalid, Message: err.Error()}
 	case err != nil:
 		answer.Fault = protocol.Fault{Code: protocol.Unavailable, Message: err.Error()}
 	default:
-		for r, feeders := range found {
+		answer.IDs = found.IDs
+		for r, feeders := range found.Of {
 			answer.Held = append(answer.Held, protocol.Held{Reading: protocol.Reading(r), Feeders: feeders})
 		}
 	}

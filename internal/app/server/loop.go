@@ -152,6 +152,9 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 	for _, read := range r.node.Seats.LogReads() {
 		r.readLog(read)
 	}
+	if r.node.Seats.HasJobs() && len(r.jobsDue) == 0 {
+		r.jobsDue <- struct{}{}
+	}
 	r.metrics.packets.Add(float64(len(packets)))
 	if _, needed := r.node.Seats.NeedsSync(); needed && !r.syncing {
 		r.syncing = true

@@ -34,7 +34,7 @@ type runner struct {
 	writes         writeBacklog
 	gathering      gathering
 
-	syncWanted, pauseWanted chan struct{}
+	syncWanted, pauseWanted, jobsDue chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.
 	syncBegan atomic.Int64
 	ballast   ballast
@@ -51,7 +51,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	tuning.MaxHeadBytes = s.Memory.Heads()
 	r = &runner{
 		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
-		shortage: rate.Sometimes{Interval: time.Minute}, loop: newLoop(), syncWanted: make(chan struct{}, 1), pauseWanted: make(chan struct{}, 1),
+		shortage: rate.Sometimes{Interval: time.Minute}, loop: newLoop(), syncWanted: make(chan struct{}, 1), pauseWanted: make(chan struct{}, 1), jobsDue: make(chan struct{}, 1),
 	}
 	defer func() {
 		if vfs.Full(err) {
@@ -90,7 +90,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 // run returns when ctx ends or the disk fails.
 func (r *runner) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compact, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.followRetention, r.followPause} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compact, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followRetention, r.followPause} {
 		group.Go(func() error { return work(ctx) })
 	}
 	err := group.Wait()

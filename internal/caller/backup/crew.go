@@ -89,8 +89,8 @@ func (c *Crew) Run(ctx context.Context, task Task, parts []Part) ([]Result, erro
 	b := &board{Crew: c, task: task, parts: parts, stop: stop, states: make([]taskState, len(parts)), near: map[string][]int{}, results: make([]Result, len(parts))}
 	b.changed = sync.NewCond(&b.mu)
 	for i, part := range parts {
-		// A replaced copy is removed before its replacement, so one that is read later has not lost it.
-		if task.Action == Copy && !keys.EmptyFeeder.End.Less(part.Span.End) {
+		// A reading is on its feeder before it leaves the empty one, so this order misses none.
+		if task.Action == Copy && keys.EmptyFeeder.End.Less(part.Span.End) {
 			b.last = append(b.last, i)
 		} else {
 			b.offer(i)

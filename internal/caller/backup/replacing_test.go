@@ -55,25 +55,25 @@ func (c changing) Scan(ctx context.Context, selection keys.Selection, visit func
 	return c.model.Scan(ctx, selection, visit)
 }
 
-func TestABackupThatOverlapsADeleteHoldsNoCopyWithoutItsReplacement(t *testing.T) {
+func TestABackupHasAReadingThatGetsItsFeederMeanwhile(t *testing.T) {
 	unnamed, named := keys.Series{Meter: "m"}.Key(), keys.Series{Feeder: "9", Meter: "m"}.Key()
-	for deleteAt, scans := 0, 0; deleteAt <= scans; deleteAt++ {
+	for moveAt, scans := 0, 0; moveAt <= scans; moveAt++ {
 		a, live := openArchive(t, t.TempDir()), model{}
 		backUp(t, a, live) // one part holds all
 		live.put(unnamed, start, 999)
-		live.put(named, start, 1)
 		scans = 0
 		worker := &Worker{Points: changing{live, func() {
-			if scans++; scans-1 == deleteAt {
+			if scans++; scans-1 == moveAt {
 				clear(live)
+				live.put(named, start, 1)
 			}
 		}}}
 		m := &Manifest{Cluster: "c"}
 		base, err := a.Begin(t.Context(), m, nil, keys.EmptyFeeder.End)
 		check(t, err)
 		results, err := crewOf(worker).Run(t.Context(), Task{Action: Copy, Place: a.Place, Backup: m.ID, Base: base}, m.Parts)
-		if check(t, err); len(results) != 2 || results[0].Points > results[1].Points {
-			t.Fatalf("with a delete before scan %d, the parts are %+v", deleteAt, results)
+		if check(t, err); len(results) != 2 || results[0].Points+results[1].Points == 0 {
+			t.Fatalf("with a move before scan %d, the parts are %+v", moveAt, results)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // maxSleep bounds the time between steps, so that a longer one must be a pause
@@ -52,7 +53,10 @@ type env struct {
 	spent time.Duration
 	// outages is nil unless the query goes on past ranges that cannot be read.
 	outages Outages
+	// standing is what the ranges have said to scans of points as stored.
+	standing Standing
 	// These are the Request's.
+	view       protocol.View
 	background bool
 	near       string
 	// The latest brief scan of points went to briefTo, at briefAt.

@@ -33,7 +33,6 @@ type steps uint8
 
 const (
 	bothSteps steps = iota
-	bothStepsOnceCleared
 	onlyGetTickets
 	onlyUseTickets
 )
@@ -65,10 +64,8 @@ type erasePart struct {
 	piece
 	spans []keys.Span
 	// sinceIn is the range that piece.since is an index of, or zero if that is to be renewed.
-	sinceIn cluster.RangeID
-	ticket  protocol.Ticket
-	// uncleared says that the ticket waits for Clear.
-	uncleared bool
+	sinceIn   cluster.RangeID
+	ticket    protocol.Ticket
 	overtaken int
 	attempts  []eraseAttempt
 }
@@ -109,26 +106,6 @@ func (e *Erase) noteReached(horizon *int64) {
 	} else {
 		setting.Until = min(setting.Until, *horizon+int64(setting.Period))
 	}
-}
-
-// ClearedErase prepares a delete that uses no ticket until Clear. What the caller reads in between is what that ticket will remove.
-func (r *Router) ClearedErase(net Network, request protocol.EraseRequest, patience time.Duration) *Erase {
-	e := r.Erase(net, request, patience)
-	e.steps = bothStepsOnceCleared
-	return e
-}
-
-// Uncleared reports whether a ticket waits for Clear.
-func (e *Erase) Uncleared() bool {
-	return !e.done && slices.ContainsFunc(e.parts, func(p *erasePart) bool { return p.uncleared })
-}
-
-// Clear lets it use the tickets that it has got so far.
-func (e *Erase) Clear() {
-	for _, p := range e.parts {
-		p.uncleared = false
-	}
-	e.stepAgain()
 }
 
 // GetTickets prepares an Erase that removes nothing, and ends with the Tickets for a delete.
@@ -196,9 +173,6 @@ func (e *Erase) advance(p *erasePart) error {
 	if e.steps == onlyUseTickets && p.ticket == 0 {
 		return ErrOvertaken
 	}
-	if p.uncleared {
-		return nil
-	}
 	if at.route == nil {
 		p.route = nil
 		p.locate(&e.env)
@@ -225,7 +199,7 @@ func (e *Erase) advance(p *erasePart) error {
 	if request.Method() == protocol.MethodTicket {
 		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
 	}
-	covered := min(len(p.spans), protocol.MaxEraseSpans)
+	covered := request.Room(p.spans)
 	if request.Spans = p.spans[:covered]; request.Mark != nil {
 		// The spans only pick the ranges. Each takes the whole order, and answers with all its marks.
 		request.Spans, covered = []keys.Span{keys.Spans(p.spans).Hull()}, len(p.spans)
@@ -283,8 +257,8 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 			e.noteReached(result.Horizon)
 		}
 		e.hangUp(p)
-		if call.Method == protocol.MethodTicket && e.steps <= bothStepsOnceCleared {
-			p.ticket, p.tried, p.uncleared = result.Ticket, nil, e.steps == bothStepsOnceCleared
+		if call.Method == protocol.MethodTicket && e.steps == bothSteps {
+			p.ticket, p.tried = result.Ticket, nil
 			return nil
 		}
 		if e.steps == onlyGetTickets {

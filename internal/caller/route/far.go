@@ -54,17 +54,13 @@ func (f *Far) Spans(others bool) (spans keys.Spans) {
 // farChannels has the ascending channels of each id that are far on any feeder. A read of a meter takes them as far on all, as it may have come to one since.
 type farChannels struct {
 	of map[string][]string
-	// unnamed are those that are far on the empty feeder. No others have been searched for replaced copies so far.
-	unnamed map[string][]string
 	// all is for when they are too many to hold.
 	all bool
 }
 
 func newFarChannels(series []keys.Series) (far farChannels) {
 	for _, each := range series {
-		if far.of = withChannel(far.of, each); each.Feeder == "" {
-			far.unnamed = withChannel(far.unnamed, each)
-		}
+		far.of = withChannel(far.of, each)
 	}
 	return far
 }
@@ -81,9 +77,7 @@ func withChannel(of map[string][]string, series keys.Series) map[string][]string
 
 func (f *farChannels) horizon(spec *digest.Spec, feeder, meter string) horizon {
 	channels := f.of[meter]
-	if feeder == "" {
-		channels = f.unnamed[meter]
-	} else if f.all {
+	if f.all {
 		return newHorizon(spec, keys.Spans{keys.Meter(feeder, meter)})
 	}
 	if len(channels) == 0 {

@@ -20,7 +20,8 @@ type followed struct {
 
 // newFollowed returns nil unless the request is for the recent points of one feeder or one meter.
 func newFollowed(r *Router, network Network, request *Request) *followed {
-	if r.shelf == nil || !request.Recent || request.Digest != nil || len(request.Without)+len(request.Skipped)+len(request.Doubted) > 0 {
+	if r.shelf == nil || !request.Recent || request.Digest != nil || keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder) ||
+		len(request.Skipped)+len(request.Doubted) > 0 {
 		return nil
 	}
 	f := &followed{waiter: follow.Waiter{From: request.From, Wake: network.Wake}}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/block"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/digest"
@@ -26,9 +28,9 @@ type frame struct {
 	// lost is set if some of its keys may lack points.
 	lost *Gap
 	at   protocol.Bookmark
-	// erasures and lastWrite are there in a listing of feeders.
-	erasures  []protocol.Erasure
-	lastWrite uint64
+	// moved is the ScanFrame.Moved of range in.
+	moved whereabouts.Stamp
+	in    cluster.RangeID
 }
 
 // clipped is a stored block and the times from <= t < to that count in it.

@@ -279,7 +279,7 @@ func (l *leg) call(at place) {
 	l.tried = append(l.tried, addr)
 	call := l.env.send(&Call{Addr: addr, Method: l.method(), Class: l.class()}, &protocol.ScanRequest{
 		Range: at.route.ID, Generation: at.route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
-		Whereabouts: l.word.wanted(), Popular: l.env.forCopy,
+		Whereabouts: l.word.wanted(), Popular: l.env.forCopy, View: l.env.view,
 	})
 	l.calls = append(l.calls, scanCall{Call: call, route: at.route, asked: l.selection.Span})
 	l.env.due(l.env.now + l.hedgeDelay())
@@ -415,7 +415,7 @@ func (l *leg) receive() error {
 		var head protocol.ScanFrame
 		body, err := head.UnmarshalMsg(raw)
 		if err == nil && head.Fault.Code == protocol.OK {
-			if err = l.accept(i, &head, frame{stream: call.stream, raw: raw, body: body, at: head.At, erasures: head.Erasures, lastWrite: head.LastWrite}); err == nil {
+			if err = l.accept(i, &head, frame{stream: call.stream, raw: raw, body: body, at: head.At, moved: head.Moved, in: call.route.ID}); err == nil {
 				i = 0
 				continue
 			}
@@ -454,7 +454,9 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 			}
 		}
 		f.noteLoss(head, call.route)
-		l.word.hear(head)
+		if l.word.hear(head); l.env.view == protocol.AsStored {
+			l.env.standing.Add(Standing{head.IDs, head.Debts, true})
+		}
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End
 		if head.Last && head.Route == nil { // any keys that are left did not fit

@@ -3,9 +3,12 @@ package route
 import (
 	"bytes"
 	"slices"
+	"strings"
 
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -14,7 +17,7 @@ import (
 // metersPerLookUp bounds the work of one call.
 const metersPerLookUp = 2048
 
-// lookUp reads the directory for the meters of some entries, and makes the rows
+// lookUp reads the directory for the meters of some entries. It finds their joined feeders, and makes the rows
 // that tell ranges of their other feeders.
 type lookUp struct {
 	// query serves the scan, and is never let in by itself.
@@ -22,8 +25,11 @@ type lookUp struct {
 	scan  *scan
 	// entries ascend, and are those whose meters have yet to be read.
 	entries []string
-	// mutual says that the other feeders are to be told too.
-	mutual bool
+	ids     declared.IDs
+	// joins has, for the pair of each entry, the pairs that are joined to it.
+	joins map[string][]string
+	// tells says that rows are wanted, and mutual that the other feeders are to be told too.
+	tells, mutual bool
 	// meter is being read, as the start of its entries' keys, and feeders are its ids so far.
 	meter, feeders []byte
 	ends           []int
@@ -31,13 +37,22 @@ type lookUp struct {
 	row            []byte
 }
 
-func newLookUp(parent *env, entries []string, mutual bool) *lookUp {
-	q := &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline, looksUp: true}, partial: true, losses: map[lossID]bool{}}
-	meters := make([]string, len(entries))
-	for i, entry := range entries {
-		meters[i] = keys.FirstID(entry)
+var emptyID = keys.AppendID(nil, "")
+
+func (l *lookUp) begin(parent *env) *lookUp {
+	l.query = &Query{env: env{router: parent.router, net: parent.net, deadline: parent.deadline, looksUp: true}, partial: true, losses: map[lossID]bool{}}
+	var wanted []string
+	for _, entry := range l.entries {
+		switch meter := keys.FirstID(entry); {
+		case len(wanted) > 0 && strings.HasPrefix(wanted[len(wanted)-1], meter):
+		case l.tells || l.ids == declared.IDsUnique || entry[len(meter):] == string(emptyID):
+			wanted = append(wanted, meter)
+		default: // an id may be on thousands of other feeders, none of which matters
+			wanted = append(wanted, meter+string(emptyID))
+		}
 	}
-	return &lookUp{query: q, scan: newEntriesScan(q, slices.Compact(meters)), entries: entries, mutual: mutual, rows: new(batch.Builder)}
+	l.scan, l.rows, l.joins = newEntriesScan(l.query, wanted), new(batch.Builder), map[string][]string{}
+	return l
 }
 
 // newEntriesScan reads the directory's entries of some meters, given as the ascending starts of their keys.
@@ -95,7 +110,8 @@ func (l *lookUp) addRows(own []byte) {
 	// So many would cost the square of their number in rows.
 	crowded := len(l.ends) > maxGuess
 	for _, end := range l.ends {
-		switch other := l.feeders[start:end]; {
+		other := l.feeders[start:end]
+		switch l.join(own, meter, other); {
 		case bytes.Equal(other, own):
 		case crowded:
 			if l.add(own, meter, own); l.mutual {
@@ -110,7 +126,17 @@ func (l *lookUp) addRows(own []byte) {
 	}
 }
 
+func (l *lookUp) join(feeder, meter, other []byte) {
+	if turns.Joined(l.ids, string(keys.AppendIDText(nil, feeder)), string(keys.AppendIDText(nil, other))) {
+		pair := pointSpace.Start.Series + string(feeder) + string(meter)
+		l.joins[pair] = append(l.joins[pair], pointSpace.Start.Series+string(other)+string(meter))
+	}
+}
+
 func (l *lookUp) add(feeder, meter, other []byte) {
+	if !l.tells {
+		return
+	}
 	l.row = whereabouts.AppendRow(l.row[:0], feeder, meter, other)
 	l.rows.Add(l.row, 0, 0)
 }

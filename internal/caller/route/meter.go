@@ -30,8 +30,7 @@ type meterRead struct {
 	feeders []string
 	// held, unless zero, is the memory that it had once all its frames had come.
 	held int
-	// trailing, if set, has the last of the cursors.
-	trailing *trailing
+	rereading
 	// only, if set, is the one feeder that is asked for. An increase also reads the others, which are not, unless they are too many.
 	only   *string
 	others []string
@@ -81,6 +80,10 @@ func (m *meterRead) read(feeder string) {
 	if found || len(m.spansOn(feeder)) == 0 {
 		return
 	}
+	if m.gaveParts {
+		m.query.fail(ErrMoved)
+		return
+	}
 	if len(m.feeders) == MaxFeedersOfMeter {
 		m.query.fail(fmt.Errorf("%w: meter %q is on more than %d feeders; name the feeders to read", ErrInvalid, m.meter, MaxFeedersOfMeter))
 		return
@@ -106,13 +109,13 @@ func (m *meterRead) askFirstFor(spec *digest.Spec) {
 }
 
 func (m *meterRead) spansOn(feeder string) []keys.Span {
-	return without([]keys.Span{keys.Meter(feeder, m.meter)}, m.query.holes)
+	return without([]keys.Span{m.unread(feeder)}, m.query.holes)
 }
 
 func (m *meterRead) newCursor(feeder string, spec *digest.Spec) *cursor {
 	far := m.query.farInMeters.horizon(m.query.digest, feeder, m.meter)
 	s := far.newScan(m.query, m.query.selection, spec, m.query.short && spec == nil, m.spansOn(feeder))
-	s.legs[0].word = &m.word
+	s.legs[0].word, s.admit = &m.word, m.admitFrom(feeder)
 	return &cursor{scan: s}
 }
 
@@ -128,7 +131,7 @@ func (m *meterRead) share() int {
 func (m *meterRead) noteHeld() {
 	held := legBytes
 	for _, c := range m.cursors {
-		if len(c.scan.later) > 0 || m.trailing.awaitsOthers(c) {
+		if len(c.scan.later) > 0 {
 			return
 		}
 		for _, l := range c.scan.legs {
@@ -144,6 +147,9 @@ func (m *meterRead) noteHeld() {
 func (m *meterRead) step() {
 	if m.held > 0 {
 		return
+	}
+	if m.stale {
+		m.reread()
 	}
 	if m.fetchMore(); m.settled {
 		m.noteHeld()
@@ -162,7 +168,7 @@ func (m *meterRead) fetchMore() {
 	case m.directory != nil || m.guess.unsure || !slices.ContainsFunc(m.cursors, (*cursor).unanswered):
 		m.readDirectory()
 	}
-	if len(m.cursors) > guessed || m.crowded() || m.trailing != nil {
+	if len(m.cursors) > guessed || m.crowded() {
 		m.stepCursors()
 	}
 }
@@ -174,9 +180,6 @@ func (c *cursor) unanswered() bool {
 
 func (m *meterRead) stepCursors() {
 	for _, c := range m.cursors {
-		if m.trailing.awaitsOthers(c) {
-			m.trailing.catchUp(m.cursors)
-		}
 		c.scan.step()
 	}
 }
@@ -214,7 +217,7 @@ func (m *meterRead) settle(feeders []string) {
 			m.read(feeder)
 		}
 	}
-	if m.trail(); m.directory != nil {
+	if m.directory != nil {
 		m.directory.close()
 	}
 	m.settled, m.directory, m.listed = true, nil, feeders
@@ -234,19 +237,13 @@ func (m *meterRead) next(out *Columns) progress {
 	if !m.settled {
 		return waiting
 	}
-	filled := 0
-	for filled < len(m.cursors) {
+	for filled := 0; filled < len(m.cursors); {
 		c := m.cursors[filled]
-		if m.trailing.awaitsOthers(c) {
-			m.trailing.catchUp(m.cursors)
-		}
 		state := c.fill()
 		if state == waiting {
 			return waiting
 		} else if state == ready {
 			filled++
-		} else if m.trailing.awaitsOthers(c) {
-			break // it has no point among those that the others hold
 		} else {
 			c.close()
 			m.cursors = slices.Delete(m.cursors, filled, filled+1)
@@ -255,7 +252,9 @@ func (m *meterRead) next(out *Columns) progress {
 	if len(m.cursors) == 0 {
 		return m.end()
 	}
-	merge(m.cursors[:filled], m.query.copies, out)
+	if merge(m.cursors, m.query.copies, out); !m.give(out) {
+		return m.next(out)
+	}
 	return ready
 }
 
@@ -275,6 +274,7 @@ func (m *meterRead) nextPart(out *part) progress {
 	}
 	for len(m.cursors) > 0 {
 		if state := m.cursors[0].nextPart(out); state != finished {
+			m.gaveParts = m.gaveParts || state == ready
 			return state
 		}
 		m.cursors = m.cursors[1:]

@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -57,6 +58,11 @@ type piece struct {
 	askedAt, registered whereabouts.Stamp
 	// notify means that it has also asked for the meters' other feeders to be told.
 	notify bool
+	// ids says which of those must yield. joined are the ascending pairs that have had any, and may reach beyond the piece.
+	ids    declared.IDs
+	joined []string
+	// after, if set, is a piece that is to have one of its meters' turns first.
+	after *piece
 
 	route *cluster.Route
 	// tried lists the nodes that have refused the piece since the last pause.
@@ -225,7 +231,9 @@ func (p *piece) prepare(at place, repeatable bool, kind whereabouts.Kind) protoc
 	next := protocol.WritePiece{
 		Range: at.route.ID, Generation: at.route.Generation(), Since: p.since, Seen: known, Registered: p.registered, Kind: kind, Batch: p.batch,
 	}
-	if p.overtakenIn == at.route.ID {
+	if kind == whereabouts.Amend {
+		next.Seen = p.proviso.upTo
+	} else if p.overtakenIn == at.route.ID {
 		next.Seen, next.BeganBy = p.overtakenAt, p.beganBy
 	}
 	return next
@@ -259,7 +267,7 @@ func (p *piece) passOver(addr string) {
 // describe says what is holding the piece up.
 func (p *piece) describe() string {
 	if p.checking {
-		return "still looking for the readings that it corrects, from " + p.first.String()
+		return "still looking for the readings that it corrects or adds, from " + p.first.String()
 	}
 	if p.route == nil && p.search != nil {
 		return p.search.describe()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
@@ -63,7 +64,7 @@ func (p *Proof) advance() (done bool, err error) {
 			return false, p.listing.err
 		}
 		slices.Sort(p.entries)
-		p.lookUp = newLookUp(&p.env, p.entries, false)
+		p.lookUp = (&lookUp{entries: p.entries, ids: declared.IDsPerFeeder, tells: true}).begin(&p.env)
 	}
 	if l := p.lookUp; p.telling == nil {
 		ended := l.step(&p.env)

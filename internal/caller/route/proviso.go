@@ -32,12 +32,14 @@ type Check struct {
 	From, To int
 	// TooLarge means that it is to fail with no read, and its points are to go in another write, in small pieces.
 	TooLarge bool
+	// Unnamed means that it is also to fail if a named feeder holds a reading of its points with no feeder.
+	Unnamed bool
 
 	piece  *piece
 	allows proviso
 }
 
-var errDeletedInDoubt = fmt.Errorf("%w: points that it corrects were deleted while an attempt was unanswered", ErrUnavailable)
+var errDeletedInDoubt = fmt.Errorf("%w: readings that it has with no feeder were deleted, or sent with one, while an attempt was unanswered", ErrUnavailable)
 
 // OnlyIfChecked has each piece wait for a Check, at first and after each delete in its range. It is for before the first Step.
 func (w *Write) OnlyIfChecked(smallPieces bool) {
@@ -60,7 +62,7 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.to-p.from > pointsPerCheck
-		due, points = append(due, Check{p.from, p.to, tooLarge, p, allows}), points+p.to-p.from
+		due, points = append(due, Check{p.from, p.to, tooLarge, p.unnamed(), p, allows}), points+p.to-p.from
 	}
 	return due
 }

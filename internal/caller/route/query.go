@@ -21,8 +21,7 @@ type Request struct {
 	// Spans are the keys to read, in any order. With Meters they only narrow
 	// the answer, must be whole feeders, and may be left out.
 	Spans []keys.Span
-	// Without are keys to leave out, in any order. So are those of Skipped, which a partial answer names as gaps.
-	Without []keys.Span
+	// Skipped are keys to leave out, which a partial answer names as gaps.
 	Skipped []Gap
 	// Doubted are gaps too, but their keys are read.
 	Doubted  []Gap
@@ -45,8 +44,12 @@ type Request struct {
 	Outages Outages
 	// Digest, if set, makes the answer come through Query.Digested and not Columns, unless it is of last readings.
 	Digest *digest.Spec
-	// Deletes, if set, is filled in by a listing of feeders.
-	Deletes *Deletes
+	// AsStored waits for no unfinished write, and so may give a reading twice. See protocol.View.
+	AsStored bool
+	// Unwatched is for a reader that can bear a reading's leaving the empty feeder meanwhile. It never fails with ErrMoved.
+	Unwatched bool
+	// Looked, if set, is the ended Look of the same request. The answer is then watched from that on.
+	Looked *Query
 	// EveryValue has a summary by meter describe the very points of the raw answer, where feeders differ about a reading.
 	EveryValue bool
 	// ManyFeeders says that Spans hold more than one feeder, so a total must look for meters that moved.
@@ -85,6 +88,9 @@ type Query struct {
 	census *census
 	// followed is set if a copy might answer in place of the scans.
 	followed *followed
+	// watch is set if a reading could move between the keys that it reads. rereads says that one has, within a meter.
+	watch   *watch
+	rereads bool
 
 	// A query reads through all or survey, and then through reads, which are begun in the order of meters.
 	all    *cursor
@@ -103,7 +109,7 @@ type Query struct {
 // Query prepares a query. Nothing is sent before the first Step.
 func (r *Router) Query(net Network, request Request) *Query {
 	q := &Query{
-		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near},
+		env:       env{router: r, net: net, background: request.Background || request.Vast, admitted: request.Vast || request.Nested, near: request.Near, view: request.view()},
 		selection: keys.Selection{From: request.From, To: request.To, Channels: slices.Clone(request.Channels)},
 		spans:     union(request.Spans),
 		holes:     request.holes(),
@@ -128,21 +134,28 @@ func (r *Router) Query(net Network, request Request) *Query {
 	if q.digest != nil {
 		q.reduce(&request)
 	}
+	if request.needsWatch() {
+		q.watch = &watch{request: request, spans: without(keys.Spans(q.spans).Within(keys.EmptyFeeder), q.holes)}
+		q.watch.begin(q)
+	} else {
+		q.start(&request)
+	}
+	return q
+}
+
+func (q *Query) start(request *Request) {
 	switch {
 	case len(request.Meters) > 0:
 		q.readMeters(slices.Clone(request.Meters))
 	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
 		q.census = newCensus(q)
 	default:
-		if q.readSpans(); request.Deletes != nil {
-			q.all.scan.opened = request.Deletes.note
-		}
+		q.readSpans()
 	}
-	return q
 }
 
 func (r *Request) holes() []keys.Span {
-	holes := slices.Clone(r.Without)
+	var holes []keys.Span
 	for _, gap := range r.Skipped {
 		holes = append(holes, gap.Span)
 	}
@@ -229,6 +242,11 @@ func (q *Query) Step(now time.Duration) {
 	if inLine && q.followed.rejoin(q) {
 		return
 	}
+	if q.watch.looking() {
+		if q.watch.step(q); q.done {
+			return
+		}
+	}
 	if q.census.counting() {
 		q.census.step()
 	}
@@ -267,7 +285,7 @@ func (q *Query) Next() bool {
 	if !q.done && q.followed.active() {
 		return q.followed.next(q)
 	}
-	if q.done || !q.admitted {
+	if q.done || !q.admitted || q.watch.looking() {
 		return false
 	}
 	state := q.read()
@@ -279,7 +297,9 @@ func (q *Query) Next() bool {
 		}
 		return true
 	}
-	if state == finished || q.err != nil {
+	if watched, _ := q.Watched(); watched && state == finished && q.err == nil {
+		q.watch.beginLook(q)
+	} else if state == finished || q.err != nil {
 		q.Close(q.err)
 	}
 	return false
@@ -383,7 +403,9 @@ func (q *Query) Close(cause error) {
 	if q.leave(); q.census != nil {
 		q.census.close()
 	}
-	q.closeSpans()
+	if q.closeSpans(); q.watch.looking() {
+		q.watch.look.close()
+	}
 	for _, m := range q.reads {
 		m.close()
 	}

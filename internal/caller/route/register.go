@@ -8,6 +8,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -17,20 +18,26 @@ import (
 //  1. It writes the directory entry.
 //  2. It then reads the meter's entries, unless it hears that this was the first.
 //     Of two writers with two feeders, at least one finds the other.
-//  3. It tells each of those feeders of this one, and this one of them.
+//  3. It has those of the feeders that are joined to this one yield their turns. See package turns.
+//  4. If the cluster skips the directory, it tells each of them of this one, and this one of them.
 //
-// The last two are only for a cluster that skips the directory.
+// A meter that has lost its turn is registered again.
 // Each step is safe to repeat, so a writer that dies leaves nothing to mend.
 type registration struct {
 	env    *env
+	rounds *rounds
 	pieces []*piece
+	// notify and ids are the most that any of their leaders has asked for.
+	notify bool
+	ids    declared.IDs
 	// entries are those to look up.
 	entries []string
 	// The steps, of which one is under way. Each write has a writer of its own, as it may share a range with the points.
-	listing *rounds
-	lookUp  *lookUp
-	alarm   *alarm
-	telling *rounds
+	listing  *rounds
+	lookUp   *lookUp
+	yielding *Erase
+	alarm    *alarm
+	telling  *rounds
 	// rows are what is to be told. trouble is why the last look-up failed.
 	rows    *batch.Builder
 	trouble string
@@ -46,14 +53,16 @@ func (r *rounds) register() {
 		}
 		for _, p := range g.pieces {
 			p.unregistered, p.registered = nil, p.askedAt
-			p.tried, p.nextAt, p.relayed = nil, 0, false
+			if p.tried, p.nextAt, p.relayed = nil, 0, false; p.unnamed() {
+				p.proviso.lapsed = true
+			}
 		}
 		g.close()
 		r.registration = nil
 	}
 	var pieces []*piece
 	for _, p := range r.pieces {
-		if p.unregistered != nil {
+		if p.unregistered != nil && (p.after == nil || p.after.settled || p.after.unregistered != nil) {
 			pieces = append(pieces, p)
 		}
 	}
@@ -64,8 +73,13 @@ func (r *rounds) register() {
 	for _, p := range pieces {
 		addEntries(entries, p.batch, p.unregistered)
 	}
-	g := &registration{env: r.env, pieces: pieces, listing: newRepeatable(r.env, whereabouts.Points, entries)}
-	if r.registration = g; slices.ContainsFunc(pieces, func(p *piece) bool { return p.notify }) {
+	g := &registration{env: r.env, rounds: r, pieces: pieces, ids: declared.IDsPerFeeder, listing: newRepeatable(r.env, whereabouts.Points, entries)}
+	for _, p := range pieces {
+		if g.notify = g.notify || p.notify; g.ids == declared.IDsPerFeeder || p.ids == declared.IDsUnique {
+			g.ids = p.ids
+		}
+	}
+	if r.registration, r.tries = g, r.tries+1; g.notify || g.ids != declared.IDsPerFeeder {
 		g.listing.onSaved = g.noteListed
 	}
 	if g.step() {
@@ -120,10 +134,17 @@ func (g *registration) step() (done bool) {
 			return true
 		}
 		slices.Sort(g.entries)
-		g.listing, g.lookUp = nil, newLookUp(g.env, g.entries, true)
+		g.listing, g.lookUp = nil, g.newLookUp()
 	}
 	if g.lookUp != nil && !g.stepLookUp() {
 		return false
+	}
+	if y := g.yielding; y != nil {
+		y.Step(g.env.now)
+		if g.env.wake, g.failure = min(g.env.wake, y.wake), y.Err(); !y.Done() || g.failure != nil {
+			return false
+		}
+		g.yielding = nil
 	}
 	if g.alarm != nil {
 		if done, g.failure = g.alarm.step(g.env); !done {
@@ -138,6 +159,10 @@ func (g *registration) step() (done bool) {
 		g.telling = newRepeatable(g.env, whereabouts.Notice, g.rows)
 	}
 	return g.finish(g.telling)
+}
+
+func (g *registration) newLookUp() *lookUp {
+	return (&lookUp{entries: g.entries, ids: g.ids, tells: g.notify, mutual: true}).begin(g.env)
 }
 
 func (g *registration) finish(write *rounds) bool {
@@ -156,20 +181,26 @@ func (g *registration) stepLookUp() (done bool) {
 		return false
 	}
 	if gap := l.unread(); gap != nil {
-		g.trouble, g.lookUp = gap.Reason, newLookUp(g.env, g.entries, true)
+		g.trouble, g.lookUp = gap.Reason, g.newLookUp()
 		g.env.due(g.env.now + seatPatience)
 		return false
 	}
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
-	if len(l.query.losses) > 0 {
+	if len(l.query.losses) > 0 && g.notify {
 		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.query.losses)), progress: &g.env.router.alarmed}
 	}
 	for _, gap := range l.query.gaps {
 		for _, entry := range g.entries {
 			if meter, feeder, _, _ := keys.Cut([]byte(entry)); gap.Span.Overlaps(keys.Under(keys.FirstID(entry))) {
-				l.add(feeder, meter, feeder)
+				if l.add(feeder, meter, feeder); gap.WrittenOff() {
+					l.join(feeder, meter, emptyID)
+				}
 			}
 		}
+	}
+	if spans := g.planTurns(l.joins); len(spans) > 0 {
+		request := protocol.EraseRequest{Spans: spans, Yield: &protocol.Claimant{Tries: g.rounds.tries, Writer: g.rounds.writer.id}}
+		g.yielding = g.env.router.Erase(g.env.net, request, g.env.deadline-g.env.now+2*verdictTime)
 	}
 	g.lookUp, g.rows = nil, l.rows
 	return true
@@ -186,6 +217,8 @@ func (g *registration) explain(cause error) error {
 			}
 		}
 		return fmt.Errorf("looking new meters up in the directory: %w: %s", cause, g.trouble)
+	case g.yielding != nil && !g.yielding.Done():
+		return fmt.Errorf("asking a meter's other feeders for the turn to write it: %w: %s", cause, g.yielding.parts[0].describe())
 	case g.alarm != nil && g.alarm.wave != nil:
 		return fmt.Errorf("telling every range that the directory has lost entries: %w", g.alarm.wave.explain(cause))
 	case g.telling != nil:
@@ -197,6 +230,9 @@ func (g *registration) explain(cause error) error {
 func (g *registration) close() {
 	if g.lookUp != nil {
 		g.lookUp.scan.close()
+	}
+	if g.yielding != nil {
+		g.yielding.Close(nil)
 	}
 	if g.alarm != nil {
 		g.alarm.close()

@@ -59,6 +59,8 @@ type rounds struct {
 	// failure is an error that trying again cannot mend.
 	failure      error
 	registration *registration
+	// tries counts the registrations.
+	tries uint32
 }
 
 // attempt is one call, with the pieces that one node was thought to lead.
@@ -137,7 +139,7 @@ func (r *rounds) send() {
 			continue
 		}
 		at, ok := r.place(i)
-		if !ok || r.needsChecks && r.awaitsCheck(r.pieces[i], at) {
+		if !ok || (r.needsChecks || r.pieces[i].unnamed()) && r.awaitsCheck(r.pieces[i], at) {
 			continue
 		}
 		p := r.pieces[i]
@@ -153,12 +155,12 @@ func (r *rounds) send() {
 			continue
 		}
 		if a == nil || a.bytes+len(p.batch) > protocol.MaxRequestBytes/2 {
-			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence, Relay: to.relay}}
+			a = &attempt{addr: to.addr, request: protocol.WriteRequest{Writer: r.writer.id, Sequence: r.writer.sequence, Tries: r.tries, Relay: to.relay}}
 			filling[to], due = a, append(due, a)
 		}
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.repeatable, r.kind)
-		next.End, next.Restore = r.reach(p, at), r.restore
+		next.End, next.Restore, next.Joined = r.reach(p, at), r.restore, r.joinedIn(p)
 		if next.Asks = !r.repeatable && p.asksFirst(r.env, at); next.Asks {
 			next.Batch = nil
 		}
@@ -226,7 +228,7 @@ func (r *rounds) cut(i int, at place) {
 	if bound >= p.to {
 		return
 	}
-	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered, proviso: p.proviso}
+	half := piece{sized: p.sized, since: p.since, doubt: p.doubt, whole: p.whole, registered: p.registered, joined: p.joined, proviso: p.proviso}
 	if len(p.open) > 0 {
 		half.whole = p
 	}
@@ -354,6 +356,9 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		}
 		p.nextAt, p.relayed = 0, false
 	case protocol.Overtaken:
+		if r.kind == whereabouts.Amend {
+			p.proviso.refused(route.ID, result.Index, false)
+		}
 		r.env.router.heardFromLeader(route, leader, result.Index)
 		p.complaints.note(addr, FaultText(fault))
 		if p.beganBy = result.BeganBy; p.overtakenIn == route.ID {
@@ -365,7 +370,7 @@ func (r *rounds) settle(p *piece, addr string, route *cluster.Route, result *pro
 		if result.Index <= p.registered || len(result.Unregistered) == 0 {
 			p.failed(addr, "asks again for directory entries")
 		} else if p.unregistered == nil {
-			p.unregistered, p.askedAt, p.notify = result.Unregistered, result.Index, result.Notify
+			p.unregistered, p.askedAt, p.notify, p.ids = result.Unregistered, result.Index, result.Notify, result.IDs
 		}
 	case protocol.Forgotten:
 		p.proviso.refused(route.ID, result.Index, false)

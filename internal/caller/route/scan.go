@@ -48,6 +48,8 @@ type scan struct {
 	reading bool
 	// opened, if set, sees each frame before its blocks are read.
 	opened func(*frame)
+	// admit, if set, sees each frame first, and may keep it from being read.
+	admit func(*frame) bool
 }
 
 // newScan applies selection's window and channels to each of the spans. A nil spec asks for blocks.
@@ -94,10 +96,19 @@ func (s *scan) step() {
 	}
 }
 
-func (s *scan) begun() []*leg { return s.legs[:min(len(s.legs), legsAhead+s.wider)] }
+func (s *scan) begun() []*leg {
+	legs := s.legs[:min(len(s.legs), legsAhead+s.wider)]
+	// A reading may be deleted from its feeder and sent again with none, so the empty feeder goes first.
+	if watched, _ := s.query.Watched(); watched {
+		if named := slices.IndexFunc(legs, func(l *leg) bool { return keys.NamedFeeders.Contains(l.start) }); named > 0 {
+			return legs[:named]
+		}
+	}
+	return legs
+}
 
 func (s *scan) narrow() {
-	for _, l := range s.begun()[min(len(s.legs), legsAhead):] {
+	for _, l := range s.begun()[min(len(s.begun()), legsAhead):] {
 		l.reset()
 	}
 	s.wider = 0
@@ -116,6 +127,9 @@ func (s *scan) next() progress {
 			l.env.stepAgain()
 		}
 		if len(l.frames) > 0 {
+			if s.admit != nil && !s.admit(&l.frames[0]) {
+				return waiting
+			}
 			if lost := l.frames[0].lost; lost != nil && !s.query.skip(*lost) {
 				return waiting
 			}
@@ -178,8 +192,8 @@ func (q *Query) skip(gap Gap) bool {
 	if q.losses != nil {
 		q.losses[gap.loss] = true
 	}
-	// A census meets the same gaps as the read after it.
-	q.gaps = AddGap(q.gaps, gap, q.reduction != nil)
+	// A census meets the same gaps as the read after it, and so does a meter that is read again.
+	q.gaps = AddGap(q.gaps, gap, q.reduction != nil || q.rereads)
 	return true
 }
 

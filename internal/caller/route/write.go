@@ -124,3 +124,13 @@ func (w *Write) explain(cause error) error {
 	}
 	return err
 }
+
+// CauseAlone takes the outcome out of the error of a write that saves no point, whatever that outcome was.
+func CauseAlone(err error) error {
+	if both, ok := err.(interface{ Unwrap() []error }); ok {
+		if parts := both.Unwrap(); len(parts) == 2 && (errors.Is(parts[0], ErrRefused) || errors.Is(parts[0], ErrUnknown)) {
+			return parts[1]
+		}
+	}
+	return err
+}

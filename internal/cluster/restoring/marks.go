@@ -23,6 +23,8 @@ type Hold struct {
 	From, To int64
 	// Guard means that the restore writes nothing there, so answers are whole, but that it could undo what others write.
 	Guard bool
+	// OnlyDeletes narrows a Guard to those. It is absent before format 4.
+	OnlyDeletes bool
 }
 
 func (h Hold) meets(span keys.Span, from, to int64) bool {
@@ -32,7 +34,7 @@ func (h Hold) meets(span keys.Span, from, to int64) bool {
 var pointSpace = keys.Space(keys.SpacePoints)
 
 // OfPoints reports whether it keeps others from writing. Anyone may add to the directory.
-func (h Hold) OfPoints() bool { return h.Span.Overlaps(pointSpace) }
+func (h Hold) OfPoints() bool { return !h.OnlyDeletes && h.Span.Overlaps(pointSpace) }
 
 // Name is the same for every run of one restore.
 type Name struct {

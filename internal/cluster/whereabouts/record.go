@@ -27,14 +27,19 @@ const (
 	Notice
 	// Doubt takes back the record's proof, since the directory has lost entries. Its keys only lead it to the range.
 	Doubt
-	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back, and a delete's ticket is void.
+	// ShutOut stores nothing, but counts as a write of its keys, so that an earlier one that comes late is turned back.
 	ShutOut
+	// Amend pays a debt: it gives readings the values that they have been written with under another feeder, and needs no turn.
+	Amend
 
 	endOfKinds
 )
 
 // Known reports whether this program can apply a write of the kind.
 func (k Kind) Known() bool { return k < endOfKinds }
+
+// Stores reports whether the piece goes to the store.
+func (k Kind) Stores() bool { return k == Points || k == Amend }
 
 // Stamp is a place in a range's log. Stamps rise even where a loss has rewound the log.
 type Stamp uint64

@@ -268,6 +268,12 @@ func (c *client) drawPoints() []point {
 
 func (c *client) write(points []point, then func(error)) {
 	w := c.w
+	if points = slices.Clone(points); w.unique {
+		for i := range points {
+			feeder, _ := strconv.Atoi(points[i].Feeder)
+			points[i].time += int64(feeder)
+		}
+	}
 	attempt := w.ledger.begin(points)
 	var builder batch.Builder
 	for i, p := range attempt.points {
@@ -275,7 +281,13 @@ func (c *client) write(points []point, then func(error)) {
 	}
 	timeout := cmp.Or(c.timeout, writeTimeout)
 	write := c.router.Write(c, &builder, timeout)
-	c.run(write, timeout, func() {}, func() {
+	// The ledger has no reading both with a feeder and with none.
+	passChecks := func() {
+		for _, check := range write.TakeChecks() {
+			write.Checked(check, true)
+		}
+	}
+	c.run(write, timeout, passChecks, func() {
 		err := write.Err()
 		w.logf("client %d wrote %v from %v: %v", c.number, attempt.points, attempt.values[0], err)
 		w.ledger.end(attempt)
@@ -325,6 +337,7 @@ func (c *client) query(request route.Request, then func(error)) {
 	w := c.w
 	owed, began := w.ledger.owed(&request), w.ledger.tick()
 	var answer []reading
+	request.Unwatched = true // none of the ledger's readings moves
 	query := c.router.Query(c, request)
 	collect := func() {
 		for query.Next() {

@@ -16,32 +16,36 @@ import (
 // Command returns `meterlab sim`.
 func Command() *cobra.Command {
 	var first, runs uint64
-	var trace, erase bool
+	var trace, erase, join bool
 	command := &cobra.Command{
 		Use:   "sim",
 		Short: "Run seeded clusters on a virtual clock, network and disk, under faults",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			out := command.OutOrStdout()
-			run := Run
+			run, flags := Run, ""
 			if erase {
-				run = RunErasing
+				run, flags = RunErasing, " --erase"
+			} else if join {
+				run, flags = RunJoining, " --join"
 			}
 			if trace {
 				_, err := run(first, out)
 				return err
 			}
-			return runMany(command, run, first, runs, erase)
+			return runMany(command, run, first, runs, flags)
 		},
 	}
 	command.Flags().Uint64Var(&first, "seed", 1, "first seed")
 	command.Flags().Uint64Var(&runs, "runs", 1000, "number of consecutive seeds")
 	command.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print what happens")
 	command.Flags().BoolVar(&erase, "erase", false, "add an admin who deletes points and changes the retention")
+	command.Flags().BoolVar(&join, "join", false, "add clients who send the same readings under several feeders, and under none")
+	command.MarkFlagsMutuallyExclusive("erase", "join")
 	return command
 }
 
-func runMany(command *cobra.Command, run func(uint64, io.Writer) (Counts, error), first, runs uint64, erase bool) error {
+func runMany(command *cobra.Command, run func(uint64, io.Writer) (Counts, error), first, runs uint64, flags string) error {
 	out := command.OutOrStdout()
 	// A run holds a few megabytes, so the collector would otherwise run all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
@@ -59,7 +63,7 @@ func runMany(command *cobra.Command, run func(uint64, io.Writer) (Counts, error)
 			}
 			if finished++; err != nil {
 				failed++
-				fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed, erase))
+				fmt.Fprintf(out, "seed %d failed %v\n    replay: %s\n", seed, err, ReplayCommand(seed, false)+flags)
 			}
 			return nil
 		})

@@ -94,24 +94,24 @@ func TestACorrectionTakesNoValueFromAnAbandonedWriteThatSawAFollowersCommit(t *t
 	})
 }
 
-func TestAnAbandonedWriteThatSawAFollowersCommitIsShutOutForADelete(t *testing.T) {
-	for name, shutsOut := range map[string]bool{"with a delete": true, "with none": false} {
+func TestAnAbandonedWriteThatSawAFollowersCommitIsShutOutByAYield(t *testing.T) {
+	for name, shutsOut := range map[string]bool{"with a yield": true, "with none": false} {
 		t.Run(name, func(t *testing.T) {
 			tellShaped(t, proposeAtOnce, func(w *world) {
 				w.holdDice(true)
 				w.quietRange()
 				admin := w.newClient()
-				shutOut := func() {
-					erase := admin.router.GetTickets(admin, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, ShutOut: true}, queryPatience)
+				shutOut := func(meter string) {
+					erase := admin.router.Erase(admin, protocol.EraseRequest{Spans: []keys.Span{keys.Meter("", meter)}, Yield: new(protocol.Claimant)}, queryPatience)
 					admin.run(erase, time.Minute, func() {}, func() { w.complain(erase.Err()) })
 				}
-				shutOut() // so that the admin knows the leader
+				shutOut("41") // so that the admin knows the leader
 				w.runFor(2 * time.Second)
 				w.complain(w.write(w.clients[0], w.readingOf("", "42")))
 				points := w.readingOf("", "42")
 				w.abandonAheadOfTheLeader(points, func() {
 					if shutsOut {
-						shutOut()
+						shutOut("42")
 					}
 					w.runFor(beforeElection / 4)
 				})

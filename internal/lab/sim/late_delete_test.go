@@ -138,20 +138,24 @@ func TestAnAbandonedWriteWithNoFeederIsShutOutForADelete(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			script(t, func(w *world) {
 				w.holdDice(true)
-				unnamed := func() []point {
-					p := w.spread()[0]
-					p.Feeder = ""
-					return []point{p}
-				}
+				// A meter that has had a feeder would need its sender again in any case.
+				unnamed := func() []point { return w.readingOf("", "42") }
 				stored := func() int {
 					r := w.quietRange()
 					return len(r.leader.readWithin(time.Second, r))
 				}
 				w.complain(w.write(w.clients[0], unnamed()))
 				before := stored()
-				deliver := w.abandonWrite(w.clients[0], unnamed())
+				late := unnamed()
+				deliver := w.abandonWrite(w.clients[0], late)
 				if admin := w.newClient(); story != "with no delete" {
-					w.complain(w.finish(admin, admin.router.GetTickets(admin, protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, ShutOut: true}, queryPatience)))
+					var named batch.Builder
+					named.Add(keys.AppendSeries(nil, "9", late[0].Meter, late[0].Channel), late[0].time, 0)
+					write := admin.router.Write(admin, &named, writeTimeout)
+					w.complain(w.await(func(then func(error)) { admin.run(write, writeTimeout, func() {}, func() { then(write.Err()) }) }))
+					nine := deleteOfAll
+					nine.Spans = []keys.Span{keys.Feeders("9", "9")}
+					w.complain(w.finish(admin, admin.router.Erase(admin, nine, queryPatience)))
 				}
 				if story == "under a new leader" {
 					old := w.settled(pointsRange).leader
@@ -167,24 +171,6 @@ func TestAnAbandonedWriteWithNoFeederIsShutOutForADelete(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestAWriteThatOnlyShutsOutVoidsATicket(t *testing.T) {
-	script(t, func(w *world) {
-		w.holdDice(true)
-		c, points := w.newClient(), w.spread()
-		w.complain(w.write(w.clients[0], points))
-		tickets := c.router.GetTickets(c, deleteOfAll, queryPatience)
-		w.complain(w.finish(c, tickets))
-		var key batch.Builder
-		key.Add([]byte(points[0].Key()), points[0].time, 0)
-		write := c.router.Write(c, &key, writeTimeout)
-		write.AsShutOut()
-		w.complain(w.await(func(then func(error)) { c.run(write, writeTimeout, func() {}, func() { then(write.Err()) }) }))
-		if err := w.finish(c, c.router.UseTickets(c, deleteOfAll, tickets.Tickets(), queryPatience)); !errors.Is(err, route.ErrOvertaken) {
-			w.failf("the ticket gave: %v", err)
-		}
-	})
 }
 
 func TestATicketOutlastsTheDeleteOfItsCopiesBesideAWriter(t *testing.T) {

@@ -71,7 +71,8 @@ type process struct {
 	mending   map[cluster.RangeID]bool
 	onStop    []func()
 	// prover is the node's own client.
-	prover *client
+	prover   *client
+	settlers []*client
 	processor
 	intake
 	wakeAt time.Duration
@@ -278,6 +279,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 			m.compute(flow.Bulk, w.shape.prices.moving(read.Bytes()), func() { m.post(node.Entries, read.Bytes(), read.Done) })
 		})
 	}
+	m.settle()
 	if at := m.node.WakeAt(); at != m.wakeAt || at <= m.clock() {
 		m.wakeAt = at
 		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})

@@ -213,7 +213,7 @@ func (m *machine) serve(x *exchange) {
 		frames := n.NewFrames()
 		frames.OpenCopy(&request)
 		m.stream(x, frames, w.shape.slowFlush/4)
-	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
 		m.takeErase(x)
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))

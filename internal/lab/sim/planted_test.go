@@ -196,7 +196,7 @@ var otherBugs = []plantedBug{
 	},
 	{
 		name: "look a meter up before its entry is saved", file: "caller/route/register.go", old: "if g.listing != nil {\n\t\tif !g.finish(g.listing) {",
-		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.listing.points.Key(0).Series}\ng.lookUp = newLookUp(g.env, g.entries, true)\n}\n" +
+		new: "if BUG && g.listing != nil {\nif g.lookUp == nil && g.rows == nil {\ng.entries = []string{g.listing.points.Key(0).Series}\ng.lookUp = g.newLookUp()\n}\n" +
 			"if g.lookUp != nil && !g.stepLookUp() || !g.finish(g.listing) {\nreturn false\n}\ng.listing = nil\n}\nif g.listing != nil {\nif !g.finish(g.listing) {",
 		story: "TestTwoWritersPutANewMeterOnTwoFeeders",
 	},

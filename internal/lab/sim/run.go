@@ -37,6 +37,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 
 func play(seed uint64, trace io.Writer, story func(*world)) (counts Counts, err error) {
 	w := newWorld(seed, trace)
+	defer w.endErrands()
 	defer func() {
 		counts = w.counts
 		switch value := recover().(type) {

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/vfs"
@@ -103,7 +101,7 @@ func TestAShutOutHoldsThoughNoLogHasItsKeys(t *testing.T) {
 
 // A correction with no feeder sends such a write to each of its meter's feeders that lacks the reading.
 func TestACorrectionOnAnotherFeederLeavesAConsentStanding(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	tellShaped(t, calm, func(w *world) {
 		w.complain(w.write(w.newClient(), w.readingOf("1", "42")))
 		admin, request := w.newClient(), protocol.EraseRequest{Spans: []keys.Span{keys.Meter("1", "42")}, From: keys.MinTime, To: keys.MaxTime}
 		ask := func() protocol.Ticket {
@@ -117,15 +115,14 @@ func TestACorrectionOnAnotherFeederLeavesAConsentStanding(t *testing.T) {
 		}
 		w.complain(w.await(func(then func(error)) { w.newClient().shutOut(w.readingOf("1", "42"), then) }))
 		if ask() != asked {
-			return errors.New("the consent lapsed, though no point was written")
+			w.failf("the consent lapsed, though no point was written")
 		}
-		return nil
-	}))
+	})
 }
 
 // The correction itself goes to another range, and fails if this write does.
 func TestAFullFormerFeederRefusesNoCorrection(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	tellShaped(t, calm, func(w *world) {
 		shutOut := func(then func(error)) { w.newClient().shutOut(w.readingOf("1", "42"), then) }
 		w.complain(w.write(w.newClient(), w.readingOf("1", "42")))
 		w.complain(w.await(shutOut))
@@ -133,6 +130,6 @@ func TestAFullFormerFeederRefusesNoCorrection(t *testing.T) {
 			m.runShortOfSpace()
 		}
 		w.runFor(2 * time.Second)
-		return w.await(shutOut)
-	}))
+		w.complain(w.await(shutOut))
+	})
 }

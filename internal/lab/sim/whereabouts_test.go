@@ -313,7 +313,16 @@ func TestByDefaultAMovedMeterNeedsNoEarlierFeeder(t *testing.T) {
 		w.complain(w.write(w.clients[0], readingOn("5", "7")))
 		writer := w.newClient()
 		writer.detains = func(call *route.Call) bool {
-			return call.Method == protocol.MethodLookUp || call.Method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range == right
+			switch call.Method {
+			case protocol.MethodLocate:
+				return false
+			case protocol.MethodLookUp:
+				return routetest.Decode[protocol.ScanRequest](call.Request).Range != cluster.RootRange // which has just saved the entry
+			case protocol.MethodWrite:
+				return routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range == right
+			default:
+				return true
+			}
 		}
 		if err := w.write(writer, readingOn("1", "7")); err != nil {
 			w.failf("the meter could not move: %v", err)

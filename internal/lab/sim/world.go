@@ -47,6 +47,11 @@ type world struct {
 	skipping bool
 	// unproving stops the nodes from completing their records of whereabouts.
 	unproving bool
+	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
+	unique bool
+	// unsettled holds up the calls of every job of a leader.
+	unsettled bool
+	errands   []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
 	rand                    *rand.Rand

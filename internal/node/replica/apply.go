@@ -24,6 +24,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
+	s.turns.Store(state.Turns)
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
 	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
 	s.descriptorChanged()
@@ -69,8 +70,9 @@ func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
 	effect := s.state.Apply(at, &command)
+	s.turns.Store(s.state.Turns)
 
-	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see shuttingOut
+	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see Write.logged
 		s.lastWritten = at.Index
 	}
 	s.noteForFeed(at.Index, &command, &effect)
@@ -114,6 +116,9 @@ func (s *seat) descriptorChanged() {
 
 func (s *seat) applySplit(right *rangestate.State) {
 	h := s.host
+	if s.leader != nil {
+		s.abandonOwing(&s.leader.turning, "the range has split")
+	}
 	// The store must split now: the right half's seat would otherwise make an empty one.
 	s.feedAll(regardless)
 	route := cluster.Route{Descriptor: right.Descriptor, Floor: right.Floor}

@@ -83,7 +83,7 @@ func (t *ticket) holdsWrites(now time.Duration) bool {
 
 func (t *ticket) isFor(r *protocol.EraseRequest) bool {
 	own := t.selects
-	return own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
+	return own.Drop == r.Drop && own.From == r.From && own.To == r.To && slices.Equal(own.Channels, r.Channels) && slices.Equal(own.Spans, r.Spans)
 }
 
 func (t *ticket) hull() keys.Span {
@@ -208,7 +208,7 @@ func (s *seat) waitsForDelete(w *Write) bool {
 }
 
 func (w *Write) voids(t *ticket) bool {
-	return w.ordered() && t.isVoidedBy(w.Batch)
+	return w.ordered() && w.Kind.Stores() && t.isVoidedBy(w.Batch)
 }
 
 func (s *seat) advanceDeletes() {
@@ -269,8 +269,11 @@ func (s *seat) proposeDeletes() {
 	change := &rangestate.Change{Action: rangestate.Delete, Number: s.state.Applied.Index}
 	var together []*ticket
 	for _, t := range d.tickets {
-		if t.state == returned && len(change.Selections)+len(t.selects.Spans) <= maxSpansTogether {
-			together = append(together, t)
+		fits := len(together) == 0 || t.selects.Drop == together[0].selects.Drop && len(change.Selections)+len(t.selects.Spans) <= maxSpansTogether
+		if t.state == returned && fits {
+			if together = append(together, t); t.selects.Drop {
+				change.Action = rangestate.Drop
+			}
 			for _, span := range t.selects.Spans {
 				change.Selections = append(change.Selections, t.selects.Selection(span))
 			}

@@ -37,9 +37,9 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 	default:
 		if result, settled := s.judgeErase(request); settled {
 			done(result)
-		} else if request.ShutOut {
+		} else if request.OfTurns() {
 			h.Peers.NoteWork(now)
-			s.takeShutOut(done)
+			s.takeTurnCall(eraseCall{request, done})
 		} else if request.Deletes() {
 			h.Peers.NoteWork(now)
 			s.takeDelete(eraseCall{request, done})
@@ -58,8 +58,8 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 		return s.judgeRetention(*request.Retention)
 	case request.Mark != nil:
 		return s.judgeStep(request)
-	case !request.ShutOut && s.state.Restores.HoldsAnyOf(selectionsOf(request)):
-		return s.result(nil, rangestate.Held), true
+	case request.Deletes() && !request.Drop:
+		return s.judgeDelete(request)
 	default:
 		return protocol.WriteResult{}, false
 	}
@@ -116,7 +116,7 @@ func (s *seat) deletionsBy(change *rangestate.Change) (deletions []store.Deletio
 	switch change.Action {
 	case rangestate.Retain:
 		return expiry(&s.state.Erased)
-	case rangestate.Delete:
+	case rangestate.Delete, rangestate.Drop:
 		for _, selection := range change.Selections {
 			deletions = append(deletions, store.Deletion{Selection: selection})
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
-	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -201,7 +200,7 @@ func (s *seat) feedEntry(e wal.Entry) {
 	default:
 		command, _ := decodeEntry(e)
 		for i, w := range command.Writes {
-			if w.Kind == whereabouts.Points && (note.verdicts == nil || note.verdicts[i] == rangestate.Saved) {
+			if w.Kind.Stores() && (note.verdicts == nil || note.verdicts[i] == rangestate.Saved) {
 				s.feedBatch(e.Index, batch.Batch(w.Batch))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/node/peers"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
@@ -83,6 +84,7 @@ type Host struct {
 	syncAt              time.Duration // no sync starts before
 
 	hurries []hurry
+	jobs    []turns.Job // have yet to be taken
 
 	early  []earlyMessage
 	outbox []Outgoing

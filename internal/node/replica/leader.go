@@ -22,11 +22,11 @@ type leader struct {
 	// inherited is the last index that the seat had when it took the lead.
 	inherited uint64
 	writeQueue
-	recent      recentWrites
-	erasing     erasing
-	deleting    deleting
-	shuttingOut shuttingOut
-	progress    map[cluster.SeatID]*progress
+	recent   recentWrites
+	erasing  erasing
+	deleting deleting
+	turning  turning
+	progress map[cluster.SeatID]*progress
 
 	// changing is the proposal of the one change that is not yet applied.
 	changing uint64
@@ -74,6 +74,7 @@ func (s *seat) takeLead() {
 	s.leader = &leader{
 		since: s.host.now, changeAt: s.host.now, term: s.raft.BasicStatus().GetTerm(), inherited: s.log.Last().Index,
 		progress: map[cluster.SeatID]*progress{}, deleting: deleting{heldSince: map[writeID]time.Duration{}}, woken: true,
+		turning: turning{jobs: jobs{payments: map[uint64]payment{}}},
 	}
 	s.logger.Debug("leading", "term", s.leader.term)
 	s.branchIfOwed()
@@ -85,7 +86,7 @@ func (s *seat) stepDown() {
 		s.abandonWrites(&l.writeQueue, s.fault(protocol.NotLeader, "this seat has lost the lead"))
 		s.abandonErase(&l.erasing)
 		s.abandonDeletes(&l.deleting)
-		l.shuttingOut.abandon(protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat has lost the lead")})
+		s.abandonTurns(&l.turning)
 		s.postponeCampaign()
 	}
 }
@@ -110,7 +111,7 @@ func (s *seat) tickLeader() {
 		s.resign()
 		return
 	}
-	if len(l.queued)+len(l.deleting.asking)+len(l.deleting.tickets)+len(l.shuttingOut.asking) > 0 {
+	if s.advanceTurns(); len(l.queued)+len(l.deleting.asking)+len(l.deleting.tickets) > 0 {
 		s.touch()
 	}
 	// Raft turns a change of voters that it declines into an empty entry, and says nothing.
@@ -316,10 +317,10 @@ func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.E
 		s.leader.recent.begin(s.state.Applied.Index, s.lastWritten)
 	}
 	switch {
-	case command.Proposal != 0 && command.Proposal == s.leader.shuttingOut.proposal:
-		s.shutOutApplied()
 	case command.Change == nil:
 		s.writesApplied(command.Proposal, effect.Verdicts)
+	case command.Change.Turns != nil:
+		s.turnsApplied(command)
 	case command.Proposal == 0:
 	case command.Proposal == s.leader.changing:
 		s.leader.changing = 0

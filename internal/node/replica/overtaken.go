@@ -17,7 +17,7 @@ import (
 
 // ordered reports whether it matters which of two writes to a key comes last. Entries of the directory and of settings are only ever added.
 func (w *Write) ordered() bool {
-	return (w.Kind == whereabouts.Points || w.Kind == whereabouts.ShutOut) && w.Readings
+	return (w.Kind.Stores() || w.Kind == whereabouts.ShutOut) && w.Readings
 }
 
 // commitToProposeOn returns the commit index, if the seat has applied all that earlier leaders committed and is not handing over.
@@ -48,12 +48,12 @@ func (s *seat) orderOf(w *Write, entry []Write, commit uint64) order {
 	}
 	recent, table := &s.leader.recent, &s.host.recent
 	seen := s.indexOf(w.Seen)
-	if seen > commit || s.precedesRestore(seen) || s.leader.shuttingOut.turnsBack(w, seen) || s.mayPrecedeItsEntries(w, seen) {
+	if seen > commit || s.precedesRestore(seen) || s.mayPrecedeItsEntries(w, seen) {
 		return turnedBack
 	}
 	footprint := table.footprintOf(recent, w.Batch)
 	w.times, w.own = timesOf(footprint), w.Batch
-	if w.Kind == whereabouts.Points && table.mayHaveWritten(recent, footprint, seen) {
+	if w.Kind.Stores() && table.mayHaveWritten(recent, footprint, seen) {
 		if seen < recent.keptFrom {
 			return turnedBack
 		}

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
@@ -96,6 +98,7 @@ type ReadGrant struct {
 	// Counter takes what the read cost, for the balancer.
 	Counter *ReadCounter
 	record  *whereabouts.Record
+	turns   *atomic.Pointer[turns.Record]
 }
 
 // Read starts a read check for a scan that begins at start. It calls done exactly once.
@@ -216,7 +219,7 @@ func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Posi
 }
 
 func (s *seat) grant(reads []waitingRead) {
-	grant := ReadGrant{Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores, Counter: s.usage.Reads, record: s.state.Whereabouts}
+	grant := ReadGrant{Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores, Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes
 	}

@@ -13,7 +13,7 @@ func (s *seat) precedesRestore(seen uint64) bool { return seen < s.state.Restore
 
 func (s *seat) voidTicketsOfHeldPoints() {
 	s.dropTickets(func(t *ticket) bool {
-		return t.state <= returned && s.state.Restores.HoldsAnyOf(selectionsOf(t.selects))
+		return t.state <= returned && !t.selects.Drop && s.state.Restores.HoldsAnyOf(selectionsOf(t.selects))
 	})
 }
 

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/wal"
@@ -31,7 +33,9 @@ type seat struct {
 	checkpoints []checkpoint
 	// lastWritten is an index after which no applied entry has points.
 	lastWritten uint64
-	changedAt   time.Duration
+	// turns is that of the state, for scans on other goroutines. It is set before the store is fed.
+	turns     atomic.Pointer[turns.Record]
+	changedAt time.Duration
 	// contacts are seats that have written to this one and that its descriptor does not list.
 	contacts []cluster.Seat
 

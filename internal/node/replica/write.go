@@ -28,6 +28,8 @@ type Write struct {
 	// These are the Since, Seen, BeganBy and Asks of a protocol.WritePiece.
 	SinceStamp, Seen, BeganBy whereabouts.Stamp
 	Asks                      bool
+	// Tries is that of the request.
+	Tries uint32
 	// Unregistered lists the series whose directory entries nobody has vouched for.
 	Unregistered []uint32
 	// Stored, unless zero, is an index through which the store was fed before it was asked for the other series.
@@ -77,6 +79,10 @@ func (h *Host) Write(now time.Duration, w Write) {
 		w.Done(result)
 		return
 	}
+	if debts := s.debtsOfRepeat(&w); debts != nil {
+		s.oncePaid(debts, s.result(&w, rangestate.Repeated), w.Done)
+		return
+	}
 	q := &s.leader.writeQueue
 	w.queuedAt = now
 	at := len(q.queued)
@@ -108,7 +114,8 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	}
 	// What is applied is committed, so any seat can give these verdicts.
 	// A new leader may not have applied a restore's last step, so only the log fences one.
-	if verdict := s.state.Judge(&w.Write); !w.Asks && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
+	owes := s.debtsOfRepeat(w) != nil
+	if verdict := s.state.Judge(&w.Write); !w.Asks && !owes && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -116,13 +123,14 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Unavailable, s.majorityProblem())
 	case s.leader == nil:
 		return protocol.WriteResult{Fault: s.fault(protocol.NotLeader, "this seat does not lead"), Index: s.state.Stamp()}, true
+	case owes:
 	case len(w.Unregistered) > 0 && !s.isKeeper() && s.successor().ID != 0:
 		return refuse(protocol.NotLeader, "this witness is handing over the lead")
 	case len(w.Unregistered) > 0 && w.Readings && s.willSoonKnowMeters(w.Stored):
 		return refuse(protocol.Unavailable, "this leader does not know the range's meters yet")
 	case w.Asks:
 		return s.result(w, rangestate.Forgotten), true
-	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings(): // a shorter retention is how disks are freed
+	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
 	case s.log.Bytes() > h.Tuning.MaxLogBytes:
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
@@ -147,6 +155,7 @@ func (s *seat) willSoonKnowMeters(stored uint64) bool {
 func (s *seat) unregistered(positions []uint32) protocol.WriteResult {
 	return protocol.WriteResult{
 		Fault: protocol.Fault{Code: protocol.Unregistered}, Index: s.state.Stamp(), Unregistered: positions, Notify: s.state.Whereabouts != nil,
+		IDs: s.state.Turns.Rule.IDs,
 	}
 }
 
@@ -181,7 +190,11 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 	case rangestate.Forgotten:
 		result.Fault = s.fault(protocol.Forgotten, "the writer is not in the retry table")
 	case rangestate.Outdated:
-		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete"), s.stampAt(s.state.Erased.Deleted)
+		result.Fault, result.Index = s.fault(protocol.Outdated, "it was sent before the range's last delete, or change of turn"), s.stampAt(s.state.LeastSince(&w.Write))
+	case rangestate.OutOfTurn:
+		return s.outOfTurn(w)
+	case rangestate.Indebted:
+		result.Fault = s.fault(protocol.Overloaded, "earlier writes have yet to reach their meters' other feeders"+s.leader.turning.jobs.trouble)
 	case rangestate.Held:
 		result.Fault = s.heldFault()
 	case rangestate.Fenced:
@@ -215,7 +228,7 @@ func (s *seat) proposeWrites() {
 	if s.leader == nil {
 		return
 	}
-	s.proposeShutOut()
+	defer s.advanceTurns()
 	s.advanceDeletes()
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
@@ -258,6 +271,7 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 		switch order {
 		case inThisEntry:
 			s.dropTickets(w.voids)
+			s.leader.turning.endClaim(w.Writer)
 			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
 		case turnedBack:
 			q.queuedBytes -= size
@@ -306,7 +320,7 @@ func (s *seat) writesApplied(id uint64, verdicts []rangestate.Verdict) {
 		if familiar != nil && verdicts[i] == rangestate.Saved {
 			result.Sifted, result.Familiar = true, familiar[i]
 		}
-		w.Done(result)
+		s.oncePaid(s.debtsOf(&w, verdicts[i]), result, w.Done)
 	}
 	clear(q.proposed[at].writes)
 	q.proposed = slices.Delete(q.proposed, at, at+1)

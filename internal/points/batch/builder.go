@@ -69,6 +69,14 @@ func (b *Builder) Point(i int) (series []byte, time int64, value float64) {
 	return b.series(i), b.points[i].time, b.points[i].value
 }
 
+// AddedAfter reports whether point i was added after point j, which is of another series.
+func (b *Builder) AddedAfter(i, j int) bool {
+	return b.points[i].series.start > b.points[j].series.start
+}
+
+// SetValue changes the value of point i.
+func (b *Builder) SetValue(i int, value float64) { b.points[i].value = value }
+
 // Search returns the first i with Key(i) >= k, after Sort.
 func (b *Builder) Search(k keys.Key) int {
 	return sort.Search(len(b.points), func(i int) bool {

@@ -62,7 +62,7 @@ type Spec struct {
 	Increase bool
 	// Absences says that the meters may have been on other feeders, so that a step over a silence is in doubt. A query clears it for those that it has looked into.
 	Absences bool
-	// Meters ascend. For Entries each is the start of a meter's keys in the directory, and otherwise under a feeder.
+	// Meters ascend. For Entries each is the start of a meter's keys in the directory, or one entry, and otherwise the start under a feeder.
 	Meters []string
 	// Listed has a total leave out all but Meters.
 	Listed  bool

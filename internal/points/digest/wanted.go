@@ -44,7 +44,8 @@ func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 // isStartOfMeter reports whether a key is one that Meters may have.
 func (k Kind) isStartOfMeter(key string) bool {
 	if k == Entries {
-		return keys.IsDirectoryPrefix(key)
+		_, _, channel, whole := keys.Cut(key)
+		return keys.IsDirectoryPrefix(key) || whole && key[0] == keys.SpaceDirectory && channel == ""
 	}
 	_, _, channel, ok := keys.Cut(key)
 	return ok && channel == "" && key[0] == keys.SpacePoints

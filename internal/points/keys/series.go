@@ -92,6 +92,9 @@ func Feeders(first, last string) Span {
 // EmptyFeeder is the points that were saved with no feeder. They come before all others.
 var EmptyFeeder = Feeders("", "")
 
+// NamedFeeders is all the other points.
+var NamedFeeders = Span{Start: EmptyFeeder.End, End: Space(SpacePoints).End}
+
 // OneFeeder returns the feeder whose points are exactly the span, if there is one.
 func OneFeeder(span Span) (feeder string, ok bool) {
 	start := span.Start.Series

@@ -12,12 +12,13 @@ func Except(c Cursor, hidden []*keys.Selection) Cursor {
 	if len(hidden) == 0 {
 		return c
 	}
-	return &excepted{input: c, hidden: hidden}
+	return &excepted{input: c, later: slices.SortedFunc(slices.Values(hidden), func(a, b *keys.Selection) int { return a.Span.Start.Compare(b.Span.Start) })}
 }
 
 type excepted struct {
-	input  Cursor
-	hidden []*keys.Selection
+	input Cursor
+	// hidden are the selections that reach series, and later those that begin after it, in order. There may be thousands.
+	hidden, later []*keys.Selection
 
 	series  []byte
 	windows []window // hidden in series
@@ -34,6 +35,10 @@ func (c *excepted) Next() *Run {
 	for r := c.input.Next(); r != nil; r = c.input.Next() {
 		if !bytes.Equal(r.Series, c.series) {
 			c.series, c.windows = append(c.series[:0], r.Series...), c.windows[:0]
+			for ; len(c.later) > 0 && c.later[0].Span.Start.Series <= string(r.Series); c.later = c.later[1:] {
+				c.hidden = append(c.hidden, c.later[0])
+			}
+			c.hidden = slices.DeleteFunc(c.hidden, func(sel *keys.Selection) bool { return sel.Span.End.Series < string(r.Series) })
 			for _, sel := range c.hidden {
 				if from, to := sel.Window(r.Series); from < to {
 					c.windows = append(c.windows, window{from, to})

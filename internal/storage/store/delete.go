@@ -35,13 +35,11 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 
 // addDeletion needs a view whose head is new.
 func (s *Store) addDeletion(v *view, d Deletion) {
-	v.lastDeletion, v.recent = max(v.lastDeletion, d.Index), v.recent.with(d)
+	v.lastDeletion = max(v.lastDeletion, d.Index)
 	if d.Selection.From >= d.Selection.To {
 		return
 	}
-	if d.Lazy {
-		v.backdates = v.backdates.expired(d.Selection.To)
-	} else {
+	if !d.Lazy {
 		s.engine.files.taintReplaced(d.Selection.Span, v.files())
 	}
 	v.head = s.engine.newHead() // one that has inherited no name of a series that may now be empty

@@ -97,7 +97,6 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 		span: record.Span, head: e.newHead(), clock: clock{record.Clock, record.Voters},
 		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
 		lastDeletion: record.LastDeletion, retired: record.Retired, fork: record.Epoch,
-		recent: recentDeletions{forgotten: record.LastDeletion}, backdates: unknownThrough(record.Flushed),
 	}
 	for _, d := range record.Deletions {
 		v.deletions = append(v.deletions, new(Deletion(d)))

@@ -157,7 +157,6 @@ func (s *Store) restructure(index uint64, edit func(*view) *view) {
 	if v.head.Series() > 0 {
 		v.layers = append(v.layers, &layer{head: v.head, span: v.span, since: v.checkpoint, through: through, asOf: v.checkpoint})
 		e.frozen = append(e.frozen, v.head)
-		v.backdates = v.backdates.with(backdate{through, v.head.Earliest()})
 	}
 	v.head, v.checkpoint = s.affordable(v.head.Successor()), through
 	s.change(edit(v))
@@ -205,7 +204,7 @@ func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 			}
 		}
 		v.checkpoint = max(v.checkpoint, index)
-		v.barrier, v.backdates = v.checkpoint, unknownThrough(v.checkpoint)
+		v.barrier = v.checkpoint
 		return v
 	})
 	s.filter.Store(nil)

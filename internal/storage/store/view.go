@@ -29,8 +29,6 @@ type view struct {
 	deletions []*Deletion // replaced, never changed
 	// lastDeletion is the index of the latest deletion, and retired that of the latest which is no longer listed.
 	lastDeletion, retired uint64
-	recent                recentDeletions
-	backdates             backdates
 	// purged is like retired, but leaves out lazy deletions and those from before the start.
 	purged uint64
 	// fork is the epoch that the last fork in the store's history began.

@@ -56,6 +56,7 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodBackup:  "backup",
 	protocol.MethodRestore: "restore",
 	protocol.MethodMark:    "mark",
+	protocol.MethodJoin:    "ids",
 }
 
 // pollPause is the longest pause between the calls of a client that polls, which make one act.

@@ -1,17 +1,19 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Custody
+//msgp:tuple Custody Claimant
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:limit arrays:65536
 
@@ -19,9 +21,11 @@ import (
 const (
 	MaxEraseSpans    = 256
 	MaxEraseChannels = 16
+	// A yield or a drop has a span for each meter or stretch of readings, so it may have more, if their keys are short.
+	maxTurnSpans = 4096
 )
 
-// EraseRequest is a range's part of a delete, a change of retention or a restore's mark. It goes to the leader,
+// EraseRequest is a range's part of a delete, a change of retention or of turns, or a restore's mark. It goes to the leader,
 // and is Moved unless the range holds all of Spans.
 type EraseRequest struct {
 	// Note says what is asked in words, for the admin log.
@@ -36,8 +40,8 @@ type EraseRequest struct {
 	Ticket Ticket
 	// Hold is how long such writes are to wait for the delete, up to MaxHold.
 	Hold time.Duration
-	// ShutOut has MethodTicket give none, but turn back the writes to the empty feeder that are on their way.
-	ShutOut bool
+	// Drop says that a delete, or its ticket, is of replaced copies on the empty feeder.
+	Drop bool
 	// Spans ascend, and do not overlap.
 	Spans []keys.Span
 	// From, To and Channels narrow a delete, as they do a keys.Selection.
@@ -47,7 +51,37 @@ type EraseRequest struct {
 	Retention *Retention
 	// Mark is set for MethodMark, which removes nothing.
 	Mark *restoring.Order
+	// Yield is set for MethodYield, whose spans each lie within one meter on one feeder. It is answered once their debts are paid.
+	Yield *Claimant
+	// One of these is set for MethodJoin. See turns.Change.
+	Rule     *turns.Rule
+	Resurvey bool
 }
+
+// Claimant is a write that wants its meters' turns, and has been sent for them so many times.
+type Claimant struct {
+	Tries  uint32
+	Writer uint64
+}
+
+// Outranks reports whether another write should wait for this one.
+func (c Claimant) Outranks(other Claimant) bool {
+	return c.Writer != other.Writer && cmp.Or(cmp.Compare(c.Tries, other.Tries), cmp.Compare(c.Writer, other.Writer)) > 0
+}
+
+// Room returns how many of the first spans one such request may have.
+func (r *EraseRequest) Room(spans []keys.Span) (count int) {
+	if r.Yield == nil && !r.Drop {
+		return min(len(spans), MaxEraseSpans)
+	}
+	for bytes := 0; count < min(len(spans), maxTurnSpans) && bytes < MaxPieceBytes/2; count++ {
+		bytes += len(spans[count].Start.Series) + len(spans[count].End.Series)
+	}
+	return count
+}
+
+// OfTurns reports whether the request changes nothing but the range's record of turns.
+func (r *EraseRequest) OfTurns() bool { return r.Yield != nil || r.Rule != nil || r.Resurvey }
 
 // Ticket names a leader's watch for writes to a selection.
 type Ticket uint64
@@ -56,7 +90,7 @@ type Ticket uint64
 const MaxHold = time.Second
 
 // Deletes reports whether the request is a delete, or asks for a ticket for one.
-func (r *EraseRequest) Deletes() bool { return r.Retention == nil && r.Mark == nil }
+func (r *EraseRequest) Deletes() bool { return r.Retention == nil && r.Mark == nil && !r.OfTurns() }
 
 // Selection returns what the request selects in one of its spans. A channel's exchanges go with it.
 func (r *EraseRequest) Selection(span keys.Span) keys.Selection {
@@ -70,6 +104,10 @@ func (r *EraseRequest) Method() Method {
 		return MethodRetain
 	case r.Mark != nil:
 		return MethodMark
+	case r.Yield != nil:
+		return MethodYield
+	case r.OfTurns():
+		return MethodJoin
 	case r.Ticket == 0:
 		return MethodTicket
 	}

@@ -5,6 +5,7 @@ package protocol
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 
@@ -15,6 +16,48 @@ import (
 const (
 	z8d4f3c36limitArrays = 65536
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z Claimant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Tries)
+	o = msgp.AppendUint64(o, z.Writer)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Claimant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Tries, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tries")
+		return
+	}
+	z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writer")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Claimant) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Custody) MarshalMsg(b []byte) (o []byte, err error) {
@@ -83,9 +126,9 @@ func (z *Custody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 16
 	// string "Note"
-	o = append(o, 0x8d, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+	o = append(o, 0xde, 0x0, 0x10, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
 	o = msgp.AppendString(o, z.Note)
 	// string "Range"
 	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
@@ -106,9 +149,9 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Hold"
 	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
 	o = msgp.AppendDuration(o, z.Hold)
-	// string "ShutOut"
-	o = append(o, 0xa7, 0x53, 0x68, 0x75, 0x74, 0x4f, 0x75, 0x74)
-	o = msgp.AppendBool(o, z.ShutOut)
+	// string "Drop"
+	o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
+	o = msgp.AppendBool(o, z.Drop)
 	// string "Spans"
 	o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -158,6 +201,30 @@ func (z *EraseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Yield"
+	o = append(o, 0xa5, 0x59, 0x69, 0x65, 0x6c, 0x64)
+	if z.Yield == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Yield.Tries)
+		o = msgp.AppendUint64(o, z.Yield.Writer)
+	}
+	// string "Rule"
+	o = append(o, 0xa4, 0x52, 0x75, 0x6c, 0x65)
+	if z.Rule == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rule.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
+	}
+	// string "Resurvey"
+	o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x75, 0x72, 0x76, 0x65, 0x79)
+	o = msgp.AppendBool(o, z.Resurvey)
 	return
 }
 
@@ -223,10 +290,10 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Hold")
 				return
 			}
-		case "ShutOut":
-			z.ShutOut, bts, err = msgp.ReadBoolBytes(bts)
+		case "Drop":
+			z.Drop, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ShutOut")
+				err = msgp.WrapError(err, "Drop")
 				return
 			}
 		case "Spans":
@@ -356,6 +423,61 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Yield":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Yield = nil
+			} else {
+				if z.Yield == nil {
+					z.Yield = new(Claimant)
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield")
+					return
+				}
+				if zb0007 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+					return
+				}
+				z.Yield.Tries, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield", "Tries")
+					return
+				}
+				z.Yield.Writer, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Yield", "Writer")
+					return
+				}
+			}
+		case "Rule":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Rule = nil
+			} else {
+				if z.Rule == nil {
+					z.Rule = new(turns.Rule)
+				}
+				bts, err = z.Rule.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule")
+					return
+				}
+			}
+		case "Resurvey":
+			z.Resurvey, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resurvey")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -370,7 +492,7 @@ func (z *EraseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
+	s = 3 + 5 + msgp.StringPrefixSize + len(z.Note) + 6 + z.Range.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.DurationSize + 5 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
@@ -390,6 +512,19 @@ func (z *EraseRequest) Msgsize() (s int) {
 	} else {
 		s += z.Mark.Msgsize()
 	}
+	s += 6
+	if z.Yield == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size
+	}
+	s += 5
+	if z.Rule == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rule.Msgsize()
+	}
+	s += 9 + msgp.BoolSize
 	return
 }
 

@@ -1,7 +1,10 @@
 package protocol
 
+import "meterline/internal/points/declared"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Reading Held
+//msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:8192
 
 // MaxReadings bounds a HoldersRequest.
@@ -25,6 +28,7 @@ type HoldersRequest struct {
 type HoldersReply struct {
 	Fault Fault
 	Held  []Held
+	IDs   declared.IDs
 }
 
 // Held is a reading and the feeders that hold it.

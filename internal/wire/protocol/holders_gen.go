@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/points/declared"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -103,9 +105,9 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Fault"
-	o = append(o, 0x82, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
+	o = append(o, 0x83, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -121,6 +123,9 @@ func (z *HoldersReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "IDs"
+	o = append(o, 0xa3, 0x49, 0x44, 0x73)
+	o = msgp.AppendUint8(o, uint8(z.IDs))
 	return
 }
 
@@ -171,6 +176,16 @@ func (z *HoldersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IDs":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs")
+					return
+				}
+				z.IDs = declared.IDs(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -189,6 +204,7 @@ func (z *HoldersReply) Msgsize() (s int) {
 	for za0001 := range z.Held {
 		s += z.Held[za0001].Msgsize()
 	}
+	s += 4 + msgp.Uint8Size
 	return
 }
 

@@ -38,6 +38,8 @@ const (
 	MethodRestore                   // the same
 	MethodMark                      // EraseRequest: WriteResult
 	MethodTicket                    // EraseRequest: WriteResult
+	MethodYield                     // EraseRequest: WriteResult
+	MethodJoin                      // the same
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

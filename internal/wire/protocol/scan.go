@@ -4,12 +4,16 @@ import (
 	"errors"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ScanRequest CopyRequest ScanFrame Erasure
+//msgp:tuple ScanRequest CopyRequest ScanFrame
+//msgp:replace whereabouts.Stamp with:uint64
+//msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
 
 // A reply ends with the frame that takes it past the size asked for, and the caller asks again for any keys that are left.
@@ -34,7 +38,21 @@ type ScanRequest struct {
 	Whereabouts bool
 	// Popular says that others are likely to ask the same, so it is worth cutting the blocks to the window for them all.
 	Popular bool
+	View    View
 }
+
+// View says which unfinished writes a scan must wait for. A keeper answers Unavailable meanwhile.
+type View uint8
+
+// The views.
+const (
+	// Settled waits for the survey of the empty feeder, and for debts if ids are unique.
+	Settled View = iota
+	// BesideEmpty waits for any debt, since the answer may have the empty feeder's copy too.
+	BesideEmpty
+	// AsStored waits for nothing. It is for those who write or settle.
+	AsStored
+)
 
 // CheckLookUp refuses a request that would show a writer more than the feeders of the meters that it names.
 func (r *ScanRequest) CheckLookUp() error {
@@ -42,14 +60,6 @@ func (r *ScanRequest) CheckLookUp() error {
 		return errors.New("a look-up can only ask for directory entries")
 	}
 	return nil
-}
-
-// ListsFeeders reports whether the frames are to have LastWrite.
-func (r *ScanRequest) ListsFeeders() bool { return r.Digest != nil && r.Digest.Kind == digest.Feeders }
-
-// WantsErasures reports whether the request lists the feeders in part of the empty one, which is how a query learns of its deletes.
-func (r *ScanRequest) WantsErasures() bool {
-	return r.ListsFeeders() && keys.EmptyFeeder.Covers(r.Selection.Span)
 }
 
 // CopyRequest asks a present or former keeper for history, without a read
@@ -88,24 +98,9 @@ type ScanFrame struct {
 	// Vouched, on a first frame, says that the meter has no points but under this feeder and Others.
 	Vouched bool
 	Others  []string
-	// Erasures, if the request wants them, account for every delete or step of retention that may have taken points from the selection.
-	Erasures []Erasure
-	// LastWrite, in a listing of feeders, is an index after which no write has had a point before the end of the selection's times.
-	LastWrite uint64
-}
-
-// Erasure stands for deletes at or before a log index. Meter is set if they took only points of that meter.
-type Erasure struct {
-	Index uint64
-	Meter string
-	// Horizon, unless zero, says that they were steps of retention, and took only earlier points.
-	Horizon int64
-}
-
-// NewErasure describes a delete of some keys.
-func NewErasure(index uint64, span keys.Span) Erasure {
-	if first, err := keys.ParseSeries([]byte(span.Start.Series)); err == nil && keys.Meter(first.Feeder, first.Meter).Covers(span) {
-		return Erasure{Index: index, Meter: first.Meter}
-	}
-	return Erasure{Index: index}
+	// Moved is the latest entry that moved or amended a reading which the selection may have. See turns.Row.
+	Moved whereabouts.Stamp
+	// IDs is the range's rule, and Debts has the indexes of all that it owes. Only a scan AsStored gets them.
+	IDs   declared.IDs
+	Debts []uint64
 }

@@ -4,6 +4,8 @@ package protocol
 
 import (
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 
@@ -90,58 +92,10 @@ func (z *CopyRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Erasure) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Index)
-	o = msgp.AppendString(o, z.Meter)
-	o = msgp.AppendInt64(o, z.Horizon)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Erasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Meter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Meter")
-		return
-	}
-	z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Horizon")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Erasure) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Meter) + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -191,15 +145,12 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Others {
 		o = msgp.AppendString(o, z.Others[za0001])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Erasures)))
-	for za0002 := range z.Erasures {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Erasures[za0002].Index)
-		o = msgp.AppendString(o, z.Erasures[za0002].Meter)
-		o = msgp.AppendInt64(o, z.Erasures[za0002].Horizon)
+	o = msgp.AppendUint64(o, uint64(z.Moved))
+	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Debts)))
+	for za0002 := range z.Debts {
+		o = msgp.AppendUint64(o, z.Debts[za0002])
 	}
-	o = msgp.AppendUint64(o, z.LastWrite)
 	return
 }
 
@@ -211,8 +162,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -315,52 +266,45 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Moved")
+			return
+		}
+		z.Moved = whereabouts.Stamp(zb0003)
+	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		z.IDs = declared.IDs(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Erasures")
+		err = msgp.WrapError(err, "Debts")
 		return
 	}
-	if zb0003 > z37cb29f1limitArrays {
+	if zb0005 > z37cb29f1limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Erasures) >= int(zb0003) {
-		z.Erasures = (z.Erasures)[:zb0003]
+	if cap(z.Debts) >= int(zb0005) {
+		z.Debts = (z.Debts)[:zb0005]
 	} else {
-		z.Erasures = make([]Erasure, zb0003)
+		z.Debts = make([]uint64, zb0005)
 	}
-	for za0002 := range z.Erasures {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0002 := range z.Debts {
+		z.Debts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Erasures", za0002)
+			err = msgp.WrapError(err, "Debts", za0002)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		z.Erasures[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Erasures", za0002, "Index")
-			return
-		}
-		z.Erasures[za0002].Meter, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Erasures", za0002, "Meter")
-			return
-		}
-		z.Erasures[za0002].Horizon, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Erasures", za0002, "Horizon")
-			return
-		}
-	}
-	z.LastWrite, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastWrite")
-		return
 	}
 	o = bts
 	return
@@ -388,19 +332,15 @@ func (z *ScanFrame) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Erasures {
-		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Erasures[za0002].Meter) + msgp.Int64Size
-	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Debts) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -424,6 +364,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Whereabouts)
 	o = msgp.AppendBool(o, z.Popular)
+	o = msgp.AppendUint8(o, uint8(z.View))
 	return
 }
 
@@ -435,8 +376,8 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -485,6 +426,15 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Popular")
 		return
 	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "View")
+			return
+		}
+		z.View = View(zb0002)
+	}
 	o = bts
 	return
 }
@@ -497,6 +447,34 @@ func (z *ScanRequest) Msgsize() (s int) {
 	} else {
 		s += z.Digest.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z View) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = View(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z View) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }

@@ -4,6 +4,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
 
@@ -12,6 +13,7 @@ import (
 //msgp:replace whereabouts.Kind with:uint8
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace Ticket with:uint64
+//msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:4194304
 
 // Limits on one write call, in bytes of encoded batches.
@@ -33,6 +35,8 @@ type WriteRequest struct {
 	Writer, Sequence uint64
 	// Nodes is how many nodes the whole write is waiting on.
 	Nodes uint32
+	// Tries is how often the write has been sent to register its meters, or to take their turns.
+	Tries uint32
 	// Relay asks a seat that does not lead to pass its pieces to the leader, which the sender cannot reach.
 	Relay  bool
 	Pieces []WritePiece
@@ -62,8 +66,10 @@ type WritePiece struct {
 	// registered. With zero, the leader answers Unregistered if the piece has
 	// a (feeder, meter) pair that it does not already store.
 	Registered whereabouts.Stamp
-	Kind       whereabouts.Kind
-	Batch      []byte
+	// Joined are the ascending pairs whose joined feeders that registration found, and had yield.
+	Joined []string
+	Kind   whereabouts.Kind
+	Batch  []byte
 	// Restore, unless zero, is the run of a restore that sends it.
 	Restore uint64
 }
@@ -78,11 +84,13 @@ type WriteResult struct {
 	Fault Fault
 	// Index is a committed entry of the range, with OK, Unregistered, Forgotten, Outdated and Overtaken, and perhaps NotLeader.
 	Index whereabouts.Stamp
-	// Unregistered lists the series that need a directory entry, by their
+	// Unregistered lists the series that need a directory entry or a turn, by their
 	// position among the batch's series.
 	Unregistered []uint32
 	// Notify says that the entries are not enough: the meters' other feeders must be told.
 	Notify bool
+	// IDs comes with Unregistered, and says which of those feeders must yield.
+	IDs declared.IDs
 	// Sifted says that each directory entry in the piece was its meter's first, but perhaps for those at the positions in Familiar.
 	Sifted   bool
 	Familiar []uint32

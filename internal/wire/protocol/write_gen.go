@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -16,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -34,6 +35,10 @@ func (z *WritePiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.BeganBy))
 	o = msgp.AppendBool(o, z.Asks)
 	o = msgp.AppendUint64(o, uint64(z.Registered))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
+	for za0001 := range z.Joined {
+		o = msgp.AppendString(o, z.Joined[za0001])
+	}
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBytes(o, z.Batch)
 	o = msgp.AppendUint64(o, z.Restore)
@@ -48,8 +53,8 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Range.UnmarshalMsg(bts)
@@ -108,36 +113,58 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Registered = whereabouts.Stamp(zb0005)
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Joined")
+		return
+	}
+	if zb0006 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Joined) >= int(zb0006) {
+		z.Joined = (z.Joined)[:zb0006]
+	} else {
+		z.Joined = make([]string, zb0006)
+	}
+	for za0001 := range z.Joined {
+		z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joined", za0001)
+			return
+		}
+	}
 	{
-		var zb0006 uint8
-		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Kind")
 			return
 		}
-		z.Kind = whereabouts.Kind(zb0006)
+		z.Kind = whereabouts.Kind(zb0007)
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadBytesHeader(bts)
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Batch")
 		return
 	}
-	if zb0007 > z1ada6268limitArrays {
+	if zb0008 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if z.Batch == nil || uint32(cap(z.Batch)) < zb0007 {
-		z.Batch = make([]byte, zb0007)
+	if z.Batch == nil || uint32(cap(z.Batch)) < zb0008 {
+		z.Batch = make([]byte, zb0008)
 	} else {
-		z.Batch = z.Batch[:zb0007]
+		z.Batch = z.Batch[:zb0008]
 	}
-	if uint32(len(bts)) < zb0007 {
+	if uint32(len(bts)) < zb0008 {
 		err = msgp.ErrShortBytes
 		return
 	}
-	copy(z.Batch, bts[:zb0007])
-	bts = bts[zb0007:]
+	copy(z.Batch, bts[:zb0008])
+	bts = bts[zb0008:]
 	z.Restore, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Restore")
@@ -149,7 +176,11 @@ func (z *WritePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
+	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + z.End.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Joined {
+		s += msgp.StringPrefixSize + len(z.Joined[za0001])
+	}
+	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint64Size
 	return
 }
 
@@ -219,11 +250,12 @@ func (z *WriteReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint32(o, z.Nodes)
+	o = msgp.AppendUint32(o, z.Tries)
 	o = msgp.AppendBool(o, z.Relay)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
 	for za0001 := range z.Pieces {
@@ -244,8 +276,8 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Writer, bts, err = msgp.ReadUint64Bytes(bts)
@@ -261,6 +293,11 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Nodes, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Nodes")
+		return
+	}
+	z.Tries, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tries")
 		return
 	}
 	z.Relay, bts, err = msgp.ReadBoolBytes(bts)
@@ -296,7 +333,7 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Pieces {
 		s += z.Pieces[za0001].Msgsize()
 	}
@@ -306,8 +343,8 @@ func (z *WriteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -319,6 +356,7 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Unregistered[za0001])
 	}
 	o = msgp.AppendBool(o, z.Notify)
+	o = msgp.AppendUint8(o, uint8(z.IDs))
 	o = msgp.AppendBool(o, z.Sifted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Familiar)))
 	for za0002 := range z.Familiar {
@@ -348,8 +386,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Fault.UnmarshalMsg(bts)
@@ -393,25 +431,34 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Notify")
 		return
 	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		z.IDs = declared.IDs(zb0004)
+	}
 	z.Sifted, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Sifted")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Familiar")
 		return
 	}
-	if zb0004 > z1ada6268limitArrays {
+	if zb0005 > z1ada6268limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Familiar) >= int(zb0004) {
-		z.Familiar = (z.Familiar)[:zb0004]
+	if cap(z.Familiar) >= int(zb0005) {
+		z.Familiar = (z.Familiar)[:zb0005]
 	} else {
-		z.Familiar = make([]uint32, zb0004)
+		z.Familiar = make([]uint32, zb0005)
 	}
 	for za0002 := range z.Familiar {
 		z.Familiar[za0002], bts, err = msgp.ReadUint32Bytes(bts)
@@ -442,13 +489,13 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 	}
 	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ticket")
 			return
 		}
-		z.Ticket = Ticket(zb0005)
+		z.Ticket = Ticket(zb0006)
 	}
 	bts, err = z.Restores.UnmarshalMsg(bts)
 	if err != nil {
@@ -456,13 +503,13 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0006 uint64
-		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "BeganBy")
 			return
 		}
-		z.BeganBy = whereabouts.Stamp(zb0006)
+		z.BeganBy = whereabouts.Stamp(zb0007)
 	}
 	o = bts
 	return
@@ -470,7 +517,7 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + z.Fault.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Unregistered) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Familiar) * (msgp.Uint32Size)) + msgp.BoolSize
 	if z.Horizon == nil {
 		s += msgp.NilSize
 	} else {

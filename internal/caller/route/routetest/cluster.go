@@ -24,8 +24,6 @@ type Cluster struct {
 	BlockPoints, FrameBytes int
 	// Relays means that the seats reach their leaders, even those that clients do not.
 	Relays bool
-	// WideDeletes means that listings name no meter for a delete, as for one of a whole feeder.
-	WideDeletes bool
 	// Orders are those of the keepers that are seated from now on.
 	Orders [cluster.Voters]cluster.Order
 
@@ -40,9 +38,7 @@ type Cluster struct {
 	saves  map[uint64]int
 	faults []string
 	// removed has the deleted points. Each begins a new era in every range.
-	removed []removal
-	// written has the earliest time of each write of points. Its length is every range's index in a listing of feeders.
-	written []int64
+	removed []Row
 }
 
 // shard is a range.
@@ -192,6 +188,8 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.roster(addr, Decode[protocol.RosterRequest](request)))}
 	case protocol.MethodWrite:
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
+	case protocol.MethodYield, protocol.MethodJoin: // the model's ranges take no turns
+		return [][]byte{Encode(&protocol.WriteResult{})}
 	case protocol.MethodScan, protocol.MethodLookUp:
 		scan := Decode[protocol.ScanRequest](request)
 		if scan.Digest != nil {

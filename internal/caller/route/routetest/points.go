@@ -30,9 +30,6 @@ func (c *Cluster) put(key string, times []int64, values []float64) {
 		c.series = slices.Insert(c.series, at, &series{key: key})
 	}
 	s := c.series[at]
-	if key[0] == keys.SpacePoints && len(times) > 0 {
-		c.written = append(c.written, slices.Min(times))
-	}
 	for i, time := range times {
 		if j, found := slices.BinarySearch(s.times, time); found {
 			s.values[j] = values[i]
@@ -50,8 +47,35 @@ func (c *Cluster) Load(name keys.Series, times []int64, values []float64) {
 	c.put(name.Key(), times, values)
 }
 
-// Remove deletes points without a client.
-func (c *Cluster) Remove(gone func(Row) bool) { c.remove(gone, 0) }
+// Send is Load, as a write that has been settled leaves it: a point that names a feeder replaces its copy with none, and one that names none makes no copy.
+func (c *Cluster) Send(name keys.Series, time int64, value float64) {
+	c.Load(name, []int64{time}, []float64{value})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holding := func(feeder string) (*series, int) {
+		if at, found := c.find(keys.Series{Feeder: feeder, Meter: name.Meter, Channel: name.Channel}.Key()); found {
+			if i, found := slices.BinarySearch(c.series[at].times, time); found {
+				return c.series[at], i
+			}
+		}
+		return nil, 0
+	}
+	unnamed, i := holding("")
+	if unnamed != nil && slices.ContainsFunc(c.namedFeeders(name.Meter), func(feeder string) bool { s, _ := holding(feeder); return s != nil }) {
+		unnamed.times, unnamed.values = slices.Delete(unnamed.times, i, i+1), slices.Delete(unnamed.values, i, i+1)
+		c.removed = append(c.removed, Row{Series: keys.Series{Meter: name.Meter, Channel: name.Channel}, Time: time})
+	}
+}
+
+func (c *Cluster) namedFeeders(meter string) (feeders []string) {
+	entries := keys.Directory(meter)
+	for at, _ := c.find(entries.Start.Series); at < len(c.series) && c.series[at].key < entries.End.Series; at++ {
+		if _, id, _, _ := keys.Cut(c.series[at].key); len(keys.AppendIDText(nil, id)) > 0 {
+			feeders = append(feeders, string(keys.AppendIDText(nil, id)))
+		}
+	}
+	return feeders
+}
 
 // Delete removes a span that lies in one range. As a real one, it turns back the writes that were sent without knowing of it.
 func (c *Cluster) Delete(span keys.Span) {
@@ -63,21 +87,8 @@ func (c *Cluster) Delete(span keys.Span) {
 	s.deleted = s.index
 }
 
-// Expire is a step of retention. As a real one, it counts also if it finds no point.
-func (c *Cluster) Expire(horizon int64) {
-	c.remove(func(row Row) bool { return row.Time < horizon }, horizon)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.removed = append(c.removed, removal{Row{Time: horizon - 1}, horizon})
-}
-
-// removal has a horizon if it was by retention.
-type removal struct {
-	Row
-	horizon int64
-}
-
-func (c *Cluster) remove(gone func(Row) bool, horizon int64) {
+// Remove deletes points without a client.
+func (c *Cluster) Remove(gone func(Row) bool) {
 	for _, row := range c.Rows() {
 		if gone(row) {
 			c.mu.Lock()
@@ -85,7 +96,7 @@ func (c *Cluster) remove(gone func(Row) bool, horizon int64) {
 			s := c.series[at]
 			i, _ := slices.BinarySearch(s.times, row.Time)
 			s.times, s.values = slices.Delete(s.times, i, i+1), slices.Delete(s.values, i, i+1)
-			c.removed = append(c.removed, removal{row, horizon})
+			c.removed = append(c.removed, row)
 			c.mu.Unlock()
 		}
 	}
@@ -210,25 +221,10 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 	}
 	selection.Span = selection.Span.Intersect(s.route.Span)
 	start, mark := selection.Span.Start, protocol.Bookmark{Era: protocol.Era{Deletion: uint64(len(c.removed))}}
-	var lastWrite uint64
-	if request.ListsFeeders() {
-		mark.Index = uint64(len(c.written))
-		for lastWrite = mark.Index; lastWrite > 0 && c.written[lastWrite-1] >= selection.To; {
-			lastWrite--
-		}
-	}
-	var erasures []protocol.Erasure
+	var moved whereabouts.Stamp
 	for i, row := range c.removed {
-		if from, to := selection.Window([]byte(row.Key())); request.WantsErasures() && row.Feeder == "" && from <= row.Time && row.Time < to {
-			span := keys.Meter(row.Feeder, row.Meter)
-			if c.WideDeletes {
-				span = keys.Feeders(row.Feeder, row.Feeder)
-			}
-			erasure := protocol.NewErasure(uint64(i+1), span)
-			if row.horizon != 0 {
-				erasure.Meter, erasure.Horizon = "", row.horizon
-			}
-			erasures = append(erasures, erasure)
+		if from, to := selection.Window([]byte(row.Key())); row.Feeder == "" && from <= row.Time && row.Time < to && len(c.namedFeeders(row.Meter)) > 0 {
+			moved = whereabouts.Stamp(i + 1)
 		}
 	}
 	var body []byte
@@ -244,13 +240,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Erasures: erasures, LastWrite: lastWrite}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Erasures: erasures, LastWrite: lastWrite}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}

@@ -35,7 +35,11 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			right := s.refound(c)
 			return Effect{Changed: right != nil, Right: right}
 		}
-		if c.Action == Delete {
+		if c.Action == Turn && c.Turns != nil {
+			s.changeTurns(c.Turns)
+			return Effect{Changed: true}
+		}
+		if c.Action == Delete || c.Action == Drop {
 			return Effect{Changed: s.delete(c)}
 		}
 		if c.Action == Retain {
@@ -57,7 +61,11 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
 				s.note(w)
 			}
-			s.noteClaims(w)
+			if s.noteClaims(w); w.takesTurns() {
+				s.Turns = s.Turns.Saving(s.Stamp(), w.Batch, w.Joined, s.Erased.Retention.Oldest())
+			} else if w.Kind == whereabouts.Amend {
+				s.Turns = s.Turns.Amending(s.Stamp(), w.Batch)
+			}
 		}
 	}
 	s.Retries.evict()
@@ -76,11 +84,14 @@ func (s *State) Judge(w *Write) Verdict {
 	if verdict == Saved && s.isOvertaken(w) {
 		return Fenced
 	}
-	if verdict == Saved && w.Kind == whereabouts.Points && w.Since < s.Erased.Deleted {
+	if verdict == Saved && w.Kind.Stores() && w.Since < s.Erased.Deleted {
 		return Outdated
 	}
 	if verdict == Saved && w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked)) {
 		return Stale
+	}
+	if verdict == Saved && w.takesTurns() {
+		return s.judgeByTurns(w)
 	}
 	return verdict
 }
@@ -156,7 +167,8 @@ func (s *State) change(c *Change) {
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
 		if c.Number == s.LastMarked() && c.Span.Empty() {
-			s.Lost, s.Unrestored, s.Restores = keys.Span{}, nil, nil
+			s.Lost, s.Unrestored = keys.Span{}, nil
+			s.setRestores(nil)
 		} else if c.Number == s.LastMarked() {
 			s.Lost = keys.Spans{s.Lost}.Within(s.Descriptor.Span).Without(c.Span).Hull()
 		}
@@ -173,6 +185,7 @@ func (s *State) acceptLoss(c *Change) {
 	}
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
+	s.Turns = s.Turns.AfterLoss(s.Stamp())
 	s.Claims = nil // no change could outbid one whose entry is lost
 }
 
@@ -226,5 +239,6 @@ func (s *State) split(c *Change) *State {
 	s.Restores, right.Restores = s.Restores.Within(s.Descriptor.Span), s.Restores.Within(right.Descriptor.Span)
 	right.Retries.Writers = slices.Clone(s.Retries.Writers)
 	s.Whereabouts, right.Whereabouts = s.Whereabouts.Half(s.Stamp(), s.Descriptor.Span), s.Whereabouts.Half(s.Stamp(), right.Descriptor.Span)
+	s.Turns, right.Turns = s.Turns.Half(s.Descriptor.Span), s.Turns.Half(right.Descriptor.Span)
 	return &right
 }

@@ -4,6 +4,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
@@ -33,6 +34,10 @@ type Write struct {
 	Checked whereabouts.Stamp
 	// Restore, unless zero, is the run of a restore that sends it. It is absent before format 3.
 	Restore uint64
+	// Registered says that Checked is a registration's. Joined are the ascending pairs for which that found joined feeders.
+	// Both are absent before format 4.
+	Registered bool
+	Joined     []string
 }
 
 // Action is the kind of a Change. The numbers are stored.
@@ -82,6 +87,10 @@ const (
 	StepRestore
 	// Refound accepts the loss of all seats of another range: a new one, with id Number, Level, Epoch and Branches, takes its Span.
 	Refound
+	// Turn makes the change in Turns.
+	Turn
+	// Drop is a Delete of copies on the empty feeder that named feeders have replaced. No restore holds it up.
+	Drop
 
 	endOfActions
 )
@@ -116,6 +125,8 @@ type Change struct {
 	Branches []lineage.Branch
 	// Unused keeps the place of a field that stored entries may have.
 	Unused uint64
+	// Turns is absent before format 4.
+	Turns *turns.Change
 }
 
 // AltersVoters reports whether Raft must treat the change as one of configuration.

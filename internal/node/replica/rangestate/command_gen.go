@@ -6,6 +6,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 
@@ -48,8 +49,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Number)
@@ -113,6 +114,15 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Unused)
+	if z.Turns == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Turns.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns")
+			return
+		}
+	}
 	return
 }
 
@@ -314,6 +324,25 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Turns = nil
+		} else {
+			if z.Turns == nil {
+				z.Turns = new(turns.Change)
+			}
+			bts, err = z.Turns.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turns")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -352,6 +381,11 @@ func (z *Change) Msgsize() (s int) {
 		s += z.Branches[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.Turns == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Turns.Msgsize()
+	}
 	return
 }
 
@@ -457,8 +491,8 @@ func (z *Command) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Writer)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendUint64(o, z.Since)
@@ -466,6 +500,11 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Checked))
 	o = msgp.AppendUint64(o, z.Restore)
+	o = msgp.AppendBool(o, z.Registered)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Joined)))
+	for za0001 := range z.Joined {
+		o = msgp.AppendString(o, z.Joined[za0001])
+	}
 	return
 }
 
@@ -553,6 +592,39 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Registered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Joined")
+			return
+		}
+		if zb0005 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Joined) >= int(zb0005) {
+			z.Joined = (z.Joined)[:zb0005]
+		} else {
+			z.Joined = make([]string, zb0005)
+		}
+		for za0001 := range z.Joined {
+			z.Joined[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Joined", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -567,6 +639,9 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Joined {
+		s += msgp.StringPrefixSize + len(z.Joined[za0001])
+	}
 	return
 }

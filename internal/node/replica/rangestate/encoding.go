@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/points/batch"
 )
 
@@ -30,6 +31,9 @@ func Restore(snapshot []byte) (*State, error) {
 	s := new(State)
 	if err := decode("a range's snapshot", snapshot, s.UnmarshalMsg, s.checkKnown); err != nil {
 		return nil, err
+	}
+	if s.Turns == nil {
+		s.Turns = turns.OfEarlierRelease(s.Descriptor.Span)
 	}
 	return s, nil
 }

@@ -36,10 +36,11 @@ func (r Retention) Oldest() int64 {
 
 // delete takes effect only if the sender knew of the last one, and so at most once.
 func (s *State) delete(c *Change) bool {
-	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) || s.Restores.HoldsAnyOf(c.Selections) {
+	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) || c.Action == Delete && s.Restores.HoldsAnyOf(c.Selections) {
 		return false
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
+	s.Turns = s.Turns.Removing(s.Stamp(), c.Selections, c.Action == Drop)
 	s.restartProof()
 	return true
 }

@@ -59,7 +59,8 @@ func (s *State) stepRestore(c *Change) bool {
 	if c.Order.Step == restoring.Lift && c.Order.Strict && len(marks) < len(s.Restores) {
 		s.Lifted = append(slices.Clone(s.Lifted[max(0, len(s.Lifted)+1-maxLifted):]), c.Order.Run)
 	}
-	s.Restores, s.RestoreMarked = marks, s.Applied.Index
+	s.setRestores(marks)
+	s.RestoreMarked = s.Applied.Index
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 )
 
@@ -13,7 +14,9 @@ func (s *State) refound(c *Change) *State {
 	if s.Descriptor.Moving() || c.Span.Overlaps(s.Descriptor.Span) || c.Span.Empty() {
 		return nil
 	}
-	return Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
+	made := Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
+	made.Turns = &turns.Record{Rule: s.Turns.Rule}
+	return made
 }
 
 // Refounded returns the first state of the range that a Refound makes.

@@ -27,17 +27,21 @@ const (
 	Outside
 	// Stale: the record of whereabouts has been doubted since the points were checked.
 	Stale
-	// Outdated: it was sent before the sender knew of the range's last delete, and has not been saved.
+	// Outdated: it was sent before the sender knew of the range's last delete, or of its meters' last change of turn, and has not been saved.
 	Outdated
 	// Held: a restore holds some of its points.
 	Held
 	// Fenced: it is a restore's, and that run may no longer write, or a setting's value, and a later change has begun.
 	Fenced
+	// OutOfTurn: another feeder may have the turn to write one of its meters.
+	OutOfTurn
+	// Indebted: it would add to debts that have reached their bound.
+	Indebted
 )
 
 // Final reports whether the piece is not to be sent to the same range again. If it is, only the leader says how.
 func (v Verdict) Final() bool {
-	return v != Forgotten && v != Stale && v != Outdated && v != Held && v != Fenced
+	return v == Saved || v == Repeated || v == Superseded || v == Outside
 }
 
 // Retries makes each write take effect at most once, so that a delayed copy
@@ -68,6 +72,14 @@ func (r *Retries) HorizonOf(writer uint64) *int64 {
 		return new(r.Writers[at].Horizon)
 	}
 	return nil
+}
+
+// IndexOf returns the entry that saved a writer's last piece.
+func (r *Retries) IndexOf(writer uint64) (index uint64, known bool) {
+	if at, known := r.find(writer); known {
+		return r.Writers[at].Index, true
+	}
+	return 0, false
 }
 
 // Judge returns the verdict that w would get now, bounds aside.

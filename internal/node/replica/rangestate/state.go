@@ -9,6 +9,7 @@ import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
@@ -68,12 +69,14 @@ type State struct {
 	Lifted []uint64
 	// Salvaged is the latest Salvage entry, and Offered the index at which its keeper had offered its store.
 	Salvaged, Offered uint64
+	// Turns is absent before format 4, and never nil once decoded.
+	Turns *turns.Record
 }
 
 // Genesis returns the first state of a founding range.
 func Genesis(descriptor cluster.Descriptor) *State {
 	at := descriptor.Changed
-	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index}
+	return &State{Applied: at, Descriptor: descriptor, Floor: at.Index, Checkpoint: at.Index, Turns: new(turns.Record)}
 }
 
 // Settled reports whether no move, split or change of keepers is still under way.

@@ -5,6 +5,7 @@ package rangestate
 import (
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 
@@ -19,8 +20,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -130,6 +131,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Salvaged)
 	o = msgp.AppendUint64(o, z.Offered)
+	if z.Turns == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Turns.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns")
+			return
+		}
+	}
 	return
 }
 
@@ -450,6 +460,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Turns = nil
+		} else {
+			if z.Turns == nil {
+				z.Turns = new(turns.Record)
+			}
+			bts, err = z.Turns.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turns")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -486,5 +515,10 @@ func (z *State) Msgsize() (s int) {
 		s += z.Departed[za0004].Msgsize()
 	}
 	s += z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lifted) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	if z.Turns == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Turns.Msgsize()
+	}
 	return
 }

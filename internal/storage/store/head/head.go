@@ -77,13 +77,6 @@ func (f *Family) over(t *table) *Head {
 // Series counts the series that have points in h.
 func (h *Head) Series() int { return int(h.series.Load()) }
 
-// Earliest returns the time of h's oldest point, or keys.MaxTime.
-func (h *Head) Earliest() int64 {
-	h.table.mu.RLock()
-	defer h.table.mu.RUnlock()
-	return h.minTime
-}
-
 // Bytes returns the memory that writes to h have taken.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
 

@@ -1,4 +1,4 @@
-package client
+package settle
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ func TestLookUpIsBoundedAndCoversItsReadings(t *testing.T) {
 		readings = append(readings, Reading{"1", channel, at}, Reading{"1", channel, at + quarter})
 		feeders["1"] = append(feeders["1"], fmt.Sprint(i))
 	}
-	slices.SortFunc(readings, compareReadings)
+	slices.SortFunc(readings, Reading.Compare)
 	for narrow, want := range map[bool]int{false: 100, true: 100 * len(readings)} {
 		var spans []keys.Span
 		for request := range requestsFor(readings, feeders, narrow) {

@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"meterline/client"
-	"meterline/internal/base/admission"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -40,10 +37,7 @@ type meterMinute struct {
 // value is that of the reading on any feeder. No two sets of a meter's readings have the same sum.
 func (m meterMinute) value() float64 { return float64(int64(1) << m.at) }
 
-// overtaken is the value of a copy that lands behind its replacement, and so was never current.
-const overtaken = -1 << 45
-
-// racingSite has readings with no feeder, with one, and with both. Every scan may be preceded by a replacement, or by a copy that is overtaken.
+// racingSite has readings with no feeder, and with one. Each of eight scans in a row is preceded by replacements.
 func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meterMinute]string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	f, c := start(t, 5)
@@ -57,23 +51,19 @@ func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meter
 			}
 			m := meterMinute{fmt.Sprint(meter), at}
 			all, feederOf[m] = append(all, m), []string{"", "9", "9"}[fate]
-			if f.put(feederOf[m], m.meter, "kw", at, m.value()); fate == 2 {
-				f.put("", m.meter, "kw", at, overtaken)
-			}
+			f.put(feederOf[m], m.meter, "kw", at, m.value())
 		}
 	}
 	f.Split(keys.EmptyFeeder.End)
-	now, quiet := maps.Clone(feederOf), r.IntN(12)
+	now, quiet := maps.Clone(feederOf), r.IntN(4)
 	f.beforeScans(func(*protocol.ScanRequest) {
-		if quiet--; quiet >= 0 {
+		if quiet--; quiet >= 0 || quiet < -8 {
 			return
 		}
 		for range 1 + seed%8 {
 			if m := all[r.IntN(len(all))]; now[m] == "" {
 				now[m] = []string{"5", "9"}[r.IntN(2)]
 				f.put(now[m], m.meter, "kw", m.at, m.value())
-			} else if feederOf[m] != "" {
-				f.put("", m.meter, "kw", m.at, overtaken)
 			}
 		}
 	})
@@ -83,7 +73,6 @@ func racingSite(t *testing.T, seed uint64) (c *client.Client, feederOf map[meter
 func forRacingSites(t *testing.T, check func(t *testing.T, c *client.Client, feederOf map[meterMinute]string)) {
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			client.NarrowSieve(t, []int{1, 10, 1000}[seed%3], 1000)
 			c, feederOf := racingSite(t, seed)
 			check(t, c, feederOf)
 		})
@@ -113,21 +102,6 @@ func TestPointsComeOnceWhileReadingsGetTheirFeeders(t *testing.T) {
 		rows, err := read(t.Context(), c, client.Query{All: true})
 		if must(t, err); len(once(t, rows)) != len(feederOf) {
 			t.Errorf("%d of %d readings are given", len(rows), len(feederOf))
-		}
-	})
-}
-
-func TestTheEmptyFeederAloneGivesNoCopyThatLandsBehindItsReplacement(t *testing.T) {
-	forRacingSites(t, func(t *testing.T, c *client.Client, _ map[meterMinute]string) {
-		rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})
-		must(t, err)
-		given := once(t, rows)
-		rows, err = read(t.Context(), c, client.Query{All: true})
-		must(t, err)
-		for m, feeder := range once(t, rows) {
-			if _, found := given[m]; feeder == "" && !found {
-				t.Errorf("%v still has no feeder, and was left out", m)
-			}
 		}
 	})
 }
@@ -182,59 +156,6 @@ func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
 
 var nine = keys.Feeders("9", "9")
 
-func readsNine(scan *protocol.ScanRequest) bool {
-	return !scan.ListsFeeders() && scan.Selection.Span.Covers(nine)
-}
-
-func TestAQueryWithTooManySeriesToRememberFailsOnlyIfOneIsReplaced(t *testing.T) {
-	client.NarrowSieve(t, 1000, 1)
-	for meter, fails := range map[string]bool{"1": false, "2": true, "3": false} {
-		f, c := start(t, 5)
-		f.put("", "1", "kw", 0, 1)
-		f.put("", "2", "kw", 0, 1)
-		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if readsNine(scan) {
-				f.put("9", meter, "kw", 0, 1)
-				f.put("9", "2", "kw", 1, 2)
-			}
-		})
-		rows, err := read(t.Context(), c, client.Query{All: true})
-		if errors.Is(err, client.ErrUnavailable) != fails {
-			t.Fatalf("meter %s: got %v and %v", meter, rows, err)
-		} else if fails {
-			wantMention(t, err.Error(), "sent again with one during the query")
-		} else {
-			must(t, err)
-			once(t, rows)
-		}
-	}
-}
-
-func TestACopyThatCannotBeLookedUpAfterItsScanIsNotGiven(t *testing.T) {
-	for _, partial := range []bool{false, true} {
-		f := newFake(t, 10, plain)
-		f.put("", "1", "kw", 0, 1)
-		f.put("5", "2", "kw", 0, 1)
-		f.Split(nine.Start)
-		f.Move(nine.Start, 5, 6, 7, 8, 9)
-		f.kill(5, 6, 7)
-		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if scan.Digest == nil && scan.Selection.Span.Overlaps(keys.EmptyFeeder) {
-				f.put("9", "1", "kw", 0, 2)
-			}
-		})
-		c := f.client(t, client.Config{Patience: time.Second})
-		rows, err := read(t.Context(), c, client.Query{Feeders: []client.FeederSpan{{Last: "5"}}, Partial: partial})
-		if gaps, marked := errors.AsType[*client.PartialError](err); !partial {
-			wantError(t, err, client.ErrUnavailable)
-		} else if !marked || len(rows) != 1 || rows[0].Feeder != "5" {
-			t.Errorf("got %v and %v", rows, err)
-		} else {
-			wantMention(t, gaps.Missing[0].From, `feeder "" meter "1"`)
-		}
-	}
-}
-
 func TestAnUnusedEmptyFeederCostsOneListing(t *testing.T) {
 	f, c := start(t, 5)
 	f.put("9", "1", "kw", 0, 2)
@@ -243,7 +164,7 @@ func TestAnUnusedEmptyFeederCostsOneListing(t *testing.T) {
 		if span := scan.Selection.Span; span != keys.EmptyFeeder && !span.Covers(nine) {
 			others.Add(1)
 		} else if span.Covers(nine) {
-			f.put("", "1", "kw", 0, overtaken)
+			f.put("", "1", "kw", 1, 7)
 		}
 	})
 	rows, err := read(t.Context(), c, client.Query{All: true})
@@ -289,109 +210,81 @@ func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
 	}
 }
 
-func TestATotalHasNoCopyThatLandsBehindItsReplacement(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("", "2", "kw", 0, 10)
-	f.put("9", "1", "kw", 0, 2)
-	landed := false
+var (
+	emptyFeeder    = []client.FeederSpan{client.Feeder("")}
+	growthByFeeder = client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true, Increase: true}
+)
+
+// beforeTotalsOf has meanwhile run whenever some keys are about to be added up.
+func (f *fake) beforeTotalsOf(span keys.Span, meanwhile func()) {
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Digest != nil && scan.Digest.Kind == digest.Totals {
-			f.put("", "1", "kw", 0, overtaken)
-			landed = true
+		if scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Covers(span) {
+			meanwhile()
 		}
 	})
-	// The one reading that counts holds for one minute of the ten.
-	if each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: emptyFeeder}, Total: true}); !landed || each[""] != 1 {
-		t.Errorf("the total is %v", each)
-	}
 }
 
-// A query that has given all of the empty feeder holds no more than it has borrowed, beside what any query may.
-func TestWhatAQueryRemembersIsBorrowedAndDoesNotGrowWithNames(t *testing.T) {
-	const series, own = 20_000, 2 << 20
-	f, c := start(t, 5)
-	long := strings.Repeat("x", 500)
-	for i := range series {
-		f.put("", "1", fmt.Sprint(long, i), 0, 1)
-	}
-	f.put("9", "2", "kw", 0, 1)
-	borrowed := 0
-	rows := c.Query(admission.WithSpare(t.Context(), func(bytes int) bool { borrowed += bytes; return true }), client.Query{All: true})
-	for range series + 1 {
-		if !rows.Next() {
-			t.Fatalf("the answer is short: %v", rows.Err())
+func (f *fake) removeMeter(meter string) {
+	f.Remove(func(row routetest.Row) bool { return row.Meter == meter })
+}
+
+func TestATotalThatIsOvertakenEveryTimeFailsOrGoesWithoutTheEmptyFeeder(t *testing.T) {
+	for _, partial := range []bool{false, true} {
+		f, c := start(t, 5)
+		for meter := range 20 {
+			f.put("", fmt.Sprint(meter), "kw", 0, 1)
 		}
-	}
-	held, lent := liveBytes(), borrowed
-	rows.Close()
-	must(t, rows.Err())
-	if held -= liveBytes(); lent == 0 || lent > own || held > lent+own || borrowed != 0 {
-		t.Errorf("it held %d bytes, borrowed %d and kept %d", held, lent, borrowed)
+		replaced := 0
+		f.beforeTotalsOf(nine, func() {
+			f.put("9", fmt.Sprint(replaced), "kw", 0, 1)
+			replaced++
+		})
+		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true})
+		if _, given := each[""]; given || (len(each) > 0) != partial {
+			t.Errorf("partial %v: got %v", partial, each)
+		}
+		if gaps, marked := errors.AsType[*client.PartialError](err); marked != partial {
+			t.Fatalf("partial %v: got %v", partial, err)
+		} else if marked {
+			wantMention(t, gaps.Missing[0].From, `feeder ""`)
+		} else {
+			wantError(t, err, client.ErrUnavailable)
+		}
+		wantMention(t, err.Error(), "sent again with one during the query")
 	}
 }
 
-func liveBytes() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC() // for what lay in pools
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
-func TestAQueryThatCanBorrowNothingFailsOnlyIfAReadingIsReplaced(t *testing.T) {
-	client.BorrowEveryClaim(t)
-	for _, room := range []bool{false, true} {
-		for _, meter := range []string{"1", "2"} {
-			f, c := start(t, 5)
-			f.put("", "1", "kw", 0, 1)
-			f.beforeScans(func(scan *protocol.ScanRequest) {
-				if readsNine(scan) {
-					f.put("9", meter, "kw", 0, 1)
-				}
-			})
-			rows, err := read(admission.WithSpare(t.Context(), func(int) bool { return room }), c, client.Query{All: true})
-			if !room && meter == "1" {
-				wantError(t, err, client.ErrUnavailable)
-				wantMention(t, err.Error(), "memory")
-			} else if must(t, err); once(t, rows)[meterMinute{"1", 0}] != "" || rows[0].Meter != "1" {
-				t.Errorf("got %v", rows)
-			}
+func TestAnAnswerThatIsTooLongToHoldEndsWithAnErrorIfItMayHaveAReadingTwice(t *testing.T) {
+	const meters = 5000
+	for meter, fails := range map[string]bool{"1": true, "new": false} {
+		f, c := start(t, 5)
+		for meter := range meters {
+			f.register("", fmt.Sprint(meter))
+		}
+		f.beforeTotalsOf(nine, func() { f.register("9", meter) })
+		each, err := sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true})
+		if errors.Is(err, client.ErrUnavailable) != fails || !maps.Equal(each, map[string]float64{"": 10 * meters}) {
+			t.Errorf("meter %s: got %v and %v", meter, each, err)
 		}
 	}
 }
 
-func TestAForgottenReadingThatIsReplacedAndDeletedComesOnce(t *testing.T) {
-	client.BorrowEveryClaim(t)
+func TestATotalThatOverlapsAReplacementAndItsDeleteHasTheGrowthOnce(t *testing.T) {
 	f, c := start(t, 5)
-	f.put("", "1", "kw", 0, 1)
-	replaced := false
+	f.register("", "1")
+	f.register("", "2")
+	var replaced, deleted bool
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if replaced {
-			f.Remove(func(routetest.Row) bool { return true })
-		} else if replaced = readsNine(scan); replaced {
-			f.put("9", "1", "kw", 0, 1)
+		switch totals := scan.Digest != nil && scan.Digest.Kind == digest.Totals; {
+		case !replaced && totals && scan.Selection.Span.Covers(nine):
+			f.register("9", "1")
+			replaced = true
+		case replaced && !deleted && !totals:
+			f.removeMeter("1")
+			deleted = true
 		}
 	})
-	rows, err := read(admission.WithSpare(t.Context(), func(int) bool { return false }), c, client.Query{All: true})
-	if err == nil {
-		t.Fatalf("the answer is %v", rows)
-	}
-	wantError(t, err, client.ErrUnavailable)
-	wantMention(t, err.Error(), "a delete")
-}
-
-func TestFewSeriesAreHeldAtATime(t *testing.T) {
-	f, c := start(t, 5)
-	for meter := range 2000 {
-		f.put("", fmt.Sprint(meter), "kw", 0, 1)
-	}
-	f.put("9", "a", "kw", 0, 1)
-	client.BorrowEveryClaim(t)
-	borrowed := 0
-	rows := c.Query(admission.WithSpare(t.Context(), func(bytes int) bool { borrowed += bytes; return true }), client.Query{All: true})
-	defer rows.Close()
-	// Each series of a batch is claimed, in 32 bytes, before the first is given.
-	if !rows.Next() || borrowed == 0 || borrowed > 512*32 {
-		t.Errorf("%d series were held: %v", borrowed/32, rows.Err())
+	if each := sums(t, c, growthByFeeder); !deleted || !maps.Equal(each, map[string]float64{"": 10}) {
+		t.Errorf("got %v", each)
 	}
 }

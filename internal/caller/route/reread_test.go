@@ -1,0 +1,61 @@
+package route_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// Readings get their feeders before some calls of the query. The first to do so gives its meter a feeder that the directory did not list.
+func TestAMetersAnswerHasEachReadingOnceWhileTheyGetTheirFeeders(t *testing.T) {
+	for seed := range uint64(400) {
+		c := &chaos{world: newWorld(t, seed, 8)}
+		c.cluster.FrameBytes = 40
+		for meter, feeders := range [][]string{{""}, {"", "", "1", "2"}} {
+			for _, channel := range []string{"", "kw", "volts"} {
+				name := keys.Series{Meter: fmt.Sprint(meter), Channel: channel}
+				c.cluster.Split(keys.Key{Series: name.Key(), Time: -c.rand.Int64N(120)})
+				for at := int64(-60); at < 0; at++ {
+					if c.rand.IntN(12) == 0 {
+						name.Feeder = feeders[c.rand.IntN(len(feeders))]
+					}
+					c.cluster.Send(name, at, float64(-at))
+				}
+			}
+		}
+		for range c.rand.IntN(12) {
+			c.disturb()
+		}
+		request := meters("0", "1")
+		if seed%2 == 1 {
+			c.expect(request) // so that it guesses the feeders
+		}
+		before := c.cluster.Rows()
+		want := routetest.Answer(before, request)
+		if seed%4 >= 2 {
+			request.Digest, want = &digest.Spec{Kind: digest.Latest}, slices.DeleteFunc(want, func(r routetest.Row) bool { return r.Time != -1 })
+		}
+		moves := 40
+		c.serve = func(call *route.Call) reply {
+			for ; moves > 0 && c.rand.IntN(3) > 0; moves-- {
+				if r := before[c.rand.IntN(len(before))]; r.Feeder == "" {
+					c.cluster.Send(keys.Series{Feeder: "3", Meter: r.Meter, Channel: r.Channel}, r.Time, r.Value)
+				}
+			}
+			return c.unreliable(call)
+		}
+		k := c.startQuery(request)
+		c.runWhile(func() bool { return true })
+		if err := k.op.Err(); err != nil || !slices.EqualFunc(k.rows, want, func(got, want routetest.Row) bool {
+			got.Feeder = want.Feeder
+			return got == want
+		}) {
+			t.Fatalf("seed %d: %v, with\n%v, want\n%v", seed, err, k.rows, want)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// Standing is what the ranges that a query has read as stored have said of themselves.
+type Standing struct {
+	// IDs is their rule. While they differ, it is the one that joins least.
+	IDs declared.IDs
+	// debts are those that all of them have.
+	debts []uint64
+	heard bool
+}
+
+// Add takes in what other ranges have said.
+func (s *Standing) Add(other Standing) {
+	switch {
+	case !s.heard:
+		*s = other
+	case other.heard:
+		if s.IDs == declared.IDsUnique || other.IDs == declared.IDsPerFeeder {
+			s.IDs = other.IDs
+		}
+		s.debts = slices.DeleteFunc(slices.Clone(s.debts), func(index uint64) bool { return !slices.Contains(other.debts, index) })
+	}
+}
+
+// Owes reports whether each of the ranges has all those debts.
+func (s *Standing) Owes(debts []uint64) bool {
+	return !slices.ContainsFunc(debts, func(index uint64) bool { return !slices.Contains(s.debts, index) })
+}
+
+// Standing is for a query of points as stored.
+func (q *Query) Standing() Standing { return q.standing }
+
+// AsAmendment makes the write a payer's. Each piece waits for a Check, which lapses if its keys are written or deleted. It is for before the first Step.
+func (w *Write) AsAmendment() { w.rounds.kind, w.rounds.needsChecks = whereabouts.Amend, true }
+
+// join is a pair that is being registered, and the pairs of its meter that must yield to it.
+type join struct {
+	pair   string
+	others []string
+}
+
+// indexesOf returns where the write has the points of a pair.
+func (r *rounds) indexesOf(pair string) (from, to int) {
+	span := keys.Under(pair)
+	return r.points.Search(span.Start), r.points.Search(span.End)
+}
+
+// planTurns returns the pairs that must yield to the registration's pieces.
+//
+// A write may have a meter under two joined feeders, which cannot both have the turn. The later one then waits.
+func (g *registration) planTurns(found map[string][]string) (yielding []keys.Span) {
+	if len(found) == 0 {
+		return nil
+	}
+	r := g.rounds
+	var joins []join
+	for _, pair := range slices.Sorted(maps.Keys(found)) {
+		joins = append(joins, join{pair, found[pair]})
+	}
+	slices.SortFunc(g.pieces, func(a, b *piece) int { return a.from - b.from })
+	yieldsTo := map[string]*piece{}
+	g.pieces = slices.DeleteFunc(g.pieces, func(p *piece) bool {
+		if p.settled {
+			return true
+		}
+		own := within(joins, r, p, func(j join) string { return j.pair })
+		if at := slices.IndexFunc(own, func(j join) bool { return yieldsTo[j.pair] != nil }); at >= 0 {
+			p.after = yieldsTo[own[at].pair]
+			return true
+		}
+		p.joined = slices.Clone(p.joined) // the other half of a cut shares them
+		for _, j := range own {
+			if yieldsTo[j.pair] != nil {
+				from, _ := r.indexesOf(j.pair)
+				r.leaveForLater(p, from)
+				break
+			}
+			for _, other := range j.others {
+				if yielding = append(yielding, keys.Under(other)); r.restore == 0 {
+					yieldsTo[other] = p
+				}
+			}
+			// A restore takes no turn, but those who write after it must.
+			if r.restore != 0 {
+				yielding = append(yielding, keys.Under(j.pair))
+			} else if p.joined = append(p.joined, j.pair); r.takeLastValues(j) {
+				p.batch = nil
+			}
+		}
+		slices.Sort(p.joined)
+		p.joined = slices.Compact(p.joined)
+		return false
+	})
+	return yielding
+}
+
+// within returns those of some ascending pairs that a piece has points of.
+func within[T any](all []T, r *rounds, p *piece, pairOf func(T) string) []T {
+	if len(all) == 0 {
+		return nil
+	}
+	first, last := turns.PairOf(p.first.Series), r.points.Key(p.to-1).Series
+	all = all[sort.Search(len(all), func(i int) bool { return first <= pairOf(all[i]) }):]
+	return slices.Clone(all[:sort.Search(len(all), func(i int) bool { return last < pairOf(all[i]) })])
+}
+
+func (r *rounds) joinedIn(p *piece) []string {
+	return within(p.joined, r, p, func(pair string) string { return pair })
+}
+
+// leaveForLater ends a piece sooner. No attempt of the whole can be saved, as two of its pairs are joined.
+func (r *rounds) leaveForLater(p *piece, from int) {
+	rest := &piece{from: from, to: p.to, first: r.points.Key(from), floor: p.floor}
+	// One round has only one piece for a range.
+	if at := slices.IndexFunc(r.later, func(next *piece) bool { return next.from == p.to }); at >= 0 {
+		rest.to, r.later = r.later[at].to, slices.Delete(slices.Clone(r.later), at, at+1)
+	}
+	r.later, p.to, p.batch = append(r.later, rest), from, nil
+}
+
+// takeLastValues gives each point of a pair the value that was added last for its reading, whichever of the pairs is saved last.
+func (r *rounds) takeLastValues(j join) (changed bool) {
+	others := slices.DeleteFunc(slices.Clone(j.others), func(other string) bool {
+		from, to := r.indexesOf(other)
+		return from == to
+	})
+	for i, end := r.indexesOf(j.pair); i < end && len(others) > 0; i++ {
+		own, last := r.points.Key(i), i
+		for _, other := range others {
+			twin := keys.Key{Series: other + own.Series[len(j.pair):], Time: own.Time}
+			if at := r.points.Search(twin); at < r.points.Len() && r.points.Key(at) == twin && r.points.AddedAfter(at, last) {
+				last = at
+			}
+		}
+		if _, _, value := r.points.Point(last); last != i {
+			r.points.SetValue(i, value)
+			changed = true
+		}
+	}
+	return changed
+}
+
+// unnamed reports whether the piece has points with no feeder whose meters have been on others. Those must be looked up after each yield.
+func (p *piece) unnamed() bool {
+	return len(p.joined) > 0 && turns.Unnamed(p.joined[0]) && turns.Unnamed(p.first.Series)
+}

@@ -1,0 +1,76 @@
+// Package settle gives one reading one value, as far as that takes calls to several ranges. It places the points that
+// name no feeder, and does the jobs that package turns leaves to a range's leader.
+package settle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// Cluster runs operations to their ends.
+type Cluster interface {
+	// Read calls each for every run of the answer until that returns false, and returns the closed query.
+	Read(request route.Request, each func(*route.Query) (goOn bool)) *route.Query
+	// Write has prepare see the write before its first step, and check answer its checks.
+	Write(points *batch.Builder, prepare func(*route.Write), check func(*route.Write, []route.Check)) error
+	Erase(begin func(r *route.Router, net route.Network, patience time.Duration) *route.Erase) *route.Erase
+}
+
+// Do does a job, and returns the change that ends it.
+func Do(c Cluster, job *turns.Job) (change *turns.Change, err error) {
+	if change = new(turns.Change); len(job.Debts) > 0 {
+		change.Paid, err = pay(c, job)
+	} else {
+		change.Surveyed, err = survey(c, job)
+	}
+	return change, err
+}
+
+func tell(c Cluster, request protocol.EraseRequest) error {
+	return c.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+		return r.Erase(net, request, patience)
+	}).Err()
+}
+
+// LookUp reads points as they are stored. It passes over marks of loss, since those are lifted only once the lost data has been written again.
+type LookUp struct {
+	Cluster Cluster
+	// Most, if set, has it fail with ErrManyLookUps rather than look for readings in more places.
+	Most int
+	// Lost are the keys that it has found written off.
+	Lost keys.Spans
+	// Standing is what the ranges that it has read have said.
+	Standing route.Standing
+}
+
+func (l *LookUp) read(request route.Request, each func(*route.Query) bool) (gaps []route.Gap, err error) {
+	request.Partial, request.AsStored = true, true
+	query := l.Cluster.Read(request, each)
+	for _, gap := range query.Gaps() {
+		if gap.WrittenOff() {
+			l.Lost = append(l.Lost, gap.Span).Disjoint()
+		}
+	}
+	l.Standing.Add(query.Standing())
+	return query.Gaps(), unread(query)
+}
+
+// unread returns why a partial query has left keys out, if it has.
+func unread(query *route.Query) error {
+	gaps := query.Gaps()
+	if at := slices.IndexFunc(gaps, func(gap route.Gap) bool { return !gap.Lost }); at >= 0 && query.Err() == nil {
+		return fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, gaps[at].Span, gaps[at].Reason)
+	}
+	return query.Err()
+}
+
+func allTimes(spans ...keys.Span) route.Request {
+	return route.Request{Spans: spans, From: keys.MinTime, To: keys.MaxTime}
+}

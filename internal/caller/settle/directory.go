@@ -1,0 +1,111 @@
+package settle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+// entriesPerScan of the directory, or last readings, are read in well under the time of one more scan.
+const entriesPerScan = 64
+
+var (
+	// ErrManyLookUps refuses a look-up for its Most.
+	ErrManyLookUps = errors.New("their meters have been on too many feeders for one write")
+	// ErrUnrestored says that a restore may yet bring a reading, whose feeder is then unknown.
+	ErrUnrestored = fmt.Errorf("%w: a restore has yet to write readings of those meters and times; try again once it has finished", route.ErrUnavailable)
+)
+
+// FeedersOfMeters reads the directory's entries for some meters.
+func (l *LookUp) FeedersOfMeters(meters []string) (map[string][]string, error) {
+	readings := make([]Reading, len(meters))
+	for i, meter := range meters {
+		readings[i] = Reading{Meter: meter, Time: keys.MaxTime} // which no restore brings
+	}
+	return l.feedersOf(readings)
+}
+
+func (l *LookUp) feedersOf(readings []Reading) (map[string][]string, error) {
+	feeders, readingsOf, left := map[string][]string{}, map[string]int{}, cmp.Or(l.Most, math.MaxInt)
+	var spans keys.Spans
+	for _, r := range readings {
+		if readingsOf[r.Meter]++; readingsOf[r.Meter] == 1 {
+			feeders[r.Meter], spans = nil, append(spans, keys.Directory(r.Meter))
+		}
+	}
+	add := func(feeder, meter string) {
+		if known, wanted := feeders[meter]; wanted && !slices.Contains(known, feeder) {
+			if feeders[meter] = append(known, feeder); feeder != "" {
+				left -= readingsOf[meter]
+			}
+		}
+	}
+	gaps, err := l.readMany(allTimes(spans...), func(entry *route.Columns) (keys.Span, bool) {
+		add(entry.Meter, entry.Feeder) // an entry has its two ids the other way round
+		return keys.Directory(entry.Feeder), left >= 0
+	})
+	switch {
+	case left < 0:
+		return nil, ErrManyLookUps
+	case slices.ContainsFunc(gaps, func(gap route.Gap) bool { return mayYetBring(gap, readings) }):
+		return nil, ErrUnrestored
+	case err == nil && slices.ContainsFunc(l.Lost, spans.Overlaps):
+		err = l.EachMeter(add)
+	}
+	return feeders, err
+}
+
+func mayYetBring(gap route.Gap, readings []Reading) bool {
+	times := gap.Unfilled
+	return times != nil && slices.ContainsFunc(readings, func(r Reading) bool {
+		return times.From <= r.Time && r.Time < times.To && gap.Span.Overlaps(keys.Directory(r.Meter))
+	})
+}
+
+// readMany reads spans that have a few runs each. In place of many scans it tries one, which also gives the runs between them.
+// each returns the span of that kind in which a run lies.
+func (l *LookUp) readMany(request route.Request, each func(*route.Columns) (in keys.Span, goOn bool)) (gaps []route.Gap, err error) {
+	var last keys.Span
+	goOn := true
+	if budget := entriesPerScan * len(request.Spans); len(request.Spans) >= manyScans {
+		wide := request
+		wide.Spans = []keys.Span{keys.Spans(request.Spans).Hull()}
+		gaps, err = l.read(wide, func(q *route.Query) bool {
+			last, goOn = each(q.Columns())
+			budget--
+			return goOn && budget >= 0
+		})
+		if errors.Is(err, route.ErrUnavailable) {
+			last = keys.Span{} // the range may lie between the spans, and not be needed
+		} else if err != nil || budget >= 0 || !goOn {
+			return gaps, err
+		}
+		request.Spans = slices.DeleteFunc(slices.Clone(request.Spans), func(span keys.Span) bool { return span.Start.Less(last.Start) })
+	}
+	more, err := l.read(request, func(q *route.Query) bool {
+		_, goOn = each(q.Columns())
+		return goOn
+	})
+	return append(gaps, more...), err
+}
+
+// EachMeter lists the whole cluster. Where the directory has lost entries, only the points can say where a meter is.
+func (l *LookUp) EachMeter(found func(feeder, meter string)) error {
+	return l.list(keys.Space(keys.SpacePoints), func(name keys.Series) bool {
+		found(name.Feeder, name.Meter)
+		return true
+	})
+}
+
+func (l *LookUp) list(span keys.Span, each func(keys.Series) (goOn bool)) error {
+	request := allTimes(span)
+	request.Digest = &digest.Spec{Kind: digest.Meters}
+	_, err := l.read(request, func(q *route.Query) bool { return each(q.Digested().Series) })
+	return err
+}

@@ -1,0 +1,140 @@
+package settle
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// A keeper pays for each span of a drop until its files are rewritten. So many readings are looked for in one scan, whose
+// stretches can go on from one series to the next, unless that has over strangersPerCopy other points for each.
+const strangersPerCopy = 16
+
+// dropping is the delete of the empty feeder's copies of some readings.
+type dropping struct {
+	*LookUp
+	wanted  map[Reading]bool
+	request protocol.EraseRequest
+	// inOneScan says that the stretches were found so.
+	inOneScan bool
+}
+
+// drop asks confirm whether the readings are still replaced, once a write to them would void the delete.
+func (l *LookUp) drop(readings []Reading, confirm func([]Reading) error) error {
+	d := dropping{LookUp: l, wanted: setOf(readings), request: protocol.EraseRequest{Note: "copies with no feeder", Drop: true, From: keys.MaxTime, To: keys.MinTime}}
+	for _, r := range readings {
+		d.request.From, d.request.To = min(d.request.From, r.Time), max(d.request.To, r.Time+1)
+	}
+	spans, err := d.stretchesOfSeries(readings)
+	if err == nil && len(spans) > protocol.MaxEraseSpans {
+		spans, err = d.joined(spans)
+	}
+	for err == nil && len(spans) > 0 {
+		count := d.request.Room(spans)
+		d.request.Spans, spans = spans[:count], spans[count:]
+		err = d.send(slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return !d.takes(r) }), confirm)
+	}
+	return err
+}
+
+func spanOf(key keys.Key) keys.Span { return keys.Span{Start: key, End: key.Next()} }
+
+func (d *dropping) takes(r Reading) bool {
+	return len(keys.Spans(d.request.Spans).Near(spanOf(r.on("")))) > 0
+}
+
+func (d *dropping) readNear(readings []Reading, visit func(*route.Columns)) error {
+	meters := make([]string, len(readings))
+	for i, r := range readings {
+		meters[i] = r.Meter
+	}
+	return d.readAround(readings, onlyEmptyFeeder(slices.Compact(meters)), visit)
+}
+
+func (d *dropping) readAcross(spans keys.Spans, each func(*route.Columns) (goOn bool)) error {
+	request := route.Request{Spans: []keys.Span{spans.Hull()}, From: d.request.From, To: d.request.To, Exchanges: true}
+	_, err := d.read(request, func(q *route.Query) bool { return each(q.Columns()) })
+	return err
+}
+
+// stretchesOfSeries returns ascending spans that hold the copies, and no other point.
+func (d *dropping) stretchesOfSeries(readings []Reading) (spans keys.Spans, err error) {
+	err = d.readNear(readings, func(run *route.Columns) {
+		goesOn := false
+		for i, at := range run.Times {
+			r := Reading{run.Meter, run.Channel, at}
+			if d.wanted[r] && goesOn && withinAnHour(run.Times[i-1], at) {
+				spans[len(spans)-1].End.Time = at + 1
+			} else if goesOn = d.wanted[r]; goesOn {
+				spans = append(spans, spanOf(r.on("")))
+			}
+		}
+	})
+	return spans.Disjoint(), err
+}
+
+// joined returns spans that hold the same points between the request's times, and are fewer if it can.
+func (d *dropping) joined(spans keys.Spans) (fewer keys.Spans, err error) {
+	budget, goesOn := strangersPerCopy*len(d.wanted), false
+	err = d.readAcross(spans, func(run *route.Columns) bool {
+		for _, at := range run.Times {
+			if r := (Reading{run.Meter, run.Channel, at}); d.wanted[r] && goesOn {
+				fewer[len(fewer)-1].End = r.on("").Next()
+			} else if goesOn = d.wanted[r]; goesOn {
+				fewer = append(fewer, spanOf(r.on("")))
+			} else {
+				budget--
+			}
+		}
+		return budget >= 0
+	})
+	if d.inOneScan = budget >= 0; !d.inOneScan {
+		return spans, err
+	}
+	return fewer, err
+}
+
+// send looks again once it has its tickets, since a new reading may have been saved between two replaced ones.
+func (d *dropping) send(readings []Reading, confirm func([]Reading) error) error {
+	asked := d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+		return r.GetTickets(net, d.request, patience)
+	})
+	err := asked.Err()
+	if err == nil {
+		err = d.requireOnlyCopies(readings)
+	}
+	if err == nil {
+		err = confirm(readings)
+	}
+	if err != nil {
+		return err
+	}
+	return d.Cluster.Erase(func(r *route.Router, net route.Network, patience time.Duration) *route.Erase {
+		return r.UseTickets(net, d.request, asked.Tickets(), patience)
+	}).Err()
+}
+
+func (d *dropping) requireOnlyCopies(readings []Reading) (err error) {
+	only := true
+	visit := func(run *route.Columns) {
+		for _, at := range run.Times {
+			r := Reading{run.Meter, run.Channel, at}
+			only = only && (d.wanted[r] || !d.takes(r))
+		}
+	}
+	if d.inOneScan {
+		err = d.readAcross(d.request.Spans, func(run *route.Columns) bool {
+			visit(run)
+			return only
+		})
+	} else {
+		err = d.readNear(readings, visit)
+	}
+	if err == nil && !only {
+		return route.ErrOvertaken
+	}
+	return err
+}

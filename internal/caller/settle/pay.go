@@ -1,0 +1,209 @@
+package settle
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
+	"meterline/internal/points/keys"
+)
+
+var errPaidMeanwhile = errors.New("the readings or their debts have changed meanwhile")
+
+// payer may be late: another may have paid its debts, and another feeder have taken the turn since.
+// So each call that changes something lapses if its keys are written, and the payer finds its debts unpaid after the call's watch has begun.
+type payer struct {
+	LookUp
+	job      *turns.Job
+	readings []Reading
+	// own is the feeder that each reading was written under, and joined are each meter's other feeders.
+	own    map[Reading]string
+	joined map[string][]string
+	// pairs ascend. owing has their feeders, by meter.
+	pairs []string
+	owing map[string][]string
+}
+
+func pay(c Cluster, job *turns.Job) (*turns.Payment, error) {
+	p := payer{LookUp: LookUp{Cluster: c}, job: job, own: map[Reading]string{}, owing: map[string][]string{}}
+	for _, owed := range job.Owed {
+		name, _ := keys.ParseSeries(owed.Series) // checked when it was written
+		for _, at := range owed.Times {
+			if r := (Reading{name.Meter, name.Channel, at}); !keys.IsExchangeChannel(r.Channel) {
+				p.readings, p.own[r] = append(p.readings, r), name.Feeder
+			}
+		}
+		if !slices.Contains(p.owing[name.Meter], name.Feeder) {
+			p.owing[name.Meter], p.pairs = append(p.owing[name.Meter], name.Feeder), append(p.pairs, turns.PairOf(owed.Series))
+		}
+	}
+	slices.Sort(p.pairs)
+	payment := &turns.Payment{Began: job.Began, Debts: job.Debts}
+	if job.IDs == declared.IDsPerFeeder {
+		return payment, nil
+	}
+	if err := p.findJoined(); err != nil {
+		return nil, err
+	}
+	amended, err := p.amend()
+	if err != nil {
+		return nil, err
+	}
+	unnamed := slices.DeleteFunc(slices.Clone(p.readings), func(r Reading) bool { return !slices.Contains(p.joined[r.Meter], "") })
+	if err := p.drop(unnamed, func(some []Reading) error {
+		_, err := p.ownValues(some)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	ends, err := p.endsElsewhere()
+	for _, pair := range p.pairs {
+		name, _ := keys.ParseSeries(pair)
+		payment.Outcomes = append(payment.Outcomes, turns.Outcome{Pair: pair, From: ends[name.Meter], Amended: amended[name.Meter]})
+	}
+	return payment, err
+}
+
+func (p *payer) findJoined() (err error) {
+	meters := slices.Sorted(maps.Keys(p.owing))
+	if p.job.IDs != declared.IDsUnique {
+		p.joined = onlyEmptyFeeder(meters)
+		return nil
+	}
+	if p.joined, err = p.FeedersOfMeters(meters); err != nil {
+		return err
+	}
+	for _, meter := range meters {
+		// Two owe at once only if the ids have been declared since.
+		if own := p.owing[meter]; len(own) == 1 {
+			p.joined[meter] = slices.DeleteFunc(p.joined[meter], func(feeder string) bool { return feeder == own[0] })
+		}
+	}
+	return nil
+}
+
+func onlyEmptyFeeder(meters []string) map[string][]string {
+	feeders := make(map[string][]string, len(meters))
+	for _, meter := range meters {
+		feeders[meter] = []string{""}
+	}
+	return feeders
+}
+
+// ownValues reads what the owing feeders now hold, and fails unless they still owe.
+func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
+	values, l := map[Reading]float64{}, LookUp{Cluster: p.Cluster}
+	err := l.Find(readings, p.owing, func(feeder string, r Reading, value float64) {
+		if feeder == p.own[r] {
+			values[r] = value
+		}
+	})
+	if err == nil && !l.Standing.Owes(p.job.Debts) {
+		err = errPaidMeanwhile
+	}
+	return values, err
+}
+
+// amend gives the values to the other named feeders that hold the readings, and returns their meters.
+// It writes equal ones too, or an earlier payer's call might yet change them.
+func (p *payer) amend() (meters map[string]bool, err error) {
+	named := map[string][]string{}
+	for meter, feeders := range p.joined {
+		named[meter] = slices.Clone(feeders)
+	}
+	holders, err := p.HoldersAmong(p.readings, Named(named))
+	if err != nil || len(holders) == 0 {
+		return nil, err
+	}
+	held := slices.SortedFunc(maps.Keys(holders), Reading.Compare)
+	values, err := p.ownValues(held)
+	if err != nil {
+		return nil, err
+	}
+	var points batch.Builder
+	meters = map[string]bool{}
+	for _, r := range held {
+		for _, feeder := range holders[r] {
+			if value, kept := values[r]; kept && feeder != p.own[r] {
+				points.Add([]byte(r.on(feeder).Series), r.Time, value)
+				meters[r.Meter] = true
+			}
+		}
+	}
+	return meters, p.Cluster.Write(&points, (*route.Write).AsAmendment, func(write *route.Write, checks []route.Check) {
+		if err := p.stillDue(&points, checks, named); err != nil {
+			write.Stop(err)
+			return
+		}
+		for _, check := range checks {
+			write.Checked(check, true)
+		}
+	})
+}
+
+// stillDue fails unless each of the checks' points is held where it is going, and has its reading's value.
+func (p *payer) stillDue(points *batch.Builder, checks []route.Check, named map[string][]string) error {
+	var readings []Reading
+	for _, check := range checks {
+		for _, r := range readingsIn(points, check.From, check.To) {
+			readings = append(readings, r)
+		}
+	}
+	holders, err := p.HoldersAmong(readings, named)
+	if err != nil {
+		return err
+	}
+	values, err := p.ownValues(readings)
+	for _, check := range checks {
+		i := check.From
+		for feeder, r := range readingsIn(points, check.From, check.To) {
+			_, _, value := points.Point(i)
+			if i++; !slices.Contains(holders[r], feeder) || math.Float64bits(value) != math.Float64bits(values[r]) {
+				return cmp.Or(err, errPaidMeanwhile)
+			}
+		}
+	}
+	return err
+}
+
+// endsElsewhere returns for each meter a time from which its joined feeders have no reading.
+func (p *payer) endsElsewhere() (map[string]int64, error) {
+	ends, spans := map[string]int64{}, map[string][]keys.Span{}
+	for _, meter := range slices.Sorted(maps.Keys(p.joined)) {
+		if ends[meter] = keys.MinTime; p.Lost.Overlaps(keys.Directory(meter)) {
+			ends[meter] = keys.MaxTime
+		}
+		for _, feeder := range p.joined[meter] {
+			spans[feeder] = append(spans[feeder], keys.Meter(feeder, meter))
+		}
+	}
+	// The feeders that have only a few of the meters are read together.
+	groups := [][]keys.Span{nil}
+	for _, feeder := range slices.Sorted(maps.Keys(spans)) {
+		if own := spans[feeder]; len(own) >= manyScans {
+			groups = append(groups, own)
+		} else {
+			groups[0] = append(groups[0], own...)
+		}
+	}
+	for _, group := range groups {
+		request := allTimes(group...)
+		request.Digest = &digest.Spec{Kind: digest.Latest}
+		if _, err := p.readMany(request, func(last *route.Columns) (keys.Span, bool) {
+			if slices.Contains(p.joined[last.Meter], last.Feeder) {
+				ends[last.Meter] = max(ends[last.Meter], last.Times[0]+1)
+			}
+			return keys.Meter(last.Feeder, last.Meter), true
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return ends, nil
+}

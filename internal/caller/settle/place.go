@@ -1,0 +1,183 @@
+package settle
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+// A point with no feeder goes to a feeder only while that holds its reading, and stays on the empty one only while none does.
+// So each is looked up again when its write asks: after a delete, and after its meter's feeders have yielded.
+
+// Ambiguous has the readings whose points name no feeder and could be correcting several, with the feeders that hold each.
+type Ambiguous map[Reading][]string
+
+func (a Ambiguous) Error() string {
+	r := slices.MinFunc(slices.Collect(maps.Keys(a)), Reading.Compare)
+	return fmt.Sprintf("meter %q has no feeder, and the feeders %q each hold its reading of %q at %s; name the feeder to correct",
+		r.Meter, a[r], r.Channel, keys.TimeText(r.Time))
+}
+
+// Finder looks readings up for a writer, which may lack the right to do so itself.
+type Finder interface {
+	Holders(readings []Reading, forWriter bool) (Holders, error)
+	// HoldersAmong need look only under the given feeders of each meter.
+	HoldersAmong(readings []Reading, feeders map[string][]string) (map[Reading][]string, error)
+}
+
+// HoldersAmong implements Finder.
+func (l *LookUp) HoldersAmong(readings []Reading, feeders map[string][]string) (map[Reading][]string, error) {
+	holders := map[Reading][]string{}
+	return holders, l.addHolders(holders, readings, feeders)
+}
+
+// Placement is a batch's points, with each that has no feeder moved to where its reading is, in the cluster or in the batch.
+type Placement struct {
+	Points *batch.Builder
+	// Withdrawn are those that the write has not saved, and that are to be placed again.
+	Withdrawn batch.Builder
+
+	finder Finder
+	// corrections are those whose feeder only the cluster gave.
+	corrections map[Reading]bool
+}
+
+// Place takes points in the order of their adding. It may fail with Ambiguous.
+func Place(points *batch.Builder, finder Finder) (*Placement, error) {
+	var readings []Reading
+	for feeder, r := range readingsIn(points, 0, points.Len()) {
+		if feeder == "" {
+			readings = append(readings, r)
+		}
+	}
+	holders, err := finder.Holders(readings, true)
+	p := &Placement{Points: points, finder: finder, corrections: map[Reading]bool{}}
+	if err != nil || holders.IDs == declared.IDsPerFeeder {
+		return p, err
+	}
+	for r := range holders.Of {
+		p.corrections[r] = true
+	}
+	if len(readings) < points.Len() {
+		wanted := setOf(readings)
+		for feeder, r := range readingsIn(points, 0, points.Len()) {
+			if feeder != "" && wanted[r] {
+				delete(p.corrections, r)
+				holders.Of[r] = append(slices.DeleteFunc(holders.Of[r], func(other string) bool { return other == feeder }), feeder)
+			}
+		}
+	}
+	ambiguous := Ambiguous{}
+	for r, feeders := range holders.Of {
+		// With unique ids any holder will do, since its range then tells the others.
+		if len(feeders) > 1 && holders.IDs != declared.IDsUnique {
+			ambiguous[r] = feeders
+		}
+	}
+	if len(ambiguous) > 0 {
+		return nil, ambiguous
+	}
+	if len(holders.Of) > 0 {
+		p.Points = moved(points, holders.Of)
+	}
+	return p, nil
+}
+
+// moved keeps the order of adding, which says whether a point or its correction is the later.
+func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
+	placed := new(batch.Builder)
+	var named []byte
+	for feeder, r := range readingsIn(points, 0, points.Len()) {
+		series, _, value := points.Point(placed.Len())
+		if feeders := holders[r]; feeder == "" && len(feeders) > 0 {
+			named = keys.AppendSeries(named[:0], feeders[len(feeders)-1], r.Meter, r.Channel)
+			series = named
+		}
+		placed.Add(series, r.Time, value)
+	}
+	return placed
+}
+
+// Corrects reports whether every piece of the write must wait for a check.
+func (p *Placement) Corrects() bool { return len(p.corrections) > 0 }
+
+// Check answers the checks of the write of Points.
+func (p *Placement) Check(write *route.Write, checks []route.Check) {
+	holders, err := p.holdersFor(checks)
+	if err != nil {
+		write.Stop(fmt.Errorf("looking again for the feeders of points that name none: %w", err))
+		return
+	}
+	for _, check := range checks {
+		passed := !check.TooLarge
+		for feeder, r := range readingsIn(p.Points, check.From, check.To) {
+			passed = passed && (!p.corrections[r] || slices.Contains(holders[r], feeder)) && (feeder != "" || holders[r] == nil)
+		}
+		if write.Checked(check, passed) {
+			p.withdraw(check)
+		}
+	}
+}
+
+func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, error) {
+	var corrected, fresh []Reading
+	feeders := map[string][]string{}
+	for _, check := range checks {
+		for feeder, r := range readingsIn(p.Points, check.From, check.To) {
+			switch {
+			case check.TooLarge:
+			case p.corrections[r]:
+				if corrected = append(corrected, r); !slices.Contains(feeders[r.Meter], feeder) {
+					feeders[r.Meter] = append(feeders[r.Meter], feeder)
+				}
+			case feeder == "" && check.Unnamed:
+				fresh = append(fresh, r)
+			}
+		}
+	}
+	holders, err := p.finder.HoldersAmong(corrected, feeders)
+	if err != nil || len(fresh) == 0 {
+		return holders, err
+	}
+	others, err := p.finder.Holders(fresh, false)
+	if others.IDs != declared.IDsPerFeeder {
+		maps.Copy(holders, others.Of)
+	}
+	return holders, err
+}
+
+func (p *Placement) withdraw(check route.Check) {
+	i := check.From
+	for feeder, r := range readingsIn(p.Points, check.From, check.To) {
+		_, _, value := p.Points.Point(i)
+		if i++; p.corrections[r] {
+			feeder = ""
+		}
+		p.Withdrawn.Add([]byte(r.on(feeder).Series), r.Time, value)
+	}
+}
+
+// readingsIn yields the feeder and the reading of some points.
+func readingsIn(points *batch.Builder, from, to int) iter.Seq2[string, Reading] {
+	return func(yield func(string, Reading) bool) {
+		var last []byte
+		var name keys.Series
+		for i := from; i < to; i++ {
+			series, at, _ := points.Point(i)
+			if !bytes.Equal(series, last) {
+				last = series
+				name, _ = keys.ParseSeries(series) // checked when it was added
+			}
+			if !yield(name.Feeder, Reading{name.Meter, name.Channel, at}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package settle
+
+import (
+	"meterline/internal/cluster/turns"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// pairsPerYield bounds the memory that it takes to go through the directory.
+const pairsPerYield = 1 << 14
+
+var directory = keys.Space(keys.SpaceDirectory)
+
+// Spread has every range go by a rule. It is safe to repeat.
+func Spread(c Cluster, rule turns.Rule) error {
+	// The empty feeder's ranges may then survey, which needs the others to know.
+	for _, spans := range [][]keys.Span{{directory, keys.NamedFeeders}, {keys.EmptyFeeder}} {
+		if err := tell(c, protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Spans: spans, Rule: &rule}); err != nil {
+			return err
+		}
+	}
+	if rule.IDs != declared.IDsUnique {
+		return nil
+	}
+	return joinMovedMeters(c)
+}
+
+// joinMovedMeters has all feeders of each meter that has been on several yield, so that its next writer must take the turn.
+func joinMovedMeters(c Cluster) error {
+	for rest := directory; !rest.Empty(); {
+		var pairs []keys.Span
+		var last keys.Series
+		span := rest
+		rest = keys.Span{}
+		if err := (&LookUp{Cluster: c}).list(span, func(entry keys.Series) bool {
+			name := keys.Series{Feeder: entry.Meter, Meter: entry.Feeder} // an entry has its two ids the other way round
+			if name.Meter == last.Meter {
+				pairs = append(pairs, keys.Meter(last.Feeder, last.Meter), keys.Meter(name.Feeder, name.Meter))
+			} else if len(pairs) >= pairsPerYield {
+				rest = keys.Span{Start: keys.Directory(name.Meter).Start, End: directory.End}
+			}
+			last = name
+			return rest.Empty()
+		}); err != nil {
+			return err
+		}
+		if err := yield(c, pairs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Resurvey has the whole empty feeder surveyed again.
+func Resurvey(c Cluster) error {
+	return tell(c, protocol.EraseRequest{Note: "survey the empty feeder", Spans: []keys.Span{keys.EmptyFeeder}, Resurvey: true})
+}

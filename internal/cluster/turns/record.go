@@ -1,0 +1,186 @@
+// Package turns is a range's part in giving one reading one value.
+//
+// A meter's feeders are joined if a reading on one is the same reading on another. Of joined feeders, one at a time has
+// the turn to write the meter. A writer takes it by having the others yield. A write at a time that the meter may have
+// elsewhere leaves a debt, which the range's leader pays by dropping the copy on the empty feeder, and setting the value
+// of any other. Until then the write is not acknowledged, and no yield, delete or scan that could tell is answered.
+//
+// journal/one-reading-one-value.md argues why that is safe, and experiments/turns checks it.
+package turns
+
+import (
+	"slices"
+
+	"meterline/internal/cluster/whereabouts"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Record Rule Row Debt Owed Change Payment Outcome Survey
+//msgp:replace whereabouts.Stamp with:uint64
+//msgp:replace declared.IDs with:uint8
+//msgp:limit arrays:4194304
+
+// Record is what a range replicates. It never changes: each method that would, returns another.
+type Record struct {
+	Rule Rule
+	// Rows ascend, and do not overlap. A meter with no joined feeder needs none.
+	Rows []Row
+	// Debts are in the order of the log.
+	Debts []Debt
+	// Unsurveyed is the part of the empty feeder that may hold replaced copies for which no range owes. It cannot be read.
+	// Resurveyed is the latest entry that added to it.
+	Unsurveyed keys.Span
+	Resurveyed whereabouts.Stamp
+	// Upgraded means that the range is an earlier release's, and has yet to see the whole empty feeder surveyed.
+	// It removes no point until then, since that might uncover a copy.
+	Upgraded bool
+	// Deleted is the latest delete on the empty feeder.
+	Deleted whereabouts.Stamp
+}
+
+// Rule is one version of what is declared of the ids.
+type Rule struct {
+	Version int64
+	IDs     declared.IDs
+}
+
+// Row is about the pairs of a feeder and a meter whose keys lie from Start up to End.
+// It begins as one pair's. Each field errs on the safe side, so rows can be merged when there are too many.
+type Row struct {
+	Start, End string
+	// Yielded means that another feeder may have the turn. Turn is the latest entry that took or yielded it.
+	Yielded bool
+	Turn    whereabouts.Stamp
+	// From is a time from which no joined feeder has a reading.
+	From int64
+	// Moved is the latest entry that left a reading on other feeders, or with another value there, than a query may have seen.
+	// All such readings are from before MovedBefore.
+	Moved       whereabouts.Stamp
+	MovedBefore int64
+}
+
+// Debt is the readings of one write that joined feeders may hold too.
+type Debt struct {
+	// Index is that of the entry, which several may share.
+	Index  uint64
+	Series []Owed
+}
+
+// Owed is some ascending times of a series.
+type Owed struct {
+	Series string
+	Times  []int64
+}
+
+// Change is a log entry's change to a record. One of its fields is set.
+type Change struct {
+	// Yield has ascending spans, each within one pair.
+	Yield []keys.Span
+	Rule  *Rule
+	// Resurvey has the range's part of the empty feeder surveyed again.
+	Resurvey bool
+	Paid     *Payment
+	Surveyed *Survey
+}
+
+// Payment ends the debts of some entries.
+type Payment struct {
+	Began whereabouts.Stamp
+	Debts []uint64
+	// Outcomes ascend.
+	Outcomes []Outcome
+}
+
+// Outcome is what a payer has learnt of a pair's joined feeders.
+type Outcome struct {
+	Pair string
+	From int64
+	// Amended says that one of them has been given a value.
+	Amended bool
+}
+
+// Survey says that the keys before Until hold no replaced copy, and that their joined feeders have rows.
+type Survey struct {
+	Began whereabouts.Stamp
+	Until keys.Key
+	// Doubted covers the meters whose replacements may be among what an accepted loss took.
+	Doubted keys.Span
+	// Everywhere says that no range has any keys left to survey.
+	Everywhere bool
+}
+
+// OfEarlierRelease returns the record of a range that was stored without one.
+func OfEarlierRelease(span keys.Span) *Record {
+	return &Record{Unsurveyed: span.Intersect(keys.EmptyFeeder), Upgraded: span.Overlaps(keys.NamedFeeders)}
+}
+
+// Joined reports whether a meter's reading on one feeder is the same reading on another.
+func Joined(ids declared.IDs, a, b string) bool {
+	return a != b && (ids == declared.IDsUnique || ids == declared.IDsUndeclared && (a == "" || b == ""))
+}
+
+// PairOf returns the start of a series' key, which names its feeder and meter.
+func PairOf[T keys.Text](series T) T {
+	_, _, channel, _ := keys.Cut(series)
+	return series[:len(series)-len(channel)]
+}
+
+// Unnamed reports whether a series of points, or its pair, is on the empty feeder.
+func Unnamed[T keys.Text](series T) bool { return string(series) < keys.EmptyFeeder.End.Series }
+
+func (r *Record) edit() *Record { return new(*r) }
+
+// After returns the record after the entry at a stamp, in a range with the given span.
+func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record {
+	switch {
+	case c.Rule != nil:
+		return r.following(at, span, *c.Rule)
+	case c.Resurvey:
+		return r.Resurveying(at, span)
+	case c.Paid != nil:
+		return r.paying(at, c.Paid)
+	case c.Surveyed != nil:
+		return r.surveying(c.Surveyed)
+	}
+	return r.yielding(at, c.Yield)
+}
+
+func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Record {
+	if rule.Version <= r.Rule.Version {
+		return r
+	}
+	next := r.edit()
+	if next.Rule = rule; rule.IDs == declared.IDsPerFeeder {
+		next.Rows = nil
+	} else if r.Rule.IDs == declared.IDsPerFeeder {
+		return next.Resurveying(at, span)
+	}
+	return next
+}
+
+// Resurveying is for keys that may have been written out of turn.
+func (r *Record) Resurveying(at whereabouts.Stamp, span keys.Span) *Record {
+	if span = span.Intersect(keys.EmptyFeeder); span.Empty() || r.Rule.IDs == declared.IDsPerFeeder {
+		return r
+	}
+	next := r.edit()
+	next.Unsurveyed, next.Resurveyed = r.Unsurveyed.Hull(span), at
+	return next
+}
+
+func (r *Record) surveying(s *Survey) *Record {
+	next := r.edit()
+	if next.Upgraded = r.Upgraded && !s.Everywhere; s.Began >= r.Resurveyed {
+		next.Unsurveyed = r.Unsurveyed.Intersect(keys.Span{Start: s.Until, End: keys.Everything.End})
+	}
+	return next
+}
+
+// Half returns the record of one half of a split. Both keep every debt, and each pays its own part.
+func (r *Record) Half(span keys.Span) *Record {
+	half := r.edit()
+	half.Rows, half.Unsurveyed = slices.Clone(r.rowsIn(span)), r.Unsurveyed.Intersect(span)
+	return half
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// joiners write, delete and read the same few readings under several feeders and under none, all at once.
+type joiners struct {
+	w       *world
+	clients []*client
+	book    readingBook
+	// surveyed means that the empty feeder has been read, so that no delete can uncover a copy from before the run.
+	surveyed, stopped bool
+}
+
+var joinedFeeders = []string{"", "20", "30"}
+
+const joinedMeters = 3
+
+// RunJoining is Run with joiners beside the other clients. Ids are unique in half of the runs. The cluster begins with replaced copies to be rid of.
+func RunJoining(seed uint64, trace io.Writer) (Counts, error) {
+	return play(seed, trace, func(w *world) {
+		w.scaleIndexLife()
+		w.found()
+		j := w.newJoiners([]declared.IDs{declared.IDsUndeclared, declared.IDsUnique}[seed/2%2])
+		j.leaveCopies()
+		for _, c := range j.clients {
+			j.work(c)
+		}
+		w.storm()
+		w.heal()
+		w.runFor(5 * time.Second)
+		j.finish()
+	})
+}
+
+func (w *world) newJoiners(ids declared.IDs) *joiners {
+	j := &joiners{w: w, book: readingBook{ids: ids, writes: map[settle.Reading][]*sending{}}}
+	w.unique = ids == declared.IDsUnique
+	for range 4 {
+		j.clients = append(j.clients, w.newClient())
+	}
+	return j
+}
+
+// insist repeats an act of the first client until it succeeds.
+func (j *joiners) insist(what string, act func(c *client, then func(error))) {
+	c, err := j.clients[0], errors.New("not begun")
+	if !j.w.runUntil(healLimit, func() bool {
+		if !c.busy && err != nil {
+			c.restartIfStranded()
+			act(c, func(outcome error) { err = outcome })
+		}
+		return err == nil
+	}) {
+		j.w.failf("%s: %v", what, err)
+	}
+}
+
+func (j *joiners) declare(version int64, ids declared.IDs) {
+	j.insist("declaring the ids", func(c *client, then func(error)) {
+		var err error
+		c.runErrand(time.Minute, func(cluster settle.Cluster) { err = settle.Spread(cluster, turns.Rule{Version: version, IDs: ids}) }, func() { then(err) })
+	})
+}
+
+// leaveCopies stores readings both with no feeder and with one, as an earlier release did.
+func (j *joiners) leaveCopies() {
+	j.declare(1, declared.IDsPerFeeder)
+	for _, sent := range [][]point{{j.point("", 0, 0), j.point("", 0, 1), j.point("", 0, 3)}, {j.point("20", 0, 1), j.point("20", 0, 3)}} {
+		j.insist("storing copies", func(c *client, then func(error)) { j.write(c, sent, then) })
+	}
+	j.w.unsettled = true
+	j.declare(2, j.book.ids)
+	j.w.after(j.w.upTo(2*time.Second), func() { j.w.unsettled = false })
+}
+
+func (j *joiners) point(feeder string, meter, at int) point {
+	return point{keys.Series{Feeder: feeder, Meter: "j" + strconv.Itoa(meter), Channel: secretChannel + "joined"}, int64(at) * int64(time.Minute)}
+}
+
+func (j *joiners) drawPoint() point {
+	w := j.w
+	// Half are live, so that turns come to need no debts.
+	at := pick(w, w.rand.IntN(4), 4+int(w.now/(2*time.Second)))
+	return j.point(pick(w, joinedFeeders...), w.rand.IntN(joinedMeters), at)
+}
+
+func (j *joiners) work(c *client) {
+	w := j.w
+	w.after(w.upTo(pick(w, 5*time.Millisecond, 300*time.Millisecond)), func() {
+		if j.stopped {
+			return
+		}
+		next, p := func(error) { j.work(c) }, j.drawPoint()
+		c.restartIfStranded()
+		switch draw := w.rand.IntN(20); {
+		case draw < 10:
+			c.straggles, c.timeout = w.chance(0.3), pick(w, writeTimeout, writeTimeout, w.upTo(200*time.Millisecond))
+			points := []point{p}
+			for range pick(w, 0, 0, 4) {
+				points = append(points, j.drawPoint())
+			}
+			j.write(c, points, next)
+		case draw == 10 && j.surveyed:
+			j.delete(c, p, next)
+		case draw < 14:
+			j.read(c, route.Request{Meters: []string{p.Meter}}, next)
+		case draw < 16:
+			j.read(c, route.Request{Spans: []keys.Span{keys.Feeders(p.Feeder, p.Feeder)}}, next)
+		default:
+			w.splitAnyAt(pick(w, keys.Feeders("20", "20").Start, keys.Feeders("30", "30").Start, j.point(p.Feeder, 0, 2).key()))
+			j.read(c, allJoined(), next)
+		}
+	})
+}
+
+func allJoined() route.Request {
+	return route.Request{Spans: []keys.Span{keys.EmptyFeeder, keys.Feeders("20", "30")}}
+}
+
+// write does what package client does.
+func (j *joiners) write(c *client, points []point, then func(error)) {
+	builder, sent := j.book.begin(points)
+	var err error
+	c.runErrand(time.Minute, func(cluster settle.Cluster) {
+		for round := 0; err == nil && builder.Len() > 0; round++ {
+			var p *settle.Placement
+			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}); err != nil {
+				sent.refused = round == 0
+				return
+			}
+			err = cluster.Write(p.Points, func(write *route.Write) {
+				if p.Corrects() {
+					write.OnlyIfChecked(false)
+				}
+			}, p.Check)
+			builder, sent.refused = &p.Withdrawn, round == 0 && errors.Is(err, route.ErrRefused)
+		}
+	}, func() {
+		j.w.logf("a joiner wrote %v from %v: %v", points, sent.first, err)
+		j.count("joined writes", &sent.act, err)
+		then(err)
+	})
+}
+
+func (j *joiners) count(what string, a *act, err error) {
+	if j.book.end(a, err); err == nil {
+		j.w.counts[what]++
+	}
+}
+
+func (j *joiners) delete(c *client, p point, then func(error)) {
+	removal := j.book.beginDelete(p.Series)
+	erase := c.router.Erase(c, protocol.EraseRequest{Spans: []keys.Span{keys.Meter(p.Feeder, p.Meter)}, From: keys.MinTime, To: keys.MaxTime}, writeTimeout)
+	c.run(erase, time.Minute, func() {}, func() {
+		j.w.logf("a joiner deleted %v: %v", p.Series, erase.Err())
+		j.count("joined deletes", &removal.act, erase.Err())
+		then(erase.Err())
+	})
+}
+
+func (j *joiners) read(c *client, request route.Request, then func(error)) {
+	request.From, request.To = keys.MinTime, keys.MaxTime
+	asked := act{began: j.book.tick()}
+	var err error
+	c.answer = nil
+	c.runErrand(time.Minute, func(cluster settle.Cluster) {
+		err = cluster.Read(request, func(q *route.Query) bool {
+			run := q.Columns()
+			for i, at := range run.Times {
+				c.answer = append(c.answer, reading{point{keys.Series{Feeder: run.Feeder, Meter: run.Meter, Channel: run.Channel}, at}, run.Values[i]})
+			}
+			return true
+		}).Err()
+	}, func() {
+		j.w.logf("a joiner read %v %v: %v, %v", request.Meters, request.Spans, c.answer, err)
+		if j.count("joined queries", &asked, err); err == nil {
+			j.surveyed = j.surveyed || keys.Spans(request.Spans).Overlaps(keys.EmptyFeeder)
+			j.w.complain(j.book.check(&request, asked, c.answer))
+		}
+		then(err)
+	})
+}
+
+// finish requires service, and that nothing is left unsettled.
+func (j *joiners) finish() {
+	j.stopped = true
+	j.w.runUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(j.clients, func(c *client) bool { return c.busy }) })
+	j.w.runFor(5 * time.Second) // for the late calls
+	j.insist("reading all feeders", func(c *client, then func(error)) { j.read(c, allJoined(), then) })
+	j.w.complain(j.book.checkOneValue(j.clients[0].answer))
+	j.clients[0].straggles, j.clients[0].timeout = false, 4*writeTimeout
+	for _, feeder := range joinedFeeders {
+		j.insist("writing after healing", func(c *client, then func(error)) { j.write(c, []point{j.point(feeder, 0, 1000)}, then) })
+	}
+	j.insist("reading all feeders", func(c *client, then func(error)) { j.read(c, allJoined(), then) })
+}
+
+// splitAnyAt asks the leader of the range that holds a key, if it has one, to split there.
+func (w *world) splitAnyAt(at keys.Key) {
+	for _, route := range w.newestRoutes() {
+		if t := w.aimAt(route.ID); t != nil && route.Span.Contains(at) && route.Span.Start != at {
+			t.order(func(r *replica.LedRange) bool { return r.SplitAt(at, 0) })
+		}
+	}
+}

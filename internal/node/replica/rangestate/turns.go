@@ -1,0 +1,55 @@
+package rangestate
+
+import (
+	"slices"
+
+	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
+)
+
+// takesTurns is false of a restore's writes, which put back each feeder as it was. A survey follows them.
+func (w *Write) takesTurns() bool { return w.Kind == whereabouts.Points && w.Restore == 0 }
+
+func (s *State) judgeByTurns(w *Write) Verdict {
+	switch needs := s.Turns.Needs(w.Batch); {
+	case needs.Registered != 0 && (!w.Registered || w.Checked < needs.Registered):
+		return OutOfTurn
+	case w.Since < needs.Since:
+		return Outdated
+	case needs.Debt && s.Turns.Indebted():
+		return Indebted
+	}
+	return Saved
+}
+
+// LeastSince returns the entry that the sender of an Outdated write must know of.
+func (s *State) LeastSince(w *Write) uint64 {
+	if !w.takesTurns() {
+		return s.Erased.Deleted
+	}
+	return max(s.Erased.Deleted, s.Turns.Needs(w.Batch).Since)
+}
+
+func (s *State) changeTurns(c *turns.Change) {
+	ids := s.Turns.Rule.IDs
+	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, c); s.Turns.Rule.IDs != ids {
+		s.Doubted = s.Stamp() // a registration that is under way has gone by the old rule
+	}
+	if c.Surveyed != nil && !c.Surveyed.Doubted.Empty() {
+		s.Unrestored, s.RestoreMarked = append(slices.Clip(s.Unrestored), c.Surveyed.Doubted), s.Applied.Index
+	}
+}
+
+// setRestores has the empty feeder surveyed wherever a restore has stopped writing.
+func (s *State) setRestores(marks restoring.Marks) {
+	for _, old := range s.Restores {
+		goesOn := func(m restoring.Mark) bool { return m.Name == old.Name && m.Phase == restoring.Loading }
+		if old.Phase == restoring.Loading && !slices.ContainsFunc(marks, goesOn) {
+			for _, hold := range old.Holds {
+				s.Turns = s.Turns.Resurveying(s.Stamp(), hold.Span)
+			}
+		}
+	}
+	s.Restores = marks
+}

@@ -1,0 +1,220 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meterline/internal/cluster/turns"
+	"meterline/internal/node/replica/rangestate"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// turning is a leader's part in package turns. Only the wait for debts bears on safety.
+type turning struct {
+	// claims are the writes that have been sent to take their turns.
+	claims []claim
+	// asked wait for those, and proposed for their entries.
+	asked, proposed []turnCall
+	// owing have taken effect, and wait for debts to be paid.
+	owing []owingCall
+	jobs  jobs
+}
+
+// claim keeps a write's turns from being asked for by a lesser one until it is back. Two would otherwise take them from each other for ever.
+type claim struct {
+	by    protocol.Claimant
+	pairs []string
+	until time.Duration
+}
+
+type turnCall struct {
+	eraseCall
+	at       time.Duration
+	proposal uint64
+}
+
+type owingCall struct {
+	debts  []uint64
+	until  time.Duration
+	result protocol.WriteResult
+	done   func(protocol.WriteResult)
+}
+
+const (
+	// maxTurnCalls bounds the claims, and the calls that wait for them or for their entries.
+	maxTurnCalls = 1024
+	// A call is told after owingPatience why it waits. Its sender then asks again.
+	owingPatience = 2 * time.Second
+)
+
+// outOfTurn asks a writer to have its meters' joined feeders yield.
+func (s *seat) outOfTurn(w *Write) protocol.WriteResult {
+	positions, pairs := s.state.Turns.WithoutTurn(w.Batch)
+	t := &s.leader.turning
+	if t.endClaim(w.Writer); len(t.claims) < maxTurnCalls {
+		t.claims = append(t.claims, claim{protocol.Claimant{Tries: w.Tries + 1, Writer: w.Writer}, pairs, s.host.now + protocol.MaxHold})
+	}
+	return s.unregistered(append(positions, w.Unregistered...))
+}
+
+func (t *turning) endClaim(writer uint64) {
+	t.claims = slices.DeleteFunc(t.claims, func(c claim) bool { return c.by.Writer == writer })
+}
+
+func (c *claim) holdsUp(request *protocol.EraseRequest) bool {
+	return request.Yield != nil && c.by.Outranks(*request.Yield) && slices.ContainsFunc(request.Spans, func(span keys.Span) bool {
+		_, claimed := slices.BinarySearch(c.pairs, turns.PairOf(span.Start.Series))
+		return claimed
+	})
+}
+
+func (s *seat) takeTurnCall(call eraseCall) {
+	if t := &s.leader.turning; len(t.asked)+len(t.proposed) < maxTurnCalls {
+		t.asked = append(t.asked, turnCall{eraseCall: call, at: s.host.now})
+		s.touch()
+	} else {
+		call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "too many writes are waiting for their turns")})
+	}
+}
+
+// advanceTurns follows the proposing of writes, so that one whose claim has just ended comes before what it held up.
+func (s *seat) advanceTurns() {
+	t, now := &s.leader.turning, s.host.now
+	t.claims = slices.DeleteFunc(t.claims, func(c claim) bool { return now >= c.until })
+	t.asked = slices.DeleteFunc(t.asked, func(call turnCall) bool {
+		request := call.request
+		if now < call.at+protocol.MaxHold && slices.ContainsFunc(t.claims, func(c claim) bool { return c.holdsUp(request) }) {
+			return false
+		}
+		change := &turns.Change{Rule: request.Rule, Resurvey: request.Resurvey}
+		if request.Yield != nil {
+			change.Yield = request.Spans
+		}
+		if call.proposal = s.proposeTurns(change); call.proposal != 0 {
+			t.proposed = append(t.proposed, call)
+		} else {
+			call.done(protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "it cannot add to its log now")})
+		}
+		return true
+	})
+	s.answerOwing()
+	s.startJobs()
+}
+
+// proposeTurns returns zero if the entry is declined.
+func (s *seat) proposeTurns(change *turns.Change) (proposal uint64) {
+	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: &rangestate.Change{Action: rangestate.Turn, Turns: change}}
+	if !s.proposeCommand(&command) {
+		return 0
+	}
+	return command.Proposal
+}
+
+func (s *seat) turnsApplied(command *rangestate.Command) {
+	t := &s.leader.turning
+	if command.Change.Turns.Surveyed != nil && t.jobs.surveyAt != never {
+		t.jobs.surveyAt = 0
+		s.startJobs()
+	}
+	at := slices.IndexFunc(t.proposed, func(call turnCall) bool { return call.proposal == command.Proposal })
+	if s.answerOwing(); at < 0 {
+		return
+	}
+	call := t.proposed[at]
+	t.proposed = slices.Delete(t.proposed, at, at+1)
+	// A split may have come first.
+	if result, settled := s.judgeErase(call.request); settled {
+		call.done(result)
+		return
+	}
+	var debts []uint64
+	if call.request.Yield != nil {
+		debts = s.state.Turns.DebtsOn(call.request.Spans)
+	}
+	s.oncePaid(debts, protocol.WriteResult{Index: s.state.Stamp()}, call.done)
+}
+
+// debtsOf returns those that keep a saved piece from being acknowledged.
+func (s *seat) debtsOf(w *Write, verdict rangestate.Verdict) []uint64 {
+	if len(s.state.Turns.Debts) == 0 || verdict != rangestate.Saved && verdict != rangestate.Repeated {
+		return nil
+	}
+	index, known := s.state.Retries.IndexOf(w.Writer)
+	if !known {
+		index = s.state.Applied.Index // this very entry has evicted it
+	}
+	for _, debt := range s.state.Turns.Debts {
+		for reader := batch.Batch(w.Batch).Reader(); debt.Index == index && reader.Next(); {
+			if debt.Meets(keys.All(keys.Under(string(reader.Series())))) {
+				return []uint64{index}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *seat) debtsOfRepeat(w *Write) []uint64 {
+	if len(s.state.Turns.Debts) == 0 || w.Asks || s.state.Judge(&w.Write) != rangestate.Repeated {
+		return nil
+	}
+	return s.debtsOf(w, rangestate.Repeated)
+}
+
+func (s *seat) oncePaid(debts []uint64, result protocol.WriteResult, done func(protocol.WriteResult)) {
+	if len(debts) == 0 {
+		done(result)
+		return
+	}
+	t := &s.leader.turning
+	t.owing = append(t.owing, owingCall{debts, s.host.now + owingPatience, result, done})
+	s.startJobs()
+}
+
+func (s *seat) answerOwing() {
+	t, unpaid := &s.leader.turning, s.state.Turns.Unpaid()
+	t.owing = slices.DeleteFunc(t.owing, func(call owingCall) bool {
+		switch {
+		case !slices.ContainsFunc(call.debts, func(index uint64) bool { return slices.Contains(unpaid, index) }):
+			call.done(call.result)
+		case s.host.now >= call.until:
+			call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, "it has yet to reach some readings on their meters' other feeders"+t.jobs.trouble)})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// abandonOwing is also for a split, after which each half pays for itself, and must be asked.
+func (s *seat) abandonOwing(t *turning, why string) {
+	for _, call := range t.owing {
+		call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, why)})
+	}
+	t.owing = nil
+}
+
+func (s *seat) abandonTurns(t *turning) {
+	const why = "this seat has lost the lead"
+	for _, call := range append(t.asked, t.proposed...) {
+		call.done(protocol.WriteResult{Fault: s.fault(protocol.Unknown, why)})
+	}
+	s.abandonOwing(t, why)
+}
+
+// judgeDelete puts off one that would uncover a replaced copy. Its ticket holds up writes meanwhile, so that debts run out.
+func (s *seat) judgeDelete(request *protocol.EraseRequest) (_ protocol.WriteResult, settled bool) {
+	switch selections := selectionsOf(request); {
+	case s.state.Restores.HoldsAnyOf(selections):
+		return s.result(nil, rangestate.Held), true
+	case s.state.Turns.Upgraded:
+		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "since the upgrade, the empty feeder has yet to be rid of replaced copies")}, true
+	case request.Ticket != 0 && slices.ContainsFunc(selections, s.state.Turns.Owes):
+		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, "a write has yet to reach some of the readings on their meters' other feeders")}, true
+	}
+	return protocol.WriteResult{}, false
+}
+
+// Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has.
+func (g *ReadGrant) Turns() *turns.Record { return g.turns.Load() }

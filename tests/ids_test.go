@@ -1,0 +1,79 @@
+package tests
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meterline/client"
+)
+
+func TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder(t *testing.T) {
+	c := startCluster(t, setup{})
+	c.send("m", "1@0=5 1@10=5 1@20=5 2@0=6 2@10=6 2@20=6")
+	check(t, c.nodes[0].post(copyLines("m", "@0=8")).is(http.StatusBadRequest, "name the feeder"))
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	// The two values that were stored before have no order, and stay until one is sent again.
+	c.send("m", "2@0=7 2@20=7")
+	c.wantCopies("m", "1@0=7 1@10=5 1@20=7 2@0=7 2@10=6 2@20=7")
+	c.send("m", "@0=8 3@10=9")
+	c.wantCopies("m", "1@0=8 1@10=9 1@20=7 2@0=8 2@10=9 2@20=7 3@10=9")
+	check(t, c.nodes[0].post(copyLines("in-one-request", "3@0=1 1@0=2 2@0=3 1@10=4 2@10=5 2@20=6 1@20=7")).is(http.StatusNoContent))
+	c.wantCopies("in-one-request", "1@0=3 1@10=5 1@20=7 2@0=3 2@10=5 2@20=7 3@0=3")
+
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUndeclared))
+	c.send("m", "3@0=1")
+	c.wantCopies("m", "1@0=8 1@10=9 1@20=7 2@0=8 2@10=9 2@20=7 3@0=1 3@10=9")
+}
+
+func TestWithIDsPerFeederNothingIsJoinedEvenByARestore(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsPerFeeder))
+	for _, points := range []string{"@0=1", "1@0=2 2@0=3", "@0=4"} {
+		c.send("m", points)
+	}
+	c.wantCopies("m", "@0=4 1@0=2 2@0=3")
+	c.backUp(dest)
+	restored := newCluster(t, setup{}).found()
+	check(t, restored.command("restore", dest).is(0))
+	restored.wantCopies("m", "@0=4 1@0=2 2@0=3")
+}
+
+func TestAWriteTokenIsEnoughToTakeAMetersTurn(t *testing.T) {
+	c, _ := startSecured(t)
+	for _, points := range []string{"@0=1 @10=1", "9@0=2", "@20=3"} {
+		path := filepath.Join(t.TempDir(), "lines")
+		check(t, os.WriteFile(path, []byte(copyLines("m", points)), 0o600))
+		check(t, meterline(t, "write", path, "--precision", "s", "--addr", c.nodes[0].addr, "--credentials", filepath.Join(c.secrets, "write")).is(0))
+	}
+	c.wantCopies("m", "@10=1 @20=3 9@0=2")
+}
+
+func TestSettledReadingsCostLiveWritesAndQueriesNoSearch(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	const slots = 35_040
+	write := func(feeder string, from, to int64) {
+		var points []client.Point
+		for slot := from; slot < to; slot++ {
+			points = append(points, client.Point{Feeder: feeder, Meter: "m", Channel: "kw", Time: slotTime(slot), Value: reading(0, slot)})
+		}
+		check(t, c.db.Write(t.Context(), points))
+	}
+	write("", 0, slots)
+	write("8", 1, slots)
+	write("9", slots, slots+1)
+	served := func() float64 {
+		return c.total(func(n *node) float64 { return n.metric("meterline_points_read_total") })
+	}
+	before := served()
+	write("9", slots+1, slots+2)
+	check(t, expect(served() == before, "a live reading had other feeders read"))
+
+	rows := c.db.Query(t.Context(), client.Query{All: true, Latest: true, To: time.Unix(0, slotTime(2*slots))})
+	check(t, rows.Drain())
+	cost := rows.Explain()
+	check(t, expect(cost.Points == 3 && cost.Bytes < 2000, "the last readings take %s", cost))
+}
