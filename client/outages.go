@@ -95,8 +95,7 @@ func (s *outageSearch) run(ctx context.Context) error {
 	}
 	from, to := r.Digest.Margins()
 	rows := s.client.read(ctx, route.Request{
-		Unwatched: true,
-		Meters:    r.Meters, Spans: r.Spans, Channels: r.Channels, From: from, To: to, Partial: r.Partial,
+		Meters: r.Meters, Spans: r.Spans, Channels: r.Channels, From: from, To: to, Partial: r.Partial, Unwatched: true,
 		Digest: &digest.Spec{Kind: digest.Fringes, Window: window, Increase: true},
 	})
 	defer rows.Close()

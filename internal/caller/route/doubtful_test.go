@@ -1,7 +1,6 @@
 package route_test
 
 import (
-	"fmt"
 	"testing"
 
 	"meterline/internal/caller/route"

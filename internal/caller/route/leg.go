@@ -455,7 +455,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 		}
 		f.noteLoss(head, call.route)
 		if l.word.hear(head); l.env.view == protocol.AsStored {
-			l.env.standing.Add(Standing{head.IDs, head.Debts, true})
+			l.env.standing.Add(Standing{head.IDs, head.Oldest, head.Debts, true})
 		}
 		l.frames = append(l.frames, f)
 		l.selection.Span.Start = f.selection.Span.End

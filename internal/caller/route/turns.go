@@ -15,6 +15,8 @@ import (
 type Standing struct {
 	// IDs is their rule. While they differ, it is the one that joins least.
 	IDs declared.IDs
+	// Oldest is the earliest time that all of them keep.
+	Oldest int64
 	// debts are those that all of them have.
 	debts []uint64
 	heard bool
@@ -26,6 +28,7 @@ func (s *Standing) Add(other Standing) {
 	case !s.heard:
 		*s = other
 	case other.heard:
+		s.Oldest = max(s.Oldest, other.Oldest)
 		if s.IDs == declared.IDsUnique || other.IDs == declared.IDsPerFeeder {
 			s.IDs = other.IDs
 		}

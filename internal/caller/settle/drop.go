@@ -32,7 +32,13 @@ func (l *LookUp) drop(readings []Reading, confirm func([]Reading) error) error {
 	if err == nil && len(spans) > protocol.MaxEraseSpans {
 		spans, err = d.joined(spans)
 	}
-	for err == nil && len(spans) > 0 {
+	// A query may have read a copy before it expired, and only a drop tells it of the move.
+	for _, r := range readings {
+		if r.Time < l.Standing.Oldest {
+			spans = append(spans, spanOf(r.on("")))
+		}
+	}
+	for spans = spans.Disjoint(); err == nil && len(spans) > 0; {
 		count := d.request.Room(spans)
 		d.request.Spans, spans = spans[:count], spans[count:]
 		err = d.send(slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return !d.takes(r) }), confirm)

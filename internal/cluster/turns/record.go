@@ -153,7 +153,7 @@ func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Rec
 	}
 	next := r.edit()
 	if next.Rule = rule; rule.IDs == declared.IDsPerFeeder {
-		next.Rows = nil
+		next.Rows, next.Unsurveyed = nil, keys.Span{}
 	} else if r.Rule.IDs == declared.IDsPerFeeder {
 		return next.Resurveying(at, span)
 	}

@@ -125,7 +125,9 @@ func (m *machine) settle() {
 		var change *turns.Change
 		var err error
 		c.restartIfStranded()
-		c.detains = func(*route.Call) bool { return m.process != p || m.paused || w.unsettled }
+		c.detains = func(call *route.Call) bool {
+			return m.process != p || m.paused || w.holdsUpJobs != nil && w.holdsUpJobs(call)
+		}
 		c.runErrand(time.Minute, func(cluster settle.Cluster) { change, err = settle.Do(cluster, &job) }, func() {
 			w.logf("%s has settled debts %v, or surveyed, for range %s: %v", m, job.Debts, job.Range, err)
 			if err == nil && len(job.Debts) > 0 {

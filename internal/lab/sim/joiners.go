@@ -36,6 +36,7 @@ func RunJoining(seed uint64, trace io.Writer) (Counts, error) {
 		w.found()
 		j := w.newJoiners([]declared.IDs{declared.IDsUndeclared, declared.IDsUnique}[seed/2%2])
 		j.leaveCopies()
+		w.after(w.upTo(2*time.Second), func() { w.holdsUpJobs = nil })
 		for _, c := range j.clients {
 			j.work(c)
 		}
@@ -76,15 +77,14 @@ func (j *joiners) declare(version int64, ids declared.IDs) {
 	})
 }
 
-// leaveCopies stores readings both with no feeder and with one, as an earlier release did.
+// leaveCopies stores readings both with no feeder and with one, as an earlier release did, and holds up the survey.
 func (j *joiners) leaveCopies() {
 	j.declare(1, declared.IDsPerFeeder)
 	for _, sent := range [][]point{{j.point("", 0, 0), j.point("", 0, 1), j.point("", 0, 3)}, {j.point("20", 0, 1), j.point("20", 0, 3)}} {
 		j.insist("storing copies", func(c *client, then func(error)) { j.write(c, sent, then) })
 	}
-	j.w.unsettled = true
+	j.w.holdsUpJobs = func(*route.Call) bool { return true }
 	j.declare(2, j.book.ids)
-	j.w.after(j.w.upTo(2*time.Second), func() { j.w.unsettled = false })
 }
 
 func (j *joiners) point(feeder string, meter, at int) point {

@@ -140,5 +140,10 @@ func TestANodeIsNotClearedBeforeTheSeatsThatWereSplitOffWhileItWasAway(t *testin
 }
 
 func TestANodeIsNotClearedWhileNewsOfARightHalfIsHeldUp(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, absence{replaced: true, newsAfter: 10 * time.Second}.clearedTooSoon))
+	var symptom error
+	// Now and then the node waits by chance, so one seed's silence is no fix.
+	for seed := uint64(1); seed <= 8 && symptom == nil; seed++ {
+		symptom = symptomOn(t, seed, calm, absence{replaced: true, newsAfter: 10 * time.Second}.clearedTooSoon)
+	}
+	knownbug.Shows(t, symptom)
 }

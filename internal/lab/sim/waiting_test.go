@@ -13,9 +13,14 @@ import (
 )
 
 // symptomOf plays a story on a calm cluster, and returns the failure that it ends with.
-func symptomOf(t *testing.T, reshape func(*world), story func(*world) error) (symptom error) {
+func symptomOf(t *testing.T, reshape func(*world), story func(*world) error) error {
 	t.Helper()
-	_, err := play(1, nil, func(w *world) {
+	return symptomOn(t, 1, reshape, story)
+}
+
+func symptomOn(t *testing.T, seed uint64, reshape func(*world), story func(*world) error) (symptom error) {
+	t.Helper()
+	_, err := play(seed, nil, func(w *world) {
 		w.shape.zones, w.shape.tuning.MaxLogBytes, w.shape.tuning.RetryWriters = 0, 1<<20, 100
 		w.shape.policy.RepairAfter, w.shape.think = time.Hour, 50*time.Millisecond
 		reshape(w)

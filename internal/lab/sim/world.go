@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 )
 
@@ -49,9 +50,9 @@ type world struct {
 	unproving bool
 	// unique says that the ids are declared so. The ledger knows nothing of that, so its readings get other times on each feeder.
 	unique bool
-	// unsettled holds up the calls of every job of a leader.
-	unsettled bool
-	errands   []*errand
+	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
+	holdsUpJobs func(*route.Call) bool
+	errands     []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
 	rand                    *rand.Rand

@@ -24,7 +24,7 @@ func (s *seat) restore(snapshot []byte) error {
 		return err
 	}
 	s.state, s.checkpoints, s.lastWritten = state, nil, state.Applied.Index
-	s.turns.Store(state.Turns)
+	s.showToScans()
 	s.farewells.blindTo = max(s.farewells.blindTo, state.Applied.Index)
 	s.keeper = keeper{baseSpan: state.Descriptor.Span, baseErased: state.Erased}
 	s.descriptorChanged()
@@ -70,7 +70,7 @@ func (s *seat) apply(e wal.Entry) {
 	at := cluster.Position{Term: e.Term, Index: e.Index}
 	command, voters := decodeEntry(e)
 	effect := s.state.Apply(at, &command)
-	s.turns.Store(s.state.Turns)
+	s.showToScans()
 
 	if len(command.Writes) > 0 || command.Change == nil && command.Proposal != 0 { // see Write.logged
 		s.lastWritten = at.Index

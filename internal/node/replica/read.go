@@ -99,6 +99,7 @@ type ReadGrant struct {
 	Counter *ReadCounter
 	record  *whereabouts.Record
 	turns   *atomic.Pointer[turns.Record]
+	oldest  *atomic.Int64
 }
 
 // Read starts a read check for a scan that begins at start. It calls done exactly once.
@@ -219,7 +220,7 @@ func (s *seat) readAnswered(from cluster.SeatID, nonce uint64, last cluster.Posi
 }
 
 func (s *seat) grant(reads []waitingRead) {
-	grant := ReadGrant{Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores, Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns}
+	grant := ReadGrant{Store: s.store, Route: s.route(), Branch: s.branch(), Lost: s.state.Incomplete(), Restores: s.state.Restores, Counter: s.usage.Reads, record: s.state.Whereabouts, turns: &s.turns, oldest: &s.oldest}
 	if s.store != nil && !s.reported.Whole {
 		grant.Holes = s.store.Status().Holes
 	}

@@ -33,8 +33,9 @@ type seat struct {
 	checkpoints []checkpoint
 	// lastWritten is an index after which no applied entry has points.
 	lastWritten uint64
-	// turns is that of the state, for scans on other goroutines. It is set before the store is fed.
+	// turns and oldest are those of the state, for scans on other goroutines. They are set before the store is fed.
 	turns     atomic.Pointer[turns.Record]
+	oldest    atomic.Int64
 	changedAt time.Duration
 	// contacts are seats that have written to this one and that its descriptor does not list.
 	contacts []cluster.Seat

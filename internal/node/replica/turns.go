@@ -216,5 +216,13 @@ func (s *seat) judgeDelete(request *protocol.EraseRequest) (_ protocol.WriteResu
 	return protocol.WriteResult{}, false
 }
 
+func (s *seat) showToScans() {
+	s.turns.Store(s.state.Turns)
+	s.oldest.Store(s.state.Erased.Retention.Oldest())
+}
+
+// Oldest is like Turns, and returns the earliest time that the range keeps.
+func (g *ReadGrant) Oldest() int64 { return g.oldest.Load() }
+
 // Turns returns the range's record, for use with a scan that is open. It is no older than any point that the scan has.
 func (g *ReadGrant) Turns() *turns.Record { return g.turns.Load() }

@@ -94,8 +94,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -151,6 +151,7 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Debts {
 		o = msgp.AppendUint64(o, z.Debts[za0002])
 	}
+	o = msgp.AppendInt64(o, z.Oldest)
 	return
 }
 
@@ -162,8 +163,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -306,6 +307,11 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Oldest, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
 	o = bts
 	return
 }
@@ -332,7 +338,7 @@ func (z *ScanFrame) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Debts) * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Debts) * (msgp.Uint64Size)) + msgp.Int64Size
 	return
 }
 

@@ -1,6 +1,9 @@
 package rangestate
 
-import "meterline/internal/points/keys"
+import (
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Erased Retention
@@ -38,6 +41,9 @@ func (r Retention) Oldest() int64 {
 func (s *State) delete(c *Change) bool {
 	if c.Number < s.Erased.Deleted || !s.covers(c.Selections) || c.Action == Delete && s.Restores.HoldsAnyOf(c.Selections) {
 		return false
+	}
+	if c.Action == Drop && s.Turns.Rule.IDs == declared.IDsPerFeeder {
+		return false // its sender has gone by an earlier rule
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
 	s.Turns = s.Turns.Removing(s.Stamp(), c.Selections, c.Action == Drop)

@@ -15,7 +15,8 @@ func (s *State) refound(c *Change) *State {
 		return nil
 	}
 	made := Refounded(c, slices.Clone(s.edit().Seats), s.Retries.Limit, s.Whereabouts != nil)
-	made.Turns = &turns.Record{Rule: s.Turns.Rule}
+	// The entry may be an earlier release's, whose range the other seats have stored as unsurveyed.
+	made.Turns = (&turns.Record{Rule: s.Turns.Rule}).Resurveying(0, c.Span)
 	return made
 }
 

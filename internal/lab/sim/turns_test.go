@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/cluster"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+// tellJoined gives the empty feeder a range apart from the others.
+func tellJoined(t *testing.T, story func(w *world, j *joiners, named cluster.RangeID)) {
+	t.Helper()
+	script(t, func(w *world) {
+		w.holdDice(true)
+		story(w, w.newJoiners(declared.IDsUndeclared), w.splitAt(pointsRange, keys.EmptyFeeder.End))
+	})
+}
+
+func (j *joiners) mustWrite(points ...point) {
+	j.insist("writing", func(c *client, then func(error)) { j.write(c, points, then) })
+}
+
+func (j *joiners) tryRead(request route.Request) error {
+	return j.w.await(func(then func(error)) { j.read(j.clients[0], request, then) })
+}
+
+func (j *joiners) requireOnly(want ...point) {
+	j.w.complain(j.tryRead(allJoined()))
+	if got := j.clients[0].answer; !slices.EqualFunc(got, want, func(r reading, p point) bool { return r.point == p }) {
+		j.w.failf("got %v, want %v", got, want)
+	}
+}
+
+// owe has a write take effect, and holds up its payer's call for a ticket.
+func (j *joiners) owe(points ...point) (resume func()) {
+	w, held := j.w, false
+	w.holdsUpJobs = func(call *route.Call) bool {
+		held = held || call.Method == protocol.MethodTicket
+		return call.Method == protocol.MethodTicket
+	}
+	j.write(j.clients[1], points, func(error) {})
+	w.until("the payer is held up", func() bool { return held })
+	return func() {
+		w.holdsUpJobs = nil
+		w.runFor(15 * time.Second)
+	}
+}
+
+func TestADropSparesAReadingSavedBetweenTwoReplacedOnes(t *testing.T) {
+	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0), j.point("", 0, 1), j.point("", 0, 2))
+		j.mustWrite(j.point("20", 0, 0), j.point("20", 0, 2))
+		j.requireOnly(j.point("", 0, 1), j.point("20", 0, 0), j.point("20", 0, 2))
+	})
+}
+
+// So many copies are dropped by spans that reach from one meter to the next.
+func TestADropOfManyMetersSparesOneThatComesBetweenThem(t *testing.T) {
+	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
+		var unnamed, named []point
+		for meter := 1000; meter <= 1000+2*protocol.MaxEraseSpans; meter += 2 {
+			unnamed, named = append(unnamed, j.point("", meter, 0)), append(named, j.point("20", meter, 0))
+		}
+		before, meanwhile := j.point("", 1001, 0), j.point("", 1101, 0)
+		j.mustWrite(append(unnamed, before)...)
+		resume := j.owe(named...)
+		j.mustWrite(meanwhile)
+		resume()
+		j.requireOnly(append([]point{before, meanwhile}, named...)...)
+	})
+}
+
+func TestAnUnpaidDebtLetsNoQueryOrDeleteTell(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0), j.point("", 0, 1))
+		resume := j.owe(j.point("20", 0, 0))
+		if j.tryRead(allJoined()) == nil {
+			w.failf("a query was answered")
+		}
+		if w.await(func(then func(error)) { j.delete(j.clients[0], j.point("20", 0, 0), then) }) == nil {
+			w.failf("a delete has uncovered the copy")
+		}
+		resume()
+		j.requireOnly(j.point("", 0, 1), j.point("20", 0, 0))
+	})
+}
+
+func TestALatePayerDropsNothingOnceIDsArePerFeeder(t *testing.T) {
+	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0))
+		resume := j.owe(j.point("20", 0, 0))
+		j.declare(1, declared.IDsPerFeeder)
+		j.mustWrite(j.point("", 0, 0))
+		resume()
+		j.requireUnnamed(1)
+	})
+}
+
+// requireUnnamed counts the empty feeder's points, without asking the book.
+func (j *joiners) requireUnnamed(want int) {
+	got := 0
+	j.w.complain(j.scan(route.Request{Spans: []keys.Span{keys.EmptyFeeder}}, func(run *route.Columns) { got += len(run.Times) }))
+	if got != want {
+		j.w.failf("the empty feeder has %d points, and should have %d", got, want)
+	}
+}
+
+func (j *joiners) scan(request route.Request, each func(*route.Columns)) (err error) {
+	request.From, request.To = keys.MinTime, keys.MaxTime
+	return j.w.await(func(then func(error)) {
+		j.clients[2].runErrand(time.Minute, func(c settle.Cluster) {
+			err = c.Read(request, func(q *route.Query) bool {
+				each(q.Columns())
+				return true
+			}).Err()
+		}, func() { then(err) })
+	})
+}
+
+func TestIDsPerFeederEndASurvey(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.leaveCopies()
+		j.declare(3, declared.IDsPerFeeder)
+		w.holdsUpJobs = nil
+		w.runFor(15 * time.Second)
+		j.requireUnnamed(3)
+	})
+}
+
+func TestALostReplacementUncoversNoCopy(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
+		for _, m := range w.machines {
+			m.unlucky = true
+		}
+		for _, from := range w.settled(named).witnesses {
+			to := w.spare()
+			to.unlucky = true
+			w.replace(named, from, to, false)
+		}
+		j.declare(1, declared.IDsPerFeeder)
+		j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1), j.point("", 1, 0))
+		w.holdsUpJobs = func(*route.Call) bool { return true }
+		j.declare(2, declared.IDsUndeclared)
+		r := w.settled(named)
+		w.lossAccepted = true
+		for _, m := range append(r.witnesses, r.leader) {
+			w.empty(m)
+		}
+		w.runFor(5 * time.Second)
+		w.giveOrder(&protocol.ForgetRequest{AcceptLoss: true, Seats: []protocol.ForgottenSeat{{Range: named}}})
+		w.heal()
+		w.holdsUpJobs = nil
+		w.runFor(15 * time.Second)
+		if j.tryRead(route.Request{Spans: []keys.Span{keys.Meter("", "j0")}}) == nil {
+			w.failf("a reading is given, though its replacement may be among what was lost")
+		}
+		w.complain(j.tryRead(route.Request{Spans: []keys.Span{keys.Meter("", "j1")}}))
+	})
+}
+
+func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
+	for name, want := range map[string]error{"replaced": route.ErrMoved, "only expired": nil} {
+		t.Run(name, func(t *testing.T) {
+			tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+				j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1))
+				request := allJoined()
+				request.From, request.To = keys.MinTime, keys.MaxTime
+				c := w.hireAdmin().client
+				request.Looked = c.router.Look(c, request)
+				w.complain(w.await(func(then func(error)) {
+					c.run(request.Looked, time.Minute, func() {}, func() { then(request.Looked.Err()) })
+				}))
+				step := protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &protocol.Retention{Version: w.timeOfDay(w.now), Period: time.Minute}}
+				w.complain(w.finish(c, c.router.Erase(c, step, queryPatience)))
+				if j.requireUnnamed(0); want != nil {
+					j.mustWrite(j.point("20", 0, 0))
+				}
+				if err := j.scan(request, func(*route.Columns) {}); !errors.Is(err, want) {
+					w.failf("a query that began before the step ends with %v", err)
+				}
+			})
+		})
+	}
+}
