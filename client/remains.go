@@ -29,19 +29,6 @@ type lookUp struct {
 	lost   keys.Spans
 }
 
-func (l *lookUp) noteLosses(rows *Rows) {
-	for _, gap := range rows.query.Gaps() {
-		if gap.WrittenOff() {
-			l.lost = append(l.lost, gap.Span).Disjoint()
-		}
-	}
-}
-
-func (l *lookUp) end(rows remains) error {
-	l.noteLosses(rows.Rows)
-	return rows.end()
-}
-
 func (l *lookUp) feedersOfMeters(ctx context.Context, meters []string) (map[string][]string, error) {
 	directory := l.client.lookUp(ctx)
 	feeders, err := directory.FeedersOfMeters(meters)
@@ -63,10 +50,6 @@ func sharingOutages(ctx context.Context, request *route.Request) context.Context
 type stretch struct{ from, to int64 }
 
 func (a stretch) empty() bool { return a.from >= a.to }
-
-func (a stretch) has(t int64) bool { return a.from <= t && t < a.to }
-
-func (a stretch) within(b stretch) stretch { return stretch{max(a.from, b.from), min(a.to, b.to)} }
 
 func (a stretch) hull(b stretch) stretch {
 	if a.empty() {

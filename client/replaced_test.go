@@ -19,16 +19,6 @@ func (f *fake) put(feeder, meter, channel string, at int, value float64) {
 	f.Send(keys.Series{Feeder: feeder, Meter: meter, Channel: channel}, minute(at).UnixNano(), value)
 }
 
-// quarterHours loads a series' readings from the one numbered from to the one before to.
-func (f *fake) quarterHours(feeder, meter string, from, to int) {
-	var times []int64
-	var values []float64
-	for k := from; k < to; k++ {
-		times, values = append(times, minute(15*k).UnixNano()), append(values, float64(k))
-	}
-	f.Load(keys.Series{Feeder: feeder, Meter: meter, Channel: "kw"}, times, values)
-}
-
 func TestADeleteByFeederGoesOnWhileAnUnusedEmptyFeederIsDown(t *testing.T) {
 	f := newFake(t, 10, plain)
 	f.put("9", "1", "kw", 0, 2)

@@ -26,7 +26,10 @@ func (c *Client) lookUp(ctx context.Context) *settle.LookUp {
 func (o operations) Read(request route.Request, each func(*route.Query) bool) *route.Query {
 	rows := o.client.read(o.ctx, request)
 	defer rows.Close()
-	for rows.Next() && each(rows.query) {
+	for rows.Next() {
+		if !each(rows.query) {
+			break
+		}
 	}
 	return rows.query
 }

@@ -105,8 +105,24 @@ func TestALateWriteUndoesNoCorrectionWithNoFeeder(t *testing.T) {
 	check(t, err)
 	pool := transport.NewPool(security)
 	defer pool.Close()
-	var located protocol.LocateReply
-	check(t, pool.Ask(t.Context(), n.addr, protocol.MethodLocate, &protocol.LocateRequest{Key: keys.Feeders("9", "9").Start}, &located))
+	for at, write := range correct {
+		deliver := c.holdUpWrite(pool, "9", "m", at, 1)
+		write()
+		deliver()
+	}
+	c.wantCopies("m", "@10=2 @20=2 9@0=0")
+	check(t, n.post(copyLines("m", "9@10=3")).is(http.StatusNoContent))
+	c.wantCopies("m", "@20=2 9@0=0 9@10=3")
+}
+
+// holdUpWrite makes the call that a client would send now, for a meter that it has registered.
+func (c *cluster) holdUpWrite(pool *transport.Pool, feeder, meter string, at int64, value float64) (deliver func()) {
+	t, located := c.t, protocol.LocateReply{}
+	key := keys.Meter(feeder, meter).Start
+	eventually(t, "the range", func() error {
+		err := pool.Ask(t.Context(), c.nodes[0].addr, protocol.MethodLocate, &protocol.LocateRequest{Key: key}, &located)
+		return errors.Join(err, expect(len(located.Routes) > 0 && located.Routes[0].Span.Contains(key), "got %v", located))
+	})
 	leaderSays := func(piece protocol.WritePiece, writer uint64) (result protocol.WriteResult) {
 		piece.Range, piece.End = located.Routes[0].ID, located.Routes[0].Span.End
 		eventually(t, "the leader's answer", func() error {
@@ -123,17 +139,32 @@ func TestALateWriteUndoesNoCorrectionWithNoFeeder(t *testing.T) {
 		})
 		return result
 	}
-	for at, write := range correct {
-		seen := leaderSays(protocol.WritePiece{Asks: true}, 1).Index
-		var late batch.Builder
-		late.Add(keys.AppendSeries(nil, "9", "m", "p.kw"), (epoch+at)*1e9, 1)
-		encoded, _ := late.Encode(nil, 0, 1, protocol.MaxPieceBytes)
-		write()
+	seen := leaderSays(protocol.WritePiece{Asks: true}, 1).Index
+	var late batch.Builder
+	late.Add(keys.AppendSeries(nil, feeder, meter, "p.kw"), (epoch+at)*1e9, value)
+	encoded, _ := late.Encode(nil, 0, 1, protocol.MaxPieceBytes)
+	return func() {
 		leaderSays(protocol.WritePiece{Since: seen, Seen: seen, Registered: seen, Batch: encoded}, uint64(at))
 	}
-	c.wantCopies("m", "@10=2 @20=2 9@0=0")
-	check(t, n.post(copyLines("m", "9@10=3")).is(http.StatusNoContent))
-	c.wantCopies("m", "@20=2 9@0=0 9@10=3")
+}
+
+func TestALateWriteUndoesNoRestoreOfTheEmptyFeeder(t *testing.T) {
+	c, dest := newCluster(t, setup{prepare: unzip(replacedCopies)}), t.TempDir()
+	eventually(t, "the upgrade", func() error { return c.command("delete", "--feeder", "5..7", "--yes").is(0) })
+	c.awaitHealthy()
+	c.send("apart", "8@30=4") // that feeder then has the turn
+	c.backUp(dest)
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	deliver := c.holdUpWrite(pool, "8", "apart", 10, 666)
+	check(t, c.command("restore", dest, "--overwrite", "--feeder", `""`).is(0))
+	deliver()
+	c.wantCopies("apart", "@0=1 @10=2 8@20=3 8@30=4")
+	eventually(t, "the same call with no restore", func() error {
+		c.holdUpWrite(pool, "8", "apart", 10, 666)()
+		return c.command("query", "--feeder", "8").is(0, "666")
+	})
+	c.wantCopies("apart", "@0=1 8@10=666 8@20=3 8@30=4")
 }
 
 // The look-up's cost must follow the batch, and not the history between its readings or the meters on the empty feeder.

@@ -239,12 +239,12 @@ func (m *meterRead) next(out *Columns) progress {
 	}
 	for filled := 0; filled < len(m.cursors); {
 		c := m.cursors[filled]
-		state := c.fill()
-		if state == waiting {
+		switch c.fill() {
+		case waiting:
 			return waiting
-		} else if state == ready {
+		case ready:
 			filled++
-		} else {
+		default:
 			c.close()
 			m.cursors = slices.Delete(m.cursors, filled, filled+1)
 		}

@@ -5,9 +5,11 @@ import (
 	"testing"
 )
 
+var joiningSeeds = &seedSet{RunJoining, 24}
+
 func TestSeedsWithJoinedFeeders(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 24; seed++ {
+	for seed := uint64(1); seed <= joiningSeeds.count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if counts, err := RunJoining(seed, nil); err != nil || counts["debts paid"] == 0 {
@@ -15,4 +17,39 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 			}
 		})
 	}
+}
+
+var turnBugs = []plantedBug{
+	{
+		name: "scan beside a debt", file: "node/frames.go", old: "&& record.Owes(*selection)",
+		new: "&& !BUG && record.Owes(*selection)", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
+	},
+	{
+		name: "delete beside a debt", file: "node/replica/turns.go", old: "case request.Ticket != 0 &&",
+		new: "case !BUG && request.Ticket != 0 &&", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell",
+	},
+	{
+		name: "answer before a debt is paid", file: "node/replica/turns.go", old: "if len(debts) == 0 {",
+		new: "if BUG || len(debts) == 0 {", seeds: joiningSeeds,
+	},
+	{
+		name: "write out of turn", file: "node/replica/rangestate/turns.go", old: "case needs.Registered != 0 &&",
+		new: "case !BUG && needs.Registered != 0 &&", seeds: joiningSeeds,
+	},
+	{
+		name: "overlook a reading that moves during a query", file: "caller/route/watch.go", old: "case w.moved:",
+		new: "case !BUG && w.moved:", seeds: joiningSeeds,
+	},
+	{
+		name: "drop what lies between two copies", file: "caller/settle/drop.go", old: "if err == nil && !only {",
+		new: "if !BUG && err == nil && !only {", story: "TestADropOfManyMetersSparesOneThatComesBetweenThem",
+	},
+	{
+		name: "drop copies by an earlier rule", file: "node/replica/rangestate/erase.go", old: "if c.Action == Drop &&",
+		new: "if !BUG && c.Action == Drop &&", story: "TestALatePayerDropsNothingOnceIDsArePerFeeder",
+	},
+	{
+		name: "pass over a copy that has expired", file: "caller/settle/drop.go", old: "if r.Time < l.Standing.Oldest {",
+		new: "if !BUG && r.Time < l.Standing.Oldest {", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
+	},
 }

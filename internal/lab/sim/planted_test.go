@@ -29,7 +29,7 @@ type plantedBug struct {
 	sign string
 }
 
-var plantedBugs = slices.Concat(orderingBugs, otherBugs)
+var plantedBugs = slices.Concat(orderingBugs, turnBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
