@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
 )
 
 // declarationsSetting has an entry for each declared.Change. All of them count, where another setting has only its last.
@@ -128,7 +130,24 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	if err != nil {
 		return err
 	}
+	if err := c.requireJoinable(ctx, read, change); err != nil {
+		return err
+	}
 	return replace(ctx, settingLog{c, declarationsSetting}, read, value)
+}
+
+// requireJoinable refuses to join the empty feeder to the others again if that would drop a value.
+func (c *Client) requireJoinable(ctx context.Context, read setting.State, change declared.Change) error {
+	facts, err := declared.Fold(read.History)
+	if err != nil || facts.IDs != IDsPerFeeder || change.IDs == nil || *change.IDs == IDsPerFeeder {
+		return err
+	}
+	r, err := settle.FirstClash(c.operations(ctx))
+	if r == nil {
+		return err
+	}
+	return invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, and another value under a feeder, which would replace it; delete one of each such pair first",
+		r.Meter, r.Channel, keys.TimeText(r.Time)))
 }
 
 // entryAfter encodes a change, if it goes with those before it.

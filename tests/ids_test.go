@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/lab/knownbug"
 )
 
 func TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder(t *testing.T) {
@@ -39,6 +40,33 @@ func TestWithIDsPerFeederNothingIsJoinedEvenByARestore(t *testing.T) {
 	restored := newCluster(t, setup{}).found()
 	check(t, restored.command("restore", dest).is(0))
 	restored.wantCopies("m", "@0=4 1@0=2 2@0=3")
+}
+
+func TestNoDeclarationDropsAValue(t *testing.T) {
+	c := startCluster(t, setup{})
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsPerFeeder))
+	c.send("m", "1@0=5 1@10=6")
+	c.send("m", "@0=7 @10=6")
+	rows := c.db.Query(t.Context(), client.Query{Meters: []string{"m"}})
+	check(t, rows.Drain())
+	check(t, expect(rows.Explain().Points == 4, "the answer by meter has %s", rows.Explain()))
+	check(t, c.command("declare", "ids", "undeclared").is(1, `meter "m"`, "delete one"))
+	c.wantCopies("m", "@0=7 @10=6 1@0=5 1@10=6")
+	c.send("m", "@0=5")
+	check(t, c.command("declare", "ids", "undeclared").is(0))
+	c.wantCopies("m", "1@0=5 1@10=6")
+}
+
+func TestWithUniqueIDsARestoredReadingHasOneValue(t *testing.T) {
+	c, dest := startCluster(t, setup{}), t.TempDir()
+	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	c.send("m", "1@0=5")
+	c.backUp(dest)
+	c.send("m", "2@0=7")
+	check(t, c.command("restore", dest, "--overwrite").is(0))
+	rows := c.db.Query(t.Context(), client.Query{Meters: []string{"m"}})
+	check(t, rows.Drain())
+	knownbug.Shows(t, expect(rows.Explain().Points == 1, "the answer by meter has %s", rows.Explain()))
 }
 
 func TestAWriteTokenIsEnoughToTakeAMetersTurn(t *testing.T) {

@@ -15,6 +15,8 @@ const (
 	distinctValues copyRule = iota
 	firstFeeder
 	everyFeeder
+	// everyPoint is for ids that are per feeder, where nothing is a copy.
+	everyPoint
 	// everyName is for a listing, which merges nothing.
 	everyName
 )
@@ -70,7 +72,7 @@ func comesNext(cursors []*cursor, lead, n int) bool {
 
 func (rule copyRule) dropCopies(others []*cursor, run *cursor, n int) {
 	for _, other := range others {
-		if other.Channel == run.Channel && other.Times[0] == run.Times[n] &&
+		if rule != everyPoint && other.Channel == run.Channel && other.Times[0] == run.Times[n] &&
 			(other.Feeder == "" || rule == firstFeeder || rule == distinctValues && math.Float64bits(other.Values[0]) == math.Float64bits(run.Values[n])) {
 			other.drop(1)
 		}

@@ -252,7 +252,11 @@ func (m *meterRead) next(out *Columns) progress {
 	if len(m.cursors) == 0 {
 		return m.end()
 	}
-	if merge(m.cursors, m.query.copies, out); !m.give(out) {
+	rule := m.query.copies
+	if rule == distinctValues && m.query.apart {
+		rule = everyPoint
+	}
+	if merge(m.cursors, rule, out); !m.give(out) {
 		return m.next(out)
 	}
 	return ready

@@ -2,6 +2,7 @@ package settle
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"meterline/internal/caller/route"
@@ -27,33 +28,19 @@ func survey(c Cluster, job *turns.Job) (*turns.Survey, error) {
 		return done, AwaitSurvey(c)
 	}
 	l := LookUp{Cluster: c}
-	var meters []string
-	if err := l.list(job.Unsurveyed, func(name keys.Series) bool {
-		meters = append(meters, name.Meter)
-		return len(meters) < metersPerSurvey
-	}); err != nil {
-		return nil, err
-	}
-	if len(meters) == metersPerSurvey {
-		done.Until = keys.Meter("", meters[len(meters)-1]).End
-	}
-	l.Lost = nil
-	feeders, err := l.FeedersOfMeters(meters)
+	part, err := l.firstPart(job.Unsurveyed)
 	if err != nil {
 		return nil, err
 	}
-	var own, pairs keys.Spans
-	feeders = Named(feeders)
+	done.Until = part.until
+	meters, feeders, pairs := part.meters, part.feeders, slices.Clone(part.shared)
 	for _, meter := range meters {
 		for _, feeder := range feeders[meter] {
 			pairs = append(pairs, keys.Meter(feeder, meter))
 		}
-		if len(feeders[meter]) > 0 {
-			own = append(own, keys.Meter("", meter))
-		}
 	}
-	if err = yield(c, slices.Concat(own, pairs)); err == nil {
-		err = l.dropReplaced(own.Within(job.Unsurveyed), feeders)
+	if err = yield(c, pairs); err == nil {
+		err = l.eachLook(part.shared.Within(job.Unsurveyed), func(readings []Reading, _ []float64) error { return l.dropReplaced(readings, feeders) })
 	}
 	for _, meter := range meters {
 		isLost := func(feeder string) bool { return l.Lost.Overlaps(keys.Meter(feeder, meter)) }
@@ -69,35 +56,96 @@ func yield(c Cluster, pairs []keys.Span) error {
 	return tell(c, protocol.EraseRequest{Spans: pairs, Yield: new(protocol.Claimant)})
 }
 
-// dropReplaced takes ascending spans of the empty feeder, and their meters' named feeders.
-func (l *LookUp) dropReplaced(spans keys.Spans, feeders map[string][]string) error {
+// emptyPart is some meters of the empty feeder, which end before until.
+type emptyPart struct {
+	meters []string
+	until  keys.Key
+	// feeders are their named ones, and shared has the keys of those that have any.
+	feeders map[string][]string
+	shared  keys.Spans
+}
+
+func (l *LookUp) firstPart(span keys.Span) (part emptyPart, err error) {
+	if err := l.list(span, func(name keys.Series) bool {
+		part.meters = append(part.meters, name.Meter)
+		return len(part.meters) < metersPerSurvey
+	}); err != nil {
+		return part, err
+	}
+	if part.until = span.End; len(part.meters) == metersPerSurvey {
+		part.until = keys.Meter("", part.meters[len(part.meters)-1]).End
+	}
+	l.Lost = nil // those keys are marked already
+	feeders, err := l.FeedersOfMeters(part.meters)
+	part.feeders = Named(feeders)
+	for _, meter := range part.meters {
+		if len(part.feeders[meter]) > 0 {
+			part.shared = append(part.shared, keys.Meter("", meter))
+		}
+	}
+	return part, err
+}
+
+// eachLook visits the points in ascending spans of the empty feeder, some at a time.
+func (l *LookUp) eachLook(spans keys.Spans, visit func([]Reading, []float64) error) error {
 	for len(spans) > 0 {
 		var readings []Reading
+		var values []float64
 		if _, err := l.read(allTimes(spans...), func(q *route.Query) bool {
 			run := q.Columns()
 			for _, at := range run.Times {
 				readings = append(readings, Reading{run.Meter, run.Channel, at})
 			}
+			values = append(values, run.Values...)
 			return len(readings) < pointsPerLook
 		}); err != nil || len(readings) == 0 {
 			return err
 		}
 		spans = spans.Within(keys.Span{Start: readings[len(readings)-1].on("").Next(), End: keys.EmptyFeeder.End})
-		replaced, err := l.replacedAmong(readings, feeders)
-		if err != nil {
-			return err
-		}
-		if err := l.drop(replaced, func(some []Reading) error {
-			still, err := l.replacedAmong(some, feeders)
-			if err == nil && len(still) < len(some) {
-				return route.ErrOvertaken
-			}
-			return err
-		}); err != nil {
+		if err := visit(readings, values); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *LookUp) dropReplaced(readings []Reading, feeders map[string][]string) error {
+	replaced, err := l.replacedAmong(readings, feeders)
+	if err != nil {
+		return err
+	}
+	return l.drop(replaced, func(some []Reading) error {
+		still, err := l.replacedAmong(some, feeders)
+		if err == nil && len(still) < len(some) {
+			return route.ErrOvertaken
+		}
+		return err
+	})
+}
+
+// FirstClash returns a reading that has one value on the empty feeder and another on a named one, or nil if there is none.
+func FirstClash(c Cluster) (clash *Reading, err error) {
+	l := LookUp{Cluster: c}
+	for rest := keys.EmptyFeeder; !rest.Empty() && clash == nil; {
+		part, err := l.firstPart(rest)
+		if err == nil {
+			err = l.eachLook(part.shared, func(readings []Reading, values []float64) error {
+				unnamed := make(map[Reading]uint64, len(readings))
+				for i, r := range readings {
+					unnamed[r] = math.Float64bits(values[i])
+				}
+				return l.Find(readings, part.feeders, func(_ string, r Reading, value float64) {
+					if clash == nil && math.Float64bits(value) != unnamed[r] {
+						clash = &r
+					}
+				})
+			})
+		}
+		if rest.Start = part.until; err != nil {
+			return clash, err
+		}
+	}
+	return clash, nil
 }
 
 func (l *LookUp) replacedAmong(readings []Reading, feeders map[string][]string) ([]Reading, error) {

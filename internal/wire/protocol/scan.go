@@ -100,7 +100,7 @@ type ScanFrame struct {
 	Others  []string
 	// Moved is the latest entry that moved or amended a reading which the selection may have. See turns.Row.
 	Moved whereabouts.Stamp
-	// IDs is the range's rule, Debts has the indexes of all that it owes, and Oldest is the earliest time that it keeps. Only a scan AsStored gets them.
+	// IDs is the range's rule, Debts has the indexes of all that it owes, and Oldest is the earliest time that it keeps. Only a scan AsStored gets the last two.
 	IDs    declared.IDs
 	Debts  []uint64
 	Oldest int64
