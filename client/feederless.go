@@ -29,7 +29,9 @@ func (e *AmbiguousError) Unwrap() []error { return []error{ErrRefused, ErrInvali
 var ErrManyLookUps = settle.ErrManyLookUps
 
 func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err error) {
-	admission.TurnOf(ctx).Aside(func() { p, err = settle.Place(&b.points, finder{c, admission.WithTurn(ctx, nil), b.MaxLookUps}) })
+	admission.TurnOf(ctx).Aside(func() {
+		p, err = settle.Place(&b.points, finder{c, admission.WithTurn(ctx, nil), b.MaxLookUps}, &c.loners)
+	})
 	if ambiguous, ok := errors.AsType[settle.Ambiguous](err); ok {
 		return nil, &AmbiguousError{ambiguous}
 	} else if err != nil {
@@ -48,11 +50,7 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 	if err != nil {
 		return 0, nil, err
 	}
-	err = c.send(ctx, p.Points, func(write *route.Write) {
-		if p.Corrects() {
-			write.OnlyIfChecked(b.smallPieces)
-		}
-	}, p.Check)
+	err = c.send(ctx, p.Points, func(write *route.Write) { p.Prepare(write, b.smallPieces) }, p.Check)
 	if p.Withdrawn.Len() > 0 {
 		rest = &Batch{points: p.Withdrawn, feederless: true, smallPieces: true}
 	}

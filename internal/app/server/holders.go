@@ -27,7 +27,7 @@ func (s *server) holders(ctx context.Context, data []byte, reply *transport.Repl
 	case err != nil:
 		answer.Fault = protocol.Fault{Code: protocol.Unavailable, Message: err.Error()}
 	default:
-		answer.IDs = found.IDs
+		answer.IDs, answer.Alone = found.IDs, found.Alone
 		for r, feeders := range found.Of {
 			answer.Held = append(answer.Held, protocol.Held{Reading: protocol.Reading(r), Feeders: feeders})
 		}

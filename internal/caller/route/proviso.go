@@ -62,7 +62,7 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.to-p.from > pointsPerCheck
-		due, points = append(due, Check{p.from, p.to, tooLarge, p.unnamed(), p, allows}), points+p.to-p.from
+		due, points = append(due, Check{p.from, p.to, tooLarge, r.unnamed(p), p, allows}), points+p.to-p.from
 	}
 	return due
 }

@@ -53,7 +53,7 @@ func (r *rounds) register() {
 		}
 		for _, p := range g.pieces {
 			p.unregistered, p.registered = nil, p.askedAt
-			if p.tried, p.nextAt, p.relayed = nil, 0, false; p.unnamed() {
+			if p.tried, p.nextAt, p.relayed = nil, 0, false; r.unnamed(p) {
 				p.proviso.lapsed = true
 			}
 		}

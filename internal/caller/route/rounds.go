@@ -48,6 +48,8 @@ type rounds struct {
 	unchecked   []*piece
 	needsChecks bool
 	smallPieces bool
+	// blind is set by AsBlind.
+	blind bool
 	// onSaved, if set, hears of each piece that is saved.
 	onSaved  func(*piece, *cluster.Route, *protocol.WriteResult)
 	reviewAt time.Duration
@@ -139,7 +141,7 @@ func (r *rounds) send() {
 			continue
 		}
 		at, ok := r.place(i)
-		if !ok || (r.needsChecks || r.pieces[i].unnamed()) && r.awaitsCheck(r.pieces[i], at) {
+		if !ok || (r.needsChecks || r.unnamed(r.pieces[i])) && r.awaitsCheck(r.pieces[i], at) {
 			continue
 		}
 		p := r.pieces[i]

@@ -154,7 +154,10 @@ func (r *rounds) takeLastValues(j join) (changed bool) {
 	return changed
 }
 
-// unnamed reports whether the piece has points with no feeder whose meters have been on others. Those must be looked up after each yield.
-func (p *piece) unnamed() bool {
-	return len(p.joined) > 0 && turns.Unnamed(p.joined[0]) && turns.Unnamed(p.first.Series)
+// AsBlind is for points with no feeder that have not been looked up. A piece that must register then waits for a Check. It is for before the first Step.
+func (w *Write) AsBlind() { w.rounds.blind = true }
+
+// unnamed reports whether a piece has points with no feeder whose meters may have been on others. Those must be looked up after each yield.
+func (r *rounds) unnamed(p *piece) bool {
+	return (r.blind && p.registered != 0 || len(p.joined) > 0 && turns.Unnamed(p.joined[0])) && turns.Unnamed(p.first.Series)
 }

@@ -45,6 +45,8 @@ type Holders struct {
 	// Of leaves out the readings that none holds.
 	Of  map[Reading][]string
 	IDs declared.IDs
+	// Alone says that none of their meters has a named feeder that is joined to the empty one.
+	Alone bool
 }
 
 // Holders looks readings up. With forWriter, no write that was given up before the call can still bring one to a feeder that it leaves out.
@@ -54,8 +56,12 @@ func (l *LookUp) Holders(readings []Reading, forWriter bool) (Holders, error) {
 		return Holders{}, err
 	}
 	holders := map[Reading][]string{}
-	if err = l.addHolders(holders, readings, Named(feeders)); err != nil || !forWriter {
-		return Holders{holders, l.Standing.IDs}, err
+	alone := true
+	for _, named := range Named(feeders) {
+		alone = alone && (len(named) == 0 || l.Standing.IDs == declared.IDsPerFeeder)
+	}
+	if err = l.addHolders(holders, readings, feeders); err != nil || !forWriter || alone {
+		return Holders{holders, l.Standing.IDs, alone}, err
 	}
 	// Where a reading is held, the writer's own point turns back an earlier write.
 	lacking := func(r Reading) []string {
@@ -65,7 +71,7 @@ func (l *LookUp) Holders(readings []Reading, forWriter bool) (Holders, error) {
 	if err = l.shutOut(unsettled, lacking); err == nil {
 		err = l.addHolders(holders, unsettled, feeders)
 	}
-	return Holders{holders, l.Standing.IDs}, err
+	return Holders{holders, l.Standing.IDs, false}, err
 }
 
 // Named takes the empty feeder out of some meters' feeders.

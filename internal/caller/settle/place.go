@@ -45,12 +45,19 @@ type Placement struct {
 	Withdrawn batch.Builder
 
 	finder Finder
+	loners *Loners
+	// blind says that nothing has been looked up.
+	blind bool
 	// corrections are those whose feeder only the cluster gave.
 	corrections map[Reading]bool
 }
 
 // Place takes points in the order of their adding. It may fail with Ambiguous.
-func Place(points *batch.Builder, finder Finder) (*Placement, error) {
+func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, error) {
+	p := &Placement{Points: points, finder: finder, loners: loners, corrections: map[Reading]bool{}}
+	if p.blind = loners.cover(points); p.blind {
+		return p, nil
+	}
 	var readings []Reading
 	for feeder, r := range readingsIn(points, 0, points.Len()) {
 		if feeder == "" {
@@ -58,9 +65,12 @@ func Place(points *batch.Builder, finder Finder) (*Placement, error) {
 		}
 	}
 	holders, err := finder.Holders(readings, true)
-	p := &Placement{Points: points, finder: finder, corrections: map[Reading]bool{}}
-	if err != nil || holders.IDs == declared.IDsPerFeeder {
-		return p, err
+	if err != nil {
+		return nil, err
+	}
+	if holders.Alone || holders.IDs == declared.IDsPerFeeder {
+		loners.note(points, 0, points.Len(), true)
+		return p, nil
 	}
 	for r := range holders.Of {
 		p.corrections[r] = true
@@ -105,8 +115,14 @@ func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
 	return placed
 }
 
-// Corrects reports whether every piece of the write must wait for a check.
-func (p *Placement) Corrects() bool { return len(p.corrections) > 0 }
+// Prepare is for the write of Points, before its first step.
+func (p *Placement) Prepare(write *route.Write, smallPieces bool) {
+	if p.blind {
+		write.AsBlind()
+	} else if len(p.corrections) > 0 {
+		write.OnlyIfChecked(smallPieces)
+	}
+}
 
 // Check answers the checks of the write of Points.
 func (p *Placement) Check(write *route.Write, checks []route.Check) {
@@ -147,6 +163,11 @@ func (p *Placement) holdersFor(checks []route.Check) (map[Reading][]string, erro
 		return holders, err
 	}
 	others, err := p.finder.Holders(fresh, false)
+	for _, check := range checks {
+		if p.blind && err == nil && !others.Alone {
+			p.loners.note(p.Points, check.From, check.To, false)
+		}
+	}
 	if others.IDs != declared.IDsPerFeeder {
 		maps.Copy(holders, others.Of)
 	}

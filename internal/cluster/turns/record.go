@@ -38,6 +38,8 @@ type Record struct {
 	Upgraded bool
 	// Deleted is the latest delete on the empty feeder.
 	Deleted whereabouts.Stamp
+	// Forgetful means that an accepted loss may have taken rows, and that no survey has been ordered since.
+	Forgetful bool
 }
 
 // Rule is one version of what is declared of the ids.
@@ -138,7 +140,9 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 	case c.Rule != nil:
 		return r.following(at, span, *c.Rule)
 	case c.Resurvey:
-		return r.Resurveying(at, span)
+		next := r.Resurveying(at, span).edit()
+		next.Forgetful = false
+		return next
 	case c.Paid != nil:
 		return r.paying(at, c.Paid)
 	case c.Surveyed != nil:

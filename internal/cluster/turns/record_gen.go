@@ -634,8 +634,8 @@ func (z *Payment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Rule.Version)
@@ -672,6 +672,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Resurveyed))
 	o = msgp.AppendBool(o, z.Upgraded)
 	o = msgp.AppendUint64(o, uint64(z.Deleted))
+	o = msgp.AppendBool(o, z.Forgetful)
 	return
 }
 
@@ -898,6 +899,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Forgetful, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgetful")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -923,7 +932,7 @@ func (z *Record) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.Debts[za0002].Series[za0003].Series) + msgp.ArrayHeaderSize + (len(z.Debts[za0002].Series[za0003].Times) * (msgp.Int64Size))
 		}
 	}
-	s += z.Unsurveyed.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s += z.Unsurveyed.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

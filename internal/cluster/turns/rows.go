@@ -96,7 +96,7 @@ func (r *Record) yielding(at whereabouts.Stamp, spans []keys.Span) *Record {
 // AfterLoss yields every turn, since an accepted loss may have taken the entries that did.
 func (r *Record) AfterLoss(at whereabouts.Stamp) *Record {
 	next := r.edit()
-	next.Rows = slices.Clone(r.Rows)
+	next.Rows, next.Forgetful = slices.Clone(r.Rows), true
 	for i := range next.Rows {
 		next.Rows[i].Yielded, next.Rows[i].Turn = true, at
 	}

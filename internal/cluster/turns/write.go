@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 )
 
 // eachWithRow visits the series of a batch that have rows. Most ranges have none, and their batches are not read.
@@ -28,6 +29,15 @@ func (r *Record) eachWithRow(points batch.Batch, visit func(position uint32, rea
 
 // lacksTurn is always true on the empty feeder, where each write must look its readings up after the others have yielded.
 func (row *Row) lacksTurn(series []byte) bool { return row.Yielded || Unnamed(series) }
+
+// MayLackRows reports whether a batch has points with no feeder, of which the record cannot tell that their meters have had none.
+func (r *Record) MayLackRows(points batch.Batch) bool {
+	if !r.Forgetful && r.Unsurveyed.Empty() {
+		return false
+	}
+	first, _ := points.Bounds()
+	return keys.EmptyFeeder.Contains(first)
+}
 
 // Needs is what a record asks of a write.
 type Needs struct {

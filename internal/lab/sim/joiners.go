@@ -21,6 +21,7 @@ type joiners struct {
 	w       *world
 	clients []*client
 	book    readingBook
+	loners  settle.Loners
 	// surveyed means that the empty feeder has been read, so that no delete can uncover a copy from before the run.
 	surveyed, stopped bool
 }
@@ -95,6 +96,10 @@ func (j *joiners) drawPoint() point {
 	w := j.w
 	// Half are live, so that turns come to need no debts.
 	at := pick(w, w.rand.IntN(4), 4+int(w.now/(2*time.Second)))
+	// Each second has a new meter, which is slow to get a feeder.
+	if w.chance(0.3) {
+		return j.point(pick(w, "", "", "", "", "20"), joinedMeters+int(w.now/time.Second), w.rand.IntN(2))
+	}
 	return j.point(pick(w, joinedFeeders...), w.rand.IntN(joinedMeters), at)
 }
 
@@ -138,15 +143,11 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 	c.runErrand(time.Minute, func(cluster settle.Cluster) {
 		for round := 0; err == nil && builder.Len() > 0; round++ {
 			var p *settle.Placement
-			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}); err != nil {
+			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
 				sent.refused = round == 0
 				return
 			}
-			err = cluster.Write(p.Points, func(write *route.Write) {
-				if p.Corrects() {
-					write.OnlyIfChecked(false)
-				}
-			}, p.Check)
+			err = cluster.Write(p.Points, func(write *route.Write) { p.Prepare(write, false) }, p.Check)
 			builder, sent.refused = &p.Withdrawn, round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {

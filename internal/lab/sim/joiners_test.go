@@ -21,6 +21,14 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 
 var turnBugs = []plantedBug{
 	{
+		name: "take a blind write before the survey", file: "cluster/turns/write.go", old: "&& r.Unsurveyed.Empty() {",
+		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
+	},
+	{
+		name: "take a blind write after a loss", file: "cluster/turns/rows.go", old: "slices.Clone(r.Rows), true",
+		new: "slices.Clone(r.Rows), !BUG", story: "TestALostYieldLetsNoCorrectionStandBesideItsReading",
+	},
+	{
 		name: "scan beside a debt", file: "node/frames.go", old: "&& record.Owes(*selection)",
 		new: "&& !BUG && record.Owes(*selection)", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
 	},

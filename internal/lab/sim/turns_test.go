@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -51,6 +52,47 @@ func (j *joiners) owe(points ...point) (resume func()) {
 		w.holdsUpJobs = nil
 		w.runFor(15 * time.Second)
 	}
+}
+
+func TestAMeterThatHasHadNoFeederIsWrittenWithNoLookUp(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0))
+		j.clients[0].detains = func(call *route.Call) bool { return call.Method != protocol.MethodWrite || stageOf(call) != otherCall }
+		w.complain(w.await(func(then func(error)) { j.write(j.clients[0], []point{j.point("", 0, 1)}, then) }))
+		j.clients[0].detains = nil
+		j.mustWrite(j.point("20", 0, 2))
+		j.mustWrite(j.point("", 0, 2), j.point("", 0, 3))
+		j.requireOnly(j.point("", 0, 0), j.point("", 0, 1), j.point("", 0, 3), j.point("20", 0, 2))
+	})
+}
+
+func TestASurveyDropsNoCorrectionThatCameBeforeIt(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.leaveCopies()
+		j.write(j.clients[0], []point{j.point("", 0, 1)}, w.complain)
+		w.runFor(300 * time.Millisecond)
+		w.holdsUpJobs = nil
+		w.runFor(15 * time.Second)
+		j.requireOnly(j.point("", 0, 0), j.point("20", 0, 1), j.point("20", 0, 3))
+	})
+}
+
+func TestALostYieldLetsNoCorrectionStandBesideItsReading(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		w.apart()
+		j.mustWrite(j.point("", 0, 0))
+		r := w.quietRange()
+		majority := append(r.witnesses, r.leader)
+		w.weather.cut.part(r.keepers, majority)
+		var named batch.Builder
+		named.Add([]byte(j.point("20", 0, 1).Key()), j.point("20", 0, 1).time, 0)
+		j.clients[1].runErrand(time.Minute, func(c settle.Cluster) { _ = c.Write(&named, func(*route.Write) {}, nil) }, func() {}) // its debt may go unpaid
+		w.runFor(10 * time.Second)
+		w.wipe(majority)
+		j.mustWrite(j.point("", 0, 1))
+		w.sayResent()
+		j.requireUnnamed(1)
+	})
 }
 
 func TestADropSparesAReadingSavedBetweenTwoReplacedOnes(t *testing.T) {

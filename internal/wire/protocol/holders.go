@@ -29,6 +29,8 @@ type HoldersReply struct {
 	Fault Fault
 	Held  []Held
 	IDs   declared.IDs
+	// Alone says that none of the meters has a named feeder that is joined to the empty one.
+	Alone bool
 }
 
 // Held is a reading and the feeders that hold it.

@@ -105,9 +105,9 @@ func (z *Held) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Fault"
-	o = append(o, 0x83, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
+	o = append(o, 0x84, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
 	o, err = z.Fault.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fault")
@@ -126,6 +126,9 @@ func (z *HoldersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IDs"
 	o = append(o, 0xa3, 0x49, 0x44, 0x73)
 	o = msgp.AppendUint8(o, uint8(z.IDs))
+	// string "Alone"
+	o = append(o, 0xa5, 0x41, 0x6c, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendBool(o, z.Alone)
 	return
 }
 
@@ -186,6 +189,12 @@ func (z *HoldersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.IDs = declared.IDs(zb0003)
 			}
+		case "Alone":
+			z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Alone")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,7 +213,7 @@ func (z *HoldersReply) Msgsize() (s int) {
 	for za0001 := range z.Held {
 		s += z.Held[za0001].Msgsize()
 	}
-	s += 4 + msgp.Uint8Size
+	s += 4 + msgp.Uint8Size + 6 + msgp.BoolSize
 	return
 }
 
