@@ -48,10 +48,15 @@ type LookUp struct {
 	Lost keys.Spans
 	// Standing is what the ranges that it has read have said.
 	Standing route.Standing
+	// only, if set, bounds the keys that it reads.
+	only *keys.Span
 }
 
 func (l *LookUp) read(request route.Request, each func(*route.Query) bool) (gaps []route.Gap, err error) {
 	request.Partial, request.AsStored = true, true
+	if l.only != nil {
+		request.Spans = keys.Spans(request.Spans).Within(*l.only)
+	}
 	query := l.Cluster.Read(request, each)
 	for _, gap := range query.Gaps() {
 		if gap.WrittenOff() {

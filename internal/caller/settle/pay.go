@@ -99,7 +99,8 @@ func onlyEmptyFeeder(meters []string) map[string][]string {
 
 // ownValues reads what the owing feeders now hold, and fails unless they still owe.
 func (p *payer) ownValues(readings []Reading) (map[Reading]float64, error) {
-	values, l := map[Reading]float64{}, LookUp{Cluster: p.Cluster}
+	// A scan that reached into another range would never find the debts there.
+	values, l := map[Reading]float64{}, LookUp{Cluster: p.Cluster, only: &p.job.Span}
 	err := l.Find(readings, p.owing, func(feeder string, r Reading, value float64) {
 		if feeder == p.own[r] {
 			values[r] = value

@@ -94,6 +94,7 @@ func (r *Record) paying(at whereabouts.Stamp, p *Payment) *Record {
 // It is to pay some debts or, if it has none, to survey. Any number of nodes may do it at once, or give it up anywhere.
 type Job struct {
 	Range cluster.RangeID
+	Span  keys.Span
 	Began whereabouts.Stamp
 	IDs   declared.IDs
 	Debts []uint64

@@ -21,6 +21,10 @@ func TestSeedsWithJoinedFeeders(t *testing.T) {
 
 var turnBugs = []plantedBug{
 	{
+		name: "look for a debt in another range", file: "caller/settle/cluster.go", old: "if l.only != nil {",
+		new: "if !BUG && l.only != nil {", story: "TestADebtIsPaidThoughASplitHasCutItsMeter",
+	},
+	{
 		name: "take a blind write before the survey", file: "cluster/turns/write.go", old: "&& r.Unsurveyed.Empty() {",
 		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
 	},

@@ -134,6 +134,15 @@ func TestAnUnpaidDebtLetsNoQueryOrDeleteTell(t *testing.T) {
 	})
 }
 
+func TestADebtIsPaidThoughASplitHasCutItsMeter(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, named cluster.RangeID) {
+		w.splitAt(named, j.point("20", 0, 2).key())
+		j.mustWrite(j.point("", 0, 0), j.point("", 0, 3))
+		w.complain(w.await(func(then func(error)) { j.write(j.clients[0], []point{j.point("20", 0, 3), j.point("30", 0, 0)}, then) }))
+		j.requireOnly(j.point("20", 0, 3), j.point("30", 0, 0))
+	})
+}
+
 func TestALatePayerDropsNothingOnceIDsArePerFeeder(t *testing.T) {
 	tellJoined(t, func(_ *world, j *joiners, _ cluster.RangeID) {
 		j.mustWrite(j.point("", 0, 0))

@@ -46,8 +46,8 @@ func (h *Host) HasJobs() bool { return len(h.jobs) > 0 }
 func (s *seat) startJobs() {
 	j, record, now := &s.leader.turning.jobs, s.state.Turns, s.host.now
 	start := func(debts ...uint64) {
-		job := turns.Job{Range: s.rangeID, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
-		job.Owed = record.Owed(debts, s.state.Descriptor.Span)
+		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
+		job.Owed = record.Owed(debts, job.Span)
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
