@@ -29,11 +29,11 @@ func (l *Loners) bitsOf(series []byte) (word *atomic.Uint64, bits uint64) {
 	return &l.words[hash>>(64-lonerWordBits)], 1<<(hash>>39&63) | 1<<(hash>>33&63) | 1<<(hash>>27&63) | 1<<(hash>>21&63)
 }
 
-// cover reports whether a batch's points with no feeder are those of loners, and its others are not.
+// cover reports whether all of a batch's points have no feeder, and are those of loners.
 func (l *Loners) cover(points *batch.Builder) bool {
 	for i := range points.Len() {
 		series, _, _ := points.Point(i)
-		if word, bits := l.bitsOf(series); turns.Unnamed(series) != (word.Load()&bits == bits) {
+		if word, bits := l.bitsOf(series); !turns.Unnamed(series) || word.Load()&bits != bits {
 			return false
 		}
 	}

@@ -126,7 +126,10 @@ func (w *world) checkFloors(seats []seatView) {
 		if shown[s.route.ID] != c {
 			shown[s.route.ID] = c
 			require(c.span.Start, c.through)
-			require(justBefore(c.span.End), c.through)
+			// The range that ends where the empty feeder begins is too narrow to hold that key.
+			if last := justBefore(c.span.End); c.span.Contains(last) {
+				require(last, c.through)
+			}
 		}
 	}
 }
