@@ -99,7 +99,7 @@ func (c *Client) spreadChange(ctx context.Context, change declared.Change) error
 	if change.IDs == nil && change.Unsure == nil {
 		return nil
 	}
-	if err := c.spreadIDs(ctx); err != nil {
+	if err := c.SpreadIDs(ctx); err != nil {
 		return err
 	}
 	return c.awaitSurvey(ctx)

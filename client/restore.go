@@ -321,7 +321,7 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		if err := r.giveDeclarations(ctx); err != nil {
 			return BackupReport{}, err
 		}
-		if err := r.client.spreadIDs(ctx); err != nil {
+		if err := r.client.SpreadIDs(ctx); err != nil {
 			return BackupReport{}, err
 		}
 	}
@@ -339,7 +339,7 @@ func (r *restore) finish(ctx context.Context, report *BackupReport) error {
 		return err
 	}
 	// It has taken no turns, so they must be taken anew.
-	if err := r.client.spreadIDs(ctx); err != nil {
+	if err := r.client.SpreadIDs(ctx); err != nil {
 		return err
 	}
 	// The marks keep deletes from uncovering a replaced copy until then.

@@ -49,21 +49,27 @@ func (c *Client) Settle(ctx context.Context, job *turns.Job) (*turns.Change, err
 	return settle.Do(c.operations(ctx), job)
 }
 
-// spreadIDs has every range go by what is declared of the ids. If a loss has put that in doubt, they go on as they were.
-func (c *Client) spreadIDs(ctx context.Context) error {
+// RuleLags is for nodes, and no part of the public interface. It takes the rule of the directory's first range, and reports whether SpreadIDs is due.
+func (c *Client) RuleLags(ctx context.Context, held turns.Rule) (bool, error) {
+	facts, err := c.declarationsBy(ctx, setting.Get)
+	return err == nil && (facts.IDs != held.IDs || held.Version != 0 && !held.Everywhere), err
+}
+
+// SpreadIDs is for nodes too. It has every range go by what is declared of the ids. If a loss has put that in doubt, they go on as they were.
+func (c *Client) SpreadIDs(ctx context.Context) error {
 	facts, err := c.declarationsBy(ctx, setting.Get)
 	if err == nil && facts.Version != 0 && !facts.Unsure {
 		err = settle.Spread(c.operations(ctx), turns.Rule{Version: facts.Version, IDs: facts.IDs})
 	}
 	if err != nil {
-		return unfinished{ErrUnknown, "some ranges may not yet write by what is declared of the ids, so repeat the command", err}
+		return unfinished{ErrUnknown, "some ranges may not yet write by what is declared of the ids, so repeat the command before you rely on it", err}
 	}
 	return nil
 }
 
 // settleAfterLoss makes up for the turns that an accepted loss may have taken.
 func (c *Client) settleAfterLoss(ctx context.Context) error {
-	if err := c.spreadIDs(ctx); err != nil {
+	if err := c.SpreadIDs(ctx); err != nil {
 		return err
 	}
 	return settle.Resurvey(c.operations(ctx))

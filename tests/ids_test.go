@@ -1,14 +1,20 @@
 package tests
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 func TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder(t *testing.T) {
@@ -40,6 +46,32 @@ func TestWithIDsPerFeederNothingIsJoinedEvenByARestore(t *testing.T) {
 	restored := newCluster(t, setup{}).found()
 	check(t, restored.command("restore", dest).is(0))
 	restored.wantCopies("m", "@0=4 1@0=2 2@0=3")
+}
+
+func TestRangesComeToFollowADeclarationThatNeverReachedThem(t *testing.T) {
+	c := startCluster(t, setup{})
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	for _, span := range []keys.Span{keys.Space(keys.SpaceDirectory), keys.Space(keys.SpacePoints)} {
+		var located protocol.LocateReply
+		check(t, pool.Ask(t.Context(), c.nodes[0].addr, protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start}, &located))
+		earlier := &protocol.EraseRequest{Range: located.Routes[0].ID, Spans: []keys.Span{span}, Rule: &turns.Rule{Version: 1, IDs: client.IDsPerFeeder, Everywhere: true}}
+		eventually(t, "an earlier rule", func() error {
+			return expect(slices.ContainsFunc(c.nodes, func(n *node) bool {
+				var result protocol.WriteResult
+				return pool.Ask(t.Context(), n.addr, protocol.MethodJoin, earlier, &result) == nil && result.Fault.Code == protocol.OK
+			}), "no node takes it")
+		})
+	}
+	c.send("m", "@0=1")
+	c.send("m", "1@0=2")
+	c.wantCopies("m", "@0=1 1@0=2")
+	check(t, c.command("declare", "channel", "p.kw", "load").is(0)) // a later version, which the command takes to no range
+	eventually(t, "the declared rule", func() error {
+		left, err := c.db.Count(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})
+		return errors.Join(err, expect(left == 0, "the copy is still there"))
+	})
+	c.wantCopies("m", "1@0=2")
 }
 
 func TestNoDeclarationDropsAValue(t *testing.T) {

@@ -33,3 +33,24 @@ func (r *runner) settle(ctx context.Context) error {
 		}
 	}
 }
+
+const idsEvery = 10 * time.Second
+
+// followIDs finishes a declaration that its admin has given up. It leaves the admin one round to do so.
+func (r *runner) followIDs(ctx context.Context) error {
+	lagged := false
+	return r.every(ctx, idsEvery, func() error {
+		held, err := ask(ctx, r, r.node.Seats.FirstRule)
+		if err != nil || held == nil {
+			return nil
+		}
+		lags, err := r.gateway.RuleLags(ctx, *held)
+		if lags && lagged {
+			err = r.gateway.SpreadIDs(ctx)
+		}
+		if lagged = lags; lags && err != nil {
+			r.Logger.Warn("telling the ranges what is declared of the ids", "error", err)
+		}
+		return nil
+	})
+}

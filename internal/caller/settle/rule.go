@@ -13,17 +13,22 @@ const pairsPerYield = 1 << 14
 var directory = keys.Space(keys.SpaceDirectory)
 
 // Spread has every range go by a rule. It is safe to repeat.
+// The directory's first range hears of its start and of its end, so that its leader can finish one that was given up.
 func Spread(c Cluster, rule turns.Rule) error {
+	first := []keys.Span{spanOf(directory.Start)}
 	// The empty feeder's ranges may then survey, which needs the others to know.
-	for _, spans := range [][]keys.Span{{directory, keys.NamedFeeders}, {keys.EmptyFeeder}} {
+	for _, spans := range [][]keys.Span{first, {directory, keys.NamedFeeders}, {keys.EmptyFeeder}} {
 		if err := tell(c, protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Spans: spans, Rule: &rule}); err != nil {
 			return err
 		}
 	}
-	if rule.IDs != declared.IDsUnique {
-		return nil
+	if rule.IDs == declared.IDsUnique {
+		if err := joinMovedMeters(c); err != nil {
+			return err
+		}
 	}
-	return joinMovedMeters(c)
+	rule.Everywhere = true
+	return tell(c, protocol.EraseRequest{Note: "every range has been told", Spans: first, Rule: &rule})
 }
 
 // joinMovedMeters has all feeders of each meter that has been on several yield, so that its next writer must take the turn.

@@ -46,6 +46,8 @@ type Record struct {
 type Rule struct {
 	Version int64
 	IDs     declared.IDs
+	// Everywhere tells the directory's first range that all others go by it.
+	Everywhere bool
 }
 
 // Row is about the pairs of a feeder and a meter whose keys lie from Start up to End.
@@ -152,7 +154,7 @@ func (r *Record) After(at whereabouts.Stamp, span keys.Span, c *Change) *Record 
 }
 
 func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Record {
-	if rule.Version <= r.Rule.Version {
+	if rule.Version < r.Rule.Version || rule.Version == r.Rule.Version && !rule.Everywhere {
 		return r
 	}
 	next := r.edit()

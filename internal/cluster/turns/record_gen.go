@@ -31,10 +31,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Rule == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendInt64(o, z.Rule.Version)
 		o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
+		o = msgp.AppendBool(o, z.Rule.Everywhere)
 	}
 	o = msgp.AppendBool(o, z.Resurvey)
 	if z.Paid == nil {
@@ -129,6 +130,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rule", "Everywhere")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -208,7 +217,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Rule == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Int64Size + msgp.Uint8Size
+		s += 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
 	}
 	s += msgp.BoolSize
 	if z.Paid == nil {
@@ -636,10 +645,11 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
 	o = append(o, 0x98)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Rule.Version)
 	o = msgp.AppendUint8(o, uint8(z.Rule.IDs))
+	o = msgp.AppendBool(o, z.Rule.Everywhere)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
 	for za0001 := range z.Rows {
 		o, err = z.Rows[za0001].MarshalMsg(o)
@@ -708,6 +718,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.Rule.IDs = declared.IDs(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Rule.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rule", "Everywhere")
+				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
@@ -921,7 +939,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
@@ -1045,10 +1063,11 @@ func (z *Row) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Version)
 	o = msgp.AppendUint8(o, uint8(z.IDs))
+	o = msgp.AppendBool(o, z.Everywhere)
 	return
 }
 
@@ -1081,6 +1100,14 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Everywhere, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Everywhere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1095,7 +1122,7 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Rule) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

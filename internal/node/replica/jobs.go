@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster/turns"
+	"meterline/internal/points/keys"
 )
 
 const (
@@ -105,4 +106,14 @@ func (h *Host) EndJob(now time.Duration, job *turns.Job, change *turns.Change, e
 		j.surveyAt = now + surveyPause
 	}
 	s.touch()
+}
+
+// FirstRule returns that of the directory's first range, if it is led here.
+func (h *Host) FirstRule() *turns.Rule {
+	for _, s := range h.ordered {
+		if s.leader != nil && s.state.Descriptor.Span.Contains(keys.Space(keys.SpaceDirectory).Start) {
+			return &s.state.Turns.Rule
+		}
+	}
+	return nil
 }
