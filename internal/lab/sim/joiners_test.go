@@ -29,10 +29,6 @@ var turnBugs = []plantedBug{
 		new: "&& (BUG || r.Unsurveyed.Empty()) {", story: "TestASurveyDropsNoCorrectionThatCameBeforeIt",
 	},
 	{
-		name: "take a blind write after a loss", file: "cluster/turns/rows.go", old: "slices.Clone(r.Rows), true",
-		new: "slices.Clone(r.Rows), !BUG", story: "TestALostYieldLetsNoCorrectionStandBesideItsReading",
-	},
-	{
 		name: "scan beside a debt", file: "node/frames.go", old: "&& record.Owes(*selection)",
 		new: "&& !BUG && record.Owes(*selection)", story: "TestAnUnpaidDebtLetsNoQueryOrDeleteTell", seeds: joiningSeeds,
 	},

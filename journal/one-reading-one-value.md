@@ -1,0 +1,50 @@
+# One reading, one value
+
+## The problem
+
+A reading that came with no feeder, and later with one, was stored twice. Every query, delete and backup had to search for the older copy, and 42 of the first 396 bugs were in that mechanism.
+A correction under another named feeder was a second point, even if the ids were unique.
+
+## Options
+
+Only the last was built. The others were rejected by argument, and have no figures.
+
+| option | why not |
+|---|---|
+| Keep searching, and remember what was found. | Readers still infer what no writer decided. |
+| Seal a meter on the empty feeder at its first named write, and send later points to its latest feeder. | That guesses the feeder, and is wrong just after a move or with reused ids. It does nothing for two named feeders. |
+| The client writes every holder, and reads the first again. | A client that dies half way leaves two values, and nobody knows. |
+| Turns and debts. | Chosen. What is unfinished is in a range's log, so it outlives the writer, and scans can wait for it. One rule serves both problems. |
+
+## Why it is safe
+
+[The architecture](../docs/internals/architecture.md#turns-and-debts) has the mechanism. A yield is answered only once the meter's debts there are paid, and a write needs a registration later than its own
+feeder's last yield. So at most one of a meter's joined feeders writes or owes at a time. A payer may be late, so each of its calls lapses if the keys are written, and it checks that its debt stands after that watch has begun.
+A query reads the empty feeder first, so it misses no moving reading, and asks at its end whether any has left.
+
+`go run ./experiments/turns` tries every order of the steps of up to three writers, their payers, a delete and a query, on one reading. The rule holds in all 23,736,193 states, and leaving out any of its eleven parts breaks a promise.
+
+## No look-up for ordinary writes
+
+A meter that the empty feeder stores and has no row for has no named feeder, so the range itself can tell. Sending every point there first would make corrections depend on that range, and
+let part of an ambiguous batch be saved. So a client does it only for meters that it has looked up before, which it keeps in a 4 MiB Bloom filter. A wrong hint costs a registration, and never an answer.
+A range that may lack rows, before a survey or after a loss, asks every writer to register. The story for the loss also passes without that guard, so the guard is argued and not shown.
+
+## What the model missed
+
+It has no splits, batches, retention or changes of the rule. `meterlab sim --join` found the first three, and review the rest.
+
+- A payer's scan reached into the other half of a split meter, never found its debt there, and never finished.
+- With unique ids, points that were withdrawn and sent again overtook later ones of their own batch.
+- The first version of the hint skipped the look within the batch too.
+- A copy that expired after a query had read it left nothing to drop, so that query would not hear of the move.
+- Declaring ids per feeder could leave a survey stuck for good, and let a late payer drop a new point.
+- Going back from ids per feeder dropped differing values with no word.
+- A declaration that was given up half way stayed so.
+
+## What it costs, and what is left
+
+- A meter that has had a feeder and goes on reporting with none is looked up and registered at every write.
+- A long query of `all` fails if a reading moves meanwhile. The search could often carry on.
+- Retention still steps the empty feeder first. That is no search, and it covers the time for which a debt is unpaid.
+- A restore takes no turns. A survey mends the empty feeder afterwards, but nothing yet does that for two named feeders.
