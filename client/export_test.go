@@ -1,8 +1,12 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
 )
 
 // AsIfSuspended leaves the client as a suspension does, in which only the time of day moves on.
@@ -25,4 +29,11 @@ func SetOutageBytes(t *testing.T, most int) {
 	old := outageBytes
 	outageBytes = most
 	t.Cleanup(func() { outageBytes = old })
+}
+
+// DeclareIDsUnspread changes the setting, and tells no range.
+func (c *Client) DeclareIDsUnspread(ctx context.Context, ids IDs) error {
+	return setting.Change(ctx, settingLog{c, declarationsSetting}, func(read setting.State) error {
+		return c.declareAfter(ctx, read, declared.Change{IDs: &ids}, setting.Replace)
+	})
 }

@@ -41,13 +41,13 @@ func (c *Client) findFar(ctx context.Context, total *route.Request) (spent Expla
 		return spent, nil
 	}
 	far, err := s.misfits(ctx, total.Meters, total.Spans, first)
-	strays, merges := s.strays, len(total.Meters) > 0 || total.ManyFeeders && total.Digest.Group == digest.AllTogether
+	strays, merges := s.strays, merges(total) && (len(total.Meters) > 0 || total.ManyFeeders)
 	if err == nil && !s.unsure && len(far.Series) > 0 {
 		// Most have only begun or ended near the window.
 		far, err = s.misfits(ctx, nil, s.asked(far.Spans(len(total.Meters) == 0)), horizon)
 	}
 	sequels := near.to != keys.MaxTime
-	if err == nil && !s.unsure && len(total.Meters) > 0 && sequels {
+	if err == nil && !s.unsure && merges && len(total.Meters) > 0 && sequels {
 		spec, from, to := total.Digest.Sequels()
 		err = s.read(ctx, total.Meters, total.Spans, stretch{from, to}, spec, func(part *route.Digested) { far.Series = s.hold(far.Series, part.Series) })
 	}
@@ -85,7 +85,7 @@ func (s *farSearch) misfits(ctx context.Context, meters []string, spans []keys.S
 		} else if adjoins {
 			far.Runs = append(far.Runs, far.Series[len(far.Series)-1].Span().Hull(series.Span()))
 		}
-		if edges.AreFew(series.Feeder != "") {
+		if edges.AreFew(series.Feeder != "") || s.total.Digest.HasUniqueIDs() {
 			s.strays = append(s.strays, series)
 		}
 		far.Series, inRun = s.hold(far.Series, series), adjoins

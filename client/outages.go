@@ -11,7 +11,7 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// outageBytes bounds each set of series that an increase names. Past it, the set has all.
+// outageBytes bounds each set of series that an increase names. Past it, one of outages has all, and any other gets no more.
 var outageBytes = 512 << 10
 
 const (
@@ -85,6 +85,7 @@ func (c *Client) findOutages(ctx context.Context, increase *route.Request) (Expl
 func (s *outageSearch) run(ctx context.Context) error {
 	r, window := s.increase, s.increase.Digest.Window
 	back, ahead := !s.earlier[1].empty(), !s.later[1].empty()
+	r.Digest.Outages.SoughtBefore, r.Digest.Outages.SoughtAfter = back, ahead
 	switch {
 	case !back && !ahead:
 		return nil
@@ -123,13 +124,13 @@ func (s *outageSearch) run(ctx context.Context) error {
 
 // mayBeSpanned reports whether a feeder that is not merged with the series could have its steps.
 func (s *outageSearch) mayBeSpanned(series keys.Series) bool {
-	return series.Feeder == "" && s.increase.Digest.Absences
+	return series.Feeder == "" && s.increase.Digest.Absences && !s.increase.Digest.HasUniqueIDs()
 }
 
 // merged reports whether the increase follows a series' register to a feeder.
 func (s *outageSearch) merged(series keys.Series, feeder string) bool {
 	r := s.increase
-	return feeder == series.Feeder || merges(r) && (len(r.Spans) == 0 || takesIn(r, feeder))
+	return feeder == series.Feeder || r.Digest.HasUniqueIDs() || merges(r) && (len(r.Spans) == 0 || takesIn(r, feeder))
 }
 
 func (s *outageSearch) lookInto(ctx context.Context, batch []openSeries) error {
@@ -182,9 +183,13 @@ func (s *outageSearch) lookInto(ctx context.Context, batch []openSeries) error {
 		}
 		if open.begins && goesOn(earlier) {
 			s.add(&found.Before, open.Series)
+		} else if open.begins {
+			s.addIfRoom(&found.Begun, open.Series)
 		}
 		if open.ends && goesOn(later) {
 			s.add(&found.After, open.Series)
+		} else if open.ends {
+			s.addIfRoom(&found.Ended, open.Series)
 		}
 		if s.mayBeSpanned(open.Series) && (unknown || slices.ContainsFunc(lanes[i], spans)) {
 			s.add(&found.Around, open.Series)
@@ -194,18 +199,26 @@ func (s *outageSearch) lookInto(ctx context.Context, batch []openSeries) error {
 }
 
 func (s *outageSearch) add(set *digest.SeriesSet, series keys.Series) {
+	if !s.addIfRoom(set, series) {
+		*set = digest.SeriesSet{All: true}
+	}
+}
+
+func (s *outageSearch) addIfRoom(set *digest.SeriesSet, series keys.Series) (added bool) {
 	key := series.Key()
 	if s.bytes[set] += outageNameBytes + len(key); s.bytes[set] > outageBytes {
-		*set = digest.SeriesSet{All: true}
-	} else {
-		set.Keys = append(set.Keys, key)
+		return false
 	}
+	set.Keys = append(set.Keys, key)
+	return true
 }
 
 // lanesOf returns each series' id on the feeders that bear on it, its own among them. It has none if the directory cannot tell.
 func (s *outageSearch) lanesOf(ctx context.Context, batch []openSeries) (lanes [][]keys.Series, err error) {
 	var meters []string
-	wanders := func(open openSeries) bool { return merges(s.increase) || s.mayBeSpanned(open.Series) }
+	wanders := func(open openSeries) bool {
+		return merges(s.increase) || s.increase.Digest.HasUniqueIDs() || s.mayBeSpanned(open.Series)
+	}
 	for _, open := range batch {
 		if wanders(open) {
 			meters = append(meters, open.Meter)

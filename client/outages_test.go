@@ -11,7 +11,6 @@ import (
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -172,7 +171,7 @@ func TestAnIncreaseIsNotSureOfAHistoryThatItCannotRead(t *testing.T) {
 	}
 }
 
-func TestAnOutageThatEndsDuringAnIncreaseIsInDoubt(t *testing.T) {
+func TestAnOutageThatEndsDuringAnIncreaseIsEstimated(t *testing.T) {
 	f, c := start(t, 5)
 	f.loadStays("7", stay{"1", 0, 10, 0})
 	comeBack := sync.OnceFunc(func() { f.loadStays("7", stay{"1", 50, 51, 0}) })
@@ -182,11 +181,18 @@ func TestAnOutageThatEndsDuringAnIncreaseIsInDoubt(t *testing.T) {
 		}
 		return f.honest(c)
 	})
-	var symptom error
-	for _, row := range totalRows(t, c, daysOf("meter", 50, 51)) {
-		if row.Count > 0 && row.Sum != 24 {
-			symptom = fmt.Errorf("%v is sure, and 24 were used", row.Sum)
+	if rows := totalRows(t, c, daysOf("meter", 50, 51)); len(rows) != 1 || rows[0].Estimated != 1 {
+		t.Errorf("got %+v, and 24 were used", rows)
+	}
+}
+
+func TestANewMetersFirstDayIsEstimatedOnlyIfItsNameDoesNotFit(t *testing.T) {
+	f, c := start(t, 5)
+	f.loadStays("7", stay{"1", 50, 52, 0})
+	for estimated, room := range []int{100, 0} {
+		client.SetOutageBytes(t, room)
+		if rows := totalRows(t, c, daysOf("meter", 50, 52)); len(rows) != 2 || rows[0].Estimated != int64(estimated) || rows[0].Count != 1 || !rows[1].Measured() {
+			t.Errorf("with %d bytes, got %+v", room, rows)
 		}
 	}
-	knownbug.Shows(t, symptom)
 }

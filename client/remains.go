@@ -63,7 +63,9 @@ func (a stretch) hull(b stretch) stretch {
 // A search holds metersPerLook at a time.
 const metersPerLook = 4096
 
-func merges(r *route.Request) bool { return len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether }
+func merges(r *route.Request) bool {
+	return r.Digest.JoinsFeeders() && (len(r.Meters) > 0 || r.Digest.Group == digest.AllTogether)
+}
 
 func takesIn(r *route.Request, feeder string) bool {
 	return keys.Spans(r.Spans).Overlaps(keys.Feeders(feeder, feeder))

@@ -19,7 +19,7 @@ const MaxBuckets = 1_000_000
 
 // SummaryQuery describes a Query's points a bucket at a time. Buckets without
 // points are left out. With Meters, a bucket in which a meter changed feeder is
-// still one summary, which comes under the feeder of its last reading.
+// still one summary, which comes under the feeder of its last reading, unless ids are IDsPerFeeder.
 type SummaryQuery struct {
 	Query
 	// Every is the length of a bucket, in whole seconds. Multiples of 24 hours are

@@ -57,4 +57,5 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [What a write means](what-a-write-means.md) | Points with no feeder or time, buckets, and where a cluster setting lives |
 | | [What a query means](figures.md) | Totals over time, registers, last readings, and refusing what cannot be honoured |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
+| | [Estimates](estimates.md) | Which figures are guesses, how long does an uneven reading hold, and what do declared ids change? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |

@@ -11,6 +11,6 @@ The register of one that has any puts its first or last bucket in doubt, unless 
 
 **Cost.** One more scan of the window and its margins, and up to four of each side for series that begin or end in it. A total of `all` then needs the directory. A scan's digest has one more field.
 
-**What remains.** The step is marked, not added: months that are in doubt still sum to less than their year. A meter whose first reading after an outage is written between the search and the scan is not marked in that one answer: `TestAnOutageThatEndsDuringAnIncreaseIsInDoubt` is expected to fail.
+**What remains.** The step is marked, not added: months that are in doubt still sum to less than their year. A meter whose first reading after an outage is written between the search and the scan was not marked in that one answer. It [now is](../estimates.md#between-an-increases-passes).
 
 **Test.** `TestADayAtTheEdgeOfALongOutageIsInDoubt`, `TestASureDayHasTheSameIncreaseInEveryWindow`.

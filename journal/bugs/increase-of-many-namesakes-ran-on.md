@@ -10,4 +10,4 @@
 
 **Test.** `TestAnIncreaseOfManyNamesakesStopsWhenItIsInterrupted`.
 
-**Still open.** The work grows with the square of the feeders. No fix was tried: `TestAnIncreaseOfManyNamesakesTakesWorkInProportion` is expected to fail.
+**What remains.** With ids undeclared, the work grows with the square of the feeders. The manual gives that as a limit. Declared ids compare none: `TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared`.

@@ -9,6 +9,6 @@
 **Tried and undone.** A stay could also lose its start if what was left reached back to the window's start. But a sighting only counts its readings, so that hid any loss inside the window too.
 A model testing it deleted both ends of a stay, and got 695.7 where 690 was used. A refusal is the lesser harm.
 
-**Still open.** A fix would have to count a stay's readings in the window apart, and record which are copies.
+**Fix.** The later feeder [adds nothing for that stay's time, and is marked](../estimates.md#between-an-increases-passes). A right figure would have to count a stay's readings in the window apart, and record which are copies.
 
-**Tests.** `TestAnIncreaseIsServedWhileAStayExpires` is expected to fail. `TestALaterFeederKeepsToWhatAnEarlierWasGiven` forbids a wrong sum in these cases. Its three that came with the undone fix may be refused again.
+**Tests.** `TestAnIncreaseIsServedWhileAStayExpires`. `TestALaterFeederKeepsToWhatAnEarlierWasGiven` forbids a wrong sum in these cases.

@@ -24,4 +24,4 @@ A partial answer notes no more first look-ups once it has a gap. A delete is mis
 
 **Tests.** `TestALaterFeederKeepsToWhatAnEarlierWasGiven` makes fourteen kinds of change before each scan in turn. Also `TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder`,
 `TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven` and `TestALateStayBeyondAThirdFeederHasEachStepOnce`.
-`TestADayThatIsFiledAnewIsGivenOnceAmongMoreMetersThanAreRemembered` is expected to fail.
+Meters that are not remembered were [later marked](../estimates.md#between-an-increases-passes).

@@ -65,6 +65,21 @@ func parquetRows(t *testing.T, data string) string {
 	return strings.Join(rows, "\n")
 }
 
+func TestSummariesGoByWhatIsDeclaredOfIDs(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	u.request(204, "POST", "/write?precision=s", "p,feeder=1,meter=7 kwh=101 0\np,feeder=2,meter=7 kwh=102 20\np,feeder=1,meter=7 kwh=104 40\np,feeder=2,meter=7 kwh=107 60\n")
+	const at = ",7,p.kwh,1970-01-01T00:00:00Z,"
+	for _, c := range []struct{ ids, summary, increase string }{
+		{"unique", "2" + at + "4,101,107,414,103.5,101,107,0\n", "1" + at + "1,2,2,2,2,,,0\n2" + at + "1,4,4,4,4,,,0\n"},
+		{"per-feeder", "1" + at + "2,101,104,205,102.5,101,104,0\n2" + at + "2,102,107,209,104.5,102,107,0\n", "1" + at + "1,3,3,3,3,,,0\n2" + at + "1,5,5,5,5,,,0\n"},
+	} {
+		u.run(0, "", "declare", "ids", c.ids)
+		u.equal(u.request(200, "GET", "/v1/summary?meter=7&every=1h", ""), summaryHeader+c.summary)
+		u.equal(u.request(200, "GET", "/v1/summary?feeder=1..2&every=1h&increase=true", ""), summaryHeader+c.increase)
+	}
+}
+
 func TestSummaries(t *testing.T) {
 	t.Parallel()
 	nodes, u := startCluster(t)

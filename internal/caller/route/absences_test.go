@@ -30,6 +30,7 @@ func (w *world) daysIncrease(group digest.Group, feeders ...string) string {
 func (w *world) feedersIncrease(group digest.Group, days int64, meters []string, feeders ...string) (rows []routetest.Summary, err error) {
 	request := totalOfAll(dayLength, 0, days*dayLength, meters...)
 	request.Spans, request.Digest.Group, request.Digest.Increase, request.Digest.Absences = nil, group, true, true
+	request.Digest.IDs = w.cluster.IDs
 	for _, feeder := range feeders {
 		request.Spans = append(request.Spans, keys.Feeders(feeder, feeder))
 	}

@@ -55,8 +55,7 @@ type env struct {
 	outages Outages
 	// standing is what the ranges have said to scans of points as stored.
 	standing Standing
-	// apart means that some range has said that ids are per feeder.
-	apart bool
+	idRule   idRule
 	// These are the Request's.
 	view       protocol.View
 	background bool

@@ -70,15 +70,22 @@ func (e extent) nothingFound() extent {
 	return slices.Repeat(extent{{first: math.MaxInt64}}, len(e))
 }
 
-// hasLostWithin reports whether a stay that has steps in a window has lost readings which a step of another feeder may now take in.
+// lostWithin returns the stays with steps in the window that have lost readings, which a step of another feeder may now take in.
 // That feeder's readings go from first to last.
-func (e extent) hasLostWithin(found extent, w digest.Window, first, last int64) bool {
+func (e extent) lostWithin(found extent, spec *digest.Spec, first, last int64) (lost extent) {
+	w := spec.Window
 	for i, s := range e {
 		// Retention takes the start of a stay all the time. If the other feeder has nothing earlier, it has no step around that.
 		aged := found[i].first != s.first && found[i].count > 0 && s.first <= first
-		if found[i].count < s.count && s.count > 1 && s.first < min(w.To, last) && max(w.From, first) < s.last && !aged {
-			return true
+		shared := s.count > 1 && s.first < min(w.To, last) && first < s.last && !aged
+		if spec.HasUniqueIDs() {
+			// Its first reading closed a step too, and the other feeder's first may now close one from any earlier reading.
+			s.first = max(s.first, math.MinInt64+1) - 1
+			shared = s.first < last && (!aged || first <= s.last || found[i].last != s.last)
+		}
+		if found[i].count < s.count && w.From < s.last && shared {
+			lost = append(lost, s)
 		}
 	}
-	return false
+	return lost
 }

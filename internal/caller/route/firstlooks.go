@@ -44,19 +44,20 @@ func (l *firstLooks) has(fact string) bool {
 }
 
 // recall takes meters in key order, each with its other named feeders in order. It returns those that may claim a step, and whether the meter's own is owed any.
-func (l *firstLooks) recall(own keys.Series, others []string, q *Query, sifted *sifting) (claimants []string, owed bool) {
+// unsure says that there may have been a first look of which it knows nothing.
+func (l *firstLooks) recall(own keys.Series, others []string, q *Query, sifted *sifting) (claimants []string, owed, unsure bool) {
 	isRead := func(feeder string) bool { return q.admits(keys.Meter(feeder, own.Meter)) }
 	for _, feeder := range append([]string{""}, others...) {
 		if first := (keys.Series{Feeder: feeder, Meter: own.Meter}); l.has(first.Key()) {
 			isNew := func(other string) bool {
 				return keys.CompareIDs(other, feeder) > 0 && isRead(other) && !l.has(factOf(first, other, hadReadings))
 			}
-			return slices.DeleteFunc(others, isNew), l.has(factOf(first, own.Feeder, hadSteps))
+			return slices.DeleteFunc(others, isNew), l.has(factOf(first, own.Feeder, hadSteps)), false
 		}
 	}
 	// With a gap, the look may have missed some.
 	if len(q.gaps) > 0 || len(l.facts)+4*len(l.ends) >= firstLookBytes {
-		return others, true
+		return others, true, true
 	}
 	l.add(own.Key())
 	for _, feeder := range others {
@@ -64,9 +65,9 @@ func (l *firstLooks) recall(own keys.Series, others []string, q *Query, sifted *
 		if keys.CompareIDs(feeder, own.Feeder) < 0 || !isRead(feeder) || !sifted.mayHaveReadings(later) {
 			continue
 		}
-		if l.add(factOf(own, feeder, hadReadings)); sifted.mayGrow(later, nil) {
+		if l.add(factOf(own, feeder, hadReadings)); sifted.mayGrow(later, []string{own.Feeder}) {
 			l.add(factOf(own, feeder, hadSteps))
 		}
 	}
-	return others, true
+	return others, true, false
 }

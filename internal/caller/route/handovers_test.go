@@ -9,7 +9,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 )
 
@@ -96,7 +96,7 @@ func TestAFalseReadingBesideARolloverIsEstimated(t *testing.T) {
 }
 
 // compareNamesakes asks for the increase of one id on many feeders, and is interrupted after so many comparisons.
-func compareNamesakes(t *testing.T, feeders, patience int) (comparisons int, err error) {
+func compareNamesakes(t *testing.T, ids declared.IDs, feeders, patience int) (comparisons int, err error) {
 	w := newWorld(t, 1, 5)
 	for feeder := range feeders {
 		w.loadHours(fmt.Sprint(feeder), "1", 0, 25, func(h int64) float64 { return steadily(h) + 1000*float64(feeder) })
@@ -104,6 +104,7 @@ func compareNamesakes(t *testing.T, feeders, patience int) (comparisons int, err
 	request := route.Request{Meters: []string{"1"}, To: dayLength * second, Digest: spec(digest.Totals, dayLength)}
 	request.Digest.Group, request.Digest.Increase = digest.AllTogether, true
 	request.Digest.Window.From, request.Digest.Window.To = request.From, request.To
+	request.Digest.IDs = ids
 	request.Interrupted = func() error {
 		if comparisons++; comparisons > patience {
 			return context.Canceled
@@ -119,23 +120,18 @@ func compareNamesakes(t *testing.T, feeders, patience int) (comparisons int, err
 }
 
 func TestAnIncreaseOfManyNamesakesStopsWhenItIsInterrupted(t *testing.T) {
-	all, _ := compareNamesakes(t, 20, math.MaxInt)
+	all, _ := compareNamesakes(t, declared.IDsUndeclared, 20, math.MaxInt)
 	for _, patience := range []int{0, all / 4, all * 3 / 4} {
-		if n, err := compareNamesakes(t, 20, patience); n != patience+1 || !errors.Is(err, context.Canceled) {
+		if n, err := compareNamesakes(t, declared.IDsUndeclared, 20, patience); n != patience+1 || !errors.Is(err, context.Canceled) {
 			t.Errorf("interrupted after %d comparisons, it began %d, and ended with %v", patience, n, err)
 		}
 	}
 }
 
-func TestAnIncreaseOfManyNamesakesTakesWorkInProportion(t *testing.T) {
-	few, _ := compareNamesakes(t, 20, math.MaxInt)
-	many, err := compareNamesakes(t, 40, math.MaxInt)
-	if err != nil {
-		t.Fatal(err)
+func TestAnIncreaseComparesNoFeedersOnceIDsAreDeclared(t *testing.T) {
+	for _, ids := range []declared.IDs{declared.IDsUnique, declared.IDsPerFeeder} {
+		if n, err := compareNamesakes(t, ids, 40, math.MaxInt); n > 0 || err != nil {
+			t.Errorf("with ids %s, it began %d comparisons, and ended with %v", ids, n, err)
+		}
 	}
-	var symptom error
-	if many > 3*few {
-		symptom = fmt.Errorf("20 feeders take %d comparisons, and 40 take %d", few, many)
-	}
-	knownbug.Shows(t, symptom)
 }

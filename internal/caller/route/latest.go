@@ -2,8 +2,6 @@ package route
 
 // lastOfSeries passes on only the last of the readings that frames, ranges and feeders each gave as a series' last.
 type lastOfSeries struct {
-	// byMeter says that a series goes on from one feeder to the next.
-	byMeter bool
 	// held waits for the next reading, which may be of the same series. Its point is in one of the two rooms.
 	held   Columns
 	times  [2][1]int64
@@ -25,7 +23,7 @@ func (l *lastOfSeries) next(q *Query) progress {
 		l.room ^= 1
 		l.times[l.room][0], l.values[l.room][0] = c.Times[len(c.Times)-1], c.Values[len(c.Times)-1]
 		l.held = Columns{c.Feeder, c.Meter, c.Channel, l.times[l.room][:], l.values[l.room][:]}
-		if before.Times != nil && (before.Meter != c.Meter || before.Channel != c.Channel || !l.byMeter && before.Feeder != c.Feeder) {
+		if before.Times != nil && (before.Meter != c.Meter || before.Channel != c.Channel || !q.followsMeters() && before.Feeder != c.Feeder) {
 			*c = before
 			return ready
 		}

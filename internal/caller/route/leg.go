@@ -8,7 +8,6 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/cluster"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -455,7 +454,7 @@ func (l *leg) accept(i int, head *protocol.ScanFrame, f frame) error {
 			}
 		}
 		f.noteLoss(head, call.route)
-		l.env.apart = l.env.apart || head.IDs == declared.IDsPerFeeder
+		l.env.idRule.hear(head.IDs)
 		if l.word.hear(head); l.env.view == protocol.AsStored {
 			l.env.standing.Add(Standing{head.IDs, head.Oldest, head.Debts, true})
 		}

@@ -4,8 +4,24 @@ import (
 	"math"
 	"slices"
 
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
+
+// idRule is what is declared of ids. A total brings it along. Any other query goes by its first frame, and so waits for no setting.
+type idRule struct {
+	ids   declared.IDs
+	known bool
+}
+
+func (r *idRule) hear(ids declared.IDs) {
+	if !r.known {
+		*r = idRule{ids, true}
+	}
+}
+
+// joins reports whether an id's feeders may be one meter's.
+func (r *idRule) joins() bool { return r.ids != declared.IDsPerFeeder }
 
 // copyRule says which of a meter's readings at one time, on different feeders, a merge passes on.
 type copyRule uint8

@@ -36,12 +36,17 @@ func (m *merging) nextPart(out *part) progress {
 			m.open, m.ahead = false, state == ready
 		case state != ready:
 			return state
+		case p.form == pointsForm && !m.query.idRule.joins():
+			out.form, out.Series, out.points = pointsForm, p.Series, p.points
+			return ready
 		case p.form == keptForm:
 			out.form, out.Series, out.Rows, p.Rows = keptForm, p.Series, p.Rows, out.Rows
 			return ready
 		default:
 			if q := m.query; m.rows == nil {
-				m.rows = digest.NewMerged(*q.digest, q.selection.From, q.selection.To)
+				spec := *q.digest
+				spec.IDs = q.idRule.ids
+				m.rows = digest.NewMerged(spec, q.selection.From, q.selection.To)
 			}
 			m.series, m.open = p.Series, true
 			m.rows.Add(p.Feeder, p.points.Times, p.points.Values)

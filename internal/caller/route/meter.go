@@ -68,7 +68,7 @@ func newMeterRead(query *Query, meter string) *meterRead {
 func (m *meterRead) fetch(feeder string) {
 	if m.only != nil || m.query.admits(keys.Meter(feeder, m.meter)) {
 		m.read(feeder)
-	} else if m.query.unsurveyed != nil && feeder != "" && len(m.others) <= maxOtherFeeders && !slices.Contains(m.others, feeder) {
+	} else if m.query.unsurveyed != nil && m.query.canClaim(feeder) && len(m.others) <= maxOtherFeeders && !slices.Contains(m.others, feeder) {
 		m.others = append(m.others, feeder)
 	}
 }
@@ -91,7 +91,7 @@ func (m *meterRead) read(feeder string) {
 	spec := m.query.digest
 	if m.asPoints {
 		spec = nil
-	} else if spec != nil && spec.Kind.Buckets() && len(m.cursors) > 0 {
+	} else if spec != nil && spec.Kind.Buckets() && len(m.cursors) > 0 && (m.query.idRule.joins() || m.cursors[0].scan.digest == nil) {
 		// Two feeders may hold the same reading, which only their points can show.
 		spec = nil
 		m.askFirstFor(nil)
@@ -252,11 +252,15 @@ func (m *meterRead) next(out *Columns) progress {
 	if len(m.cursors) == 0 {
 		return m.end()
 	}
-	rule := m.query.copies
-	if rule == distinctValues && m.query.apart {
-		rule = everyPoint
+	switch q := m.query; {
+	case q.idRule.joins():
+		merge(m.cursors, q.copies, out)
+	case q.digest == nil:
+		merge(m.cursors, everyPoint, out)
+	default:
+		merge(m.cursors[:1], everyPoint, out) // each feeder has rows of its own
 	}
-	if merge(m.cursors, rule, out); !m.give(out) {
+	if !m.give(out) {
 		return m.next(out)
 	}
 	return ready

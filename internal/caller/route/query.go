@@ -80,6 +80,7 @@ type Query struct {
 	reduction *reduction
 	last      *lastOfSeries
 	copies    copyRule
+	byMeter   bool
 	// far is read to the horizon. A scan of spans may so read other series too, but not one of a meter, whose points may all be fetched.
 	far         Far
 	farInSpans  horizon
@@ -147,7 +148,7 @@ func (q *Query) start(request *Request) {
 	switch {
 	case len(request.Meters) > 0:
 		q.readMeters(slices.Clone(request.Meters))
-	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether:
+	case request.ManyFeeders && q.digest != nil && q.digest.Kind == digest.Totals && q.digest.Group == digest.AllTogether && q.idRule.joins():
 		q.census = newCensus(q)
 	default:
 		q.readSpans()

@@ -24,8 +24,8 @@ type part struct {
 	stretch digest.Part
 	points  Columns
 	// In an increase, elsewhere says that the points are on a feeder that was not asked for, and crowded that such feeders are too many to read.
-	// billed says that such a feeder's steps are in the answer already.
-	elsewhere, crowded, billed bool
+	// billed says that such a feeder's steps are in the answer already, and forgotten that the part's own may be.
+	elsewhere, crowded, billed, forgotten bool
 }
 
 type partForm uint8
@@ -41,10 +41,8 @@ const (
 // reduction puts the parts of a digest together, wherever frames, ranges and
 // feeders happened to cut them.
 type reduction struct {
-	query *Query
-	// byMeter says that a series goes on from one feeder to the next.
-	byMeter bool
-	folder  digest.Folder
+	query  *Query
+	folder digest.Folder
 	// held waits for the next part, which may continue its last bucket.
 	held, fresh part
 	out         Digested
@@ -57,22 +55,23 @@ type reduction struct {
 
 // reduce prepares a query for its digest.
 func (q *Query) reduce(request *Request) {
-	byMeter := len(request.Meters) > 0
+	q.byMeter = len(request.Meters) > 0
 	if q.digest.Kind.Lists() || q.digest.Kind == digest.Fringes || q.digest.Kind == digest.ExchangePoints {
 		q.copies = everyName
 	} else if !request.EveryValue {
 		q.copies = firstFeeder
 	}
 	if q.digest.Kind == digest.Latest {
-		q.last = &lastOfSeries{byMeter: byMeter}
+		q.last = new(lastOfSeries)
 		return
 	}
-	q.reduction = &reduction{query: q, byMeter: byMeter, folder: digest.Folder{Buckets: &q.digest.Buckets}}
-	if q.digest.Kind == digest.Summaries && byMeter && !request.EveryValue {
+	q.reduction = &reduction{query: q, folder: digest.Folder{Buckets: &q.digest.Buckets}}
+	if q.digest.Kind == digest.Summaries && q.byMeter && !request.EveryValue {
 		q.copies, q.reduction.merging = everyFeeder, &merging{query: q}
 	}
 	if q.digest.Kind == digest.Totals {
 		q.copies = everyFeeder
+		q.idRule.hear(q.digest.IDs)
 		q.selection.From, q.selection.To = q.digest.Margins()
 		if q.far = request.Far; q.far.All {
 			q.selection.From, q.selection.To = q.digest.Horizon()
@@ -82,6 +81,9 @@ func (q *Query) reduce(request *Request) {
 		q.reduction.totals.lanes.Interrupted = request.Interrupted
 	}
 }
+
+// followsMeters reports whether a digest's series goes on from one feeder to the next.
+func (q *Query) followsMeters() bool { return q.byMeter && q.idRule.joins() }
 
 // next moves the next run of the answer into out.
 func (r *reduction) next() progress {
@@ -149,5 +151,5 @@ func (r *reduction) nextPart(out *part) progress {
 
 func (r *reduction) continues() bool {
 	a, b := &r.held, &r.fresh
-	return a.Channel == b.Channel && a.Meter == b.Meter && (r.byMeter || a.Feeder == b.Feeder)
+	return a.Channel == b.Channel && a.Meter == b.Meter && (r.query.followsMeters() || a.Feeder == b.Feeder)
 }

@@ -64,14 +64,18 @@ func (s *sifting) rulesOut(own keys.Series, feeder string) bool {
 		return false
 	}
 	others := s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}]
+	spec := s.scan.query.digest
 	// Readings with no feeder give way to those at the same times, whatever their values.
-	if own.Feeder == "" {
+	if own.Feeder == "" && !spec.HasUniqueIDs() {
 		return len(others) == 0
 	}
 	for channel, course := range s.courses[own] {
 		other, beside := others[channel]
-		spec, series := s.scan.query.digest, keys.Series{Feeder: own.Feeder, Meter: own.Meter, Channel: channel}
-		if beside && spec.MayFall(series) || !course.ClearOf(other, spec.Window) {
+		apart := course.ApartFrom(other, spec.Window)
+		if !spec.HasUniqueIDs() {
+			apart = course.ClearOf(other, spec.Window) && (!beside || !spec.MayFall(keys.Series{Feeder: own.Feeder, Meter: own.Meter, Channel: channel}))
+		}
+		if !apart {
 			return false
 		}
 	}
@@ -84,11 +88,17 @@ func (s *sifting) mayHaveReadings(meter keys.Series) bool {
 
 // mayGrow is false if a meter's own feeder has no step in the window, or is the empty one and has them all within another's.
 func (s *sifting) mayGrow(own keys.Series, others []string) bool {
+	spec := s.scan.query.digest
 	for channel, course := range s.courses[own] {
-		surrounds := func(feeder string) bool {
-			return course.Within(s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}][channel])
+		on := func(feeder string) digest.Course {
+			return s.courses[keys.Series{Feeder: feeder, Meter: own.Meter}][channel]
 		}
-		if course.Meets(s.scan.query.digest.Window) && (own.Feeder != "" || !slices.ContainsFunc(others, surrounds)) {
+		surrounds := func(feeder string) bool { return course.Within(on(feeder)) }
+		forestalls := func(feeder string) bool { return on(feeder).EndsWindowBefore(course, spec.Window) }
+		if spec.HasUniqueIDs() && course.MayClose(spec.Window) && !slices.ContainsFunc(others, forestalls) {
+			return true
+		}
+		if course.Meets(spec.Window) && (own.Feeder != "" || !slices.ContainsFunc(others, surrounds)) {
 			return true
 		}
 	}

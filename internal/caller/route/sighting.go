@@ -11,7 +11,7 @@ import (
 // An increase by feeder shares a meter's steps among its feeders, and reads each at another moment.
 // Two of them could both be given a step if readings came between. So the first read notes where the meter's feeders have readings,
 // and later ones leave out any others. Those were written during the query, and are not owed.
-// Readings that were deleted between cannot be put back, so a later read that needs them fails.
+// Readings that were deleted between cannot be put back, so a later read gives no growth for their times.
 
 // maxSighted bounds the series that a survey holds sightings of.
 const maxSighted = 1 << 16
@@ -38,6 +38,8 @@ type sightedRead struct {
 	known []string
 	// latest has the last two times at which any feeder had a reading.
 	latest [2]int64
+	// channel is being read.
+	channel string
 	// found is what is left of the tracks that had been seen, and own has the first and last time of each channel on the read's own feeder.
 	found map[track]extent
 	own   map[string][2]int64
@@ -50,13 +52,18 @@ func newSightedRead(m *meterRead, s *sighting) *sightedRead {
 func (r *sightedRead) nextPart(out *part) progress {
 	for s, p := r.sighting, &out.points; ; {
 		state := r.meterRead.nextPart(out)
-		if state == finished {
-			return r.finish()
+		if state == finished || state == ready && p.Channel != r.channel {
+			r.endChannel()
 		}
-		if state != ready {
-			return state
+		if state == waiting || r.query.err != nil {
+			return waiting
+		}
+		if state == finished {
+			s.seen, s.given = append(s.seen, r.feeders...), append(s.given, strings.Clone(*r.only))
+			return finished
 		}
 		name := track{p.Feeder, p.Channel}
+		r.channel = p.Channel
 		if slices.Contains(s.seen, p.Feeder) {
 			s.tracks[name].keep(p, r.foundOf(name))
 		} else {
@@ -97,22 +104,23 @@ func (r *sightedRead) noteOwn(p *Columns) {
 	r.own[p.Channel] = [2]int64{first, p.Times[len(p.Times)-1]}
 }
 
-// finish fails the query if the read's own feeder may have taken steps that an earlier one was given.
-func (r *sightedRead) finish() progress {
+// endChannel keeps the read's own feeder from taking steps that an earlier one was given by readings that have gone.
+// If some of its steps are in the total already, the query fails.
+func (r *sightedRead) endChannel() {
 	s, q := r.sighting, r.query
 	for name, seen := range s.tracks {
 		own, shared := r.own[name.channel]
 		readAgain := slices.Contains(r.known, name.feeder) && slices.Contains(r.feeders, name.feeder)
-		if !shared || !readAgain || !slices.Contains(s.given, name.feeder) || !seen.hasLostWithin(r.foundOf(name), q.digest.Window, own[0], own[1]) {
+		if name.channel != r.channel || !shared || !readAgain || !slices.Contains(s.given, name.feeder) ||
+			slices.ContainsFunc(q.gaps, func(gap Gap) bool { return gap.Span.Overlaps(keys.Meter(name.feeder, r.meter)) }) {
 			continue
 		}
-		if !slices.ContainsFunc(q.gaps, func(gap Gap) bool { return gap.Span.Overlaps(keys.Meter(name.feeder, r.meter)) }) {
-			q.fail(fmt.Errorf("%w: readings of meter %q expired or were deleted during the query, so it cannot be sure of giving each step to one feeder; ask again", ErrUnavailable, r.meter))
-			return waiting
+		for _, lost := range seen.lostWithin(r.foundOf(name), q.digest, own[0], own[1]) {
+			if !q.reduction.totals.lanes.NoteGiven(lost.first, lost.last) {
+				q.fail(fmt.Errorf("%w: readings of meter %q expired or were deleted during the query, so it cannot be sure of giving each step to one feeder; ask again", ErrUnavailable, r.meter))
+			}
 		}
 	}
-	s.seen, s.given = append(s.seen, r.feeders...), append(s.given, strings.Clone(*r.only))
-	return finished
 }
 
 // sightings has those of the meters that have a feeder still to come.
@@ -133,7 +141,7 @@ func (s *sightings) join(r *surveyRead, q *Query, sifted *sifting) {
 	seen := s.of[meter]
 	if r.follows = seen != nil && slices.Contains(seen.feeders, own); r.follows {
 		for _, feeder := range seen.feeders {
-			if feeder != own && feeder != "" && !slices.Contains(r.others, feeder) {
+			if feeder != own && q.canClaim(feeder) && !slices.Contains(r.others, feeder) {
 				r.others = append(r.others, feeder)
 			}
 		}
@@ -162,7 +170,7 @@ func (s *sightings) join(r *surveyRead, q *Query, sifted *sifting) {
 		// That spares the later feeders a read of points.
 		r.sighting = sifted.sighting(r.meter)
 		for _, feeder := range r.others {
-			if own != "" && isLater(feeder) {
+			if q.canClaim(own) && isLater(feeder) {
 				later := keys.Series{Feeder: strings.Clone(feeder), Meter: strings.Clone(meter)}
 				s.heeded[later] = append(s.heeded[later], strings.Clone(own))
 			}

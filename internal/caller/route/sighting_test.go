@@ -8,7 +8,7 @@ import (
 
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -34,12 +34,12 @@ func (w *world) refile(filing string) {
 
 // growthWithChange asks for a day's growth by feeder again and again, with a change before each scan of meter 0 in turn.
 // Other meters lie between its feeders, so that feeder 9 is looked up after the first has been read.
-// It returns how many queries failed for a delete, and the first answer with more than the 10 that were used.
-func growthWithChange(t *testing.T, filed, change string) (failed int, symptom error) {
+// It returns how many queries failed for a delete, and the first answer with more than the 10 that were used, in rows that are not excused.
+func growthWithChange(t *testing.T, ids declared.IDs, filed, change string, excused func(routetest.Summary) bool) (failed int, symptom error) {
 	t.Helper()
 	for turn, scans := 0, 1; scans > turn; turn++ {
 		w := newWorld(t, 1, 5)
-		w.cluster.FrameBytes = 1 << 16
+		w.cluster.FrameBytes, w.cluster.IDs = 1<<16, ids
 		w.refile(filed)
 		// So it is listed on feeder 9 from the start.
 		w.cluster.Load(keys.Series{Feeder: "9", Meter: "0", Channel: "v"}, []int64{-dayLength * second}, []float64{230})
@@ -63,7 +63,12 @@ func growthWithChange(t *testing.T, filed, change string) (failed int, symptom e
 		rows, err := w.feedersIncrease(digest.EachFeeder, 1, nil, "", "1", "5", "6", "7", "9")
 		each, sum := map[string]float64{}, 0.0
 		for _, row := range rows {
-			each[row.Feeder], sum = row.Sum, sum+row.Sum
+			if ids == declared.IDsUnique && row.Feeder == "6" && row.Sum == 40 {
+				continue // each of the other meters has the step of its move
+			}
+			if each[row.Feeder] = row.Sum; excused == nil || !excused(row) {
+				sum += row.Sum
+			}
 		}
 		if errors.Is(err, route.ErrUnavailable) && strings.Contains(err.Error(), "deleted during the query") {
 			failed++
@@ -77,54 +82,58 @@ func growthWithChange(t *testing.T, filed, change string) (failed int, symptom e
 	return failed, nil
 }
 
+func expectEachStepOnce(t *testing.T, filed, change string, excused func(routetest.Summary) bool) {
+	t.Helper()
+	for _, ids := range []declared.IDs{declared.IDsUndeclared, declared.IDsUnique} {
+		if failed, symptom := growthWithChange(t, ids, filed, change, excused); symptom != nil || failed > 0 {
+			t.Errorf("with ids %s, %d queries failed; %v", ids, failed, symptom)
+		}
+	}
+}
+
 func TestALaterFeederKeepsToWhatAnEarlierWasGiven(t *testing.T) {
 	for name, c := range map[string]struct {
 		filed, change string
-		mayFail       bool
 	}{
-		"a stay is deleted":            {"99999911111111199", "xxxxxxxxxxxxxxxxx", true},
-		"a second stay is":             {"11199911111111199", "      xxxxxxxxx", true},
-		"two of three stays are":       {"1119991111111119911", "xxxxxxxxxxxxxxxx", true},
-		"a stay is filed anew":         {"99999911111111199", "xxxxxxxxxxxxxxxxx+      999999999", true},
-		"the old feeder is deleted":    {"11111111199999999", "xxxxxxxxx", false},
-		"its oldest readings expire":   {"11111111199911199", "xxxxxxx", false},
-		"and among readings in turn":   {"     " + strings.Repeat("19", 30), "     xxxx", false},
-		"one range expires ahead":      {"91111111111111199", "xxx", true},
-		"up to the window":             {"91111111111111199", "xxxxx", true},
-		"and among copies":             {" 111111+99999  9999999999", "xxx", true},
-		"both ends of a stay go":       {" 1111111111+9      9      9  9", "xxxx xxxxxxxxx", true},
-		"a stray is deleted":           {"99999999919999999", "xxxxxxxxxxxxxxxxx", false},
-		"the day is filed anew":        {"11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
-		"its move is dated back":       {"1111111111111111199", "xxxxxxxxxxxxxxxxx+99999999999999999", false},
-		"its first feeder comes":       {"      ---------", "999999         99", false},
-		"a stay comes beyond a third":  {"771111         11", "      999999999", false},
-		"it moves on, and comes back":  {"1111111999", "          9977111", false},
-		"it reports on both, by turns": {"1111111999", "          1919191", false},
+		"a stay is deleted":            {"99999911111111199", "xxxxxxxxxxxxxxxxx"},
+		"a second stay is":             {"11199911111111199", "      xxxxxxxxx"},
+		"two of three stays are":       {"1119991111111119911", "xxxxxxxxxxxxxxxx"},
+		"a stay is filed anew":         {"99999911111111199", "xxxxxxxxxxxxxxxxx+      999999999"},
+		"the old feeder is deleted":    {"11111111199999999", "xxxxxxxxx"},
+		"its oldest readings expire":   {"11111111199911199", "xxxxxxx"},
+		"and among readings in turn":   {"     " + strings.Repeat("19", 30), "     xxxx"},
+		"one range expires ahead":      {"91111111111111199", "xxx"},
+		"up to the window":             {"91111111111111199", "xxxxx"},
+		"and among copies":             {" 111111+99999  9999999999", "xxx"},
+		"both ends of a stay go":       {" 1111111111+9      9      9  9", "xxxx xxxxxxxxx"},
+		"a stray is deleted":           {"99999999919999999", "xxxxxxxxxxxxxxxxx"},
+		"the day is filed anew":        {"11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999"},
+		"its move is dated back":       {"1111111111111111199", "xxxxxxxxxxxxxxxxx+99999999999999999"},
+		"its first feeder comes":       {"      ---------", "999999         99"},
+		"a stay comes beyond a third":  {"771111         11", "      999999999"},
+		"it moves on, and comes back":  {"1111111999", "          9977111"},
+		"it reports on both, by turns": {"1111111999", "          1919191"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if failed, symptom := growthWithChange(t, c.filed, c.change); symptom != nil || failed > 0 && !c.mayFail {
-				t.Errorf("%d queries failed; %v", failed, symptom)
-			}
+			t.Parallel()
+			expectEachStepOnce(t, c.filed, c.change, nil)
 		})
 	}
 }
 
-func TestADayThatIsFiledAnewIsGivenOnceAmongMoreMetersThanAreRemembered(t *testing.T) {
+func TestADayThatIsFiledAnewIsEstimatedAmongMoreMetersThanAreRemembered(t *testing.T) {
 	route.SetFirstLookBytes(t, 0)
-	_, symptom := growthWithChange(t, "11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999")
-	knownbug.Shows(t, symptom)
+	expectEachStepOnce(t, "11111111111111111", "xxxxxxxxxxxxxxxxx+99999999999999999", func(row routetest.Summary) bool {
+		if row.Estimated > 0 && (row.Feeder == "1" || row.Feeder == "5") {
+			t.Errorf("a meter's first feeder has %+v", row)
+		}
+		return row.Estimated > 0
+	})
 }
 
 // The stay on feeder 1 expires, in the window or before it, while the range of feeder 9 still has an earlier reading.
 func TestAnIncreaseIsServedWhileAStayExpires(t *testing.T) {
 	for filed, change := range map[string]string{"     911199999999": "xxxxxxxxx", "91111111111111199": "xxx"} {
-		failed, symptom := growthWithChange(t, filed, change)
-		if symptom != nil {
-			t.Fatal(symptom)
-		}
-		if failed > 0 {
-			symptom = fmt.Errorf("%d queries failed", failed)
-		}
-		knownbug.Shows(t, symptom)
+		expectEachStepOnce(t, filed, change, nil)
 	}
 }

@@ -26,10 +26,12 @@ type survey struct {
 	counted []string
 	listed  bool
 	// batch is in key order. While entries is set, the directory is adding to feeders. Then sifting is set.
-	batch     []keys.Series
-	entries   *cursor
-	sifting   *sifting
-	feeders   map[string][]string
+	batch   []keys.Series
+	entries *cursor
+	sifting *sifting
+	feeders map[string][]string
+	// unnamed has the batch's meters that have been on the empty feeder.
+	unnamed   map[string]bool
 	crowded   map[string]bool
 	sightings sightings
 	looks     firstLooks
@@ -49,8 +51,10 @@ type surveyRead struct {
 	// follows says that an earlier read adds this feeder to the sighting.
 	follows bool
 	// owed is false if this feeder had no step in the window when an earlier one was given its own. It is then not read.
-	owed   bool
-	reader partReader
+	owed bool
+	// forgotten is digest.Spec.Forgotten for one meter.
+	forgotten bool
+	reader    partReader
 }
 
 type partReader interface {
@@ -133,7 +137,7 @@ func (s *survey) list() {
 		}
 	}
 	slices.Sort(wanted)
-	s.entries, s.feeders = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}
+	s.entries, s.feeders, s.unnamed = &cursor{scan: newEntriesScan(s.query, slices.Compact(wanted))}, map[string][]string{}, map[string]bool{}
 }
 
 func (s *survey) nextName(out *part) progress {
@@ -153,7 +157,9 @@ func (s *survey) lookUp() {
 	state := s.entries.nextPart(&p)
 	for ; state == ready; state = s.entries.nextPart(&p) {
 		// An entry has its two ids the other way round.
-		if meter, feeder := p.Feeder, p.Meter; feeder != "" && len(s.feeders[meter]) <= maxOtherFeeders+1 {
+		if meter, feeder := p.Feeder, p.Meter; !s.query.canClaim(feeder) {
+			s.unnamed[meter] = true
+		} else if len(s.feeders[meter]) <= maxOtherFeeders+1 {
 			s.feeders[meter] = append(s.feeders[meter], feeder)
 		}
 	}
@@ -172,6 +178,17 @@ func (s *survey) lookUp() {
 		}
 	}
 	s.entries, s.sifting = nil, newSifting(s.query, meters)
+}
+
+// canClaim reports whether a meter's readings on a feeder can take steps from its others. Those with no feeder are no stay, unless ids are unique.
+func (q *Query) canClaim(feeder string) bool { return feeder != "" || q.digest.HasUniqueIDs() }
+
+// comesAgain reports whether the answer may already have a meter under an earlier feeder.
+func (s *survey) comesAgain(name keys.Series) bool {
+	isEarlier := func(feeder string) bool {
+		return keys.CompareIDs(feeder, name.Feeder) < 0 && s.query.admits(keys.Meter(feeder, name.Meter))
+	}
+	return s.listing != nil && (s.unnamed[name.Meter] && isEarlier("") || slices.ContainsFunc(s.feeders[name.Meter], isEarlier))
 }
 
 // othersOf returns none of a meter's other feeders if they are too many to read.
@@ -216,17 +233,20 @@ func (s *survey) plan() {
 	for _, name := range s.batch {
 		span, next := keys.Meter(name.Feeder, name.Meter), surveyed
 		others, crowded := s.othersOf(name)
-		owed := true
+		owed, unsure := true, false
 		if crowded {
 			next = unsurveyed
 		} else if s.listing != nil && s.inDirectory(name) {
-			others, owed = s.looks.recall(name, others, s.query, s.sifting)
+			others, owed, unsure = s.looks.recall(name, others, s.query, s.sifting)
 		}
 		r := surveyRead{meter: name, owed: owed, others: slices.DeleteFunc(others, func(feeder string) bool {
 			return s.sifting.rulesOut(name, feeder) || unlisted(keys.Series{Feeder: feeder, Meter: name.Meter})
 		})}
 		if !crowded {
 			s.sightings.join(&r, s.query, s.sifting)
+		}
+		if r.forgotten = (unsure || s.sightings.full && !r.follows) && s.comesAgain(name); r.forgotten {
+			next.Forgotten = append(next.Forgotten, name.Key())
 		}
 		alone := len(r.others) > 0 || r.sighting != nil || !r.owed
 		if next != spec || alone {
@@ -265,16 +285,19 @@ func (s *survey) take(end keys.Key) (spans []keys.Span) {
 
 func (s *survey) nextPart(out *part) progress {
 	for len(s.reads) > 0 && s.reads[0].reader != nil {
-		if state := s.reads[0].reader.nextPart(out); state != finished {
+		r := s.reads[0]
+		if state := r.reader.nextPart(out); state != finished {
+			out.forgotten = state == ready && (r.forgotten || r.spec != nil && out.form == keptForm && r.spec.HasForgotten(out.Key()))
 			return state
 		}
-		s.reads[0].reader.close()
+		r.reader.close()
 		s.reads[0], s.reads = nil, s.reads[1:]
 		s.query.stepAgain()
 	}
 	if len(s.reads)+len(s.rest) > 0 {
 		return waiting
 	}
+	out.forgotten = false
 	return finished
 }
 

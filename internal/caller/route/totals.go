@@ -32,7 +32,7 @@ type totals struct {
 
 func newTotals(q *Query) *totals {
 	t := &totals{query: q, state: waiting, integrator: digest.NewIntegrator(q.digest)}
-	t.lanes = digest.NewLanes(q.digest, &t.total, q.reduction.byMeter)
+	t.lanes = digest.NewLanes(q.digest, &t.total, q.followsMeters())
 	return t
 }
 
@@ -83,7 +83,7 @@ func (t *totals) giveOut(out *Digested) {
 
 // leaves reports whether the next part is of another group. A meter that was asked for is one group on all its feeders.
 func (t *totals) leaves(group keys.Series) bool {
-	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.reduction.byMeter
+	return group.Meter != t.group.Meter || group.Feeder != t.group.Feeder && !t.query.followsMeters()
 }
 
 func (t *totals) add(p *part) {
@@ -104,6 +104,10 @@ func (t *totals) add(p *part) {
 		t.integrator.DoubtSilences()
 		t.lanes.DoubtSilences()
 	}
+	if p.forgotten {
+		t.integrator.NoteForgotten()
+		t.lanes.NoteForgotten()
+	}
 	switch {
 	case p.form == keptForm:
 		t.integrator.NoteSeries(name.Key())
@@ -112,7 +116,7 @@ func (t *totals) add(p *part) {
 		if p.billed {
 			t.lanes.NoteBilled(p.points.Feeder)
 		}
-		t.lanes.AddElsewhere(p.points.Feeder, p.points.Times, p.points.Values)
+		t.lanes.AddElsewhere(keys.Series{Feeder: p.points.Feeder, Meter: p.Meter, Channel: p.Channel}, p.points.Times, p.points.Values)
 	default:
 		t.lanes.Add(p.Series, p.points.Times, p.points.Values)
 	}

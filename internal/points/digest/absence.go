@@ -23,6 +23,8 @@ type elsewhere struct {
 	count    int
 	// billed are the feeders that have been given their steps whatever its own readings are.
 	billed []string
+	// given are times whose growth other feeders have had in the answer.
+	given periods
 	// named says that its own readings have a feeder. If none has, it never left the feeder that reports before and after them.
 	named bool
 	// blind says that not all their readings before blindUntil are here.
@@ -66,7 +68,7 @@ func (e *elsewhere) forgetBefore(time int64) {
 
 // touches reports whether the meter may have been elsewhere in the step after reading i.
 func (e *elsewhere) touches(times []int64, i int) bool {
-	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 || len(e.billed) > 0 {
+	if e.blindAt(times, i) || !e.named && len(e.readings) > 0 || len(e.billed)+len(e.given) > 0 {
 		return true
 	}
 	for _, p := range e.readings {
@@ -83,6 +85,9 @@ func (e *elsewhere) blindAt(times []int64, i int) bool {
 
 // claim returns what is left of the step after reading i once the other feeders have had theirs, if anything.
 func (e *elsewhere) claim(own run.Points, i int, v verdict) (rest verdict, left bool) {
+	if e.given.meet(own.Times[i], own.Times[i+1]) {
+		return unknownGrowth, true
+	}
 	from, to, silent := readingAt(own, i), readingAt(own, i+1), silenceAfter(own.Times, i)
 	near := cut(own, max(i+1-absenceReach, 0), min(i+1+absenceReach, len(own.Times)))
 	away := 0

@@ -41,6 +41,19 @@ func (c Course) ClearOf(other Course, w Window) bool {
 	return other.high < c.low || c.high < other.low
 }
 
+// ApartFrom is ClearOf for a unique id, whose values say nothing.
+func (c Course) ApartFrom(other Course, w Window) bool {
+	return !c.begun || !other.begun || c.EndsWindowBefore(other, w) || other.last < c.first && c.first <= w.From
+}
+
+// EndsWindowBefore reports whether it has a reading at or past a window's end, and has had them all before another begins.
+func (c Course) EndsWindowBefore(other Course, w Window) bool {
+	return c.begun && w.To <= c.last && c.last < other.first
+}
+
+// MayClose reports whether any of its readings could close a step in a window.
+func (c Course) MayClose(w Window) bool { return c.begun && w.From < c.last }
+
 // Times returns those of the first reading and the last.
 func (c Course) Times() (first, last int64) { return c.first, c.last }
 

@@ -252,10 +252,15 @@ func (g *Integrator) part() Part {
 // DoubtSilences says that the series' meter may have been on feeders that are not read.
 func (g *Integrator) DoubtSilences() { g.register.elsewhere = &unknownWhereabouts }
 
+// NoteForgotten says that the series is among those of a keeper's Spec.Forgotten.
+func (g *Integrator) NoteForgotten() { g.register.outage.forgotten = true }
+
 // NoteSeries takes the series' key.
 func (g *Integrator) NoteSeries(key string) {
 	g.register.outage.note(&g.spec.Outages, key)
-	g.register.declared = g.spec.declarationOf(key)
+	if g.register.declared = g.spec.declarationOf(key); g.spec.HasForgotten(key) {
+		g.NoteForgotten()
+	}
 }
 
 // AddPart takes the next stretch of the series.

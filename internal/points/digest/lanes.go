@@ -31,6 +31,8 @@ type Lanes struct {
 	stays []Stay
 	// latest is the meter that was given the last step.
 	latest *meter
+	// series has the times of a unique id on all its feeders.
+	series track
 
 	overlaps  overlaps
 	elsewhere elsewhere
@@ -67,6 +69,8 @@ type lane struct {
 	unlike   map[*lane]bool
 	declared declaration
 	scale
+	// unasked says that it is read only to show which steps of a unique id are not the query's.
+	unasked bool
 }
 
 type laneReading struct {
@@ -74,8 +78,8 @@ type laneReading struct {
 	lane *lane
 	// place counts the lane's earlier readings.
 	place int
-	// shared says that other feeders have it too.
-	shared bool
+	// shared says that other feeders have it too, and clashes that one has another value for a unique id.
+	shared, clashes bool
 }
 
 type meter struct {
@@ -95,19 +99,16 @@ func NewLanes(spec *Spec, total *Total, byMeter bool) *Lanes {
 
 // Add takes the id's next points, which come in time order.
 func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
-	feeder := series.Feeder
-	own := l.lanes[feeder]
-	if own == nil {
-		own = &lane{feeder: feeder, declared: l.spec.declarationOf(series.Key())}
-		l.lanes[feeder], l.channel = own, []byte(series.Channel)
-		l.overlaps.rule = own.declared.Rule
-		l.outage.note(&l.spec.Outages, series.Key())
-	}
-	l.elsewhere.named = l.elsewhere.named || feeder != ""
+	own := l.laneOf(series)
+	l.elsewhere.named = l.elsewhere.named || own.feeder != ""
 	for p := range finiteRuns(times, values) {
-		l.overlaps.add(feeder, p.Times, p.Values)
+		add := l.addToSeries
+		if !l.spec.HasUniqueIDs() {
+			add = l.add
+			l.overlaps.add(own.feeder, p.Times, p.Values)
+		}
 		for i := range p.Times {
-			l.add(own, readingAt(p, i))
+			add(own, readingAt(p, i))
 		}
 	}
 	if l.added > 2*laneSight {
@@ -116,9 +117,26 @@ func (l *Lanes) Add(series keys.Series, times []int64, values []float64) {
 	}
 }
 
+func (l *Lanes) laneOf(series keys.Series) *lane {
+	feeder := series.Feeder
+	own := l.lanes[feeder]
+	if own == nil {
+		own = &lane{feeder: feeder, declared: l.spec.declarationOf(series.Key())}
+		l.lanes[feeder], l.channel = own, []byte(series.Channel)
+		l.overlaps.rule = own.declared.Rule
+		l.outage.note(&l.spec.Outages, series.Key())
+	}
+	return own
+}
+
 // AddElsewhere is Add for a feeder that was not asked for.
-func (l *Lanes) AddElsewhere(feeder string, times []int64, values []float64) {
-	if l.elsewhere.add(feeder, times, values); l.elsewhere.count <= maxElsewhere {
+func (l *Lanes) AddElsewhere(series keys.Series, times []int64, values []float64) {
+	if l.spec.HasUniqueIDs() {
+		l.laneOf(series).unasked = true
+		l.Add(series, times, values)
+		return
+	}
+	if l.elsewhere.add(series.Feeder, times, values); l.elsewhere.count <= maxElsewhere {
 		return
 	}
 	until := l.elsewhere.middle()
@@ -135,6 +153,16 @@ func (l *Lanes) NoteBilled(feeder string) {
 		l.elsewhere.billed = append(l.elsewhere.billed, feeder)
 	}
 }
+
+// NoteGiven says that another feeder has been given the growth between two times, by readings that have since gone.
+// Steps in that time add none, and are in doubt. It reports false if it is too late for that.
+func (l *Lanes) NoteGiven(from, to int64) bool {
+	l.elsewhere.given = l.elsewhere.given.with(period{from, to})
+	return l.done == 0
+}
+
+// NoteForgotten says that the meter is among those of Spec.Forgotten.
+func (l *Lanes) NoteForgotten() { l.outage.forgotten = true }
 
 // DoubtSilences says that the id is on feeders that are not read.
 func (l *Lanes) DoubtSilences() { l.elsewhere = unknownWhereabouts }
@@ -159,13 +187,16 @@ func (l *Lanes) giveOut(limit int) {
 	if limit > 0 {
 		l.overlaps.settle(l.readings[limit-1].time)
 	}
-	if l.spec.Increase {
+	if l.spec.Increase && !l.spec.HasUniqueIDs() {
 		l.identify(limit)
 	}
 	for ; l.done < limit && l.err == nil && l.total.Len() <= MaxRows; l.done++ {
-		if l.spec.Increase {
+		switch {
+		case l.spec.HasUniqueIDs():
+			l.giveToSeries(l.done)
+		case l.spec.Increase:
 			l.giveStep(l.done)
-		} else {
+		default:
 			l.giveHold(l.done)
 		}
 	}
@@ -176,6 +207,7 @@ func (l *Lanes) forget() {
 	spent := max(l.done-rhythmReach, 0)
 	l.readings, l.done = slices.Delete(l.readings, 0, spent), l.done-spent
 	l.added = min(len(l.readings), laneSight)
+	l.series.forgetBefore(l.readings[0].time)
 	for _, own := range l.lanes {
 		own.forgetBefore(l.readings[0].time)
 	}
@@ -230,7 +262,7 @@ func (l *Lanes) Finish() (stays []Stay) {
 	}
 	clear(l.lanes)
 	l.overlaps.reset()
-	stays, l.outage, l.latest = l.stays, outage{}, nil
+	stays, l.outage, l.latest, l.series = l.stays, outage{}, nil, track{}
 	l.meters, l.readings, l.stays, l.done, l.added, l.elsewhere = nil, l.readings[:0], nil, 0, 0, elsewhere{}
 	return stays
 }

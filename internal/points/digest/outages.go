@@ -3,6 +3,8 @@ package digest
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"strings"
 
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -11,11 +13,23 @@ import (
 // A step that reaches beyond the margins is not seen, so the bucket at its near end lacks its share. Spec.Outages says where that is so.
 
 // outage is what Spec.Outages says of one register.
-type outage struct{ before, after, around bool }
+type outage struct {
+	before, after, around bool
+	begun, ended          bool
+	// forgotten says that it is among Spec.Forgotten.
+	forgotten bool
+}
 
 // note takes a series that has readings of the register.
 func (o *outage) note(all *Outages, series string) {
-	*o = outage{o.before || all.Before.has(series), o.after || all.After.has(series), o.around || all.Around.has(series)}
+	o.before, o.after, o.around = o.before || all.Before.has(series), o.after || all.After.has(series), o.around || all.Around.has(series)
+	o.begun, o.ended = o.begun || !all.SoughtBefore || all.Begun.has(series), o.ended || !all.SoughtAfter || all.Ended.has(series)
+}
+
+// HasForgotten reports whether a series is of one of those meters.
+func (s *Spec) HasForgotten(series string) bool {
+	n := sort.Search(len(s.Forgotten), func(i int) bool { return s.Forgotten[i] > series })
+	return n > 0 && strings.HasPrefix(series, s.Forgotten[n-1])
 }
 
 func (s *SeriesSet) has(series string) bool {
@@ -23,11 +37,17 @@ func (s *SeriesSet) has(series string) bool {
 	return found || s.All
 }
 
-func (o *Outages) namesAny() bool { return len(o.Before.Keys)+len(o.After.Keys)+len(o.Around.Keys) > 0 }
+func (o *Outages) sets() []*SeriesSet {
+	return []*SeriesSet{&o.Before, &o.After, &o.Around, &o.Begun, &o.Ended}
+}
+
+func (o *Outages) namesAny() bool {
+	return slices.ContainsFunc(o.sets(), func(set *SeriesSet) bool { return len(set.Keys) > 0 })
+}
 
 // cutTo drops the series that have no keys in a span.
 func (o *Outages) cutTo(span keys.Span) {
-	for _, set := range [...]*SeriesSet{&o.Before, &o.After, &o.Around} {
+	for _, set := range o.sets() {
 		from, _ := slices.BinarySearch(set.Keys, span.Start.Series)
 		to, _ := slices.BinarySearch(set.Keys, span.End.Series+"\x00")
 		set.Keys = set.Keys[from:max(from, to)]
@@ -39,19 +59,22 @@ func (e Edges) ruleOutOutages(series []byte, w Window) bool {
 	return e[0] <= w.From && w.To <= e[len(e)-1] && !keys.EmptyFeeder.Contains(keys.First(string(series)))
 }
 
-// doubtOutage marks the bucket of the first of the register's readings, or of the last, unless the meter spent the margin beyond on another feeder.
-func (r *register) doubtOutage(s *shares, p run.Points, last bool) {
+// markOutage marks the bucket of the first of the register's readings, or of the last, unless the meter spent the margin beyond on another feeder.
+// It is in doubt if there is an outage, and estimated if none has been ruled out.
+func (r *register) markOutage(s *shares, p run.Points, last bool) {
+	found, cleared := r.outage.before, r.outage.begun
 	near, end := cut(p, 0, min(absenceReach, len(p.Times))), readingAt(p, 0)
 	if n := len(p.Times); last {
+		found, cleared = r.outage.after, r.outage.ended
 		near, end = cut(p, max(n-absenceReach, 0), n), readingAt(p, n-1)
 	}
-	if w := &s.spec.Window; end.time <= w.From || end.time >= w.To {
+	if w := &s.spec.Window; !found && (cleared || r.isForeign(end.time)) || end.time <= w.From || end.time >= w.To {
 		return
 	}
 	start := s.bucketOf(end.time).start
-	at, found := slices.BinarySearchFunc(s.list, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
-	if found && start < end.time && !r.elsewhere.claimsMargin(s.spec, near, last) {
-		s.list[at].Doubtful = true
+	at, listed := slices.BinarySearchFunc(s.list, start, func(share Share, start int64) int { return cmp.Compare(share.Start, start) })
+	if listed && start < end.time && !r.elsewhere.claimsMargin(s.spec, near, last) {
+		s.list[at].Doubtful, s.list[at].Estimated = s.list[at].Doubtful || found, true
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 //   - A clash: two feeders have different values at one time.
 //   - A turn: the id's next reading is on none of the feeders of its last, though one of those goes on reporting.
 //
-// A reading with no feeder is never of a meter of its own, so it makes neither.
+// A reading with no feeder is never of a meter of its own, so it makes neither. With unique ids, only a clash is an overlap.
 type overlaps struct {
 	spec   *Spec
 	rule   Rule
@@ -28,7 +28,7 @@ type overlaps struct {
 	// open are waiting for later readings, which show whether a feeder goes on.
 	open []crossing
 	// marked are whole buckets, in order and apart.
-	marked []period
+	marked periods
 	// found says that there has been an overlap, if only outside the window.
 	found bool
 }
@@ -107,7 +107,7 @@ func (o *overlaps) take(r sighted, value float64) {
 
 // endTime is called once all the newest readings have come, with the time of the next.
 func (o *overlaps) endTime(next int64) {
-	if len(o.last) > 0 && !o.stays {
+	if len(o.last) > 0 && !o.stays && !o.spec.HasUniqueIDs() {
 		o.open = append(o.open, crossing{from: slices.Clone(o.last), to: slices.Clone(o.newest), steps: period{o.earlier, next}})
 	}
 	if o.clash {
@@ -191,24 +191,16 @@ func (h hold) longest(time int64) uint64 {
 // mark adds the buckets that have any of some times.
 func (o *overlaps) mark(p period) {
 	p = period{max(p.from, o.spec.Window.From), min(p.to, o.spec.Window.To)}
-	first := sort.Search(len(o.marked), func(i int) bool { return o.marked[i].to >= p.from })
-	if p.from >= p.to || first < len(o.marked) && o.marked[first].with(p) == o.marked[first] {
+	if later := o.marked.since(p.from); p.from >= p.to || len(later) > 0 && later[0].with(p) == later[0] {
 		return
 	}
 	p.from, _ = o.spec.Buckets.Around(p.from)
 	_, p.to = o.spec.Buckets.Around(p.to - 1)
-	end := first
-	for ; end < len(o.marked) && o.marked[end].from <= p.to; end++ {
-		p = p.with(o.marked[end])
-	}
-	o.marked = slices.Replace(o.marked, first, end, p)
+	o.marked = o.marked.with(p)
 }
 
 // has reports whether the bucket with this start is marked.
-func (o *overlaps) has(start int64) bool {
-	at := sort.Search(len(o.marked), func(i int) bool { return o.marked[i].to > start })
-	return at < len(o.marked) && o.marked[at].from <= start
-}
+func (o *overlaps) has(start int64) bool { return o.marked.meet(start, start+1) }
 
 func (o *overlaps) markShares(list []Share) {
 	for i := range list {

@@ -23,6 +23,8 @@ type register struct {
 	// elsewhere is nil if the readings are all that the meter has.
 	elsewhere *elsewhere
 	outage    outage
+	// foreign are the steps of a unique id that readings on other feeders close.
+	foreign periods
 	// work is what its accounts have taken, in a frame's bytes.
 	work int
 }
@@ -85,6 +87,7 @@ func (r *register) book(s *shares, until int64) {
 	times := a.Times
 	r.work += len(r.readings.Times)/pointsPerByte + a.stops*bytesPerRun
 	contested := func(i int) bool { return r.elsewhere != nil && r.elsewhere.touches(times, i) }
+	unchecked := r.outage.forgotten || s.spec.HasUniqueIDs() && r.elsewhere != nil && r.elsewhere.blind
 	begun, _ := slices.BinarySearch(times, until)
 	fresh, guessed := r.booked == 0, -1
 	if r.afterGuess {
@@ -94,17 +97,17 @@ func (r *register) book(s *shares, until int64) {
 		i, end := r.booked, r.booked
 		if w.From <= times[i] && times[i] < w.To {
 			// Plain steps within a bucket add up to one subtraction.
-			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && end != guessed && !contested(end); {
+			for to := s.bucketOf(times[i]).to; end < limit && times[end+1] <= to && a.surelyUse(end) && end != guessed && !contested(end) && !r.isForeign(times[end+1]); {
 				end++
 			}
 		}
 		if r.booked = max(end, i+1); end > i {
-			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i], doubtful: r.outage.around}, false)
-		} else if times[i+1] > w.From && times[i] < w.To {
+			s.spread(times[i], times[end], verdict{growth: a.Values[end] - a.Values[i], doubtful: r.outage.around, estimated: unchecked}, false)
+		} else if times[i+1] > w.From && times[i] < w.To && !r.isForeign(times[i+1]) {
 			v, left, silent := a.verdict(i), true, r.declared.silenceAfter(times, i)
 			// What was used before the register began again is not known, and in a silence that may be much.
 			v.doubtful = v.doubtful || v.kind == newMeter && silent || r.outage.around
-			v.estimated = v.estimated || i == guessed
+			v.estimated = v.estimated || i == guessed || unchecked
 			if silent && !s.inOneBucket(times[i], times[i+1]) {
 				h := r.declared.hold(times, i)
 				v.paused = h.followed && !h.estimated
@@ -119,17 +122,23 @@ func (r *register) book(s *shares, until int64) {
 		}
 	}
 	r.afterGuess = r.booked == guessed || r.booked+1 < len(times) && a.verdict(r.booked).estimated
-	if fresh && r.outage.before {
-		r.doubtOutage(s, a.Points, false)
+	if fresh {
+		r.markOutage(s, a.Points, false)
 	}
-	if until == keys.MaxTime && r.outage.after {
-		r.doubtOutage(s, a.Points, true)
+	if until == keys.MaxTime {
+		r.markOutage(s, a.Points, true)
 	}
+	r.foreign = r.foreign.since(before(times[r.booked], 1))
 	if rest, _ := slices.BinarySearch(r.readings.Times, times[r.booked]); rest > r.booked {
 		r.readings.Discard(rest - r.booked)
 		copy(r.readings.Times, times[:r.booked])
 		copy(r.readings.Values, a.Values[:r.booked])
 	}
+}
+
+// isForeign reports whether the reading at a time is on a feeder that was not asked for.
+func (r *register) isForeign(time int64) bool {
+	return len(r.foreign) > 0 && r.foreign.meet(time-1, time)
 }
 
 // maxStoredBytes bounds the blocks of a series that wait to be decoded.

@@ -17,6 +17,7 @@ const longestResetOffset = 366 * day
 // Declare gives a total with a Window the facts that bear on some channels, or on all if none is listed.
 func (s *Spec) Declare(facts declared.Facts, channels []string) {
 	s.IDs, s.Unsure, s.Rules, s.Resets = facts.IDs, facts.Unsure, nil, nil
+	s.Absences = s.Absences && s.JoinsFeeders()
 	resets := map[declared.Reset]int{}
 	for _, c := range facts.Channels {
 		if len(channels) > 0 && !slices.Contains(channels, c.Name) {

@@ -67,6 +67,8 @@ type Spec struct {
 	// Listed has a total leave out all but Meters.
 	Listed  bool
 	Outages Outages
+	// Forgotten are those of Meters whose steps another feeder may have been given too. All their figures are estimates.
+	Forgotten []string
 	// IDs is as declared. Unsure says that declarations may be missing, so that every figure is an estimate.
 	IDs    declared.IDs
 	Unsure bool
@@ -108,6 +110,10 @@ type Outages struct {
 	Before, After SeriesSet
 	// Around has series with no feeder, where the step is a named feeder's and so takes in theirs.
 	Around SeriesSet
+	// Begun and Ended have the series that were found to have no such step, on the sides that were sought.
+	// Any other that begins or ends in the window has changed since, or did not fit.
+	Begun, Ended              SeriesSet
+	SoughtBefore, SoughtAfter bool
 }
 
 // SeriesSet is all series, or those of some ascending keys.

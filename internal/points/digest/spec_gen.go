@@ -282,8 +282,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Before.All)
@@ -305,6 +305,22 @@ func (z *Outages) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Around.Keys {
 		o = msgp.AppendString(o, z.Around.Keys[za0003])
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Begun.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Begun.Keys)))
+	for za0004 := range z.Begun.Keys {
+		o = msgp.AppendString(o, z.Begun.Keys[za0004])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Ended.All)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ended.Keys)))
+	for za0005 := range z.Ended.Keys {
+		o = msgp.AppendString(o, z.Ended.Keys[za0005])
+	}
+	o = msgp.AppendBool(o, z.SoughtBefore)
+	o = msgp.AppendBool(o, z.SoughtAfter)
 	return
 }
 
@@ -316,8 +332,8 @@ func (z *Outages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -431,6 +447,90 @@ func (z *Outages) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Begun")
+		return
+	}
+	if zb0008 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+		return
+	}
+	z.Begun.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Begun", "All")
+		return
+	}
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Begun", "Keys")
+		return
+	}
+	if zb0009 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Begun.Keys) >= int(zb0009) {
+		z.Begun.Keys = (z.Begun.Keys)[:zb0009]
+	} else {
+		z.Begun.Keys = make([]string, zb0009)
+	}
+	for za0004 := range z.Begun.Keys {
+		z.Begun.Keys[za0004], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Begun", "Keys", za0004)
+			return
+		}
+	}
+	var zb0010 uint32
+	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended")
+		return
+	}
+	if zb0010 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+		return
+	}
+	z.Ended.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended", "All")
+		return
+	}
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ended", "Keys")
+		return
+	}
+	if zb0011 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Ended.Keys) >= int(zb0011) {
+		z.Ended.Keys = (z.Ended.Keys)[:zb0011]
+	} else {
+		z.Ended.Keys = make([]string, zb0011)
+	}
+	for za0005 := range z.Ended.Keys {
+		z.Ended.Keys[za0005], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended", "Keys", za0005)
+			return
+		}
+	}
+	z.SoughtBefore, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SoughtBefore")
+		return
+	}
+	z.SoughtAfter, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SoughtAfter")
+		return
+	}
 	o = bts
 	return
 }
@@ -449,6 +549,15 @@ func (z *Outages) Msgsize() (s int) {
 	for za0003 := range z.Around.Keys {
 		s += msgp.StringPrefixSize + len(z.Around.Keys[za0003])
 	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Begun.Keys {
+		s += msgp.StringPrefixSize + len(z.Begun.Keys[za0004])
+	}
+	s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Ended.Keys {
+		s += msgp.StringPrefixSize + len(z.Ended.Keys[za0005])
+	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -644,8 +753,8 @@ func (z Shift) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Buckets.MarshalMsg(o)
 	if err != nil {
@@ -670,31 +779,35 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outages")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forgotten)))
+	for za0002 := range z.Forgotten {
+		o = msgp.AppendString(o, z.Forgotten[za0002])
+	}
 	o = msgp.AppendUint8(o, uint8(z.IDs))
 	o = msgp.AppendBool(o, z.Unsure)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0002 := range z.Rules {
-		o, err = z.Rules[za0002].MarshalMsg(o)
+	for za0003 := range z.Rules {
+		o, err = z.Rules[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0002)
+			err = msgp.WrapError(err, "Rules", za0003)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Resets)))
-	for za0003 := range z.Resets {
-		o, err = z.Resets[za0003].MarshalMsg(o)
+	for za0004 := range z.Resets {
+		o, err = z.Resets[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Resets", za0003)
+			err = msgp.WrapError(err, "Resets", za0004)
 			return
 		}
 	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exchanges.List)))
-	for za0004 := range z.Exchanges.List {
-		o, err = z.Exchanges.List[za0004].MarshalMsg(o)
+	for za0005 := range z.Exchanges.List {
+		o, err = z.Exchanges.List[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Exchanges", "List", za0004)
+			err = msgp.WrapError(err, "Exchanges", "List", za0005)
 			return
 		}
 	}
@@ -710,8 +823,8 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	{
@@ -804,93 +917,115 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outages")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Forgotten")
+		return
+	}
+	if zb0006 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Forgotten) >= int(zb0006) {
+		z.Forgotten = (z.Forgotten)[:zb0006]
+	} else {
+		z.Forgotten = make([]string, zb0006)
+	}
+	for za0002 := range z.Forgotten {
+		z.Forgotten[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten", za0002)
+			return
+		}
+	}
 	{
-		var zb0006 uint8
-		zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0007 uint8
+		zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IDs")
 			return
 		}
-		z.IDs = declared.IDs(zb0006)
+		z.IDs = declared.IDs(zb0007)
 	}
 	z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unsure")
 		return
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rules")
-		return
-	}
-	if zb0007 > z3dbb57c7limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rules) >= int(zb0007) {
-		z.Rules = (z.Rules)[:zb0007]
-	} else {
-		z.Rules = make([]Rule, zb0007)
-	}
-	for za0002 := range z.Rules {
-		bts, err = z.Rules[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0002)
-			return
-		}
-	}
 	var zb0008 uint32
 	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Resets")
+		err = msgp.WrapError(err, "Rules")
 		return
 	}
 	if zb0008 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Resets) >= int(zb0008) {
-		z.Resets = (z.Resets)[:zb0008]
+	if cap(z.Rules) >= int(zb0008) {
+		z.Rules = (z.Rules)[:zb0008]
 	} else {
-		z.Resets = make([]Buckets, zb0008)
+		z.Rules = make([]Rule, zb0008)
 	}
-	for za0003 := range z.Resets {
-		bts, err = z.Resets[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Rules {
+		bts, err = z.Rules[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Resets", za0003)
+			err = msgp.WrapError(err, "Rules", za0003)
 			return
 		}
 	}
 	var zb0009 uint32
 	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Exchanges")
+		err = msgp.WrapError(err, "Resets")
 		return
 	}
-	if zb0009 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+	if zb0009 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
+	}
+	if cap(z.Resets) >= int(zb0009) {
+		z.Resets = (z.Resets)[:zb0009]
+	} else {
+		z.Resets = make([]Buckets, zb0009)
+	}
+	for za0004 := range z.Resets {
+		bts, err = z.Resets[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resets", za0004)
+			return
+		}
 	}
 	var zb0010 uint32
 	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Exchanges")
+		return
+	}
+	if zb0010 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+		return
+	}
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Exchanges", "List")
 		return
 	}
-	if zb0010 > z3dbb57c7limitArrays {
+	if zb0011 > z3dbb57c7limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Exchanges.List) >= int(zb0010) {
-		z.Exchanges.List = (z.Exchanges.List)[:zb0010]
+	if cap(z.Exchanges.List) >= int(zb0011) {
+		z.Exchanges.List = (z.Exchanges.List)[:zb0011]
 	} else {
-		z.Exchanges.List = make([]Exchange, zb0010)
+		z.Exchanges.List = make([]Exchange, zb0011)
 	}
-	for za0004 := range z.Exchanges.List {
-		bts, err = z.Exchanges.List[za0004].UnmarshalMsg(bts)
+	for za0005 := range z.Exchanges.List {
+		bts, err = z.Exchanges.List[za0005].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Exchanges", "List", za0004)
+			err = msgp.WrapError(err, "Exchanges", "List", za0005)
 			return
 		}
 	}
@@ -909,17 +1044,21 @@ func (z *Spec) Msgsize() (s int) {
 	for za0001 := range z.Meters {
 		s += msgp.StringPrefixSize + len(z.Meters[za0001])
 	}
-	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Rules {
-		s += z.Rules[za0002].Msgsize()
+	s += msgp.BoolSize + z.Outages.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Forgotten {
+		s += msgp.StringPrefixSize + len(z.Forgotten[za0002])
+	}
+	s += msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Rules {
+		s += z.Rules[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Resets {
-		s += z.Resets[za0003].Msgsize()
+	for za0004 := range z.Resets {
+		s += z.Resets[za0004].Msgsize()
 	}
 	s += 1 + msgp.ArrayHeaderSize
-	for za0004 := range z.Exchanges.List {
-		s += z.Exchanges.List[za0004].Msgsize()
+	for za0005 := range z.Exchanges.List {
+		s += z.Exchanges.List[za0005].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Exchanges.LeftOutFrom)
 	return

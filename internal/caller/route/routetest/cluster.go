@@ -14,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/cluster"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -24,6 +25,8 @@ type Cluster struct {
 	BlockPoints, FrameBytes int
 	// Relays means that the seats reach their leaders, even those that clients do not.
 	Relays bool
+	// IDs is the rule that frames give.
+	IDs declared.IDs
 	// Orders are those of the keepers that are seated from now on.
 	Orders [cluster.Voters]cluster.Order
 

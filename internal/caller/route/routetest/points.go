@@ -240,13 +240,13 @@ func (c *Cluster) scan(addr string, request *protocol.ScanRequest) (frames [][]b
 			}
 			if len(body) >= c.FrameBytes {
 				bound := keys.Key{Series: each.key, Time: max(each.times[i], from)}
-				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved}), body...))
+				frames = append(frames, append(Encode(&protocol.ScanFrame{Covered: keys.Span{Start: start, End: bound}, At: mark, Moved: moved, IDs: c.IDs}), body...))
 				start, body, name = bound, nil, []byte(each.key)
 			}
 			body, name = block.Append(chunk.AppendHeader(body, name), each.times[i:end], each.values[i:end]), nil
 		}
 	}
-	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved}
+	last := protocol.ScanFrame{Covered: keys.Span{Start: start, End: selection.Span.End}, Last: true, At: mark, Moved: moved, IDs: c.IDs}
 	if selection.Span.End != request.Selection.Span.End {
 		last.Route = &s.route
 	}
