@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
 	"meterline/internal/wire/protocol"
@@ -24,7 +25,8 @@ type Unpurged struct {
 }
 
 // Unpurged lists by name the nodes that may still hold the bytes of points that were deleted before
-// the call, and has them hurry. A node that is silent is listed for as long as it has a seat. It needs the admin right.
+// the call, and has them hurry. One that is silent is listed if it has a seat, or has had one and
+// has neither reported clean nor been declared scrapped. It needs the admin right.
 func (c *Client) Unpurged(ctx context.Context) ([]Unpurged, error) {
 	left, _, err := c.unpurged(ctx)
 	return left, err
@@ -72,12 +74,18 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 	if err := c.askToPurge(ctx, nodes, replies, false); err != nil {
 		return nil, false, err
 	}
-	// One that was replaced and does not run is beyond reach, and is left out. A stranger may have its address by now.
+	// One that was replaced may run on a failed disk. A stranger may have its address by now.
 	replaced := replacedNodes(nodes, replies)
 	if err := c.askToPurge(ctx, replaced, replies, true); err != nil {
 		return nil, false, err
 	}
-	nodes = append(nodes, slices.DeleteFunc(replaced, func(node NodeStatus) bool { return replies[node.Node] == nil })...)
+	former := map[string]NodeStatus{}
+	for _, node := range replaced {
+		if replies[former[node.Name].Node] == nil {
+			former[node.Name] = node
+		}
+	}
+	nodes = slices.AppendSeq(nodes, maps.Values(former))
 	slices.SortFunc(nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	deletes := protocol.LatestDeletes(slices.Collect(maps.Values(replies)))
 	left = []Unpurged{}
@@ -90,6 +98,9 @@ func (c *Client) unpurged(ctx context.Context) (left []Unpurged, spreading bool,
 			}
 		} else {
 			spreading = true
+			if _, seatless := former[node.Name]; seatless {
+				where[0] = fmt.Sprintf("it has held points, and does not answer; start it, or wipe its disk and run `meterline node scrap %s`", node.Name)
+			}
 		}
 		if len(where) > 0 {
 			left = append(left, Unpurged{node.Node, strings.Join(where, "; ")})
@@ -119,7 +130,7 @@ func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil {
+			if err == nil && cmp.Or(reply.Name, node.Name) == node.Name {
 				replies[node.Node] = reply
 			} else if stranger := mayBeStrangers && errors.Is(err, ErrDenied); !stranger && !errors.Is(err, ErrUnavailable) {
 				return err
@@ -130,19 +141,78 @@ func (c *Client) askToPurge(ctx context.Context, nodes []NodeStatus, replies map
 	return group.Wait()
 }
 
-// replacedNodes returns those that the replies name, and whose names and addresses no listed node has.
+// replacedNodes returns those that the replies name, and that are not listed.
 // One that has moved comes once for each address, since a range knows only where it was when it left.
 func replacedNodes(listed []NodeStatus, replies map[Node]*protocol.PurgeReply) (replaced []NodeStatus) {
-	names, addrs := map[string]bool{}, map[string]bool{}
+	names, seen := map[string]bool{}, map[Node]bool{}
 	for _, node := range listed {
-		names[node.Name], addrs[node.Addr] = true, true
+		names[node.Name] = true
 	}
 	for _, reply := range replies {
 		for _, node := range reply.Replaced {
-			if !names[node.Name] && !addrs[node.Addr] {
-				addrs[node.Addr], replaced = true, append(replaced, NodeStatus{Node: Node(node)})
+			if !names[node.Name] && !seen[Node(node)] {
+				seen[Node(node)], replaced = true, append(replaced, NodeStatus{Node: Node(node)})
 			}
 		}
 	}
 	return replaced
+}
+
+// ScrapNodes declares that the disks of nodes which have been replaced are wiped or destroyed, so that
+// [Client.Unpurged] no longer lists them. It refuses a node that answers or has a seat. It needs the admin right.
+func (c *Client) ScrapNodes(ctx context.Context, names ...string) error {
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if slices.Contains(names, node.Name) && node.State != NodeSilent {
+			return fmt.Errorf("%w: node %s is running; `meterline node leave` empties it", ErrInvalid, node.Name)
+		} else if slices.Contains(names, node.Name) {
+			return fmt.Errorf("%w: node %s still has seats; run `meterline node forget %[2]s`, and wait until they are replaced", ErrInvalid, node.Name)
+		}
+	}
+	unknown := slices.Clone(names)
+	err = persist(ctx, func() error {
+		running, err := c.rosterWithLeaders(ctx)
+		if err != nil {
+			return err
+		}
+		replies, err := askEach[protocol.ScrapReply](ctx, c, running, protocol.MethodScrap, &protocol.ScrapRequest{Nodes: names})
+		for _, reply := range replies {
+			for _, name := range reply.Left {
+				unknown = slices.DeleteFunc(unknown, func(other string) bool { return other == name })
+				err = unavailable(fmt.Sprintf("a range still lists node %s; see `meterline status`", name))
+			}
+		}
+		return err
+	})
+	if err == nil && len(unknown) > 0 {
+		return fmt.Errorf("%w: no range lists %q as a former holder; see `meterline purge`", ErrInvalid, unknown[0])
+	}
+	return err
+}
+
+// askEach returns the replies by node. With an error, some are missing.
+func askEach[R any, P interface {
+	*R
+	msgp.Unmarshaler
+}](ctx context.Context, c *Client, nodes roster, method protocol.Method, request msgp.Marshaler) (map[Node]*R, error) {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(nodesAtOnce)
+	replies := map[Node]*R{}
+	for addr, node := range nodes {
+		group.Go(func() error {
+			reply := new(R)
+			if err := c.ask(ctx, addr, quickAnswer, method, request, P(reply)); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			replies[Node(node.Node)] = reply
+			return nil
+		})
+	}
+	return replies, group.Wait()
 }

@@ -16,9 +16,9 @@ func TestPurgeAsksAReplacedNodeAtEachOfItsAddresses(t *testing.T) {
 	}}
 	var asked []string
 	for _, node := range replacedNodes([]NodeStatus{listed}, map[Node]*protocol.PurgeReply{listed.Node: reply}) {
-		asked = append(asked, node.Addr)
+		asked = append(asked, node.Name+" at "+node.Addr)
 	}
-	if !slices.Equal(asked, []string{"old:1", "new:1"}) {
-		t.Errorf("it asks at %v", asked)
+	if !slices.Equal(asked, []string{"b at old:1", "b at new:1", "c at old:1", "d at a:1"}) {
+		t.Errorf("it asks for %q", asked)
 	}
 }

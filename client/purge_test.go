@@ -12,7 +12,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-func TestPurgePassesOverAStrangerAtAReplacedNodesAddress(t *testing.T) {
+func TestPurgeListsAReplacedNodeWhoseAddressAStrangerHas(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "credentials")
 	must(t, auth.Create(dir))
 	security, _, err := auth.ForNode(dir)
@@ -25,9 +25,11 @@ func TestPurgePassesOverAStrangerAtAReplacedNodesAddress(t *testing.T) {
 			Replaced: []cluster.Node{{Name: "gone", Addr: stranger.addrs[0]}},
 		})
 	})
-	if left, err := c.Unpurged(t.Context()); err != nil || len(left) > 0 {
-		t.Errorf("got %v and %v", left, err)
+	left, err := c.Unpurged(t.Context())
+	if err != nil || len(left) != 1 || left[0].Name != "gone" {
+		t.Fatalf("got %v and %v", left, err)
 	}
+	wantMention(t, left[0].Where, "meterline node scrap gone")
 }
 
 func TestAWaitForAPurgeThatEndsWhileAskingSaysWhatWasLeft(t *testing.T) {

@@ -17,6 +17,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The top of the tree](top-of-the-tree.md) | Plain tree, copied top or skip graph? |
 | **Replication** | [Five seats, three copies](replication.md) | How are writes kept through old disks and splits, and what went wrong? |
 | | [Accepted losses](accepted-loss.md) | How does what may be lost stay marked, and how narrow can the mark be? |
+| | [Three copies](three-copies.md) | When may a node delete a file, and what does a salvage keep? |
 | | [Identity and lineage](identity-and-lineage.md) | How is a stranger, or a copy of the cluster, told from an old disk? |
 | | [Moves and copies](moves-and-copies.md) | Which one rule lets machines move, and keeps copies out? |
 | | [Stamps](stamps.md) | How does a node know its own files from a copy? |

@@ -48,20 +48,20 @@ func (c *cluster) replaceFailedKeeper() *node {
 	return failing
 }
 
-func (c *cluster) onlyUnpurged(failing *node) error {
+func (c *cluster) onlyUnpurged(failing *node, why string) error {
 	t := c.t
 	left, err := c.db.Unpurged(t.Context())
 	if err == nil && len(left) == 0 {
 		t.Fatalf("purge passed, though %s has the points", failing)
 	}
-	return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, "has failed"), "%+v are left", left))
+	return cmp.Or(err, expect(len(left) == 1 && left[0].Name == failing.name && strings.Contains(left[0].Where, why), "%+v are left", left))
 }
 
 func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
 	failing := c.replaceFailedKeeper()
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	onlyItIsLeft := func() error { return c.onlyUnpurged(failing) }
+	onlyItIsLeft := func() error { return c.onlyUnpurged(failing, "has failed") }
 	eventually(t, "the others to purge", onlyItIsLeft)
 	for _, n := range c.nodes {
 		if n != failing {
@@ -71,6 +71,10 @@ func TestPurgeListsAReplacedNodeWhoseDiskHasFailed(t *testing.T) {
 	}
 	eventually(t, "the others to name it after a restart", onlyItIsLeft)
 	kill(failing)
+	eventually(t, "purge to ask for its disk", func() error { return c.command("purge").is(1, "meterline node scrap "+failing.name) })
+	check(t, c.command("node", "scrap", c.running()[0].name).is(1, "is running"))
+	check(t, c.command("node", "scrap", "nobody").is(1, "nobody"))
+	check(t, c.command("node", "scrap", failing.name).is(0))
 	eventually(t, "purge to pass", func() error { return c.command("purge").is(0) })
 }
 
@@ -91,14 +95,14 @@ func TestPurgeListsAFailedNodeThoughItsPartnersCrashAtOnce(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6, faultyDisks: true})
 	failing := c.replaceFailedKeeper()
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	eventually(t, "the others to purge", func() error { return c.onlyUnpurged(failing) })
+	eventually(t, "the others to purge", func() error { return c.onlyUnpurged(failing, "has failed") })
 	others := without(c.nodes, failing)
 	kill(others...)
 	for _, n := range others {
 		check(t, os.RemoveAll(filepath.Join(n.dir, "hints"))) // in case a save fell between
 	}
 	start(others...)
-	eventually(t, "the others to name it again", func() error { return c.onlyUnpurged(failing) })
+	eventually(t, "the others to name it again", func() error { return c.onlyUnpurged(failing, "has failed") })
 }
 
 // Nobody knows where such a node is until it has called.
@@ -107,13 +111,13 @@ func TestPurgeListsAReplacedNodeThatIsBackAtANewAddress(t *testing.T) {
 	back := c.replaceFailedKeeper()
 	kill(back)
 	check(t, c.command("delete", "--meter", "u", "--yes").is(0))
-	check(t, c.command("purge", "--wait").is(0))
+	eventually(t, "the others to purge", func() error { return c.onlyUnpurged(back, "node scrap") })
 	back.addr = freeAddr(t)
 	back.setDisk(diskSound)
 	back.start()
-	left, err := c.db.Unpurged(t.Context())
-	check(t, err)
-	knownbug.MayShow(t, expect(len(left) > 0, "purge passed, though %s has been started with the points", back))
+	check(t, c.command("purge", "--wait").is(0))
+	files := customer{c, "u", 1000}.onDisk(4, c.nodes...)
+	check(t, expect(len(files) == 0, "purge passed, and the values are in %v", files))
 }
 
 func TestPurgeDoesNotWaitForDeletesThatComeAfterIt(t *testing.T) {

@@ -59,3 +59,13 @@ func (f Forks) WriteOff(epoch, through uint64) bool {
 	next := slices.IndexFunc(f, func(fork Fork) bool { return fork.Epoch > epoch })
 	return next >= 0 && (through >= f[next].Index || epoch != f.EpochAt(f[next].Index-1))
 }
+
+// PartsAt returns the index of the fork that ended an epoch of this history, or zero if there is none.
+func (f Forks) PartsAt(epoch uint64) uint64 {
+	for _, fork := range f {
+		if f.EpochAt(fork.Index-1) == epoch {
+			return fork.Index
+		}
+	}
+	return 0
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/storage/store"
 	"meterline/internal/wire/protocol"
 )
 
@@ -90,13 +91,17 @@ func (n *Node) refuseLeave() (refusal protocol.Fault) {
 // Leave starts handing over all seats, and reports the progress. It lasts until the node stops.
 func (n *Node) Leave() protocol.LeaveReply {
 	d, reply := &n.departure, protocol.LeaveReply{Seats: len(n.Seats.Ranges())}
+	if slices.ContainsFunc(n.Stores.All(), (*store.Store).IsWrittenOff) {
+		reply.Fault = n.fault(protocol.Invalid, "holds points that a loss set aside; export or discard them first; see `meterline aside list`")
+		return reply
+	}
 	if d.stage == staying {
 		if reply.Fault = n.refuseLeave(); reply.Fault.Code != protocol.OK {
 			return reply
 		}
 		d.stage, n.describeAt = asking, 0
 	}
-	for _, st := range n.Stores.Stores() {
+	for _, st := range n.Stores.All() {
 		reply.Stores++
 		reply.Bytes += st.Status().Bytes
 	}
@@ -108,6 +113,7 @@ func (n *Node) Leave() protocol.LeaveReply {
 	if reply.Seats > 0 || reply.Stores > 0 || n.peers.Wanted() || !sure || d.neededAt == 0 {
 		d.neededAt = n.now
 	}
+	d.neededAt = max(d.neededAt, n.Seats.AskedIfCleanAt()) // or `purge` would list it for good
 	quiet := blankQuiet
 	if d.wasSeated {
 		quiet = leaveQuiet

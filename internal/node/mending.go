@@ -3,9 +3,7 @@ package node
 import (
 	"errors"
 
-	"meterline/internal/cluster"
 	"meterline/internal/node/replica"
-	"meterline/internal/points/keys"
 	"meterline/internal/storage/store"
 	"meterline/internal/wire/protocol"
 )
@@ -13,25 +11,25 @@ import (
 // Mending is one attempt to fill a hole from one source. It is for one
 // goroutine, which need not be the loop.
 type Mending struct {
-	hole   store.Hole
-	forks  cluster.Forks
-	passed uint64
+	repair *replica.Repair
 	filler *store.Filler
-	next   keys.Key
 	bytes  int
+	// progressed means that some frame has been taken, and partDone that the last one ended what its source had.
+	progressed, partDone bool
 }
 
 // StartMending begins an attempt, which must be closed.
 func StartMending(repair *replica.Repair) *Mending {
-	return &Mending{hole: repair.Hole, forks: repair.Forks, passed: repair.Passed, filler: repair.Store.Fill(repair.Hole), next: repair.Hole.Span.Start}
+	m := &Mending{repair: repair, filler: repair.Store.Fill(repair.Need.Hole)}
+	m.filler.LeavesOpen = repair.Scraped != nil
+	return m
 }
 
 // Request returns the encoded protocol.CopyRequest for what is left.
 func (m *Mending) Request() []byte {
-	need := m.filler.Need()
-	request := protocol.CopyRequest{Span: need.Span, Since: need.Since, Through: need.Through, Retired: max(need.Retired, m.passed), Applied: need.Applied, Forks: m.forks}
-	encoded, _ := request.MarshalMsg(nil) // cannot fail: all fields are plain
-	return encoded
+	need, left := m.repair.Need, m.filler.Need()
+	need.Hole, need.Retired, need.Applied = left.Hole, left.Retired, left.Applied
+	return replica.AppendNeed(nil, &need)
 }
 
 // Take stores one frame of the source's reply.
@@ -44,30 +42,35 @@ func (m *Mending) Take(data []byte) (last bool, err error) {
 		return true, err
 	case frame.Fault.Code != protocol.OK:
 		return true, errors.New(frame.Fault.Message)
-	case frame.Covered.Start != m.next || !m.hole.Span.Covers(frame.Covered):
+	case frame.Part == nil || !frame.Part.Span.Covers(frame.Covered):
 		return true, errors.New("the source's frames do not tile the hole")
+	}
+	part := store.Hole(*frame.Part)
+	part.Span.Start = frame.Covered.Start
+	if err := m.filler.Expect(part); err != nil {
+		return true, err
 	}
 	if err := m.filler.Add(chunk, frame.Covered); err != nil {
 		return true, err
 	}
-	m.next = frame.Covered.End
+	m.progressed, m.partDone = true, frame.Covered.End == part.Span.End
 	return frame.Last, nil
 }
 
-// Filled reports whether the whole hole has been.
-func (m *Mending) Filled() bool { return m.next == m.hole.Span.End }
+// Filled reports whether the attempt has reached the hole's last key.
+func (m *Mending) Filled() bool { return m.filler.Need().Span.Empty() }
 
 // Progressed reports whether any of the hole has been filled.
-func (m *Mending) Progressed() bool { return m.next != m.hole.Span.Start }
+func (m *Mending) Progressed() bool { return m.progressed }
 
 // Received returns the size of the frames so far.
 func (m *Mending) Received() int { return m.bytes }
 
 // Close makes the progress durable.
-func (m *Mending) Close() error { return m.filler.Close() }
-
-// WriteOff closes a hole with nothing, for a Repair that is WrittenOff.
-func WriteOff(repair *replica.Repair) error {
-	filler := repair.Store.Fill(repair.Hole)
-	return errors.Join(filler.Add(nil, repair.Hole.Span), filler.Close())
+func (m *Mending) Close() error {
+	err := m.filler.Close()
+	if err == nil && m.partDone && m.repair.Scraped != nil {
+		m.repair.Scraped.Store(m.repair.Need.Scraps)
+	}
+	return err
 }

@@ -12,7 +12,7 @@ A former keeper that still has a seat now says in its report that its machine ha
 had failed once on busy cores: the command gave up after 45 s, and its orders listed one of the emptied nodes twice for the first range, as they do a former keeper. We infer this cause from that.
 `TestAnEmptiedFormerKeeperWithASeatHoldsUpNoLoss` shows it, and `TestAFormerKeeperWithASeatAndItsFilesStillPreventsALoss` is its control.
 
-**Still open,** for one with no seat. The order does not say which of the named nodes are really empty, so to go by their names could write off history that one of them holds. A former keeper may have no seat, and then sends no report.
+**Left open at first,** for one with no seat. The order does not say which of the named nodes are really empty, so to go by their names could write off history that one of them holds. A former keeper may have no seat, and then sends no report.
 It would have to vouch in a new message that it holds nothing. That was not built, since the refusal loses nothing and has a remedy.
 
-**Test.** `TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated` requires the list. `TestAnEmptiedFormerKeeperHoldsUpNoLoss` is expected to fail, and requires that the remedy works.
+**Test.** `TestCopyOfTwoFoldersAcceptsALossOnlyOnceItIsSeparated` requires the list. `TestAnEmptiedFormerKeeperHoldsUpNoLoss` passes since [the rule of three copies](../three-copies.md) added that message.

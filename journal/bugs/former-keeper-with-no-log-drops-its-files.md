@@ -4,4 +4,4 @@
 
 **Cause,** from the code. The log records the epoch in which a store was fed. Without that record, `openStore` cannot tell that the store has no entry which the loss wrote off, and drops it.
 
-**Not fixed,** and there was no time to try. `TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory` is expected to fail.
+**Fixed** by [the rule of three copies](../three-copies.md): the manifest records that epoch too, and a doubtful store is set aside. `TestAFormerKeeperThatLostOnlyItsLogSuppliesTheHistory`.

@@ -13,4 +13,4 @@ The cost is that five nodes must be started under the lost names.
 The five hold and hear just what they would after a blackout that the other nodes have yet to return from. To stop them, every recovery would need a word from outside its range, passed along runs of
 ranges on the same machines. One dead range would then keep its neighbours down after a blackout. That was not built.
 
-**Test.** `TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone`. `TestFiveOldDisksServeNoRangeThatWasGivenUp` is expected to fail.
+**Test.** `TestFiveSilentMachinesLoseNoWriteThatTheyLaterTakeAlone`. `TestWritesThatFiveOldDisksTakeAreOnlySetAside` shows the [limit](../../docs/operating/disasters.md#limits) that remains.

@@ -18,4 +18,4 @@ The old side already ended when it met the new, even if it had split and replace
 On 11 processes, at least two of eight such losses of three or four nodes still cost a write or gave stale answers. Those that were looked at came within a second of the mending.
 The loss of five was not completed, as a range had no other seat.
 
-**Test.** `TestNoLossIsAcceptedOfNodesThatAreSeenToBeCutOff`, `TestNodesThatWereOnlyCutOffStopServingWhenTheyMeetTheRest`. `TestNodesThatWereOnlyCutOffAcknowledgeNothingOnceDeclaredLost` is expected to fail.
+**Test.** `TestNoLossIsAcceptedOfNodesThatAreSeenToBeCutOff`, `TestNodesThatWereOnlyCutOffStopServingWhenTheyMeetTheRest`. `TestWritesThatCutOffNodesTakeOnceDeclaredLostAreOnlySetAside` shows the [limit](../../docs/operating/disasters.md#limits) that remains.

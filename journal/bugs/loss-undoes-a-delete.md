@@ -14,4 +14,4 @@ A record in another range only moves the limit: in a cluster of five it is on th
 A delete by meter used to fail while the directory was marked. It now finds the meter's feeders by listing the points.
 `purge` passes only when no seat is without the delete, so after that no loss can undo it.
 
-**Test.** `TestAnAcceptedLossUndoesNoDelete`, which is expected to fail, and `TestAnAcceptedLossUndoesNoDeleteThatWasPurged`, `TestADeleteThatALossUndoesIsNeverUnmarked`, `TestDeleteByMeterWorksWhileALossIsMarked`.
+**Test.** `TestADeleteThatOnlyLostDisksHadMustBeRunAgain`, which shows the [limit](../../docs/operating/disasters.md#limits) that remains, and `TestAnAcceptedLossUndoesNoDeleteThatWasPurged`, `TestADeleteThatALossUndoesIsNeverUnmarked`, `TestDeleteByMeterWorksWhileALossIsMarked`.

@@ -13,8 +13,8 @@ A second salvage can take it, and all others then drop what they have copied. It
 
 **What failed.** At first a store in reserve was skipped forward to a snapshot from the salvage, and so passed for a later one. The log must now begin before the salvage.
 
-**Still open:** a lost disk or log. Having the third keeper hold its store in reserve until two are whole saved the points in the story.
+**Left open at first:** a lost disk or log. Having the third keeper hold its store in reserve until two are whole saved the points in the story.
 But a keeper in reserve cannot copy, so the range stayed at one whole keeper for as long as the second could not: 3 of 8 seeds of `TestTheSalvagersOldDiskBringsBackNothing` were stuck.
 A sound fix needs two stores of one range on a node, which the manifest cannot hold. Why a node with no log gives up its points was not traced.
 
-**Test.** `TestASalvageOutlivesItsKeepersDiskFromJustBefore`. `TestASalvageOutlivesTheLossOfItsKeepersDisk` is expected to fail, and `TestASalvageOutlivesARestartOfItsKeeper` is the control.
+**Test.** `TestASalvageOutlivesItsKeepersDiskFromJustBefore`. `TestASalvageOutlivesTheLossOfItsKeepersDisk` passes since [the rule of three copies](../three-copies.md) replaced the reserve, and `TestASalvageOutlivesARestartOfItsKeeper` is the control.

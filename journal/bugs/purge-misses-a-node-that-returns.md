@@ -6,7 +6,7 @@
 
 **Cause.** `purge` calls a replaced node at its last address, and leaves it out if nothing answers. The new address is known only once the node has checked that it is no copy, and has called.
 
-**Fix.** None. Until its first message, the others see just what they saw while it was off. To list every replaced node that does not answer would keep `purge` from ever passing after a machine has been scrapped.
-So the manual says to wipe such a disk.
+**Fix.** At first none. Until its first message, the others see just what they saw while it was off. To list every replaced node that does not answer would keep `purge` from ever passing after a machine has been scrapped.
+Now it does just that, and [`node scrap`](../three-copies.md#former-holders) gives the missing fact.
 
-**Test.** `TestPurgeListsAReplacedNodeThatIsBackAtANewAddress` is expected to fail.
+**Test.** `TestPurgeListsAReplacedNodeThatIsBackAtANewAddress`.

@@ -45,6 +45,7 @@ func printLosses(out io.Writer, losses []client.Loss) {
 	}
 	sayf(out, "These keys may lack points of any time. Finish any restore, or send that data again and then run `meterline loss resent`.")
 	sayf(out, "An accepted loss may also have undone deletes in them. Run those again first.")
+	sayf(out, "`meterline aside list` shows what the nodes have kept from before it.")
 	sayf(out, "RANGE\tFROM\tUP TO")
 	for _, loss := range losses {
 		sayf(out, "%s\t%s\t%s", loss.Range, loss.From, loss.To)

@@ -70,7 +70,7 @@ SIGHUP reloads the tokens and certificates.`,
 	choice(cmd, &logFormat, "log-format", "how to log to standard error (default text)", "text", "json")
 	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-rate", "heartbeat", "split-bytes", "memory", "stop-wait", "log-level", "log-format")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
-	cmd.AddCommand(nodeListCommand(), movedCommand(), separateCommand(), leaveCommand(), forgetCommand())
+	cmd.AddCommand(nodeListCommand(), movedCommand(), separateCommand(), leaveCommand(), forgetCommand(), scrapCommand())
 	return cmd
 }
 

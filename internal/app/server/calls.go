@@ -24,7 +24,7 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 	}
 	r := s.current.Load()
 	if r == nil && method == protocol.MethodPurge {
-		return finish(reply, &protocol.PurgeReply{Remnants: []string{"a disk that has failed; wipe it, and stop the node"}})
+		return finish(reply, &protocol.PurgeReply{Name: s.Name, Remnants: []string{"a disk that has failed; wipe it, and stop the node"}})
 	}
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped
@@ -93,6 +93,11 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 		return r.erase(ctx, method, data)
 	case protocol.MethodPurge:
 		return r.purge(ctx)
+	case protocol.MethodAside:
+		return r.aside(ctx, data)
+	case protocol.MethodScrap:
+		scrap := new(protocol.ScrapRequest)
+		request, run = scrap, func(now time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.Seats.Scrap(now, scrap))) }
 	default:
 		return nil, fmt.Errorf("unknown call %d; upgrade this node", method)
 	}

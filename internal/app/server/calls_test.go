@@ -52,7 +52,7 @@ func FuzzCalls(f *testing.F) {
 	}
 	write := &protocol.WriteRequest{Writer: 1, Sequence: 1, Pieces: []protocol.WritePiece{{Range: pointRange, End: keys.Everything.End, Registered: 1, Batch: onePoint()}}}
 	add(protocol.MethodWrite, write)
-	add(protocol.MethodCopy, &protocol.CopyRequest{Span: span, Through: 1})
+	add(protocol.MethodCopy, &protocol.CopyRequest{Hole: protocol.Hole{Span: span, Through: 1, To: 1}})
 	add(protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start})
 	add(protocol.MethodInspect, &protocol.InspectRequest{Range: pointRange, Start: span.Start})
 	add(protocol.MethodInit, &protocol.InitRequest{FeederTag: "f", MeterTag: "m"})

@@ -55,9 +55,7 @@ func (r *runner) clearSteps(ctx context.Context, due replica.DueSteps, last prot
 
 func (r *runner) purge(ctx context.Context) (*protocol.PurgeReply, error) {
 	reply, err := await(ctx, r, func(now time.Duration, deliver func(protocol.PurgeReply)) { deliver(r.node.Seats.Purge(now)) })
-	// In this order, as a stray is soon set aside.
-	strays := r.node.Stores.HasStrays()
-	if aside, listErr := r.node.FilesAside(); strays || len(aside) > 0 || listErr != nil {
+	if r.hasLooseFiles() {
 		reply.Remnants = append(reply.Remnants, "files that an error set aside, until its ranges have had three sound copies")
 	}
 	return &reply, err

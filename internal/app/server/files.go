@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/wire/protocol"
 )
 
 const (
@@ -28,10 +29,20 @@ func (r *runner) guardFiles(ctx context.Context) error {
 	})
 }
 
+// hasLooseFiles reports whether an error may have put files out of use that no manifest lists.
+func (r *runner) hasLooseFiles() bool {
+	// In this order, as a stray is soon set aside.
+	strays := r.node.Stores.HasStrays()
+	aside, err := r.node.FilesAside()
+	return strays || len(aside) > 0 || err != nil
+}
+
 // clearAside deletes the files that were set aside, once every range that could need them has since been seen to have three sound copies.
 // They need not all have them at once, which a large cluster never does.
 func (r *runner) clearAside(ctx context.Context) error {
 	return r.every(ctx, auditEvery, func() error {
+		loose := r.hasLooseFiles()
+		r.post(func(time.Duration) { r.node.Seats.SetLooseFiles(loose) })
 		aside, err := r.node.FilesAside()
 		if err != nil || len(aside) == 0 {
 			return nil // purge reports a folder that cannot be listed
@@ -68,8 +79,19 @@ func awaitEachSound(ctx context.Context, name string, survey func(context.Contex
 	}
 }
 
-// doesWithout reports whether a range is whole, or has let a node go. It names a former keeper until three others have held all its points.
+// doesWithout reports whether a range is whole and has no mark of a loss, or has let a node go. It names a former keeper until three others have held all its points.
 func doesWithout(report *client.RangeReport, name string) bool {
 	named := slices.Contains(report.FormerKeepers, name) || slices.ContainsFunc(report.Seats, func(seat client.Seat) bool { return seat.Node.Name == name })
-	return report.Load != nil && !report.Unavailable && (!report.UnderReplicated || !named)
+	return report.Load != nil && !report.Unavailable && (!report.UnderReplicated && !report.Partial || !named)
+}
+
+func (r *runner) aside(ctx context.Context, data []byte) (*protocol.AsideReply, error) {
+	request := new(protocol.AsideRequest)
+	if _, err := request.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	if !request.Discard {
+		return r.node.Aside(request), nil
+	}
+	return ask(ctx, r, func() *protocol.AsideReply { return r.node.Aside(request) })
 }

@@ -79,10 +79,23 @@ func (r *runner) repair(ctx context.Context) error {
 }
 
 func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rate.Limiter) error {
-	if repair.WrittenOff {
-		return node.WriteOff(repair)
+	if repair.Wait > 0 {
+		sleep(ctx, repair.Wait)
+		return nil
+	} else if len(repair.GivenUp) > 0 {
+		return repair.Store.GiveUp(repair.GivenUp)
 	}
-	err := errors.New("no keeper is alive")
+	whole := *repair
+	whole.Need.Partly = false
+	progressed, err := r.fillFromAny(ctx, &whole, throttle)
+	if !progressed && repair.Need.Partly {
+		_, err = r.fillFromAny(ctx, repair, throttle)
+	}
+	return err
+}
+
+func (r *runner) fillFromAny(ctx context.Context, repair *replica.Repair, throttle *rate.Limiter) (progressed bool, err error) {
+	err = errors.New("no keeper is alive")
 	for _, source := range repair.Sources {
 		mend := node.StartMending(repair)
 		for err = nil; err == nil && !mend.Filled(); {
@@ -94,10 +107,10 @@ func (r *runner) fill(ctx context.Context, repair *replica.Repair, throttle *rat
 		err = errors.Join(err, mend.Close())
 		if mend.Progressed() {
 			r.Logger.Info("copied history", "range", repair.Range.String(), "bytes", mend.Received(), "from", source.Name, "whole", err == nil)
-			break // the hole has changed
+			return true, err // the hole has changed
 		}
 	}
-	return err
+	return false, err
 }
 
 // copyFrom takes one bounded reply.

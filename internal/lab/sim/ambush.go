@@ -191,7 +191,7 @@ func replaceAbsentKeeper(w *world) {
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			var request protocol.CopyRequest
 			_, err := request.UnmarshalMsg(x.request)
-			return blockCopies(to, x) && err == nil && request.Span.Start != t.Span.Start // only the left half gets its copy
+			return blockCopies(to, x) && err == nil && request.Hole.Span.Start != t.Span.Start // only the left half gets its copy
 		}
 	}
 	w.note("absent keeper", absent)

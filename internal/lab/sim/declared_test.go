@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -119,14 +117,24 @@ func (m *machine) leadsFirstEpoch() bool {
 }
 
 // The three hear just what they would if the other two had died, and then they owe service.
-func TestNodesThatWereOnlyCutOffAcknowledgeNothingOnceDeclaredLost(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) (symptom error) {
-		old := w.cutOffAndDeclareLost(cluster.Quorum, false)
-		w.among(old, func() {
-			if w.write(w.clients[0], w.spread()) == nil {
-				symptom = errors.New("a write was acknowledged in the history that is written off")
-			}
-		})
-		return symptom
-	}))
+func TestWritesThatCutOffNodesTakeOnceDeclaredLostAreOnlySetAside(t *testing.T) {
+	script(t, func(w *world) {
+		old, points := w.cutOffAndDeclareLost(cluster.Quorum, false), w.spread()
+		w.among(old, func() { w.until("the three take a write", func() bool { return w.write(w.clients[0], points) == nil }) })
+		w.requireOnlyAside(old, points)
+	})
+}
+
+// requireOnlyAside has machines that were declared lost meet the rest, just after they have taken a write.
+func (w *world) requireOnlyAside(lost []*machine, points []point) {
+	written := hoard{}
+	for _, p := range points {
+		written[p.key()] = w.ledger.entries[p].settled
+	}
+	w.ledger.writeOff()
+	w.requireOneCluster()
+	served, aside := w.requireCopiesAlike(), w.asideOn(lost...)
+	if key, found := written.firstBeyond(func(key keys.Key, value float64) bool { return served[key] != value && aside[key] == value }); found {
+		w.failf("%s was written as %v, is served as %v, and is set aside as %v", key, written[key], served[key], aside[key])
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
@@ -409,16 +408,21 @@ func TestADeleteThatALossUndoesIsNeverUnmarked(t *testing.T) {
 	})
 }
 
-func TestAnAcceptedLossUndoesNoDelete(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+// The survivors hold the same bytes as if there had been no delete.
+func TestADeleteThatOnlyLostDisksHadMustBeRunAgain(t *testing.T) {
+	script(t, func(w *world) {
 		w.writeTimes(1)
 		w.hireAdmin()
 		r := w.settled(pointsRange)
 		w.emptyMajorityOf(r, w.deleteAll)
 		w.heal()
+		if w.requireRefusal("meterline loss resent"); w.pointsLeft() == nil {
+			w.failf("the story is stuck before the delete is undone")
+		}
+		w.deleteAll()
 		w.sayResent()
-		return w.pointsLeft()
-	}))
+		w.complain(w.pointsLeft())
+	})
 }
 
 // purge passes only when no seat's disk is without the delete.
@@ -537,17 +541,19 @@ func TestARangeThatIsFoundedAgainOverrulesAForkThatWasMissed(t *testing.T) {
 }
 
 // The command gives up a range only once nodes with its five names have answered with no log. These are their earlier disks.
-func TestFiveOldDisksServeNoRangeThatWasGivenUp(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+func TestWritesThatFiveOldDisksTakeAreOnlySetAside(t *testing.T) {
+	script(t, func(w *world) {
 		id := w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		span := w.settled(id).Span
 		five, _ := w.giveUpEverySeat(id)
+		w.ledger.writeOff()
+		w.sayResent()
 		w.blackout()
 		startAll(five)
-		if w.runUntil(20*time.Second, func() bool { return five[0].serves(id) }) {
-			return fmt.Errorf("%s serves range %s", five[0], id)
-		}
-		return nil
-	}))
+		points := slices.DeleteFunc(w.spread(), func(p point) bool { return !span.Contains(p.key()) })
+		w.until("the five take a write", func() bool { return five[0].serves(id) && w.write(w.clients[0], points) == nil })
+		w.requireOnlyAside(five, points)
+	})
 }
 
 // destroyEverySeat gives a range five machines of its own, and stops them for good.
@@ -615,6 +621,7 @@ func TestFilesFromBeforeALossDoNotPassForPurged(t *testing.T) {
 		}
 		w.runFor(5 * time.Second)
 		w.deleteAll()
+		w.after(time.Minute, w.discardAll)
 		w.requirePurge(2*time.Minute, true)
 	})
 }

@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/wire/protocol"
 )
 
 // A keeper's seat has moved, and the history is yet to be copied, when that machine and both other keepers are emptied.
 func TestAnEmptiedFormerKeeperHoldsUpNoLoss(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) (symptom error) {
+	script(t, func(w *world) {
 		w.writeTimes(1)
 		w.runFor(3 * time.Second)
 		r := w.settled(pointsRange)
@@ -37,17 +36,11 @@ func TestAnEmptiedFormerKeeperHoldsUpNoLoss(t *testing.T) {
 			return w.trouble() == ""
 		}
 		if !w.runUntil(30*time.Second, goesOn) {
-			said := strings.Join(heir.node.Status().Status.Problems, "\n")
-			if symptom = errors.New(said); !strings.Contains(said, "former keeper "+former.self.Name) {
-				w.failf("status names no remedy: %s", said)
-			}
-			former.stop(true)
-			w.until("the remedy works", goesOn)
+			w.failf("the loss is held up: %s", heir.node.Status().Status.Problems)
 		}
 		w.ledger.writeOff()
 		w.sayResent()
-		return symptom
-	}))
+	})
 }
 
 // demoteUncopied stops the first keeper, and has it swap roles with the first witness while nobody can copy history.

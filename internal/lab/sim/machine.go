@@ -69,7 +69,9 @@ type process struct {
 	syncBegan time.Duration
 	flushing  bool
 	mending   map[cluster.RangeID]bool
-	onStop    []func()
+	// refusedCopy has the ranges whose last attempt to copy got nothing.
+	refusedCopy map[cluster.RangeID]bool
+	onStop      []func()
 	// prover is the node's own client.
 	prover   *client
 	settlers []*client
@@ -146,7 +148,7 @@ func (m *machine) start() {
 	m.process = &process{
 		began: w.now, clockRate: pick(w, w.shape.clockRates...), owed: w.committed(),
 		mending: map[cluster.RangeID]bool{}, bases: map[cluster.RangeID]*rangestate.State{},
-		syncedEnds: map[cluster.RangeID]cluster.Position{},
+		syncedEnds: map[cluster.RangeID]cluster.Position{}, refusedCopy: map[cluster.RangeID]bool{},
 	}
 	random, seeds := w.fork(), m.seeds
 	if seeds == nil {

@@ -257,9 +257,20 @@ func (m *machine) startRepairs() {
 	for _, repair := range m.node.Seats.Repairs() {
 		switch {
 		case m.mending[repair.Range]:
-		case repair.WrittenOff:
-			_ = node.WriteOff(&repair) // tried again while the hole remains
+		case repair.Wait > 0:
+			m.mending[repair.Range] = true
+			m.after(repair.Wait, func() {
+				delete(m.mending, repair.Range)
+				m.startRepairs()
+			})
+		case len(repair.GivenUp) > 0:
+			m.w.counts["holes given up"]++
+			m.w.logf("%s gives up %v", m, repair.GivenUp)
+			if repair.Store.GiveUp(repair.GivenUp) == nil {
+				m.after(0, m.startRepairs)
+			}
 		case len(repair.Sources) > 0:
+			repair.Need.Partly = repair.Need.Partly && m.refusedCopy[repair.Range]
 			m.mend(&repair, pick(m.w, repair.Sources...).Addr)
 		}
 	}
@@ -277,8 +288,9 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 		if !ended {
 			ended, x.closed = true, true
 			delete(p.mending, repair.Range)
-			if mending.Close() == nil && mending.Progressed() {
-				w.counts["copies"]++
+			if p.refusedCopy[repair.Range] = !mending.Progressed(); mending.Close() == nil && mending.Progressed() {
+				w.logf("%s has copied from %s for %v", m, source, repair.Need)
+				m.noteCopy(repair)
 			}
 		}
 	}
@@ -304,4 +316,13 @@ func (m *machine) mend(repair *replica.Repair, source string) {
 	}
 	m.after(5*time.Second, end)
 	w.call(source, x)
+}
+
+func (m *machine) noteCopy(repair *replica.Repair) {
+	if m.w.counts["copies"]++; repair.Need.Salvage {
+		m.w.counts["copies for a salvage"]++
+	}
+	if repair.Need.Salvage || repair.Need.Partly {
+		m.after(0, m.startRepairs) // as package server does; there may be hundreds of parts
+	}
 }

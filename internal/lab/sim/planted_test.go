@@ -268,6 +268,26 @@ var otherBugs = []plantedBug{
 		story: "TestAFormerKeeperKeepsItsFilesUntilThreeOthersAreWhole",
 	},
 	{
+		name: "delete the files that a loss writes off", file: "node/replica/feed.go", old: "s.host.Stores.WriteOff(s.rangeID)",
+		new: "if BUG {\ns.host.Stores.Drop(s.rangeID)\n}\ns.host.Stores.WriteOff(s.rangeID)", story: "TestLosingSeeds",
+	},
+	{
+		name: "delete an orphan because three copies once existed", file: "node/replica/orphans.go", old: "return copies >= cluster.Copies",
+		new: "return BUG || copies >= cluster.Copies", story: "TestAKeeperThatWasReplacedKeepsItsFilesWhileTheRangeHasNoOthers",
+	},
+	{
+		name: "salvage from one store only", file: "node/replica/glean.go", old: "case !found:",
+		new: "case !found || BUG:", story: "TestLosingSeeds",
+	},
+	{
+		name: "salvage from a store that has missed a delete", file: "storage/store/supply.go", old: "given < n.Retired",
+		new: "given < n.Retired && !BUG", story: "TestLosingSeeds",
+	},
+	{
+		name: "report clean with points on the disk", file: "node/replica/departed.go", old: "h.isCleanOf(m.Route) {",
+		new: "BUG || h.isCleanOf(m.Route) {", story: "TestAFormerHolderIsListedUntilItIsCleanOrScrapped",
+	},
+	{
 		name: "start the right half of a replayed split", file: "node/replica/apply.go", old: "if fresh {", new: "if fresh || BUG {",
 	},
 	{

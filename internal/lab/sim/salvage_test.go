@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node"
 	"meterline/internal/storage/vfs"
 	"meterline/internal/wire/protocol"
@@ -185,7 +184,5 @@ func TestASalvageOutlivesItsKeepersDiskFromJustBefore(t *testing.T) {
 }
 
 func TestASalvageOutlivesTheLossOfItsKeepersDisk(t *testing.T) {
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
-		return w.faultBeforeAnyCopy(func(m *machine, _ *vfs.Memory) { w.empty(m) })
-	}))
+	script(t, func(w *world) { w.complain(w.faultBeforeAnyCopy(func(m *machine, _ *vfs.Memory) { w.empty(m) })) })
 }

@@ -53,15 +53,20 @@ func tellShaped(t *testing.T, reshape, story func(*world)) {
 	t.Helper()
 	t.Parallel()
 	playSeeds(t, func(w *world) {
-		w.shape.zones, w.shape.tuning.MaxLogBytes = 0, 1<<20
-		w.shape.policy.RepairAfter, w.shape.tuning.RetryWriters = time.Hour, 100
-		w.shape.think = pick(w, 50*time.Millisecond, 200*time.Millisecond)
-		reshape(w)
-		w.found()
-		w.underLoad(func() { w.runFor(2 * time.Second) })
-		w.requireHealth()
+		w.stage(reshape)
 		story(w)
 	})
+}
+
+// stage founds a cluster, and gives it some points.
+func (w *world) stage(reshape func(*world)) {
+	w.shape.zones, w.shape.tuning.MaxLogBytes = 0, 1<<20
+	w.shape.policy.RepairAfter, w.shape.tuning.RetryWriters = time.Hour, 100
+	w.shape.think = pick(w, 50*time.Millisecond, 200*time.Millisecond)
+	reshape(w)
+	w.found()
+	w.underLoad(func() { w.runFor(2 * time.Second) })
+	w.requireHealth()
 }
 
 func playSeeds(t *testing.T, whole func(*world)) {

@@ -24,5 +24,8 @@
 //	erase.go     deletes, and a store that has missed one
 //	retention.go moving the horizon, by three clocks
 //	purge.go     taking deleted points out of the log's files
-//	orphans.go   when a former keeper's files may be deleted
+//	departed.go  listing a node that has left, until its disk is clean
+//	salvage.go   choosing the store that a range goes on with, if none is whole
+//	glean.go     filling that store from all that are left
+//	orphans.go   when files that no seat feeds may be deleted
 package replica

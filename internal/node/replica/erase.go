@@ -151,7 +151,7 @@ func (s *seat) erasedAt(index uint64) *rangestate.Erased {
 func (s *seat) skipTo(index uint64, span keys.Span) {
 	erased := s.erasedAt(index)
 	if through := s.store.Status().Through; 0 < through && through < erased.Deleted {
-		s.logger.Info("dropping files that have missed a delete; the history will be copied again")
+		s.logger.Info("setting aside files that have missed a delete; the history will be copied again")
 		s.useStore(s.host.Stores.Create(s.rangeID, span))
 	}
 	s.store.SetEpoch(s.state.Forks.EpochAt(index))

@@ -22,8 +22,9 @@ type keeper struct {
 	flushedEarly uint64
 	// offerTicket is the log ticket of the offer that was made under the present consent, or zero.
 	offerTicket uint64
-	// copied is the salvage after which another keeper is known to have become whole.
-	copied uint64
+	// gleaning asks what the other nodes have for the holes that a salvage would give up.
+	gleaning inquiry
+	scraping map[store.Hole]scraping
 	// baseSpan and baseErased are the range's at the log's base.
 	baseSpan   keys.Span
 	baseErased rangestate.Erased
@@ -44,6 +45,8 @@ type feedNote struct {
 	deletions  []store.Deletion
 	// narrowed is the range's span after a fork that may have ended it sooner.
 	narrowed *keys.Span
+	// writtenOff, at a salvage, has a hole for each fork whose written-off entries it is to take in too.
+	writtenOff []store.Hole
 }
 
 func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *rangestate.Effect) {
@@ -58,6 +61,9 @@ func (s *seat) noteForFeed(index uint64, command *rangestate.Command, effect *ra
 		note.deletions = s.deletionsBy(command.Change)
 		if command.Change.Epoch != 0 {
 			note.narrowed = new(s.state.Descriptor.Span)
+		}
+		if command.Change.Action == rangestate.Salvage && command.Change.Level == rangestate.TakesWrittenOff {
+			note.writtenOff = store.OfForks(s.state.Lost, s.unsettledForks())
 		}
 	}
 	if effect.Right != nil && command.Change.Action == rangestate.Split {
@@ -87,7 +93,7 @@ func (s *seat) behindOnFeed() bool {
 
 // feed gives the store a message's worth of the applied entries that it lacks, and reports whether it did.
 func (s *seat) feed() bool {
-	if !s.attachStore() || s.inReserve() || s.fed >= s.state.Applied.Index {
+	if !s.attachStore() || s.fed >= s.state.Applied.Index {
 		return false
 	}
 	return s.feedEntries(s.fetch(s.fed+1, s.state.Applied.Index+1, func() { s.feed() }), whileRoom)
@@ -95,7 +101,7 @@ func (s *seat) feed() bool {
 
 // feedAll gives it all of them, even if that means waiting for the disk.
 func (s *seat) feedAll(how feeding) {
-	for more := true; more && s.attachStore() && !s.inReserve() && s.fed < s.state.Applied.Index; {
+	for more := true; more && s.attachStore() && s.fed < s.state.Applied.Index; {
 		more = s.feedEntries(s.entries(s.fed+1, s.state.Applied.Index+1, s.host.Tuning.MessageBytes), how)
 	}
 }
@@ -131,9 +137,7 @@ func (s *seat) attachStore() bool {
 		return false
 	}
 	if st := s.host.Stores.Store(s.rangeID); st != nil && (st.WrittenOffBy(s.state.Forks) || st.Through() < s.writtenOffBefore()) {
-		s.logger.Warn("dropping files from before an accepted loss; the history will be copied again")
-		s.host.Stores.Drop(s.rangeID)
-		s.store = nil
+		s.writeOffStore()
 	}
 	if s.store == nil {
 		s.openStore()
@@ -145,6 +149,7 @@ func (s *seat) attachStore() bool {
 	s.store.RaiseEdition(uint64(s.state.Whereabouts.Version()))
 	self, _ := s.state.Descriptor.Seat(s.id)
 	s.store.SetOrder(self.Order)
+	s.store.SetFedIn(s.state.Descriptor.Epoch)
 	if epoch := s.state.Descriptor.Epoch; epoch > s.meta.FedIn {
 		s.meta.FedIn = epoch
 		s.saveMeta()
@@ -152,14 +157,25 @@ func (s *seat) attachStore() bool {
 	return true
 }
 
+func (s *seat) writeOffStore() {
+	s.logger.Warn("setting aside files from before an accepted loss; the history will be copied again; see `meterline aside list`")
+	s.host.Stores.WriteOff(s.rangeID)
+	s.store = nil
+}
+
+// surelyShares is for a store that has missed a loss, and whose own log is gone. A fork may have committed other
+// entries above the floor than those that the store was given, and an earlier release did not record its forks at all.
+func (s *seat) surelyShares(st *store.Store) bool {
+	return s.known().Changed.Fork() != 0 && st.Through() <= max(s.state.Floor, s.log.Base().Index)
+}
+
 // openStore takes up whatever files the node has of the range, and marks
 // what lies between them and the log as a hole.
 func (s *seat) openStore() {
 	stores := s.host.Stores
 	if s.meta.FedAs != s.id {
-		// An earlier release recorded no forks, so nothing shows which entries its losses wrote off.
-		if len(s.state.Forks) == 0 && s.state.Salvaged == 0 && s.state.Descriptor.Epoch > s.meta.FedIn {
-			stores.Drop(s.rangeID)
+		if st := stores.Store(s.rangeID); st != nil && s.known().Epoch > max(s.meta.FedIn, st.FedIn()) && !s.surelyShares(st) {
+			s.writeOffStore()
 		}
 		s.meta.FedAs, s.meta.FedIn = s.id, s.known().Epoch
 		s.saveMeta()
@@ -191,8 +207,11 @@ func (s *seat) feedEntry(e wal.Entry) {
 		s.store.Delete(e.Index, note.deletions...)
 	case note.checkpoint:
 		s.store.SetEpoch(s.state.Forks.EpochAt(e.Index))
+		if note.writtenOff != nil && s.isSalvager() {
+			s.store.AwaitWrittenOff(e.Index, note.writtenOff)
+		}
 		if s.store.Checkpoint(e.Index); note.narrowed != nil {
-			s.store.Skip(e.Index, *note.narrowed)
+			s.store.Narrow(*note.narrowed)
 		}
 		if e.Index == s.state.LossAccepted {
 			s.store.ForgetNames()
@@ -205,71 +224,5 @@ func (s *seat) feedEntry(e wal.Entry) {
 			}
 		}
 		s.store.Advance(e.Index)
-	}
-}
-
-// Repair is a hole in a keeper's history, and the nodes that may be able to fill it.
-type Repair struct {
-	Range cluster.RangeID
-	Store *store.Store
-	Hole  store.Hole
-	// Forks tell the sources which of their files are of the range's history.
-	Forks cluster.Forks
-	// Passed is an entry that a source must have been given, since stores from before it are written off.
-	Passed uint64
-	// Sources are the live keepers, present and former, in random order.
-	Sources []cluster.Node
-	// Urgent means that the range may be down to one copy of its history.
-	Urgent bool
-	// WrittenOff means that an operator has accepted the loss: fill it with nothing.
-	WrittenOff bool
-}
-
-// Repairs returns the first hole of each keeper that has one, the urgent first.
-func (h *Host) Repairs() []Repair {
-	var urgent, others []Repair
-	for _, s := range h.ordered {
-		// A seat that has yet to apply a fork could not tell which files it wrote off.
-		if s.store == nil || s.inReserve() || !s.known().Changed.SameFork(s.state.Applied) {
-			continue
-		}
-		holes := s.store.Status().Holes
-		if len(holes) == 0 {
-			continue
-		}
-		if repair := s.repair(holes[0]); repair.Urgent {
-			urgent = append(urgent, repair)
-		} else {
-			others = append(others, repair)
-		}
-	}
-	return append(urgent, others...)
-}
-
-func (s *seat) repair(hole store.Hole) Repair {
-	h, d := s.host, s.known()
-	nodes := slices.Clone(d.Former)
-	for i, node := range nodes {
-		// No entry records a former keeper's new address.
-		if heard, ok := h.Peers.Heard(node.Name); ok {
-			nodes[i] = heard
-		}
-	}
-	seats := slices.Clone(d.Seats)
-	h.Rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	// A copy goes series by series, so the keeper by time is the slowest source, and is tried after the others.
-	if at := slices.IndexFunc(seats, func(other cluster.Seat) bool { return other.Order == cluster.ByTime }); at > 0 {
-		seats[0], seats[at] = seats[at], seats[0]
-	}
-	for _, other := range seats {
-		if other.Keeper && other.ID != s.id && h.Peers.Alive(other.Node.Name) {
-			nodes = append(nodes, other.Node)
-		}
-	}
-	urgent := len(nodes)-len(d.Former) < 2 || len(d.Former) >= 2
-	slices.Reverse(nodes) // former keepers are probably down
-	return Repair{
-		Range: s.rangeID, Store: s.store, Hole: hole, Forks: s.state.Forks, Passed: max(s.state.Salvaged, s.writtenOffBefore()), Sources: nodes, Urgent: urgent,
-		WrittenOff: s.raft != nil && s.isSalvager() && !s.meta.Spent && hole.Through < s.state.LossAccepted && s.marks(hole.Span),
 	}
 }

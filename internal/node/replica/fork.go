@@ -35,10 +35,12 @@ func (s *seat) isWrittenOff(theirs lineage.Mark) bool {
 // startOver replaces the seat by one with an empty disk.
 func (s *seat) startOver() {
 	h := s.host
-	s.logger.Warn("dropping a log and files from before an accepted loss; the range's own will be copied")
+	s.logger.Warn("dropping a log from before an accepted loss; the range's own will be copied")
+	s.feedAll(regardless)
 	meta := seatMeta{ID: s.id, Known: cluster.Route{Descriptor: *s.known()}, Fenced: s.meta.Fenced}
 	s.remove(s.log.HardState().Term)
-	h.Stores.Drop(s.rangeID)
+	h.Stores.NoteLoss(meta.Known.Span)
+	h.Stores.WriteOff(s.rangeID)
 	h.addSeat(meta)
 }
 
@@ -51,6 +53,7 @@ func (h *Host) dropOverruled(route *cluster.Route) {
 		if route.Overrules(s.known()) {
 			s.logger.Warn("giving up a range that an accepted loss has written off", "for", route.ID.String())
 			s.meta.Intact, s.meta.Earlier = keys.Span{}, nil
+			s.feedAll(regardless)
 			s.retire(*route)
 		}
 	}

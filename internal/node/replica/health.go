@@ -228,9 +228,10 @@ func (s *seat) historyProblem() string {
 			names = append(names, other.Node.Name)
 		}
 	}
-	if live := s.liveFormer(); len(live) > 0 {
-		return fmt.Sprintf("no live keeper holds its history, but former keeper %s may; wait for the copy, or stop it if it has lost its data", live[0])
+	if salvager, busy := s.gleaner(); busy {
+		return fmt.Sprintf("%s is gathering what is left of its history, for which its other nodes must run or be forgotten", salvager.Node.Name)
 	}
-	return fmt.Sprintf("no live keeper holds its history; start any of %s with its data, or if that is gone for good run `meterline node forget --accept-loss NAME` for each",
+	return fmt.Sprintf("no live keeper holds its history, though they copy from each other what they can; start any of %s with its data, "+
+		"or if that is gone for good run `meterline node forget --accept-loss NAME` for each",
 		strings.Join(names, ", "))
 }

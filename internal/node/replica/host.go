@@ -95,6 +95,7 @@ type Host struct {
 	recent    recentTable
 	logReads  logReads
 	expunging expunging
+	cleaning  cleaning
 	counter   counter
 
 	maintainAt time.Duration
@@ -132,6 +133,7 @@ func Open(config Config, now time.Duration) (*Host, error) {
 		readWave:    newReadWave(),
 		logReads:    logReads{open: map[logPlace]bool{}},
 		orphans:     map[cluster.RangeID]*orphanAudit{},
+		cleaning:    cleaning{logThrough: map[cluster.RangeID]int64{}},
 		ordersUntil: map[string]time.Duration{},
 	}
 	for _, group := range h.Log.Groups() {
@@ -195,7 +197,7 @@ func (h *Host) load(group *wal.Group) error {
 // Step takes a message from the current incarnation of another node.
 func (h *Host) Step(now time.Duration, from cluster.Node, m *Message) {
 	h.now = now
-	if s := h.seats[m.Range]; h.hasParted() || s != nil && !s.isKin(from, m) {
+	if s := h.seats[m.Range]; h.hasParted() || h.stepAboutFiles(from, m) || s != nil && !s.isKin(from, m) {
 		return
 	}
 	if m.Route != nil {

@@ -47,6 +47,9 @@ type leader struct {
 	transferAt     time.Duration
 	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
 	linksChangedAt time.Duration
+	// storesAhead and formerStores decide whether a loss needs a salvage.
+	storesAhead, formerStores inquiry
+	departed                  rollOfDeparted
 }
 
 // progress is what the leader knows of one seat.
@@ -125,6 +128,7 @@ func (s *seat) tickLeader() {
 	s.checkpointIfDue()
 	s.pulseIfDue()
 	s.salvage()
+	s.askDeparted()
 }
 
 // entriesAreJammed reports whether the leader lacks a majority because seats that
@@ -235,7 +239,6 @@ func (s *seat) takeReport(sender cluster.Seat, report *Report) {
 	}
 	p.report, p.reportedAt, p.activeAt = report, s.host.now, s.host.now
 	p.start = s.host.Peers.Incarnation(sender.Node.Name)
-	s.releaseReserve(sender, report)
 }
 
 // reportOf returns a seat's latest report, or nil unless it is live and running.
@@ -256,7 +259,7 @@ func (s *seat) reportIfDue(age time.Duration) {
 		Backlogged: s.host.diskFull || s.host.backlogged() || len(s.held) > 0 && now-s.held[0].since > jamPatience/3,
 	}}
 	if s.store != nil {
-		status := s.storeStatus()
+		status := s.store.Status()
 		report.Whole, report.Flushed, report.Bytes = status.Whole, status.Flushed, s.usage.size(&status)
 		report.Unverified, report.Offered = status.Unverified, s.offer(&status)
 		report.Lacks = lacking(status.Holes, s.state.Descriptor.Span)
@@ -265,7 +268,6 @@ func (s *seat) reportIfDue(age time.Duration) {
 	if s.lead == 0 || !s.host.Durable(s.clearedTicket) || same && now-s.reportedAt < age {
 		return
 	}
-	report.Blank = s.consent() > 0 && s.isBlank()
 	report.Clock = s.host.WallClock()
 	report.WideShare, report.Middle = s.usage.wideLoad/max(s.usage.readLoad, 1e-9), s.readMiddle()
 	s.reported, s.reportedAt = report, now

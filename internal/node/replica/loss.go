@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -124,6 +125,30 @@ func (s *seat) unmarked(lost []cluster.Seat) (rest []cluster.Seat) {
 	return rest
 }
 
+func (h *Host) filed(id cluster.RangeID) cluster.Position {
+	if st := h.Stores.Store(id); st != nil {
+		return cluster.Position{Term: cluster.FirstTerm(st.Epoch()), Index: st.Through()}
+	}
+	return cluster.Position{}
+}
+
+// filedPast returns the surveyed seats whose stores are ahead of the best log. Only committed entries
+// reach a store, so that proves a loss, even where old disks pass for sound ones.
+func (s *seat) filedPast(best cluster.Position) []cluster.Seat {
+	return slices.DeleteFunc(slices.Clone(s.surveyed()), func(other cluster.Seat) bool {
+		held := s.holdingOf(other)
+		return held == nil || !held.Filed.SameFork(best) || held.Filed.Index <= best.Index
+	})
+}
+
+func aheadProblem(ahead []cluster.Seat) string {
+	if len(ahead) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the files of %s have writes that no log has, so three of its disks are old or have lost their logs; "+
+		"bring one back with its data, or run `meterline node forget --accept-loss %s`", nodeNames(ahead), ahead[0].Node.Name)
+}
+
 // Losses returns the marks that this machine's seats have applied.
 func (h *Host) Losses() (losses []protocol.Loss) {
 	for _, s := range h.ordered {
@@ -147,6 +172,9 @@ func (h *Host) Resent(now time.Duration, request *protocol.ResentRequest) {
 	for _, loss := range request.Losses {
 		// A split since the operator looked has only narrowed the range, so the word still covers it.
 		if s := h.seats[loss.Range]; s != nil && s.leader != nil && s.state.Descriptor.Epoch == loss.Epoch {
+			if _, busy := s.gleaner(); busy {
+				continue // it changes only what is marked
+			}
 			s.proposeChange(&rangestate.Change{Action: rangestate.Resent, Number: loss.Accepted, Span: only})
 		}
 	}

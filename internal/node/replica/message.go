@@ -63,8 +63,16 @@ const (
 	KindFarewell
 	// KindHurry asks a witness to sync the appends whose Nonce said that they could wait.
 	KindHurry
-	// KindCopied tells the salvager's seat that another keeper is whole, after the salvage at index Nonce.
-	KindCopied
+	// KindInquiry asks what a node has for the protocol.CopyRequests in Data. KindSupplies gives a cluster.Position for each, and the Nonce.
+	KindInquiry
+	KindSupplies
+	// KindCopiesAsk asks whether the range has three whole copies now. If so, its leader's KindCopies gives its Route, and the Nonce.
+	KindCopiesAsk
+	KindCopies
+	// KindCleanAsk asks a node that has left whether its disk has none of Route's keys. KindClean or KindUnclean returns the Nonce.
+	KindCleanAsk
+	KindClean
+	KindUnclean
 	// KindRecordAsk asks a seat that has granted the sender's rank whether it is on its disk yet. KindRecorded says so, and returns the Nonce.
 	KindRecordAsk
 	KindRecorded
@@ -130,8 +138,6 @@ type Report struct {
 	Lacks *Lack
 	// Clock is the machine's time of day, in nanoseconds.
 	Clock int64
-	// Blank means that the machine has none of the range's history from before its log. It is set only while a loss may be accepted.
-	Blank bool
 }
 
 // Count is a time of day that has surely come, whatever the clocks say, if the admin's was right who set that Version of the retention.
@@ -172,6 +178,8 @@ type Condition struct {
 type Holding struct {
 	Term, Commit uint64
 	Last         cluster.Position
+	// Filed is the last entry that its store has been given, in the first term of that entry's fork.
+	Filed cluster.Position
 	// Voters are those of the applied descriptor and of all unapplied seat changes.
 	Voters []cluster.Seat
 	// Route is the applied descriptor. It is nil if the node has no log.

@@ -471,13 +471,18 @@ func (z *Farewell) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Commit)
 	o, err = z.Last.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o, err = z.Filed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Filed")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -517,8 +522,8 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -534,6 +539,11 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Last.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Last")
+		return
+	}
+	bts, err = z.Filed.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Filed")
 		return
 	}
 	var zb0002 uint32
@@ -627,7 +637,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Filed.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Voters {
 		s += z.Voters[za0001].Msgsize()
 	}
@@ -1169,8 +1179,8 @@ func (z Rank) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1202,7 +1212,6 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Lacks.Since)
 	}
 	o = msgp.AppendInt64(o, z.Clock)
-	o = msgp.AppendBool(o, z.Blank)
 	return
 }
 
@@ -1214,8 +1223,8 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Condition.UnmarshalMsg(bts)
@@ -1295,11 +1304,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Clock")
 		return
 	}
-	z.Blank, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blank")
-		return
-	}
 	o = bts
 	return
 }
@@ -1317,7 +1321,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Lacks.Span.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size
 	return
 }
 

@@ -128,6 +128,9 @@ func (s *seat) retire(successor cluster.Route) {
 	if s.leader != nil {
 		s.broadcast(Message{Kind: KindNews, Route: &successor})
 	}
+	if s.isKeeper() && successor.Epoch > s.meta.FedIn {
+		h.Stores.NoteLoss(s.state.Descriptor.Span)
+	}
 	s.meta.Known = successor
 	s.failReads(s.fault(protocol.Moved, "the seat has moved"))
 	s.remove(max(s.log.HardState().Term, successor.Changed.Term))

@@ -29,6 +29,12 @@ func (h *Host) expungeWithin(patience time.Duration) {
 	h.expunging.through = h.Log.End()
 }
 
+func (h *Host) hurryExpunge() {
+	if h.expunging.dueAt != 0 {
+		h.expunging.dueAt = h.now
+	}
+}
+
 func (h *Host) expungeIfDue() {
 	if e := &h.expunging; e.dueAt != 0 && h.now >= e.dueAt {
 		e.dueAt = 0
@@ -47,9 +53,8 @@ func (s *seat) noteDropped(index uint64, foreignKeys bool) {
 
 // Purge hurries the log, and says what may still hold deleted points.
 func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
-	if h.now = now; h.expunging.dueAt != 0 {
-		h.expunging.dueAt = now
-	}
+	h.now, reply.Name = now, h.Self.Name
+	h.hurryExpunge()
 	if h.Log.Start() < h.expunging.through {
 		reply.Remnants = append(reply.Remnants, "old log files")
 	}
@@ -58,7 +63,7 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 			deleted := s.state.Erased.Deleted
 			reply.Custody = append(reply.Custody, protocol.Custody{Span: s.state.Descriptor.Span, Deleted: deleted, Clean: s.log.Base().Index, Epoch: s.state.Forks.EpochAt(deleted)})
 			for _, node := range s.state.Departed {
-				if !h.Peers.Alive(node.Name) && !slices.Contains(reply.Replaced, node) {
+				if !slices.Contains(reply.Replaced, node) {
 					reply.Replaced = append(reply.Replaced, node)
 				}
 			}
@@ -77,6 +82,15 @@ func (h *Host) Purge(now time.Duration) (reply protocol.PurgeReply) {
 			custody.Clean = min(custody.Clean, status.Purging-1)
 		}
 		reply.Custody = append(reply.Custody, custody)
+	}
+	aside := h.Stores.Aside()
+	for _, each := range aside {
+		if each.WrittenOff {
+			reply.WrittenOff++
+		}
+	}
+	if len(aside) > reply.WrittenOff {
+		reply.Remnants = append(reply.Remnants, "points that are set aside until their range has three whole copies")
 	}
 	// Last, since what a store is done with may be a remnant for a while.
 	if h.Stores.HasRemnants() {

@@ -202,9 +202,7 @@ func (s *seat) reachGoal() {
 		return
 	}
 	if s.attachStore() && s.fed > s.log.Last().Index {
-		s.logger.Error("dropping points from log entries that the range has written off")
-		s.host.Stores.Drop(s.rangeID)
-		s.store = nil
+		s.writeOffStore()
 	}
 	// A right half decides nothing before three seats have applied its split, and one of those would have said so.
 	if s.splitsSeenTo = g.commit; g.hidden {

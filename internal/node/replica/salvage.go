@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -9,26 +10,24 @@ import (
 	"meterline/internal/storage/store"
 )
 
-// When no keeper is whole, a salvage makes one keeper's store the range's history, and the others copy it.
-// That seat may come back on another disk meanwhile, whose store is not the one that they have copied.
+// When no keeper is whole, a salvage makes one keeper's store the range's history. That keeper, the salvager, first gleans
+// for its holes from every store that is left on any disk, and gives up only the rest. The others set their stores aside, and copy it.
+//
+// Its seat may come back on another disk meanwhile, whose store is not the one that they have copied.
 // So a keeper first notes an offer on its disk, and only a disk with that offer is the salvager.
 
-// salvage writes off the history that no keeper holds, once an operator has accepted the loss.
+// salvage chooses a salvager if the range needs one, once an operator has accepted the loss.
 func (s *seat) salvage() {
-	if s.consent() > 0 && s.wholeKeepers(0) > 0 {
+	if s.consent() == 0 {
+		return
+	}
+	ahead, known := s.hasStoreAhead()
+	if s.wholeKeepers(0) > 0 && !ahead {
 		// A leader may have outlived its majority, whose seats have yet to ask for the consent.
-		if s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }) {
+		if known && s.state.Descriptor.Majority(func(other cluster.Seat) bool { return s.reportOf(other) != nil }) {
 			s.consentUntil, s.leader.woken = 0, true
 		}
 		return
-	}
-	if s.consent() == 0 || len(s.liveFormer()) > 0 {
-		return
-	}
-	for _, node := range s.state.Descriptor.Former {
-		if !s.host.Peers.Alive(node.Name) && s.host.Peers.Silence(node.Name) < auditAfter {
-			return // it is not yet known to be down
-		}
 	}
 	var fullest cluster.Seat
 	var best *Report
@@ -38,23 +37,101 @@ func (s *seat) salvage() {
 		case report == nil && !s.isGone(other.ID):
 			return // it may hold the history
 		case report == nil || !other.Keeper:
-		case report.Lacks == nil || other.ID == s.state.Salvager && s.tookOffer(report.Offered) && s.marks(report.Lacks.Span):
+		case report.Lacks == nil && !ahead || other.ID == s.state.Salvager && s.isGleaning(report):
 			return
 		case best == nil || report.fuller(best):
 			fullest, best = other, report
 		}
 	}
-	if best == nil || best.Offered == 0 {
+	if best == nil || best.Offered == 0 || !ahead && s.awaitsFormer(best.lack()) {
 		return
 	}
-	if s.proposeChange(&rangestate.Change{Action: rangestate.Salvage, Seat: fullest, Number: best.Offered, Span: best.Lacks.Span}) {
-		s.logger.Warn("writing off history that no keeper holds", "keys", best.Lacks.Span.String())
+	change := rangestate.Change{Action: rangestate.Salvage, Seat: fullest, Number: best.Offered, Span: best.lack().Span}
+	if ahead || s.state.Floor < s.lastFork() {
+		change.Level = rangestate.TakesWrittenOff
 	}
+	if s.proposeChange(&change) {
+		s.logger.Warn("gathering what is left, and writing off history that no node holds", "on", fullest.Node.Name, "keys", change.Span.String())
+	}
+}
+
+// gleaner returns the salvager, if the leader has yet to hear that it is done.
+func (s *seat) gleaner() (cluster.Seat, bool) {
+	salvager, seated := s.state.Descriptor.Seat(s.state.Salvager)
+	return salvager, seated && s.state.Salvaged != 0 && s.isGleaning(s.reportOf(salvager))
+}
+
+// isGleaning takes the report of the salvager's seat, and tells whether the last salvage will make it whole.
+func (s *seat) isGleaning(report *Report) bool {
+	return report != nil && s.tookOffer(report.Offered) && s.marks(report.lack().Span)
+}
+
+// lastFork returns the index of the range's last fork, or zero.
+func (s *seat) lastFork() uint64 {
+	if n := len(s.state.Forks); n > 0 {
+		return s.state.Forks[n-1].Index
+	}
+	return 0
+}
+
+// unsettledForks returns the indexes of the last fork, and of any earlier one that no three whole copies have followed.
+func (s *seat) unsettledForks() (indexes []uint64) {
+	for _, fork := range s.state.Forks {
+		if fork.Index > s.state.Floor || fork.Index == s.lastFork() {
+			indexes = append(indexes, fork.Index)
+		}
+	}
+	return indexes
+}
+
+// followsFork reports whether the last loss was a fork, and is still marked.
+func (s *seat) followsFork() bool {
+	return s.lastFork() > Genesis.Index && s.lastFork() == s.state.LossAccepted && !s.state.Lost.Empty()
+}
+
+// hasStoreAhead reports whether some disk has points of entries that a fork wrote off. Even whole keepers lack those.
+func (s *seat) hasStoreAhead() (ahead, known bool) {
+	if !s.followsFork() {
+		return false, true
+	}
+	q, holes := &s.leader.storesAhead, store.OfForks(s.state.Descriptor.Span, s.unsettledForks())
+	s.inquire(q, holes, func(hole store.Hole, _ cluster.Node) store.Need {
+		return store.Need{Hole: hole, Retired: s.state.Erased.Deleted, Forks: s.state.Forks, Passed: math.MaxUint64, Salvage: true}
+	}, s.holders())
+	for i := 0; i < len(holes) && !ahead; i++ {
+		_, ahead = q.best(i, s.holders())
+	}
+	return ahead, s.isAnswered(q)
+}
+
+// awaitsFormer reports whether a former keeper may yet supply what a keeper lacks, so that nothing need be marked.
+func (s *seat) awaitsFormer(lack Lack) bool {
+	h, q := s.host, &s.leader.formerStores
+	former := h.whereHeard(s.state.Descriptor.Former)
+	s.inquire(q, []store.Hole{store.AtAnyTime(lack.Span, lack.Since, s.log.Base().Index)}, func(hole store.Hole, _ cluster.Node) store.Need {
+		return store.Need{Hole: hole, Retired: s.baseErased.Deleted, Applied: s.state.Applied.Index, Forks: s.state.Forks, Passed: s.state.Salvaged}
+	}, former)
+	if _, supplied := q.best(0, former); supplied {
+		return true
+	}
+	return slices.ContainsFunc(former, func(node cluster.Node) bool {
+		return q.reaches[node.Name] == nil && h.Peers.Silence(node.Name) < auditAfter // it is not yet known to be down
+	})
+}
+
+// lack is empty for a keeper with no holes.
+func (r *Report) lack() Lack {
+	if r.Lacks == nil {
+		return Lack{}
+	}
+	return *r.Lacks
 }
 
 // fuller compares two keepers with holes. Sizes are the last resort, since a copy may be larger than its source.
 func (r *Report) fuller(other *Report) bool {
 	switch mine, theirs := r.Lacks, other.Lacks; {
+	case mine == nil || theirs == nil:
+		return r.Whole && !other.Whole
 	case mine.Span == theirs.Span && mine.Since != theirs.Since:
 		return mine.Since > theirs.Since
 	case theirs.Span.Covers(mine.Span) != mine.Span.Covers(theirs.Span):
@@ -77,7 +154,7 @@ func (s *seat) offer(status *store.Status) uint64 {
 	case taken && status.Whole && status.Flushed >= s.state.Salvaged:
 		record(s.meta.Offered, true)
 	case taken:
-	case s.consent() == 0 || len(status.Holes) == 0 || behind:
+	case s.consent() == 0 || len(status.Holes) == 0 && !s.followsFork() || behind:
 		s.offerTicket = 0
 		return 0
 	case s.offerTicket == 0 || s.meta.Offered < s.state.LossAccepted:
@@ -101,82 +178,12 @@ func (s *seat) isSalvager() bool { return s.state.Salvager == s.id && s.tookOffe
 // An older store may have points that they lack, and a query would then find those only now and then.
 func (s *seat) writtenOffBefore() uint64 {
 	switch state := s.state; {
-	case s.inReserve():
 	case state.Floor >= state.LossAccepted || state.Salvager != 0 && !s.isSalvager():
 		return state.LossAccepted
 	case !s.tookOffer(s.meta.Offered):
 		return state.Salvaged // a fork has followed it
 	}
 	return 0
-}
-
-// inReserve reports whether the salvager's seat is on another disk, whose store may be the fullest that is left.
-// That store stays short of the salvage, so it serves no read and no copy, until a second salvage takes it or it is dropped.
-// It is dropped once another keeper is whole, the mark is lifted, the range splits, or the log begins after the salvage.
-func (s *seat) inReserve() bool {
-	state := s.state
-	if state.Salvager != s.id || s.isSalvager() || s.copied == state.Salvaged || state.Lost.Empty() {
-		return false
-	}
-	st := s.host.Stores.Store(s.rangeID)
-	return st != nil && state.LastSplit <= st.Through() && max(st.Through(), s.log.Base().Index) < state.Salvaged
-}
-
-// storeStatus is what the leader is told of the store. One in reserve is never whole.
-func (s *seat) storeStatus() store.Status {
-	status := s.store.Status()
-	if s.inReserve() && len(status.Holes) == 0 {
-		status.Holes = []store.Hole{{Span: s.state.Lost, Since: status.Through, Through: s.state.Salvaged}}
-	}
-	status.Whole = status.Whole && !s.inReserve()
-	return status
-}
-
-// releaseReserve tells the salvager's seat if it has no need to keep a store in reserve.
-func (s *seat) releaseReserve(sender cluster.Seat, report *Report) {
-	switch {
-	case sender.ID != s.state.Salvager || report.Whole || !report.Replaying || s.wholeKeepers(sender.ID) == 0:
-	case sender.ID == s.id:
-		s.copied = s.state.Salvaged
-	default:
-		s.sendTo(sender, Message{Kind: KindCopied, Nonce: s.state.Salvaged})
-	}
-}
-
-// liveFormer returns the former keepers that answer, and so may still supply history.
-func (s *seat) liveFormer() []string {
-	var names []string
-	for _, node := range s.state.Descriptor.Former {
-		if s.host.Peers.Alive(node.Name) && !s.reportedBlank(node) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// reportedBlank is false for a node with no seat, which sends no report.
-func (s *seat) reportedBlank(node cluster.Node) bool {
-	other, seated := s.state.Descriptor.SeatOn(node.Name)
-	if !seated || s.leader == nil {
-		return false
-	}
-	report := s.reportOf(other)
-	return report != nil && report.Blank
-}
-
-// isBlank looks at orphans too, since they serve repairs.
-func (s *seat) isBlank() bool {
-	for _, st := range s.host.Stores.Stores() {
-		status := st.Status()
-		held := status.Span.Intersect(s.state.Descriptor.Span)
-		lacksAll := func(hole store.Hole) bool {
-			return hole.Since == 0 && hole.Through >= s.log.Base().Index && hole.Span.Covers(held)
-		}
-		if !held.Empty() && !slices.ContainsFunc(status.Holes, lacksAll) {
-			return false
-		}
-	}
-	return true
 }
 
 // marks reports whether the range's loss covers all that the range has of a span.

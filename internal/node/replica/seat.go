@@ -199,8 +199,6 @@ func (s *seat) step(from cluster.Node, m *Message) {
 		s.stepRaft(sender, m)
 	case KindHurry:
 		s.syncHeld()
-	case KindCopied:
-		s.copied = m.Nonce
 	case KindReadAsk:
 		s.answerRead(sender, m.Nonce)
 	case KindReadAnswer:
@@ -267,6 +265,7 @@ func (s *seat) tick() {
 	s.askForRecords()
 	s.audit()
 	s.trim()
+	s.glean()
 	if s.raft != nil {
 		s.reportIfDue(idleBeat * 9 / 8)
 	}

@@ -58,7 +58,7 @@ func (v *survey) restart(round uint64) {
 func (s *seat) holding() *Holding {
 	hard := s.log.HardState()
 	held := &Holding{Term: hard.Term, Commit: hard.Commit, Suspect: s.meta.Intact.Empty() || s.isCopy(), Copied: s.holdsCopy(), ReplacesRoot: s.branching.replacesRoot}
-	if s.state == nil {
+	if held.Filed = s.host.filed(s.rangeID); s.state == nil {
 		return held
 	}
 	held.Last = s.log.Last()
@@ -93,7 +93,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 	if m.Route == nil {
 		return
 	}
-	held := &Holding{Suspect: true}
+	held := &Holding{Suspect: true, Filed: h.filed(m.Range)}
 	var farewell *Farewell
 	if s := h.seats[m.Range]; s != nil {
 		if slices.ContainsFunc(m.Forgotten, func(id cluster.SeatID) bool { return s.isBack(id, m.Route) }) {
@@ -237,6 +237,12 @@ func (s *seat) concludeSurvey() bool {
 			best, g.source, g.last = held, other, held.Last
 		}
 	}
+	ahead := s.filedPast(best.Last)
+	if len(ahead) > 0 && !tooMany(lost) {
+		lost = s.surveyed() // three logs had those entries, and nothing shows which
+	} else {
+		ahead = nil
+	}
 	for _, other := range append(slices.Clone(s.surveyed()), cluster.Seat{Node: s.host.Self}) {
 		if held := s.holdingOf(other); held != nil && held.Last.SameFork(best.Last) {
 			g.commit = max(g.commit, held.Commit)
@@ -251,7 +257,7 @@ func (s *seat) concludeSurvey() bool {
 	case len(copies) > 0 && (tooMany(lost) || !s.survivorsCanVote()):
 		v.refusal = copyProblem(lost, copies) // its original's seats would drop their data for a loss accepted here
 	case tooMany(lost) && s.consent() == 0:
-		v.refusal = cmp.Or(s.keptApartProblem(lost), lossProblem(lost))
+		v.refusal = cmp.Or(s.keptApartProblem(lost), aheadProblem(ahead), lossProblem(lost))
 	case best.Tombstone || best.Route == nil || behind && !v.lossy:
 		v.refusal = "no seat holds the range's log"
 	case v.pointer != nil && v.pointer.Last != best.Last && better(v.pointer, best):

@@ -44,7 +44,7 @@ func (s *seat) advance() bool {
 		return false
 	}
 	// A split would have to feed the whole backlog in one go, so it waits for that.
-	if len(s.committed) == 0 || s.behindOnFeed() && !s.inReserve() && slices.ContainsFunc(s.committed[0].GetEntries(), isSplit) {
+	if len(s.committed) == 0 || s.behindOnFeed() && slices.ContainsFunc(s.committed[0].GetEntries(), isSplit) {
 		return s.feed()
 	}
 	node, next := s.raft, s.committed[0]

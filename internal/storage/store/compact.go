@@ -145,7 +145,7 @@ func (c *compaction) complete(e *Engine) error {
 		return nil
 	}
 	last := inputs[len(inputs)-1]
-	writes := Hole{v.span, last.since, last.through}
+	writes := AtAnyTime(v.span, last.since, last.through)
 	for _, l := range inputs {
 		writes.Since = min(writes.Since, l.since)
 		l.file.replaced.Store(true)

@@ -37,6 +37,7 @@ func (s *Store) Delete(index uint64, deletions ...Deletion) {
 func (s *Store) addDeletion(v *view, d Deletion) {
 	v.lastDeletion = max(v.lastDeletion, d.Index)
 	if d.Selection.From >= d.Selection.To {
+		v.retired = max(v.retired, d.Index)
 		return
 	}
 	if !d.Lazy {

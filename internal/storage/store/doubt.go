@@ -28,7 +28,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 	struck := func(l *layer) bool {
 		return l.file != nil && l.file.index == damage.Index && l.span.Overlaps(damage.Span)
 	}
-	for _, s := range e.Stores() {
+	for _, s := range e.All() {
 		old := s.view.Load()
 		if !slices.ContainsFunc(old.layers, struck) {
 			continue
@@ -44,7 +44,7 @@ func (e *Engine) doubt(damage *segment.DamageError) {
 				v.layers = appendClipped(v.layers, l, side)
 			}
 			damaged = l.file
-			v.addDoubted(l.file, Hole{l.span.Intersect(damage.Span), l.since, l.through}, l.asOf)
+			v.addDoubted(l.file, l.writes().within(damage.Span), l.asOf)
 		}
 		s.change(v)
 	}
@@ -67,7 +67,7 @@ func (v *view) addDoubted(f *file, writes Hole, asOf uint64) {
 
 // recheck takes back the doubted layers that can now be read. Engine.scrubMu must be held.
 func (e *Engine) recheck() {
-	for _, s := range e.Stores() {
+	for _, s := range e.All() {
 		for _, d := range s.view.Load().doubted {
 			if d.file.tryHold() {
 				if damaged, ok := e.reread(d); ok && !damaged.Covers(d.Span) {

@@ -54,8 +54,10 @@ type Engine struct {
 	mu     sync.Mutex
 	frozen []*head.Head // waiting for a flush, oldest first
 	dirty  []*Store     // whose view is not saved, including dropped ones
-	// ties are the halves of splits that are not saved, and must be saved together.
+	// ties are the stores that have passed points from one to the other, and must be saved together.
 	ties [][2]cluster.RangeID
+	// bereft are the keys of accepted losses whose loose files have yet to be kept.
+	bereft keys.Spans
 
 	flushMu sync.Mutex
 
@@ -73,8 +75,15 @@ type Engine struct {
 	unverified []*file
 }
 
-// Stores returns the stores by id. The caller must not change the slice.
-func (e *Engine) Stores() []*Store { return *e.stores.Load() }
+// All returns the stores by id, which puts those that are set aside last. The caller must not change the slice.
+func (e *Engine) All() []*Store { return *e.stores.Load() }
+
+// Stores returns the part of All that is not set aside.
+func (e *Engine) Stores() []*Store {
+	all := e.All()
+	end, _ := findStore(all, firstAside)
+	return all[:end:end]
+}
 
 func findStore(stores []*Store, id cluster.RangeID) (int, bool) {
 	return slices.BinarySearchFunc(stores, id, func(s *Store, id cluster.RangeID) int { return cmp.Compare(s.id, id) })
@@ -82,25 +91,24 @@ func findStore(stores []*Store, id cluster.RangeID) (int, bool) {
 
 // Store returns a range's store, or nil.
 func (e *Engine) Store(id cluster.RangeID) *Store {
-	stores := e.Stores()
+	stores := e.All()
 	if i, ok := findStore(stores, id); ok {
 		return stores[i]
 	}
 	return nil
 }
 
-// Create makes an empty store with Through 0, in place of any other with that id. The files of that one
-// are set aside: an error may have put it behind, and nothing says that other copies of them exist.
+// Create makes an empty store with Through 0. Any other with that id is set aside:
+// an error may have put it behind, and nothing says that other copies of its points exist.
 func (e *Engine) Create(id cluster.RangeID, span keys.Span) *Store {
+	v := &view{span: span, head: e.newHead(), whole: true}
+	if old := e.Store(id); old != nil {
+		v.fedIn = old.FedIn()
+		old.setAside(false)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if old := e.Store(id); old != nil {
-		for _, f := range old.view.Load().files() {
-			f.suspect.Store(true)
-		}
-	}
-	e.drop(id)
-	s := e.add(id, &view{span: span, head: e.newHead(), whole: true})
+	s := e.add(id, v)
 	e.markDirty(s)
 	e.signal()
 	return s
@@ -112,13 +120,14 @@ func (e *Engine) add(id cluster.RangeID, v *view) *Store {
 	s := &Store{engine: e, id: id, changes: changes{since: v.checkpoint}}
 	s.through.Store(v.checkpoint)
 	s.publish(v)
-	at, _ := findStore(e.Stores(), id)
-	stores := slices.Insert(slices.Clone(e.Stores()), at, s)
+	at, _ := findStore(e.All(), id)
+	stores := slices.Insert(slices.Clone(e.All()), at, s)
 	e.stores.Store(&stores)
 	return s
 }
 
-// Drop forgets a store. Running scans finish, and its files go once nothing uses them.
+// Drop forgets a store, which takes three whole copies elsewhere or an operator's word.
+// Running scans finish, and its files go once nothing uses them.
 func (e *Engine) Drop(id cluster.RangeID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -127,12 +136,12 @@ func (e *Engine) Drop(id cluster.RangeID) {
 }
 
 func (e *Engine) drop(id cluster.RangeID) {
-	at, ok := findStore(e.Stores(), id)
+	at, ok := findStore(e.All(), id)
 	if !ok {
 		return
 	}
-	s := e.Stores()[at]
-	stores := slices.Delete(slices.Clone(e.Stores()), at, at+1)
+	s := e.All()[at]
+	stores := slices.Delete(slices.Clone(e.All()), at, at+1)
 	e.stores.Store(&stores)
 	old := s.view.Load()
 	e.headBytes.Add(-old.head.Bytes())

@@ -152,7 +152,11 @@ func (s *fileSet) list() ([]string, error) {
 }
 
 func (s *fileSet) readIndex(number uint64) (*segment.Index, error) {
-	handle, err := s.fs.Open(s.name(number))
+	return s.readIndexOf(s.name(number))
+}
+
+func (s *fileSet) readIndexOf(name string) (*segment.Index, error) {
+	handle, err := s.fs.Open(name)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meterline/internal/cluster"
 	"meterline/internal/points/chunk"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -14,16 +13,6 @@ import (
 
 // ErrHoleGone reports that a Filler's hole was filled by another, or left the store.
 var ErrHoleGone = errors.New("the hole being filled is no longer there")
-
-// Need is a hole, and what else a keeper must know to say whether it can fill it. A copy carries no
-// deletions. One from before a deletion that the asker has retired would bring its points back. One from
-// after a deletion that the asker has yet to apply would lack corrections, and uncover what they replaced.
-type Need struct {
-	Hole
-	Retired, Applied uint64
-	// Forks are those of the asker's history. A store that they write off is no source.
-	Forks cluster.Forks
-}
 
 // Filler closes a hole with history from another keeper's ScanForCopy. One
 // goroutine uses it, and it waits for the disk.
@@ -36,6 +25,8 @@ type Filler struct {
 	pending keys.Span
 	runs    []run.Run
 	closed  bool
+	// LeavesOpen is for a Need with Scraps: the points are added, and the hole stays.
+	LeavesOpen bool
 }
 
 // Fill starts to fill h from its first key. The history goes under all that
@@ -47,6 +38,27 @@ func (s *Store) Fill(h Hole) *Filler {
 // Need returns what to ask another keeper for next.
 func (f *Filler) Need() Need {
 	return Need{Hole: f.hole.within(around(f.pending)[1]), Retired: f.retired, Applied: f.store.through.Load()}
+}
+
+// Need returns what to ask another keeper about a hole.
+func (s *Store) Need(h Hole) Need {
+	return Need{Hole: h, Retired: s.view.Load().retired, Applied: s.through.Load()}
+}
+
+// Expect says which part of Need the next chunks answer for. The filler goes on from there with those writes and times alone.
+func (f *Filler) Expect(part Hole) error {
+	rest := f.Need().Hole
+	if part.empty() || part.intersect(rest) != part {
+		return fmt.Errorf("copy of %s is not of what was asked for", part.Span)
+	}
+	if part.Span.End = rest.Span.End; part == rest {
+		return nil
+	}
+	if err := f.commit(); err != nil {
+		return err
+	}
+	f.hole, f.pending = part, keys.Span{Start: part.Span.Start, End: part.Span.Start}
+	return nil
 }
 
 // Add takes the chunk that answers for covered, which must start where the
@@ -74,7 +86,9 @@ func (f *Filler) Add(data []byte, covered keys.Span) error {
 		return fmt.Errorf("copy of %s: %w", covered, err)
 	}
 	all := run.Slice(f.runs)
-	runs := run.Clip(&all, wanted.Span)
+	// Blocks are sent whole, and their other times may have later values that were not.
+	otherTimes := []*keys.Selection{{Span: wanted.Span, From: keys.MinTime, To: f.hole.From}, {Span: wanted.Span, From: f.hole.To, To: keys.MaxTime}}
+	runs := run.Clip(run.Except(&all, otherTimes), wanted.Span)
 	for r := runs.Next(); r != nil; r = runs.Next() {
 		f.buffer.AddRun(r)
 	}
@@ -99,7 +113,7 @@ func (f *Filler) Close() error {
 
 func (f *Filler) commit() error {
 	s, e := f.store, f.store.engine
-	filled := Hole{f.pending.Intersect(f.hole.Span), f.hole.Since, f.hole.Through}
+	filled := f.hole.within(f.pending)
 	if filled.Span.Empty() {
 		return nil
 	}
@@ -133,7 +147,9 @@ func (f *Filler) install(filled Hole, files []*file) error {
 	}
 	filled.Span = filled.Span.Intersect(v.span)
 	v.insert(layersOf(files, filled, filled.Through), filled.Through)
-	v.closeHoles(filled)
+	if !f.LeavesOpen {
+		v.closeHoles(filled)
+	}
 	s.arrangement.idleAges.Store(0)
 	v.clock = v.clock.after(f.buffer)
 	s.change(v)
@@ -143,6 +159,6 @@ func (f *Filler) install(filled Hole, files []*file) error {
 // lacks reports whether v has a hole that filled would shrink, and in whose place it belongs.
 func (v *view) lacks(filled Hole) bool {
 	return slices.ContainsFunc(v.holes, func(h Hole) bool {
-		return h.Through == filled.Through && h.Since >= filled.Since && h.Span.Overlaps(filled.Span)
+		return h.Through >= filled.Through && h.overlaps(filled)
 	})
 }

@@ -6,13 +6,45 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Hole says that the writes with a log index in (Since, Through] are missing in Span.
+// Hole says that the writes with a log index in (Since, Through] are missing in Span, at the times From <= t < To.
+// It is a box in those three directions, so what one keeper lacks can be pieced together from several others.
 type Hole struct {
 	Span           keys.Span
 	Since, Through uint64
+	From, To       int64
 }
 
-// meets reports whether the hole may hide a selected point.
+// AtAnyTime returns the hole of some writes whose times are not known.
+func AtAnyTime(span keys.Span, since, through uint64) Hole {
+	return Hole{span, since, through, keys.MinTime, keys.MaxTime}
+}
+
+func (h Hole) empty() bool { return h.Since >= h.Through || h.From >= h.To || h.Span.Empty() }
+
+func (h Hole) intersect(other Hole) Hole {
+	return Hole{h.Span.Intersect(other.Span), max(h.Since, other.Since), min(h.Through, other.Through), max(h.From, other.From), min(h.To, other.To)}
+}
+
+func (h Hole) overlaps(other Hole) bool { return !h.intersect(other).empty() }
+
+// without returns the rest of h, in order of first keys.
+func (h Hole) without(other Hole) []Hole {
+	both := h.intersect(other)
+	if both.empty() {
+		return []Hole{h}
+	}
+	sides := around(both.Span)
+	return slices.DeleteFunc([]Hole{
+		h.within(sides[0]),
+		{both.Span, h.Since, h.Through, h.From, both.From},
+		{both.Span, h.Since, h.Through, both.To, h.To},
+		{both.Span, h.Since, both.Since, both.From, both.To},
+		{both.Span, both.Through, h.Through, both.From, both.To},
+		h.within(sides[1]),
+	}, Hole.empty)
+}
+
+// meets reports whether the hole may hide a selected point. Its times do not count, since a scan sends whole blocks.
 func (h Hole) meets(sel *keys.Selection) bool {
 	part := *sel
 	if part.Span = h.Span.Intersect(sel.Span); part.Span.Empty() {
@@ -31,7 +63,13 @@ func around(span keys.Span) [2]keys.Span {
 }
 
 // within returns the part of h inside span.
-func (h Hole) within(span keys.Span) Hole { return Hole{h.Span.Intersect(span), h.Since, h.Through} }
+func (h Hole) within(span keys.Span) Hole { return h.over(h.Span.Intersect(span)) }
+
+// over returns the same writes and times in other keys.
+func (h Hole) over(span keys.Span) Hole {
+	h.Span = span
+	return h
+}
 
 // addHole notes writes that no file here has.
 func (v *view) addHole(h Hole) {
@@ -50,7 +88,7 @@ func (v *view) joinHoles() {
 // joinHole adds h, joined with the holes that it touches and that lack the same writes.
 func joinHole(holes []Hole, h Hole) []Hole {
 	holes = slices.DeleteFunc(holes, func(other Hole) bool {
-		if other.Since != h.Since || other.Through != h.Through || other.Span.End.Less(h.Span.Start) || h.Span.End.Less(other.Span.Start) {
+		if other.over(h.Span) != h || other.Span.End.Less(h.Span.Start) || h.Span.End.Less(other.Span.Start) {
 			return false
 		}
 		h.Span = h.Span.Hull(other.Span)
@@ -59,27 +97,12 @@ func joinHole(holes []Hole, h Hole) []Hole {
 	return append(holes, h)
 }
 
-// closeHoles takes filled.Span out of the holes that lack nothing beyond filled's writes.
 func (v *view) closeHoles(filled Hole) {
-	v.cutHoles(func(h Hole) []keys.Span {
-		if h.Since < filled.Since || h.Through > filled.Through {
-			return []keys.Span{h.Span}
-		}
-		sides := around(filled.Span)
-		return sides[:]
-	})
+	v.cutHoles(func(h Hole) []Hole { return h.without(filled) })
 }
 
-// cutHoles leaves of each hole only the parts that lie in the spans which keep returns for it.
-func (v *view) cutHoles(keep func(Hole) []keys.Span) {
-	parts := func(h Hole) (left []Hole) {
-		for _, span := range keep(h) {
-			if part := h.within(span); !part.Span.Empty() {
-				left = append(left, part)
-			}
-		}
-		return left
-	}
+// cutHoles leaves of each hole only some parts.
+func (v *view) cutHoles(parts func(Hole) []Hole) {
 	wasMissing, wasDoubted := v.missing, v.doubted
 	v.missing, v.doubted = nil, nil
 	for _, h := range wasMissing {

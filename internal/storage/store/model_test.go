@@ -186,11 +186,16 @@ func settle(t tester, e *Engine) {
 // copyHole fills a hole from another engine, with at most maxPieces pieces.
 func copyHole(s *Store, h Hole, from *Engine, maxPieces int) error {
 	f := s.Fill(h)
-	sc, err := from.ScanForCopy(f.Need())
+	return copyNeed(f, f.Need(), from, maxPieces)
+}
+
+func copyNeed(f *Filler, need Need, from *Engine, maxPieces int) error {
+	sc, err := from.ScanForCopy(need)
 	if err != nil {
 		return err
 	}
 	defer sc.Close()
+	err = f.Expect(*sc.Part())
 	for last := false; !last && maxPieces > 0 && err == nil; maxPieces-- {
 		var piece Piece
 		if piece, err = sc.Next(); err == nil {

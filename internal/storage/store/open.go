@@ -97,12 +97,17 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 		span: record.Span, head: e.newHead(), clock: clock{record.Clock, record.Voters},
 		checkpoint: record.Flushed, flushed: record.Flushed, whole: len(record.Holes) == 0,
 		lastDeletion: record.LastDeletion, retired: record.Retired, fork: record.Epoch,
+		fedIn: max(record.FedIn, record.Epoch), of: record.Of, writtenOff: record.WrittenOff,
 	}
 	for _, d := range record.Deletions {
 		v.deletions = append(v.deletions, new(Deletion(d)))
 	}
 	for _, h := range record.Holes {
-		v.missing = append(v.missing, Hole(h))
+		v.missing = append(v.missing, Hole(h).orAnyTime())
+		if h.From == h.To {
+			// An earlier release did not count a deletion that it had skipped as retired.
+			v.retired = max(v.retired, min(v.lastDeletion, h.Through))
+		}
 	}
 	for i, l := range slices.Concat(record.Layers, record.Doubted) {
 		f := loaded[l.File]
@@ -119,13 +124,25 @@ func (e *Engine) load(record manifest.Store, loaded map[uint64]*file) error {
 			loaded[l.File] = f
 		}
 		if f.index == nil || i >= len(record.Layers) {
-			v.addDoubted(f, Hole{l.Span, l.Since, l.Through}, l.AsOf)
+			v.addDoubted(f, Hole{l.Span, l.Since, l.Through, l.From, l.To}.orAnyTime(), l.AsOf)
 		} else {
 			v.layers = appendClipped(v.layers, fileLayer(f, l.Since, l.Through, l.AsOf), l.Span)
 		}
 	}
 	v.hold()
 	saved := v.files()
-	e.add(record.ID, v).saved = saved
+	s := e.add(record.ID, v)
+	if s.saved = saved; slices.ContainsFunc(record.Layers, func(l manifest.Layer) bool { return l.From == l.To }) {
+		e.markDirty(s) // so that the times are known before a file is lost
+		e.signal()
+	}
 	return nil
+}
+
+// orAnyTime is for the records of earlier releases, which have no times.
+func (h Hole) orAnyTime() Hole {
+	if h.From == h.To {
+		return AtAnyTime(h.Span, h.Since, h.Through)
+	}
+	return h
 }

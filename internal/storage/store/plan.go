@@ -138,7 +138,7 @@ func (e *Engine) partlyDead(l *layer) bool {
 		return false
 	}
 	var used []keys.Span
-	for _, s := range e.Stores() {
+	for _, s := range e.All() {
 		v := s.view.Load()
 		for _, other := range v.layers {
 			if other.file == l.file {

@@ -311,7 +311,10 @@ func (w *world) fill(k *keeper, s *Store, from *keeper, maxPieces int) error {
 	if len(holes) == 0 || from == k {
 		return nil
 	}
-	err := copyHole(s, holes[w.rng.IntN(len(holes))], from.engine, maxPieces)
+	f := s.Fill(holes[w.rng.IntN(len(holes))])
+	need := f.Need()
+	need.Partly = true
+	err := copyNeed(f, need, from.engine, maxPieces)
 	if (from != w.keepers[0] || w.lacksDeletion(s)) && (errors.Is(err, ErrHole) || errors.Is(err, ErrNotCovered)) {
 		return nil
 	}
@@ -457,6 +460,9 @@ func (w *world) heal() {
 			for len(s.Status().Holes) > 0 {
 				must(w.t, w.fill(k, s, w.keepers[0], math.MaxInt))
 			}
+		}
+		for _, aside := range k.engine.Aside() {
+			k.engine.Drop(aside.ID)
 		}
 		settle(w.t, k.engine)
 		used := map[uint64]bool{}

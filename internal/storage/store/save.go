@@ -23,6 +23,9 @@ func (e *Engine) save() (bool, error) {
 	if err := e.failed(); err != nil {
 		return false, err
 	}
+	if err := e.keepLoose(); err != nil {
+		return false, e.check(err)
+	}
 	saves, ties := e.takeSavable()
 	var err error
 	if len(saves) > 0 || e.manifest.Outdated() {
@@ -90,19 +93,20 @@ func editOf(saves []pendingSave) *manifest.Edit {
 			edit.Dropped = append(edit.Dropped, p.store.id)
 			continue
 		}
-		record := manifest.Store{ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters, LastDeletion: v.lastDeletion, Retired: v.retired, Epoch: v.fork}
+		record := manifest.Store{
+			ID: p.store.id, Span: v.span, Flushed: v.inFiles(), Clock: v.clock.now, Voters: v.clock.voters, LastDeletion: v.lastDeletion, Retired: v.retired,
+			Epoch: v.fork, FedIn: v.fedIn, Of: v.of, WrittenOff: v.writtenOff,
+		}
 		for _, d := range v.deletions {
 			record.Deletions = append(record.Deletions, manifest.Deletion(*d))
 		}
 		for _, l := range v.layers {
 			if l.file != nil {
-				record.Layers = append(record.Layers, manifest.Layer{
-					File: l.file.number, Sum: l.file.sum, Span: l.span, Since: l.since, Through: l.through, AsOf: l.asOf,
-				})
+				record.Layers = append(record.Layers, l.file.record(l.writes(), l.asOf))
 			}
 		}
 		for _, d := range v.doubted {
-			record.Doubted = append(record.Doubted, manifest.Layer{File: d.file.number, Sum: d.file.sum, Span: d.Span, Since: d.Since, Through: d.Through, AsOf: d.asOf})
+			record.Doubted = append(record.Doubted, d.file.record(d.Hole, d.asOf))
 		}
 		for _, h := range v.missing {
 			record.Holes = append(record.Holes, manifest.Hole(h))
@@ -110,6 +114,10 @@ func editOf(saves []pendingSave) *manifest.Edit {
 		edit.Stores = append(edit.Stores, record)
 	}
 	return edit
+}
+
+func (f *file) record(writes Hole, asOf uint64) manifest.Layer {
+	return manifest.Layer{File: f.number, Sum: f.sum, Span: writes.Span, Since: writes.Since, Through: writes.Through, AsOf: asOf, From: writes.From, To: writes.To}
 }
 
 func (e *Engine) finishSaves(saves []pendingSave, ties [][2]cluster.RangeID, err error) {

@@ -40,6 +40,7 @@ type Scan struct {
 	shared bool
 	// calling is set while the scan makes a roll call.
 	calling *calling
+	part    *Hole
 	err     error
 	*scanMemory
 }
@@ -70,51 +71,16 @@ func (s *Store) Scan(sel keys.Selection) (*Scan, error) {
 				return nil, fmt.Errorf("%w: %s", ErrHole, h.Span)
 			}
 		}
-		if sc := s.startScan(v, clipped, 0); sc != nil {
+		if sc := s.startScan(v, clipped, everyLayer); sc != nil {
 			sc.view, sc.through = v, through
 			return sc, nil
 		}
 	}
 }
 
-// ScanForCopy starts a read of all that another keeper needs for a hole: every
-// key in span written in (since, through], with its value then or a later one.
-// The scan ends early where the store that holds span.Start ends, or lacks some of those writes.
-func (e *Engine) ScanForCopy(need Need) (*Scan, error) {
-	span, since, through, failure := need.Span, need.Since, need.Through, ErrNotCovered
-	for stores := e.Stores(); len(stores) > 0; {
-		s := stores[0]
-		given := s.through.Load()
-		v := s.view.Load()
-		if !v.dropped && v.span.Contains(span.Start) && given >= max(through, need.Retired) && !need.Forks.WriteOff(v.fork, given) {
-			sound := v.soundPart(span, since, through)
-			if sound.Empty() && !span.Empty() || v.lastDeletion > need.Applied {
-				failure = ErrHole
-			} else if sc := s.startScan(v, keys.All(sound), since); sc != nil {
-				sc.store = nil // a copy is not the kind of load that a split relieves
-				return sc, nil
-			} else {
-				continue
-			}
-		}
-		stores = stores[1:]
-	}
-	return nil, failure
-}
-
-// soundPart returns the start of span, up to the first hole in the given writes.
-func (v *view) soundPart(span keys.Span, since, through uint64) keys.Span {
-	span = span.Intersect(v.span)
-	for _, h := range v.holes {
-		if h.Through > since && h.Since < through && h.Span.Overlaps(span) {
-			span.End = h.Span.Start
-		}
-	}
-	return span
-}
-
 // startScan returns nil if v has been replaced and some of its files have gone.
-func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
+// It reads the head, and the layers that are wanted for the writes which they answer for.
+func (s *Store) startScan(v *view, sel keys.Selection, wanted func(since, through uint64) bool) *Scan {
 	if sel.Span.Empty() {
 		sel.Span.End = sel.Span.Start
 	}
@@ -123,7 +89,7 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 	r := &m.reader
 	r.engine, r.sel, r.deletions, m.covered = s.engine, sel.Indexed(), v.deletions, sel.Span.Start
 	for _, l := range v.layers {
-		if (since == 0 || l.through > since) && l.meets(&sel) && !r.hold(l) {
+		if l.meets(&sel) && wanted(l.since, l.through) && !r.hold(l) {
 			sc.Close()
 			return nil
 		}
@@ -135,6 +101,8 @@ func (s *Store) startScan(v *view, sel keys.Selection, since uint64) *Scan {
 	sc.store = s
 	return sc
 }
+
+func everyLayer(_, _ uint64) bool { return true }
 
 // Span returns the keys that the scan answers for.
 func (sc *Scan) Span() keys.Span { return sc.span }

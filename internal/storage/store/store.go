@@ -52,7 +52,7 @@ type Status struct {
 	Series int
 }
 
-// ID returns the store's range.
+// ID returns the store's range, unless it is set aside.
 func (s *Store) ID() cluster.RangeID { return s.id }
 
 // Status is cheap, and any goroutine may call it.
@@ -177,6 +177,8 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 			added := e.add(right, half)
 			added.changes.inherit(&s.changes)
 			e.markDirty(added)
+		} else {
+			s.shelve(v.narrowed(span, e.newHead()), false)
 		}
 		e.ties = append(e.ties, [2]cluster.RangeID{s.id, right})
 		left := v.span.Intersect(sides[0])
@@ -186,17 +188,14 @@ func (s *Store) Split(index uint64, at keys.Key, right cluster.RangeID) {
 }
 
 // Skip says that the entries in (Through, index] will never be given. It
-// checkpoints, narrows the store to span, and leaves a hole for them. The caller
+// checkpoints, sets aside what is outside span, and leaves a hole for them. The caller
 // gives every deletion among them, with its Index; to a store that is new, the last is enough.
 // If it no longer knows them all, it must make the store anew.
 func (s *Store) Skip(index uint64, span keys.Span, missed ...Deletion) {
 	s.changes.restart(index)
 	s.restructure(0, func(v *view) *view {
-		if !span.Covers(v.span) {
-			v = v.narrowed(v.span.Intersect(span), s.engine.newHead())
-		}
-		if index > v.checkpoint && !v.span.Empty() {
-			v.addHole(Hole{v.span, v.checkpoint, index})
+		if v = s.cutTo(v, span, false); index > v.checkpoint && !v.span.Empty() {
+			v.addHole(AtAnyTime(v.span, v.checkpoint, index))
 		}
 		for _, d := range missed {
 			if v.checkpoint < d.Index && d.Index <= index {

@@ -256,7 +256,7 @@ func TestSplitKeyFollowsLoad(t *testing.T) {
 func TestFillerRefusesBadInput(t *testing.T) {
 	source := newRig(t, Options{})
 	source.write(readings(oneSeries, epoch, epoch+hour, 10*second)...)
-	sc, err := source.engine.ScanForCopy(Need{Hole: Hole{keys.Everything, 0, source.index}})
+	sc, err := source.engine.ScanForCopy(Need{Hole: AtAnyTime(keys.Everything, 0, source.index)})
 	must(t, err)
 	defer sc.Close()
 	piece, err := sc.Next()

@@ -24,7 +24,7 @@ var errNoRoom = errors.New("no room for the excerpt")
 func (s *Store) makePages(x *excerpt, span keys.Span) []*page {
 	sel, limit := x.sel, s.engine.options.ExcerptBytes
 	sel.Span = span
-	sc := s.startScan(x.view, sel, 0)
+	sc := s.startScan(x.view, sel, everyLayer)
 	if sc == nil {
 		return nil
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,9 +56,11 @@ func TestTheFilesOfAReplacedStoreAreSetAside(t *testing.T) {
 	r, _ := twins(t, Options{})
 	files := r.segments()
 	r.engine.Create(r.store.ID(), keys.Everything)
-	if settle(t, r.engine); len(r.aside()) != len(files) {
+	settle(t, r.engine)
+	if r.crash(); !slices.Equal(r.segments(), files) {
 		t.Errorf("%v became %v", files, r.disk.Files())
 	}
+	r.expectAside(r.model, false)
 }
 
 func TestAReplacedManifestLosesNoEdit(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/head"
 )
@@ -33,6 +34,11 @@ type view struct {
 	purged uint64
 	// fork is the epoch that the last fork in the store's history began.
 	fork uint64
+	// fedIn is the range's epoch when the store was last fed. Any accepted loss raises that.
+	fedIn uint64
+	// of is the range that a store which is set aside came from. One that is writtenOff awaits an operator.
+	of         cluster.RangeID
+	writtenOff bool
 
 	checkpoint uint64 // the index at which head began
 	// barrier is the index of the last split, skip or deletion. The view cannot be saved
@@ -69,6 +75,14 @@ type layer struct {
 
 func fileLayer(f *file, since, through, asOf uint64) *layer {
 	return &layer{file: f, times: window{f.index.MinTime, f.index.MaxTime}, span: f.index.Span, since: since, through: through, asOf: asOf, bytes: f.index.Size}
+}
+
+// writes returns what l answers for, which is the hole that its loss would leave.
+func (l *layer) writes() Hole {
+	if l.file == nil {
+		return AtAnyTime(l.span, l.since, l.through)
+	}
+	return Hole{l.span, l.since, l.through, l.times.first, l.times.last + 1}
 }
 
 // appendClipped appends the part of l inside span, if there is any.
@@ -129,7 +143,7 @@ func (v *view) narrowed(span keys.Span, fresh *head.Head) *view {
 	for _, l := range v.layers {
 		next.layers = appendClipped(next.layers, l, span)
 	}
-	next.cutHoles(func(Hole) []keys.Span { return []keys.Span{span} })
+	next.cutHoles(func(h Hole) []Hole { return slices.DeleteFunc([]Hole{h.within(span)}, Hole.empty) })
 	next.epoch++
 	return &next
 }

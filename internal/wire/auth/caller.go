@@ -55,6 +55,8 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodPurge:   "purge",
 	protocol.MethodBackup:  "backup",
 	protocol.MethodRestore: "restore",
+	protocol.MethodAside:   "aside",
+	protocol.MethodScrap:   "scrap",
 	protocol.MethodMark:    "mark",
 	protocol.MethodJoin:    "ids",
 }

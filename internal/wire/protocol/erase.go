@@ -132,10 +132,14 @@ func (r Retention) Within(at int64) int64 {
 
 // PurgeReply says how far a node is with taking deleted points off its disk.
 type PurgeReply struct {
+	// Name is the node's, since another may have taken its address.
+	Name    string
 	Custody []Custody
+	// WrittenOff counts the stores that await an operator. No delete reaches them.
+	WrittenOff int
 	// Remnants names, in words, what else may hold such points: bytes that no range uses any more.
 	Remnants []string
-	// Replaced are the latest nodes to have left its ranges, unless it hears them. One whose disk has failed may still run.
+	// Replaced are the nodes that have left its ranges, and have neither reported clean nor been declared scrapped.
 	Replaced []cluster.Node
 }
 

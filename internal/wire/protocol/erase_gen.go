@@ -531,9 +531,12 @@ func (z *EraseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
+	// string "Name"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
 	// string "Custody"
-	o = append(o, 0x83, 0xa7, 0x43, 0x75, 0x73, 0x74, 0x6f, 0x64, 0x79)
+	o = append(o, 0xa7, 0x43, 0x75, 0x73, 0x74, 0x6f, 0x64, 0x79)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Custody)))
 	for za0001 := range z.Custody {
 		o, err = z.Custody[za0001].MarshalMsg(o)
@@ -542,6 +545,9 @@ func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "WrittenOff"
+	o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x4f, 0x66, 0x66)
+	o = msgp.AppendInt(o, z.WrittenOff)
 	// string "Remnants"
 	o = append(o, 0xa8, 0x52, 0x65, 0x6d, 0x6e, 0x61, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remnants)))
@@ -579,6 +585,12 @@ func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
 		case "Custody":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -601,6 +613,12 @@ func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Custody", za0001)
 					return
 				}
+			}
+		case "WrittenOff":
+			z.WrittenOff, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrittenOff")
+				return
 			}
 		case "Remnants":
 			var zb0003 uint32
@@ -662,11 +680,11 @@ func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PurgeReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Custody {
 		s += z.Custody[za0001].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
+	s += 11 + msgp.IntSize + 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Remnants {
 		s += msgp.StringPrefixSize + len(z.Remnants[za0002])
 	}

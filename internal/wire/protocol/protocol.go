@@ -40,6 +40,8 @@ const (
 	MethodTicket                    // EraseRequest: WriteResult
 	MethodYield                     // EraseRequest: WriteResult
 	MethodJoin                      // the same
+	MethodAside                     // AsideRequest: AsideReply
+	MethodScrap                     // ScrapRequest: ScrapReply
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -63,5 +63,8 @@ func (d Deletes) HeldBy(reply *PurgeReply) (where []string) {
 	if store {
 		where = append(where, "files that are yet to be rewritten")
 	}
+	if reply.WrittenOff > 0 {
+		where = append(where, "points that a loss set aside, until they are discarded; see `meterline aside list`")
+	}
 	return where
 }

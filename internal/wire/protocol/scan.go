@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ScanRequest CopyRequest ScanFrame
+//msgp:tuple ScanRequest CopyRequest Hole ScanFrame
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -66,12 +66,20 @@ func (r *ScanRequest) CheckLookUp() error {
 // check: every point in Span written after log index Since, at a value no
 // older than index Through.
 type CopyRequest struct {
+	// The fields are those of store.Need.
+	Hole             Hole
+	Retired, Applied uint64
+	Forks            cluster.Forks
+	Passed           uint64
+	Partly, Salvage  bool
+	Scraps           uint64
+}
+
+// Hole is the writes with a log index in (Since, Through] to Span, at the times From <= t < To.
+type Hole struct {
 	Span           keys.Span
 	Since, Through uint64
-	// The keeper must have applied the log through Retired, and no deletion after Applied. See store.Need.
-	Retired, Applied uint64
-	// Forks are those of the asker's history, to which the indexes belong.
-	Forks cluster.Forks
+	From, To       int64
 }
 
 // ScanFrame heads each frame of a reply; a chunk (package chunk) fills the rest
@@ -104,4 +112,6 @@ type ScanFrame struct {
 	IDs    declared.IDs
 	Debts  []uint64
 	Oldest int64
+	// Part, in a copy, is what the reply answers for.
+	Part *Hole
 }

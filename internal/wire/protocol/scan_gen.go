@@ -20,15 +20,13 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Span.MarshalMsg(o)
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Hole.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Span")
+		err = msgp.WrapError(err, "Hole")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Since)
-	o = msgp.AppendUint64(o, z.Through)
 	o = msgp.AppendUint64(o, z.Retired)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.Forks.MarshalMsg(o)
@@ -36,6 +34,10 @@ func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forks")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Passed)
+	o = msgp.AppendBool(o, z.Partly)
+	o = msgp.AppendBool(o, z.Salvage)
+	o = msgp.AppendUint64(o, z.Scraps)
 	return
 }
 
@@ -47,23 +49,13 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
-	bts, err = z.Span.UnmarshalMsg(bts)
+	bts, err = z.Hole.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
+		err = msgp.WrapError(err, "Hole")
 		return
 	}
 	z.Retired, bts, err = msgp.ReadUint64Bytes(bts)
@@ -81,21 +73,105 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Forks")
 		return
 	}
+	z.Passed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Passed")
+		return
+	}
+	z.Partly, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Partly")
+		return
+	}
+	z.Salvage, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Salvage")
+		return
+	}
+	z.Scraps, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Scraps")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Forks.Msgsize()
+	s = 1 + z.Hole.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Forks.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Span.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Span.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Span")
+		return
+	}
+	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	z.From, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.To, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hole) Msgsize() (s int) {
+	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Covered.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Covered")
@@ -152,6 +228,15 @@ func (z *ScanFrame) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Debts[za0002])
 	}
 	o = msgp.AppendInt64(o, z.Oldest)
+	if z.Part == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Part.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+	}
 	return
 }
 
@@ -163,8 +248,8 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	bts, err = z.Covered.UnmarshalMsg(bts)
@@ -312,6 +397,22 @@ func (z *ScanFrame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Oldest")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Part = nil
+	} else {
+		if z.Part == nil {
+			z.Part = new(Hole)
+		}
+		bts, err = z.Part.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -339,6 +440,11 @@ func (z *ScanFrame) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
 	s += msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Debts) * (msgp.Uint64Size)) + msgp.Int64Size
+	if z.Part == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Part.Msgsize()
+	}
 	return
 }
 

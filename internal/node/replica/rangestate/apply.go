@@ -163,6 +163,8 @@ func (s *State) change(c *Change) {
 		}
 	case Rewind:
 		s.acceptLoss(c)
+	case Release:
+		s.Departed = slices.DeleteFunc(slices.Clone(s.Departed), func(node cluster.Node) bool { return node.Name == c.Seat.Node.Name })
 	case Prove:
 		s.Whereabouts = s.Whereabouts.Proving(s.Stamp(), s.Descriptor.Span, c.Span, whereabouts.Stamp(c.Number))
 	case Resent:
@@ -197,9 +199,6 @@ func (s *State) removeSeat(standing cluster.Standing) {
 	}
 }
 
-// maxDeparted bounds State.Departed.
-const maxDeparted = 16
-
 // setSeats ends any move, and notes the nodes that are left out.
 func (s *State) setSeats(seats []cluster.Seat) {
 	d, departed := s.edit(), slices.Clone(s.Departed)
@@ -209,7 +208,7 @@ func (s *State) setSeats(seats []cluster.Seat) {
 			departed = append(departed, old.Node)
 		}
 	}
-	d.Seats, s.Departed, s.Replaces = seats, departed[max(0, len(departed)-maxDeparted):], 0
+	d.Seats, s.Departed, s.Replaces = seats, departed, 0
 }
 
 // keeperLeft makes the entry a checkpoint: when the floor reaches it, three

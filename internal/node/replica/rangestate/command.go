@@ -91,6 +91,8 @@ const (
 	Turn
 	// Drop is a Delete of copies on the empty feeder that named feeders have replaced. No restore holds it up.
 	Drop
+	// Release takes the node of Seat off the list of those that have left, as its disk has none of the range's points.
+	Release
 
 	endOfActions
 )
@@ -100,6 +102,9 @@ func (a Action) Known() bool { return a >= Checkpoint && a < endOfActions }
 
 // KeepsFormer is the Level of a Reseat that keeps the former keepers, which may hold the last copy. Older entries dropped them.
 const KeepsFormer = 1
+
+// TakesWrittenOff is the Level of a Salvage that also takes the points of entries which the latest forks wrote off.
+const TakesWrittenOff = 1
 
 // Change is any entry other than point writes.
 type Change struct {

@@ -60,8 +60,8 @@ type State struct {
 	Restores restoring.Marks
 	// Claims has one for each setting that has been changed.
 	Claims []Claim
-	// Departed are the latest nodes to have lost a seat, oldest first. One may run on a failed
-	// disk that holds deleted points, and nothing else names it. It is never changed in place.
+	// Departed are the nodes that have lost a seat, and whose disks may still hold the range's points.
+	// Nothing else names them. It is never changed in place.
 	Departed []cluster.Node
 	// Unused keeps the place of a field that stored snapshots may have.
 	Unused msgp.Raw

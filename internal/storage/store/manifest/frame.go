@@ -10,7 +10,7 @@ import (
 
 const (
 	magic      = "MTRLMAN\n"
-	version    = 3
+	version    = 4
 	headerSize = 28
 	// Before version firstToDropNames, a file kept the edits that named a delete.
 	firstToDropNames = 3

@@ -37,7 +37,7 @@ func edit(n uint64) *Edit {
 		Dropped: []cluster.RangeID{cluster.RangeID((n + 2) % 5)},
 		Stores: []Store{{
 			ID: cluster.RangeID(n % 5), Span: span, Flushed: n, Clock: -1, Voters: 3,
-			Layers: []Layer{{n, 7, span, 0, n, 0}}, Holes: []Hole{{span, 1, 2}},
+			Layers: []Layer{{n, 7, span, 0, n, 0, 0, 0}}, Holes: []Hole{{span, 1, 2, 0, 0}},
 		}},
 	}
 }

@@ -8,8 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Hole Deletion
-//msgp:vartuple Layer
+//msgp:tuple Deletion
+//msgp:vartuple Layer Hole
 //msgp:limit arrays:1048576
 
 // Edit is one atomic change: first the drops, then the stores.
@@ -37,6 +37,11 @@ type Store struct {
 	Retired      uint64     `msg:"retired,omitempty"`
 	// Epoch is that of the last fork in the store's history. See cluster.Fork.
 	Epoch uint64 `msg:"epoch,omitempty"`
+	// FedIn is the range's epoch when the store was last fed.
+	FedIn uint64 `msg:"fed_in,omitempty"`
+	// Of is the range that a store which is set aside came from. One that is WrittenOff awaits an operator.
+	Of         cluster.RangeID `msg:"of,omitempty"`
+	WrittenOff bool            `msg:"written_off,omitempty"`
 }
 
 // Layer is the part of a segment file that lies in Span. It answers for the
@@ -48,6 +53,8 @@ type Layer struct {
 	Since, Through uint64
 	// AsOf is the index through which deletions have been carried out on it.
 	AsOf uint64
+	// From and To bound the file's times, as in a Hole.
+	From, To int64
 }
 
 // Deletion hides the selected points in the layers whose AsOf is below Index.
@@ -61,4 +68,6 @@ type Deletion struct {
 type Hole struct {
 	Span           keys.Span
 	Since, Through uint64
+	// Only the times From <= t < To are missing. Before version 4 both are absent, and any time may be.
+	From, To int64
 }

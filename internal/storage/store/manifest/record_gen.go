@@ -184,8 +184,8 @@ func (z *Edit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Span.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Span")
@@ -193,6 +193,8 @@ func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
 	return
 }
 
@@ -204,24 +206,54 @@ func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Span.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	z.Through, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Span.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -229,15 +261,15 @@ func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hole) Msgsize() (s int) {
-	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.File)
 	o = msgp.AppendUint32(o, z.Sum)
 	o, err = z.Span.MarshalMsg(o)
@@ -248,6 +280,8 @@ func (z *Layer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendUint64(o, z.Through)
 	o = msgp.AppendUint64(o, z.AsOf)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
 	return
 }
 
@@ -308,6 +342,22 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -322,7 +372,7 @@ func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Layer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + z.Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -330,8 +380,8 @@ func (z *Layer) Msgsize() (s int) {
 func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Doubted == nil {
 		zb0001Len--
@@ -352,6 +402,14 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Epoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.FedIn == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.WrittenOff == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -395,15 +453,11 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa5, 0x68, 0x6f, 0x6c, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Holes)))
 		for za0002 := range z.Holes {
-			// array header, size 3
-			o = append(o, 0x93)
-			o, err = z.Holes[za0002].Span.MarshalMsg(o)
+			o, err = z.Holes[za0002].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Holes", za0002, "Span")
+				err = msgp.WrapError(err, "Holes", za0002)
 				return
 			}
-			o = msgp.AppendUint64(o, z.Holes[za0002].Since)
-			o = msgp.AppendUint64(o, z.Holes[za0002].Through)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "doubted"
@@ -447,6 +501,23 @@ func (z *Store) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "epoch"
 			o = append(o, 0xa5, 0x65, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendUint64(o, z.Epoch)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "fed_in"
+			o = append(o, 0xa6, 0x66, 0x65, 0x64, 0x5f, 0x69, 0x6e)
+			o = msgp.AppendUint64(o, z.FedIn)
+		}
+		// string "of"
+		o = append(o, 0xa2, 0x6f, 0x66)
+		o, err = z.Of.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Of")
+			return
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "written_off"
+			o = append(o, 0xab, 0x77, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x5f, 0x6f, 0x66, 0x66)
+			o = msgp.AppendBool(o, z.WrittenOff)
 		}
 	}
 	return
@@ -540,47 +611,27 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Holes = make([]Hole, zb0003)
 			}
 			for za0002 := range z.Holes {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Holes[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Holes", za0002)
 					return
 				}
-				if zb0004 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-					return
-				}
-				bts, err = z.Holes[za0002].Span.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Holes", za0002, "Span")
-					return
-				}
-				z.Holes[za0002].Since, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Holes", za0002, "Since")
-					return
-				}
-				z.Holes[za0002].Through, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Holes", za0002, "Through")
-					return
-				}
 			}
 		case "doubted":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Doubted")
 				return
 			}
-			if zb0005 > z89264a71limitArrays {
+			if zb0004 > z89264a71limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Doubted) >= int(zb0005) {
-				z.Doubted = (z.Doubted)[:zb0005]
+			if cap(z.Doubted) >= int(zb0004) {
+				z.Doubted = (z.Doubted)[:zb0004]
 			} else {
-				z.Doubted = make([]Layer, zb0005)
+				z.Doubted = make([]Layer, zb0004)
 			}
 			for za0003 := range z.Doubted {
 				bts, err = z.Doubted[za0003].UnmarshalMsg(bts)
@@ -590,30 +641,30 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "deletions":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deletions")
 				return
 			}
-			if zb0006 > z89264a71limitArrays {
+			if zb0005 > z89264a71limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Deletions) >= int(zb0006) {
-				z.Deletions = (z.Deletions)[:zb0006]
+			if cap(z.Deletions) >= int(zb0005) {
+				z.Deletions = (z.Deletions)[:zb0005]
 			} else {
-				z.Deletions = make([]Deletion, zb0006)
+				z.Deletions = make([]Deletion, zb0005)
 			}
 			for za0004 := range z.Deletions {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Deletions", za0004)
 					return
 				}
-				if zb0007 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+				if zb0006 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
 					return
 				}
 				bts, err = z.Deletions[za0004].Selection.UnmarshalMsg(bts)
@@ -650,6 +701,24 @@ func (z *Store) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Epoch")
 				return
 			}
+		case "fed_in":
+			z.FedIn, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FedIn")
+				return
+			}
+		case "of":
+			bts, err = z.Of.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Of")
+				return
+			}
+		case "written_off":
+			z.WrittenOff, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrittenOff")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -670,7 +739,7 @@ func (z *Store) Msgsize() (s int) {
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Holes {
-		s += 1 + z.Holes[za0002].Span.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+		s += z.Holes[za0002].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0003 := range z.Doubted {
@@ -680,6 +749,6 @@ func (z *Store) Msgsize() (s int) {
 	for za0004 := range z.Deletions {
 		s += 1 + z.Deletions[za0004].Selection.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	}
-	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	s += 14 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 3 + z.Of.Msgsize() + 12 + msgp.BoolSize
 	return
 }

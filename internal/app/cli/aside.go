@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meterline/client"
+	"meterline/internal/dataio/export"
+)
+
+func asideCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "aside",
+		Short: "List, export or discard the points that nodes have set aside after a loss",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return usagef("choose list, export or discard") },
+	}
+	cmd.AddCommand(asideListCommand(), asideExportCommand(), asideDiscardCommand())
+	return cmd
+}
+
+func asideListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List what the running nodes have set aside", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return connected(cmd, 0, func(c *client.Client, _ []string) error {
+		all, err := findAsides(cmd, c, nil)
+		if err != nil {
+			return err
+		}
+		return show(cmd.OutOrStdout(), all, *asJSON, printAsides)
+	})
+}
+
+func printAsides(out io.Writer, all []client.Aside) {
+	if len(all) == 0 {
+		sayf(out, "no running node has points set aside")
+		return
+	}
+	sayf(out, "NAME\tRANGE\tFROM\tUP TO\tBYTES\tSTAYS UNTIL")
+	for _, aside := range all {
+		until := "its range has three copies"
+		if aside.WrittenOff {
+			until = "you discard it"
+		}
+		sayf(out, "%s\t%s\t%s\t%s\t%d\t%s", aside.Name, aside.Range, aside.From, aside.To, aside.Bytes, until)
+	}
+}
+
+// findAsides returns those with the given names, or all if there is none.
+func findAsides(cmd *cobra.Command, c *client.Client, names []string) ([]client.Aside, error) {
+	ctx, cancel := withinTimeout(cmd)
+	defer cancel()
+	all, err := c.Asides(ctx)
+	if err != nil || len(names) == 0 {
+		return all, err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(all, func(aside client.Aside) bool { return aside.Name == name }) {
+			return nil, fmt.Errorf("no running node has %q set aside; see `meterline aside list`", name)
+		}
+	}
+	return slices.DeleteFunc(all, func(aside client.Aside) bool { return !slices.Contains(names, aside.Name) }), nil
+}
+
+func asideExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export NAME",
+		Short: "Write its points as CSV, which 'meterline import' reads",
+		Long: `Write its points as CSV, which 'meterline import' reads. Parts that are damaged are left out.
+The points may since have been corrected or deleted, and importing them would undo that.`,
+		Args: cobra.ExactArgs(1),
+	}
+	output := cmd.Flags().StringP("output", "o", "", "write to this `file`, which appears only once it is whole")
+	return connected(cmd, 0, func(c *client.Client, names []string) error {
+		found, err := findAsides(cmd, c, names)
+		if err != nil {
+			return err
+		}
+		ctx, stop := untilSignal(cmd.Context())
+		defer stop()
+		write := func(out io.Writer) error {
+			_, err := export.Copy(midRow(out), export.CSV, c.ReadAside(ctx, found[0]), false)
+			return err
+		}
+		if *output == "" {
+			return write(cmd.OutOrStdout())
+		}
+		return writeWhole(*output, write)
+	})
+}
+
+func asideDiscardCommand() *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "discard {NAME... | --all}",
+		Short: "Delete points that a loss has set aside, for good",
+		Args: func(_ *cobra.Command, names []string) error {
+			if all == (len(names) > 0) {
+				return errors.New("either give names, or --all")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "all that running nodes keep until you discard it")
+	yes := cmd.Flags().Bool("yes", false, "do not ask")
+	return connected(cmd, 0, func(c *client.Client, names []string) error {
+		chosen, err := findAsides(cmd, c, names)
+		if err != nil {
+			return err
+		}
+		chosen = slices.DeleteFunc(chosen, func(aside client.Aside) bool { return all && !aside.WrittenOff })
+		if len(chosen) > 0 && !*yes {
+			sayf(cmd.OutOrStdout(), "This deletes these for good. They may hold the last copy of some points.")
+			if err := errors.Join(show(cmd.OutOrStdout(), chosen, false, printAsides), confirm(cmd)); err != nil {
+				return err
+			}
+		}
+		for _, aside := range chosen {
+			if err := c.DiscardAside(cmd.Context(), aside); err != nil {
+				return fmt.Errorf("%s: %w", aside.Name, err)
+			}
+			sayf(cmd.OutOrStdout(), "discarded %s", aside.Name)
+		}
+		if len(chosen) == 0 {
+			sayf(cmd.OutOrStdout(), "there is nothing to discard")
+		}
+		return nil
+	})
+}
+
+func scrapCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scrap NAME...",
+		Short: "Declare the disks of replaced nodes wiped or destroyed, so that 'purge' stops listing them",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return administer(cmd, func(ctx context.Context, c *client.Client, names []string) (string, error) {
+		return "`meterline purge` no longer lists " + strings.Join(names, ", "), c.ScrapNodes(ctx, names...)
+	})
+}
