@@ -216,18 +216,36 @@ func TestALostReplacementUncoversNoCopy(t *testing.T) {
 	})
 }
 
+// begunQuery returns a request for all feeders that is watched from now on.
+func (j *joiners) begunQuery() route.Request {
+	request, c := allJoined(), j.clients[2]
+	request.From, request.To = keys.MinTime, keys.MaxTime
+	request.Looked = c.router.Look(c, request)
+	j.w.complain(j.w.await(func(then func(error)) {
+		c.run(request.Looked, time.Minute, func() {}, func() { then(request.Looked.Err()) })
+	}))
+	return request
+}
+
+// Meter 0 has been on both feeders. The others each keep to one.
+func TestOrdinaryWritesAndDeletesFailNoQuery(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1), j.point("", 1, 0), j.point("20", 2, 0))
+		request := j.begunQuery()
+		j.mustWrite(j.point("20", 0, 2), j.point("", 1, 0), j.point("20", 2, 0), j.point("", 3, 0), j.point("20", 4, 0))
+		for _, p := range []point{j.point("", 1, 0), j.point("20", 2, 0)} {
+			w.complain(w.await(func(then func(error)) { j.delete(j.clients[0], p, then) }))
+		}
+		w.complain(j.scan(request, func(*route.Columns) {}))
+	})
+}
+
 func TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery(t *testing.T) {
 	for name, want := range map[string]error{"replaced": route.ErrMoved, "only expired": nil} {
 		t.Run(name, func(t *testing.T) {
 			tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
 				j.mustWrite(j.point("", 0, 0), j.point("20", 0, 1))
-				request := allJoined()
-				request.From, request.To = keys.MinTime, keys.MaxTime
-				c := w.hireAdmin().client
-				request.Looked = c.router.Look(c, request)
-				w.complain(w.await(func(then func(error)) {
-					c.run(request.Looked, time.Minute, func() {}, func() { then(request.Looked.Err()) })
-				}))
+				request, c := j.begunQuery(), w.hireAdmin().client
 				step := protocol.EraseRequest{Spans: []keys.Span{keys.EmptyFeeder}, Retention: &protocol.Retention{Version: w.timeOfDay(w.now), Period: time.Minute}}
 				w.complain(w.finish(c, c.router.Erase(c, step, queryPatience)))
 				if j.requireUnnamed(0); want != nil {
