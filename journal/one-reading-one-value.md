@@ -44,6 +44,20 @@ It has no splits, batches, retention or changes of the rule. `meterlab sim --joi
 
 ## What it costs, and what is left
 
+Each write is one reading of 5,000 meters over HTTP. The figures are medians of nine, in two runs on five nodes that shared six busy cores with other tests.
+
+| ms | abbebab | now |
+|---|---|---|
+| New readings of meters that have had no feeder | 24, 24 | 10, 7 |
+| The same readings again, with their feeder | 9, 7 | 282, 283 |
+| A day's total of `all` after that | 776, 540 | 760, 700 |
+| Later readings under that feeder | 7, 4 | 10, 10 |
+| Corrections of those with no feeder | 56, 40 | 55, 42 |
+| New readings with no feeder after that | 51, 55 | 104, 81 |
+
+The total was expected to get faster, and did not. Neither it nor the move has been profiled.
+
+- A move is a delete on the empty feeder, and so a checkpoint there.
 - A meter that has had a feeder and goes on reporting with none is looked up and registered at every write.
 - A long query of `all` fails if a reading moves meanwhile. The search could often carry on.
 - Retention still steps the empty feeder first. That is no search, and it covers the time for which a debt is unpaid.
